@@ -1,0 +1,42 @@
+// Command quorvet runs and reads a Quorvet cluster.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands is the whole command line. A command's Run method may ask for a
+// context.Context, which ends on SIGINT or SIGTERM, and a *slog.Logger.
+type commands struct {
+	Sim      simCommands      `embed:""`
+	Setup    setupCommands    `embed:""`
+	Serve    serveCommands    `embed:""`
+	Collect  collectCommands  `embed:""`
+	Read     readCommands     `embed:""`
+	Admin    adminCommands    `embed:""`
+	Decide   decideCommands   `embed:""`
+	Detect   detectCommands   `embed:""`
+	Backtest backtestCommands `embed:""`
+	About    aboutCommands    `embed:""`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+
+	parsed := kong.Parse(&commands{},
+		kong.Name("quorvet"),
+		kong.Description("One replicated alert set a window, from collectors that may lie."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
+	)
+	parsed.FatalIfErrorf(parsed.Run())
+}
