@@ -1,0 +1,123 @@
+// Package client reads and operates a Quorvet cluster over its HTTPS API.
+//
+// A Client asks one aggregator at a time and moves to the others when that one
+// fails, stalls or cannot know the answer. Windows never change once decided,
+// so it does not matter which replica answers.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Config says where a cluster is, and who is asking.
+type Config struct {
+	// Addresses are the aggregators' host:port. One is enough; list all to survive failures.
+	Addresses []string
+	// CA is the cluster's ca.pem.
+	CA []byte
+	// Token is a reader's or an operator's bearer token.
+	Token string
+	// Timeout is how long one replica may stay silent, beyond any wait that
+	// was asked for, before it is given up. The default is 10 s.
+	Timeout time.Duration
+	// Logger hears of the outages that Follow and Events ride out. It may be nil.
+	Logger *slog.Logger
+	// Dial replaces the TCP dialer. It may be nil.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	addresses []string
+	token     string
+	timeout   time.Duration
+	logger    *slog.Logger
+	http      *http.Client
+	// preferred indexes the address that answered last.
+	preferred atomic.Int32
+}
+
+// New checks the configuration. It does not contact the cluster.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no aggregator address given")
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("aggregator %q is not host:port", address)
+		}
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(config.CA) {
+		return nil, errors.New("the CA holds no PEM certificate")
+	}
+	if config.Timeout == 0 {
+		config.Timeout = 10 * time.Second
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Client{
+		addresses: slices.Clone(config.Addresses),
+		token:     config.Token,
+		timeout:   config.Timeout,
+		logger:    config.Logger,
+		http:      &http.Client{Transport: newTransport(config, roots)},
+	}
+	c.preferred.Store(rand.Int32N(int32(len(c.addresses)))) // Readers spread over the replicas.
+	return c, nil
+}
+
+// Addresses lists the aggregators that the client asks.
+func (c *Client) Addresses() []string { return slices.Clone(c.addresses) }
+
+// Pin returns a client that asks only the aggregator at address. It shares c's connections.
+func (c *Client) Pin(address string) *Client {
+	return &Client{addresses: []string{address}, token: c.token, timeout: c.timeout, logger: c.logger, http: c.http}
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func newTransport(config Config, roots *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		DialContext: config.Dial,
+		TLSClientConfig: &tls.Config{
+			MinVersion: tls.VersionTLS13,
+			// The host name is not checked, so that an aggregator may be reached
+			// through a tunnel or by another name. verifyAggregator does the rest.
+			InsecureSkipVerify: true,
+			VerifyConnection:   func(s tls.ConnectionState) error { return verifyAggregator(s, roots) },
+		},
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.Timeout, PingTimeout: config.Timeout},
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 8,
+		TLSHandshakeTimeout: config.Timeout,
+		IdleConnTimeout:     time.Minute,
+	}
+}
+
+// verifyAggregator accepts a server certificate of the cluster's authority,
+// which issues those to aggregators alone.
+func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool) error {
+	intermediates := x509.NewCertPool()
+	for _, certificate := range s.PeerCertificates[1:] {
+		intermediates.AddCert(certificate)
+	}
+	if _, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates}); err != nil {
+		return fmt.Errorf("not an aggregator of this cluster: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+)
+
+// The outcomes that callers tell apart, with errors.Is.
+var (
+	// ErrNotFound means that the window is not decided yet, or that there is no such thing.
+	ErrNotFound = errors.New("not found")
+	// ErrGone means that the window is before the cluster's first, has expired or was lost.
+	ErrGone = errors.New("gone")
+	// ErrDenied means that the token is not valid, or that its role may not do this.
+	ErrDenied = errors.New("denied")
+	// ErrConflict means that the cluster's state forbids the change, or that it must be confirmed.
+	ErrConflict = errors.New("conflict")
+	// ErrUnavailable means that no replica could answer. Nothing was changed.
+	ErrUnavailable = errors.New("no aggregator can answer")
+	// ErrUncertain means that a change was sent, and may or may not have been committed.
+	ErrUncertain = errors.New("the change may or may not have been committed")
+)
+
+// Error is an aggregator's refusal. It is also the body of every answer that is not 2xx.
+type Error struct {
+	// Code is the HTTP status.
+	Code    int    `json:"-"`
+	Message string `json:"error"`
+	// Next, with ErrGone, is the first later window that can be asked for.
+	Next int64 `json:"next,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is maps the status to the package's sentinel errors.
+func (e *Error) Is(target error) bool {
+	switch e.Code {
+	case http.StatusNotFound:
+		return target == ErrNotFound
+	case http.StatusGone:
+		return target == ErrGone
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return target == ErrDenied
+	case http.StatusConflict:
+		return target == ErrConflict
+	case http.StatusServiceUnavailable:
+		return target == ErrUnavailable
+	case http.StatusGatewayTimeout:
+		return target == ErrUncertain
+	}
+	return false
+}
+
+// refused reports whether err is an answer that every replica would give.
+func refused(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Code < http.StatusInternalServerError
+}

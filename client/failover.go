@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	// hedgeAfter is how long a read waits before it asks one more replica as well.
+	// A paused replica looks just like a long poll, so only asking others bounds the delay.
+	hedgeAfter = 250 * time.Millisecond
+	// maxHedged replicas include a healthy one while a majority of five is.
+	maxHedged = 3
+	// retryAfter is the pause after every replica has failed.
+	retryAfter = 100 * time.Millisecond
+)
+
+// Raw returns the exact, uncompressed body of a GET, such as "/v1/windows/7".
+func (c *Client) Raw(ctx context.Context, path string) ([]byte, error) {
+	return c.read(ctx, path, 0)
+}
+
+// get decodes the JSON answer to a GET.
+func get[T any](ctx context.Context, c *Client, path string) (T, error) {
+	body, err := c.Raw(ctx, path)
+	return decode[T](body, err)
+}
+
+// post sends a change as JSON and decodes the answer.
+func post[T any](ctx context.Context, c *Client, path string, change any) (T, error) {
+	body, err := json.Marshal(change)
+	if err == nil {
+		body, err = c.write(ctx, request{method: http.MethodPost, path: path, body: body})
+	}
+	return decode[T](body, err)
+}
+
+func decode[T any](body []byte, err error) (T, error) {
+	var value T
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(body, &value); err != nil {
+		return value, fmt.Errorf("unreadable answer: %w", err)
+	}
+	return value, nil
+}
+
+// read returns a GET's body. If a replica dies mid-body, the next one is asked.
+func (c *Client) read(ctx context.Context, path string, wait time.Duration) ([]byte, error) {
+	var broken error
+	for range c.addresses {
+		answer, err := c.race(ctx, request{method: http.MethodGet, path: path, wait: wait})
+		if err != nil {
+			return nil, err
+		}
+		answer.patience = c.timeout
+		body, err := answer.bytes()
+		if err == nil || ctx.Err() != nil {
+			return body, err
+		}
+		broken = err
+		c.moveOn()
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, broken)
+}
+
+// moveOn prefers the next replica.
+func (c *Client) moveOn() {
+	c.preferred.Store((c.preferred.Load() + 1) % int32(len(c.addresses)))
+}
+
+// attempt is what one replica made of a request.
+type attempt struct {
+	replica int
+	answer  *response
+	err     error
+}
+
+// race asks the preferred replica, then others as it fails or dawdles, and
+// returns the first answer that settles the matter.
+func (c *Client) race(ctx context.Context, r request) (*response, error) {
+	attempts := make(chan attempt, len(c.addresses))
+	running := map[int]context.CancelFunc{}
+	defer func() { abandon(running, attempts) }()
+	var failed failures
+	hedge := time.NewTicker(hedgeAfter)
+	defer hedge.Stop()
+
+	first, asked := int(c.preferred.Load()), 0
+	for {
+		if asked < len(c.addresses) && len(running) < maxHedged {
+			replica := (first + asked) % len(c.addresses)
+			asked++
+			running[replica] = c.launch(ctx, replica, r, attempts)
+		}
+		if len(running) == 0 {
+			return nil, failed.err(ctx)
+		}
+		select {
+		case <-hedge.C:
+		case a := <-attempts:
+			delete(running, a.replica)
+			if a.err == nil || refused(a.err) {
+				c.preferred.Store(int32(a.replica))
+				return a.answer, a.err
+			}
+			failed.add(c.addresses[a.replica], a.err)
+		}
+	}
+}
+
+// launch starts an attempt, and returns the way to call it off.
+func (c *Client) launch(ctx context.Context, replica int, r request, attempts chan<- attempt) context.CancelFunc {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		answer, err := c.open(ctx, c.addresses[replica], r)
+		if err != nil {
+			cancel()
+		} else {
+			context.AfterFunc(answer.ctx, cancel)
+		}
+		attempts <- attempt{replica, answer, err}
+	}()
+	return cancel
+}
+
+// abandon calls off the attempts that lost a race.
+func abandon(running map[int]context.CancelFunc, attempts <-chan attempt) {
+	for _, cancel := range running {
+		cancel()
+	}
+	for range running {
+		if a := <-attempts; a.err == nil {
+			a.answer.Close()
+		}
+	}
+}
+
+// write sends a change to one replica after another, for as long as it is
+// certain that none has taken it.
+func (c *Client) write(ctx context.Context, r request) ([]byte, error) {
+	var failed failures
+	first := int(c.preferred.Load())
+	for i := range c.addresses {
+		replica := (first + i) % len(c.addresses)
+		answer, err := c.open(ctx, c.addresses[replica], r)
+		if err == nil {
+			c.preferred.Store(int32(replica))
+			return answer.bytes()
+		}
+		if _, answered := errors.AsType[*Error](err); errors.Is(err, ErrUncertain) || answered && !errors.Is(err, ErrUnavailable) {
+			return nil, err
+		}
+		failed.add(c.addresses[replica], err)
+	}
+	return nil, failed.err(ctx)
+}
+
+// failures says why each replica did not answer.
+type failures []string
+
+func (f *failures) add(address string, err error) { *f = append(*f, address+": "+err.Error()) }
+
+func (f failures) err(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w (%s)", ErrUnavailable, strings.Join(f, "; "))
+}
+
+// outage logs the start and the end of a spell in which no replica answers.
+type outage struct {
+	client *Client
+	since  time.Time
+}
+
+// endure pauses before the next try.
+func (o *outage) endure(ctx context.Context, err error) {
+	if o.since.IsZero() {
+		o.since = time.Now()
+		o.client.logger.Warn("the cluster is not answering; still trying", "error", err)
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryAfter):
+	}
+}
+
+func (o *outage) end() {
+	if !o.since.IsZero() {
+		o.client.logger.Info("the cluster is answering again", "after", time.Since(o.since).Round(time.Millisecond))
+		o.since = time.Time{}
+	}
+}

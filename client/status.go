@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// NoLeader is Status.Leader while there is none.
+const NoLeader = -1
+
+// Status is one aggregator's view of the cluster. A recovering aggregator gives it too.
+type Status struct {
+	Cluster string `json:"cluster"`
+	// Self is the index of the aggregator that answered.
+	Self int `json:"self"`
+	// Leader is an aggregator's index, or NoLeader.
+	Leader int    `json:"leader"`
+	Term   uint64 `json:"term"`
+	// Time is the cluster's, as a majority of voters keeps it.
+	Time     time.Time `json:"time"`
+	WindowMS int64     `json:"window_ms"`
+	LagMS    int64     `json:"lag_ms"`
+	// FirstWindow is the oldest that can be read, and LastWindow the last
+	// decided. Both are 0 until one has been decided.
+	FirstWindow int64  `json:"first_window"`
+	LastWindow  int64  `json:"last_window"`
+	Epoch       uint64 `json:"epoch"`
+	Lines       int    `json:"lines"`
+	Committees  int    `json:"committees"`
+	PerLine     int    `json:"per_line"`
+	// Collectors counts those with a seat, and CollectorsHeard those of them that reported lately.
+	Collectors      int `json:"collectors"`
+	CollectorsHeard int `json:"collectors_heard"`
+	Quarantined     int `json:"quarantined"`
+	// CaptureProbability is the chance that some committee has a lying majority
+	// if a share Compromised of the collectors, chosen blindly, lie.
+	CaptureProbability float64            `json:"capture_probability"`
+	Compromised        float64            `json:"compromised"`
+	Aggregators        []AggregatorStatus `json:"aggregators"`
+	// Warnings are sentences for an operator. They name no collector.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// AggregatorStatus is one aggregator's health. Only Index, Address and Voter
+// mean anything unless it is Reachable.
+type AggregatorStatus struct {
+	Index     int    `json:"index"`
+	Address   string `json:"address"`
+	Voter     bool   `json:"voter"`
+	Reachable bool   `json:"reachable"`
+	// Serving is false until a node that has started has caught up.
+	Serving bool   `json:"serving"`
+	Phase   string `json:"phase"`
+	// WaitingFor lists the voters whose answers its recovery still needs.
+	WaitingFor []int `json:"waiting_for,omitempty"`
+	// Applied is its position in the log.
+	Applied    uint64 `json:"applied"`
+	LastWindow int64  `json:"last_window"`
+	// Links counts the collectors that are connected to it.
+	Links int `json:"links"`
+	// ClockOffsetMS is its own clock less the cluster's.
+	ClockOffsetMS int64  `json:"clock_offset_ms"`
+	Version       string `json:"version,omitempty"`
+}
+
+// Status asks any aggregator for its view.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "/v1/status")
+}
+
+// Vouch tells one recovering aggregator that its disk is not an old copy, so
+// that the survivors can recover without a voter that will never return.
+// Vouching for a restored disk can lose decided windows. It needs an operator.
+func (c *Client) Vouch(ctx context.Context, address string) error {
+	_, err := post[struct{}](ctx, c.Pin(address), "/v1/vouch", struct{}{})
+	return err
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+)
+
+// WindowStatus says whether a window met its deadline.
+type WindowStatus string
+
+const (
+	// Published windows were committed within 15 s of their close.
+	Published WindowStatus = "published"
+	// Deferred windows were not. They carry whatever alerts the surviving reports gave.
+	Deferred WindowStatus = "deferred"
+)
+
+// Summary is a window without its alerts.
+type Summary struct {
+	// Number is the window's start in Unix milliseconds, divided by its length.
+	Number     int64        `json:"window"`
+	Start      time.Time    `json:"start"`
+	End        time.Time    `json:"end"`
+	Status     WindowStatus `json:"status"`
+	Epoch      uint64       `json:"epoch"`
+	AlertCount int          `json:"alert_count"`
+	// BlindLines had fewer verdicts than an alert needs: nothing is known of them.
+	BlindLines int `json:"blind_lines"`
+	// DegradedLines lacked a third or more of their verdicts.
+	DegradedLines int `json:"degraded_lines"`
+	// LatencyMS runs from the window's close to the commit of its alerts.
+	LatencyMS int64 `json:"latency_ms"`
+	// Previous is the digest of the window before, in hex.
+	Previous string `json:"previous"`
+	Digest   string `json:"digest"`
+}
+
+// Window is one decided alert set. It never changes.
+type Window struct {
+	Summary
+	// Alerts are in order of ID.
+	Alerts []Alert `json:"alerts"`
+}
+
+// Alert is a line that a window found faulty.
+type Alert struct {
+	Line string `json:"line"`
+	// ID is the line's number in the inventory, which is never reused.
+	ID uint32 `json:"id"`
+	// E is the merged e-value: the larger, the stronger the evidence.
+	E float64 `json:"e"`
+}
+
+// BlindLines lists the lines of which a window knows nothing.
+type BlindLines struct {
+	Window int64    `json:"window"`
+	Lines  []string `json:"lines"`
+	// IDs go with Lines, and ascend.
+	IDs []uint32 `json:"ids"`
+}
+
+// FromLatest makes Follow begin with the last decided window.
+const FromLatest int64 = -1
+
+// followWait is the length of Follow's long polls.
+const followWait = 20 * time.Second
+
+// Window returns a decided window, or ErrNotFound if it is not decided yet.
+func (c *Client) Window(ctx context.Context, number int64) (*Window, error) {
+	return c.window(ctx, fmt.Sprint(number), 0)
+}
+
+// Await is Window, but waits up to wait (a minute at most) for the decision.
+func (c *Client) Await(ctx context.Context, number int64, wait time.Duration) (*Window, error) {
+	return c.window(ctx, fmt.Sprint(number), wait)
+}
+
+// Latest returns the last decided window. It never goes backwards, whichever replica answers.
+func (c *Client) Latest(ctx context.Context) (*Window, error) {
+	return c.window(ctx, "latest", 0)
+}
+
+func (c *Client) window(ctx context.Context, name string, wait time.Duration) (*Window, error) {
+	path := "/v1/windows/" + name
+	if wait > 0 {
+		path += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
+	}
+	body, err := c.read(ctx, path, wait)
+	if err != nil {
+		return nil, err
+	}
+	return parseWindow(body)
+}
+
+// Blind returns a window's blind lines.
+func (c *Client) Blind(ctx context.Context, number int64) (BlindLines, error) {
+	return get[BlindLines](ctx, c, fmt.Sprintf("/v1/windows/%d/blind", number))
+}
+
+// Follow yields each window from the given one on, in order, as soon as it is
+// decided. It rides out failovers and outages, and ends when ctx does.
+//
+// Windows that are gone yield one ErrGone, and the sequence goes on after them
+// if the caller does. Any other error is the last thing yielded.
+func (c *Client) Follow(ctx context.Context, from int64) iter.Seq2[*Window, error] {
+	return func(yield func(*Window, error) bool) {
+		down := outage{client: c}
+		for next := from; ctx.Err() == nil; {
+			name := fmt.Sprint(next)
+			if next == FromLatest {
+				name = "latest"
+			}
+			window, err := c.window(ctx, name, followWait)
+			refusal, _ := errors.AsType[*Error](err)
+			switch {
+			case ctx.Err() != nil:
+				return
+			case errors.Is(err, ErrUnavailable):
+				down.endure(ctx, err)
+				continue
+			case errors.Is(err, ErrNotFound):
+				continue
+			case errors.Is(err, ErrGone) && refusal.Next > next:
+				next = refusal.Next
+			case err != nil:
+				yield(nil, err)
+				return
+			default:
+				next = window.Number + 1
+			}
+			down.end()
+			if !yield(window, err) {
+				return
+			}
+		}
+	}
+}
