@@ -1,0 +1,199 @@
+package placement
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// An encoded epoch is epochMagic, a version byte and one zstd frame of:
+//
+//	header  a length, then the Epoch as JSON
+//	places  a count, then each place's region, node and port, each after its length
+//	names   a count, a byte with each name's length, then all their text
+//	placeOf each line's place, as a signed step from the line before
+//	homes   each line's committee plus one, or 0 if it is retired
+//
+// Numbers are varints.
+const (
+	epochMagic   = "QVEP"
+	epochVersion = 1
+)
+
+// MarshalBinary encodes the epoch with its whole inventory.
+func (e *Epoch) MarshalBinary() ([]byte, error) {
+	header, err := json.Marshal(e)
+	if err != nil {
+		return nil, err
+	}
+	v := e.Inventory
+	body := appendText(make([]byte, 0, len(header)+len(v.names.text)+6*v.Len()), string(header))
+	body = binary.AppendUvarint(body, uint64(len(v.places)))
+	for _, place := range v.places {
+		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
+	}
+	body = binary.AppendUvarint(body, uint64(v.Len()))
+	for id := range uint32(v.Len()) {
+		body = append(body, byte(len(v.Name(id))))
+	}
+	body = append(body, v.names.text...)
+	var previous int64
+	for _, place := range v.placeOf {
+		body = binary.AppendVarint(body, int64(place)-previous)
+		previous = int64(place)
+	}
+	for _, home := range e.homes() {
+		body = binary.AppendUvarint(body, uint64(home+1))
+	}
+
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	return packer.EncodeAll(body, append([]byte(epochMagic), epochVersion)), nil
+}
+
+func appendText(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// UnmarshalEpoch decodes an epoch, and checks that it is consistent.
+func UnmarshalEpoch(data []byte) (*Epoch, error) {
+	data, ok := bytes.CutPrefix(data, []byte(epochMagic))
+	if !ok || len(data) == 0 {
+		return nil, errors.New("not an encoded epoch")
+	}
+	if data[0] != epochVersion {
+		return nil, fmt.Errorf("the epoch has format version %d, and this build reads only %d", data[0], epochVersion)
+	}
+	e, err := decodeEpoch(data[1:])
+	if err != nil {
+		return nil, fmt.Errorf("damaged epoch: %w", err)
+	}
+	return e, nil
+}
+
+func decodeEpoch(packed []byte) (*Epoch, error) {
+	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4<<30))
+	if err != nil {
+		return nil, err
+	}
+	defer unpacker.Close()
+	body, err := unpacker.DecodeAll(packed, nil)
+	if err != nil {
+		return nil, err
+	}
+	d, e := &decoder{rest: body}, &Epoch{}
+	if err := json.Unmarshal(d.take(d.count()), e); err != nil {
+		return nil, err
+	}
+	v := &Inventory{places: make([]Place, d.count())}
+	for i := range v.places {
+		v.places[i] = Place{Region: d.text(), Node: d.text(), Port: d.text()}
+	}
+	v.names = d.names()
+	v.placeOf = d.steps(v.Len(), len(v.places))
+	v.active = make([]bool, v.Len())
+	homes := make([]uint32, v.Len())
+	for id := range homes {
+		homes[id] = uint32(d.number(len(e.Committees))) - 1
+		v.active[id] = homes[id] != nowhere
+	}
+	if d.failed || len(d.rest) > 0 {
+		return nil, errors.New("the inventory is malformed")
+	}
+	v.summarise()
+	e.Inventory = v
+	e.setLines(homes)
+	return e, e.check()
+}
+
+// check verifies what the rest of the program assumes about an epoch.
+func (e *Epoch) check() error {
+	if e.Rule.Lines != e.Inventory.Count() {
+		return fmt.Errorf("the rule is for %d lines, and the inventory has %d", e.Rule.Lines, e.Inventory.Count())
+	}
+	seated := make([]bool, len(e.Collectors))
+	for c, committee := range e.Committees {
+		if len(committee.Members) != e.Rule.PerLine || e.Rule.PerLine > MaxPerLine {
+			return fmt.Errorf("committee %d has %d seats", c, len(committee.Members))
+		}
+		machines := map[string]bool{}
+		for _, id := range committee.Members {
+			if int(id) >= len(seated) || seated[id] {
+				return fmt.Errorf("committee %d has an unknown or repeated member", c)
+			}
+			seated[id] = true
+			if member := e.Collectors[id]; !member.Retired {
+				if machines[member.machine()] {
+					return fmt.Errorf("committee %d has two members on host %q", c, member.Host)
+				}
+				machines[member.machine()] = true
+			}
+		}
+	}
+	return nil
+}
+
+// decoder reads a body. After a failure it returns zeros.
+type decoder struct {
+	rest   []byte
+	failed bool
+}
+
+func (d *decoder) fail() { d.rest, d.failed = nil, true }
+
+// number reads a value from 0 to limit.
+func (d *decoder) number(limit int) int {
+	value, n := binary.Uvarint(d.rest)
+	if n <= 0 || value > uint64(limit) {
+		d.fail()
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return int(value)
+}
+
+// count reads a number of items, each of which takes at least a byte.
+func (d *decoder) count() int { return d.number(len(d.rest)) }
+
+func (d *decoder) take(n int) []byte {
+	if n > len(d.rest) {
+		d.fail()
+		return nil
+	}
+	taken := d.rest[:n]
+	d.rest = d.rest[n:]
+	return taken
+}
+
+func (d *decoder) text() string { return string(d.take(d.count())) }
+
+func (d *decoder) names() nameList {
+	lengths := d.take(d.count())
+	ends, end := make([]uint32, len(lengths)), 0
+	for id, length := range lengths {
+		end += int(length)
+		ends[id] = uint32(end)
+	}
+	return nameList{text: bytes.Clone(d.take(end)), ends: ends}
+}
+
+// steps reads n values below limit, each stored as a step from the last.
+func (d *decoder) steps(n, limit int) []uint32 {
+	values := make([]uint32, n)
+	var value int64
+	for i := range values {
+		step, size := binary.Varint(d.rest)
+		if value += step; size <= 0 || value < 0 || value >= int64(limit) {
+			d.fail()
+			break
+		}
+		values[i], d.rest = uint32(value), d.rest[size:]
+	}
+	return values
+}

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+)
+
+// Collector is one enrolled collector. Its id is its index in an epoch's
+// list, and neither the id nor the name is ever given to another.
+type Collector struct {
+	Name    string `json:"name"`
+	Host    string `json:"host,omitempty"` // empty: a machine of its own
+	Retired bool   `json:"retired,omitempty"`
+}
+
+// machine names what an attacker must take over to control c.
+func (c Collector) machine() string {
+	if c.Host == "" {
+		return "\x00" + c.Name // No host's name has a control character.
+	}
+	return c.Host
+}
+
+// Committee is a set of collectors, all on different hosts, that watch the
+// same lines.
+type Committee struct {
+	// Members gives the collector in each seat. The seat of a retired
+	// collector is vacant.
+	Members []uint32 `json:"members"`
+	// Lines gives the line id at each position, ascending. It may be empty.
+	Lines []uint32 `json:"-"`
+}
+
+// Epoch fixes everything that deciding a window depends on. It must not be
+// changed once it is in use.
+type Epoch struct {
+	Number     uint64          `json:"number"`
+	Inventory  *Inventory      `json:"-"`
+	Collectors []Collector     `json:"collectors"`
+	Committees []Committee     `json:"committees"`
+	Rule       evidence.Params `json:"rule"`
+
+	seatsOnce sync.Once
+	seats     []slot // by collector
+	ids       map[string]uint32
+
+	linesOnce sync.Once
+	positions []slot // by line
+}
+
+// slot is a seat or a position in a committee.
+type slot struct {
+	committee, index uint32
+	taken            bool
+}
+
+func (e *Epoch) indexSeats() {
+	e.seats = make([]slot, len(e.Collectors))
+	for c, committee := range e.Committees {
+		for seat, id := range committee.Members {
+			e.seats[id] = slot{uint32(c), uint32(seat), !e.Collectors[id].Retired}
+		}
+	}
+	e.ids = make(map[string]uint32, len(e.Collectors))
+	for id, collector := range e.Collectors {
+		if !collector.Retired {
+			e.ids[collector.Name] = uint32(id)
+		}
+	}
+}
+
+// Seat returns where a collector sits. A spare or retired one has no seat.
+func (e *Epoch) Seat(collector uint32) (committee, seat int, ok bool) {
+	e.seatsOnce.Do(e.indexSeats)
+	if int(collector) >= len(e.seats) {
+		return 0, 0, false
+	}
+	s := e.seats[collector]
+	return int(s.committee), int(s.index), s.taken
+}
+
+// CollectorID returns the id of an enrolled collector that is not retired.
+func (e *Epoch) CollectorID(name string) (uint32, bool) {
+	e.seatsOnce.Do(e.indexSeats)
+	id, ok := e.ids[name]
+	return id, ok
+}
+
+func (e *Epoch) indexLines() {
+	e.positions = make([]slot, e.Inventory.Len())
+	for c, committee := range e.Committees {
+		for position, id := range committee.Lines {
+			e.positions[id] = slot{uint32(c), uint32(position), true}
+		}
+	}
+}
+
+// Position returns the committee that watches a line, and the line's place in
+// its list. A retired line has none.
+func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
+	e.linesOnce.Do(e.indexLines)
+	if int(line) >= len(e.positions) {
+		return 0, 0, false
+	}
+	s := e.positions[line]
+	return int(s.committee), s.index, s.taken
+}

@@ -1,0 +1,133 @@
+// Package placement says which collectors watch which lines: the inventory,
+// the committees, the size that keeps them safe, and how they change.
+package placement
+
+import "sync"
+
+// Level is a tier of the topology.
+type Level int
+
+// The levels, from the smallest group to the largest.
+const (
+	Port Level = iota
+	Node
+	Region
+	levels
+)
+
+func (l Level) String() string { return [levels]string{"port", "node", "region"}[l] }
+
+// GroupID numbers the groups of one level from 0. A group keeps its id in
+// every later inventory.
+type GroupID uint32
+
+const noGroup = ^GroupID(0)
+
+// Place is where a line hangs in the topology. Any part may be empty.
+type Place struct{ Region, Node, Port string }
+
+// upTo returns the place of p's group at a level, and whether p has one.
+func (p Place) upTo(level Level) (Place, bool) {
+	switch level {
+	case Region:
+		return Place{Region: p.Region}, p.Region != ""
+	case Node:
+		return Place{Region: p.Region, Node: p.Node}, p.Node != ""
+	default:
+		return p, p.Port != ""
+	}
+}
+
+type group struct {
+	place uint32 // any place inside the group
+	size  int    // active lines
+}
+
+// Inventory is an immutable registry of lines. Each inventory extends the one
+// before it: an id is never reused or renamed, and a retired line keeps its
+// name, so that old windows can be read with the newest inventory.
+type Inventory struct {
+	names   nameList
+	active  []bool
+	placeOf []uint32 // by line, an index into places
+	places  []Place
+
+	count    int
+	groupsOf [][levels]GroupID // by place
+	groups   [levels][]group
+
+	indexOnce sync.Once
+	index     nameIndex
+}
+
+// summarise derives the counts and groups from the lines and places.
+func (v *Inventory) summarise() {
+	sizes := make([]int, len(v.places))
+	for id, active := range v.active {
+		if active {
+			v.count++
+			sizes[v.placeOf[id]]++
+		}
+	}
+	v.groupsOf = make([][levels]GroupID, len(v.places))
+	for level := range levels {
+		ids := map[Place]GroupID{}
+		for i, place := range v.places {
+			prefix, ok := place.upTo(level)
+			if !ok {
+				v.groupsOf[i][level] = noGroup
+				continue
+			}
+			id, known := ids[prefix]
+			if !known {
+				id = GroupID(len(ids))
+				ids[prefix] = id
+				v.groups[level] = append(v.groups[level], group{place: uint32(i)})
+			}
+			v.groupsOf[i][level] = id
+			v.groups[level][id].size += sizes[i]
+		}
+	}
+}
+
+// Len returns the number of ids ever issued.
+func (v *Inventory) Len() int { return v.names.len() }
+
+// Count returns the number of active lines.
+func (v *Inventory) Count() int { return v.count }
+
+// Active reports whether id has been issued and not retired.
+func (v *Inventory) Active(id uint32) bool { return int(id) < len(v.active) && v.active[id] }
+
+// Name returns the name of an issued id, without allocating.
+func (v *Inventory) Name(id uint32) string { return v.names.at(id) }
+
+// Lookup returns the latest id issued for name, which is the active one if
+// there is one. The first call builds the index.
+func (v *Inventory) Lookup(name string) (uint32, bool) {
+	v.indexOnce.Do(func() { v.index = indexNames(&v.names) })
+	return v.index.find(&v.names, name)
+}
+
+// Place returns where an issued line is, or last was.
+func (v *Inventory) Place(id uint32) Place { return v.places[v.placeOf[id]] }
+
+// Group returns the line's group at a level, if the inventory names one.
+func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {
+	g := v.groupsOf[v.placeOf[id]][level]
+	return g, g != noGroup
+}
+
+// GroupPath returns a group's names from the region down to its own level:
+// one for a region, two for a node, three for a port. A level that the
+// inventory leaves out is an empty string.
+func (v *Inventory) GroupPath(level Level, id GroupID) []string {
+	p := v.places[v.groups[level][id].place]
+	return []string{p.Region, p.Node, p.Port}[:levels-level]
+}
+
+// GroupSize returns the number of active lines in a group.
+func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.groups[level][id].size }
+
+// Groups returns the number of group ids at a level.
+func (v *Inventory) Groups(level Level) int { return len(v.groups[level]) }
