@@ -3,7 +3,6 @@ package client
 import (
 	"encoding/json"
 	"fmt"
-	"strconv"
 	"strings"
 	"unsafe"
 )
@@ -44,28 +43,18 @@ func parseCanonical(body string) (*Window, bool) {
 	return window, rest == "]}\n"
 }
 
-// parseAlert reads `"NAME","id":N,"e":X}`, and returns what follows.
+// parseAlert reads `"NAME","e":N}`, and returns what follows.
 func parseAlert(s string) (alert Alert, rest string, ok bool) {
 	if alert.Line, s, ok = parseString(s); !ok {
 		return alert, "", false
 	}
-	if s, ok = strings.CutPrefix(s, `,"id":`); !ok {
+	if s, ok = strings.CutPrefix(s, `,"e":`); !ok {
 		return alert, "", false
 	}
-	id, digits := parseDigits(s)
-	if s, ok = strings.CutPrefix(s[digits:], `,"e":`); !ok || digits == 0 || id != uint64(uint32(id)) {
-		return alert, "", false
-	}
-	alert.ID = uint32(id)
-	whole, digits := parseDigits(s)
-	if digits > 0 && strings.HasPrefix(s[digits:], "}") {
-		alert.E = float64(whole)
-		return alert, s[digits+1:], true
-	}
-	number, rest, ok := strings.Cut(s, "}")
-	e, err := strconv.ParseFloat(number, 64)
+	e, digits := parseDigits(s)
 	alert.E = e
-	return alert, rest, ok && digits > 0 && err == nil
+	rest, ok = strings.CutPrefix(s[digits:], "}")
+	return alert, rest, ok && digits > 0
 }
 
 // parseString reads the JSON string that s begins with.

@@ -41,25 +41,23 @@ type Summary struct {
 // Window is one decided alert set. It never changes.
 type Window struct {
 	Summary
-	// Alerts are in order of ID.
+	// Alerts are in the inventory's order.
 	Alerts []Alert `json:"alerts"`
 }
 
 // Alert is a line that a window found faulty.
 type Alert struct {
 	Line string `json:"line"`
-	// ID is the line's number in the inventory, which is never reused.
-	ID uint32 `json:"id"`
-	// E is the merged e-value: the larger, the stronger the evidence.
-	E float64 `json:"e"`
+	// E is the merged e-value, rounded down: the larger, the stronger the evidence.
+	E uint64 `json:"e"`
 }
 
 // BlindLines lists the lines of which a window knows nothing.
 type BlindLines struct {
-	Window int64    `json:"window"`
-	Lines  []string `json:"lines"`
-	// IDs go with Lines, and ascend.
-	IDs []uint32 `json:"ids"`
+	Window int64 `json:"window"`
+	// All says that Lines is the whole inventory.
+	All   bool     `json:"all"`
+	Lines []string `json:"lines"`
 }
 
 // FromLatest makes Follow begin with the last decided window.
