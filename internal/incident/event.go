@@ -1,0 +1,36 @@
+package incident
+
+import "time"
+
+// EventType names something that happened to an incident or a silence.
+type EventType string
+
+const (
+	EventOpened     EventType = "opened"
+	EventGrew       EventType = "grew" // markedly more lines, or a wider scope
+	EventEscalated  EventType = "escalated"
+	EventRecovering EventType = "recovering"
+	EventRelapsed   EventType = "relapsed"
+	EventFlapping   EventType = "flapping"
+	EventResolved   EventType = "resolved"
+	EventMerged     EventType = "merged"
+
+	EventAcknowledged EventType = "acknowledged"
+	EventNoted        EventType = "noted"
+	EventSilenced     EventType = "silenced"
+	EventUnsilenced   EventType = "unsilenced"
+)
+
+// Event is one entry of the history that all replicas share.
+type Event struct {
+	Seq      uint64    `json:"seq"` // from 1, without gaps
+	Type     EventType `json:"type"`
+	At       time.Time `json:"at"`
+	Window   int64     `json:"window,omitempty"`   // the window that caused it, unless a person did
+	Incident ID        `json:"incident,omitempty"` // 0 for the events of silences
+	Silence  uint64    `json:"silence,omitempty"`
+	Severity Severity  `json:"severity,omitempty"`
+	Lines    int       `json:"lines,omitempty"`
+	By       string    `json:"by,omitempty"`
+	Text     string    `json:"text"` // the incident's title, the note, or the silence's reason
+}
