@@ -1,0 +1,106 @@
+// Package lineset encodes ascending sets of line ids or positions.
+//
+// A set is its size followed by its runs of consecutive ids. A run is the
+// varint gap<<1|long, where gap counts the ids skipped since the last run; a
+// long run is followed by its length less two. Scattered ids cost a byte or
+// two each, and a storm or a flood a few bytes in all.
+package lineset
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// ErrMalformed reports bytes that are not a set of ids under the given limit.
+var ErrMalformed = errors.New("malformed line set, or a line out of range")
+
+// Append encodes ids, which must be strictly ascending.
+func Append(dst []byte, ids []uint32) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ids)))
+	next := uint64(0)
+	for len(ids) > 0 {
+		run := 1
+		for run < len(ids) && ids[run] == ids[run-1]+1 {
+			run++
+		}
+		gap := uint64(ids[0]) - next
+		if run == 1 {
+			dst = binary.AppendUvarint(dst, gap<<1)
+		} else {
+			dst = binary.AppendUvarint(dst, gap<<1|1)
+			dst = binary.AppendUvarint(dst, uint64(run-2))
+		}
+		next += gap + uint64(run)
+		ids = ids[run:]
+	}
+	return dst
+}
+
+// Decode reads one set of ids below limit, reusing buf, and returns the bytes
+// that follow it. It never allocates more than limit ids.
+func Decode(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error) {
+	end := uint64(limit)
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size > end {
+		return nil, nil, ErrMalformed
+	}
+	data = data[n:]
+	ids = slices.Grow(buf[:0], int(size))[:size]
+	next := uint64(0)
+	for left := ids; len(left) > 0; {
+		head, n := binary.Uvarint(data)
+		if n <= 0 || head>>1 >= end {
+			return nil, nil, ErrMalformed
+		}
+		data = data[n:]
+		next += head >> 1
+		run := uint64(1)
+		if head&1 == 1 {
+			extra, n := binary.Uvarint(data)
+			if n <= 0 || extra > end {
+				return nil, nil, ErrMalformed
+			}
+			data, run = data[n:], extra+2
+		}
+		if run > uint64(len(left)) || next+run > end {
+			return nil, nil, ErrMalformed
+		}
+		for i := range left[:run] {
+			left[i] = uint32(next) + uint32(i)
+		}
+		left, next = left[run:], next+run
+	}
+	return ids, data, nil
+}
+
+// Xor returns the ids that are in exactly one of two ascending sets.
+func Xor(a, b []uint32) []uint32 {
+	var out []uint32
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] < b[0]:
+			out, a = append(out, a[0]), a[1:]
+		case a[0] > b[0]:
+			out, b = append(out, b[0]), b[1:]
+		default:
+			a, b = a[1:], b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
+}
+
+// Disjoint reports whether two ascending sets share no id.
+func Disjoint(a, b []uint32) bool {
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] < b[0]:
+			a = a[1:]
+		case a[0] > b[0]:
+			b = b[1:]
+		default:
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// Owners is how many aggregators a collector sends each report to.
+const Owners = 3
+
+// Duty is what one collector does during one epoch. A spare has no lines and sends no reports.
+type Duty struct {
+	Epoch uint64 `json:"epoch"`
+	// FirstWindow is 0 for an epoch that is announced, so that collectors can
+	// warm up on its lines, but not yet scheduled.
+	FirstWindow int64 `json:"first_window,omitempty"`
+	// Cut is the largest p-value worth reporting.
+	Cut float64 `json:"cut"`
+	// Lines are the collector's lines. A binary report names them by position.
+	Lines []string `json:"lines"`
+	// Aggregators lists every aggregator's address, in order of preference.
+	Aggregators []string `json:"aggregators"`
+}
+
+// Assignment is the answer to GET /v1/assignment, and the body of a KindAssignment frame.
+type Assignment struct {
+	Duty
+	WindowMS int64 `json:"window_ms"`
+	LagMS    int64 `json:"lag_ms"`
+	// Decided is the last decided window. Frames leave it to Status.
+	Decided int64 `json:"decided"`
+	// Revision grows whenever any assignment may have changed.
+	Revision uint64 `json:"revision"`
+	Next     *Duty  `json:"next,omitempty"`
+}
+
+// Schedule returns the cluster's schedule.
+func (a *Assignment) Schedule() Schedule {
+	return Schedule{Window: time.Duration(a.WindowMS) * time.Millisecond, Lag: time.Duration(a.LagMS) * time.Millisecond}
+}
+
+// For returns the duty that holds for a window.
+func (a *Assignment) For(window int64) *Duty {
+	if a.Next != nil && a.Next.FirstWindow != 0 && window >= a.Next.FirstWindow {
+		return a.Next
+	}
+	return &a.Duty
+}
+
+// The constructors fail only on a bad option.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<16))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(1<<30))
+)
+
+// EncodeAssignment returns the body of a KindAssignment frame: compressed JSON.
+func EncodeAssignment(a *Assignment) ([]byte, error) {
+	text, err := json.Marshal(a)
+	if err != nil {
+		return nil, err
+	}
+	return compressor.EncodeAll(text, nil), nil
+}
+
+// DecodeAssignment reads the body of a KindAssignment frame. All members of a
+// committee get the same bytes.
+func DecodeAssignment(body []byte) (*Assignment, error) {
+	text, err := decompressor.DecodeAll(body, nil)
+	if err != nil {
+		return nil, fmt.Errorf("assignment: %w", err)
+	}
+	var a Assignment
+	if err := json.Unmarshal(text, &a); err != nil {
+		return nil, fmt.Errorf("assignment: %w", err)
+	}
+	return &a, nil
+}

@@ -1,0 +1,42 @@
+// Package wire defines what crosses the network: assignments, reports, the
+// frames that carry them, and the record of a decided window.
+package wire
+
+import "time"
+
+const (
+	// Deadline is how long after its close a window may be committed and still be called published.
+	Deadline = 15 * time.Second
+	// Cutoff is how long after its close a window waits for reports, at most.
+	// The rest of the Deadline is left for a failover.
+	Cutoff = 10 * time.Second
+)
+
+// Schedule divides time into numbered windows. Window is a whole number of milliseconds.
+type Schedule struct {
+	Window time.Duration `json:"window_ns"`
+	// Lag is the time that feeds are given to deliver a window's samples after its end.
+	Lag time.Duration `json:"lag_ns"`
+}
+
+// At returns the window that contains t.
+func (s Schedule) At(t time.Time) int64 { return t.UnixMilli() / s.Window.Milliseconds() }
+
+// Start returns a window's first instant, in UTC.
+func (s Schedule) Start(window int64) time.Time {
+	return time.UnixMilli(window * s.Window.Milliseconds()).UTC()
+}
+
+// End returns the first instant after a window.
+func (s Schedule) End(window int64) time.Time { return s.Start(window + 1) }
+
+// Close returns when a window's reports are due.
+func (s Schedule) Close(window int64) time.Time { return s.End(window).Add(s.Lag) }
+
+// LastClosed returns the latest window that has closed at t.
+func (s Schedule) LastClosed(t time.Time) int64 { return s.At(t.Add(-s.Lag)) - 1 }
+
+// Horizon is how many undecided windows keep their reports during an outage:
+// 90 windows, or five minutes if that is more. Older windows are deferred with
+// every line blind.
+func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
