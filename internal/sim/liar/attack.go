@@ -1,0 +1,154 @@
+// Package liar holds the simulator's dishonest collectors: which collectors
+// are taken over, and what they then say, to whom and when.
+package liar
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/chance"
+	"github.com/quorvet/quorvet/internal/sim/world"
+)
+
+// An Attack is a way to lie.
+type Attack string
+
+// The attacks.
+const (
+	// None tells the truth.
+	None Attack = "none"
+	// Flood reports p=0 for every line.
+	Flood Attack = "flood"
+	// Hide reports p=1 for every line.
+	Hide Attack = "hide"
+	// Withhold never reports.
+	Withhold Attack = "withhold"
+	// Invert reports p=0 for normal lines and p=1 for faulty ones.
+	Invert Attack = "invert"
+	// Late floods just before or just after the cutoff.
+	Late Attack = "late"
+	// TwoFaced floods one aggregator and hides everything from the others.
+	TwoFaced Attack = "two-faced"
+	// Creep is honest, except that all liars put the same few lines just
+	// under the cut, window after window.
+	Creep Attack = "creep"
+	// Sleeper is honest, except that all liars invert together for 5 windows in 25.
+	Sleeper Attack = "sleeper"
+	// AllKnowing inverts, but backs as many faults as makes the FDP largest.
+	AllKnowing Attack = "all-knowing"
+	// Mixed gives each liar one of the attacks that need no Oracle.
+	Mixed Attack = "mixed"
+)
+
+// Attacks lists every attack.
+func Attacks() []Attack {
+	return append(mixture(), AllKnowing, Mixed, None)
+}
+
+func mixture() []Attack {
+	return []Attack{Flood, Hide, Withhold, Invert, Late, TwoFaced, Creep, Sleeper}
+}
+
+// ParseAttack returns the attack with a name.
+func ParseAttack(name string) (Attack, error) {
+	if !slices.Contains(Attacks(), Attack(name)) {
+		return "", fmt.Errorf("unknown attack %q: choose from %v", name, Attacks())
+	}
+	return Attack(name), nil
+}
+
+const (
+	zero       = ^evidence.P(0) // p=0
+	creepShare = 0.02
+	lateSpread = 400 * time.Millisecond
+)
+
+// A Move is what one collector does in one window.
+type Move struct {
+	// Report is nil if the collector stays silent.
+	Report *evidence.Report
+	// Other, if set, goes to every aggregator but the collector's first.
+	Other *evidence.Report
+	// Delay is how long after the window's close the collector sends.
+	Delay time.Duration
+}
+
+// A Gang is the plan that all liars share.
+type Gang struct {
+	Attack Attack
+	Seed   uint64
+	// Cutoff is how long after a close the aggregators stop waiting.
+	Cutoff time.Duration
+	// Oracle is needed only by AllKnowing.
+	Oracle *Oracle
+}
+
+// Role returns the attack that one liar makes, which is never Mixed.
+func (g Gang) Role(collector uint32) Attack {
+	if g.Attack != Mixed {
+		return g.Attack
+	}
+	roles := mixture()
+	return roles[g.key("role").At(uint64(collector)).Below(len(roles))]
+}
+
+// Play returns a liar's move in a window of its committee.
+func (g Gang) Play(c *world.Committee, collector uint32) Move {
+	window := c.Window.Number
+	switch g.Role(collector) {
+	case Flood:
+		return Move{Report: floodExcept(c, nil)}
+	case Hide:
+		return Move{Report: &evidence.Report{}}
+	case Withhold:
+		return Move{}
+	case Invert:
+		return Move{Report: floodExcept(c, c.Faulty)}
+	case Late:
+		offset := g.key("late").At(uint64(window)).At(uint64(collector)).Uniform() - 0.5
+		return Move{Report: floodExcept(c, nil), Delay: g.Cutoff + time.Duration(offset*float64(lateSpread))}
+	case TwoFaced:
+		return Move{Report: floodExcept(c, nil), Other: &evidence.Report{}}
+	case Creep:
+		return Move{Report: g.creep(c, collector)}
+	case Sleeper:
+		if window%25 >= 20 {
+			return Move{Report: floodExcept(c, c.Faulty)}
+		}
+	case AllKnowing:
+		return Move{Report: floodExcept(c, g.Oracle.Hidden(c))}
+	}
+	return Move{Report: c.Honest(collector)}
+}
+
+func (g Gang) key(label string) chance.Key { return chance.Key(g.Seed).Named(label) }
+
+// floodExcept reports p=1 at the hidden positions, which ascend, and p=0 elsewhere.
+func floodExcept(c *world.Committee, hidden []uint32) *evidence.Report {
+	lines := make([]uint32, 0, len(c.Lines)-len(hidden))
+	for position := range uint32(len(c.Lines)) {
+		if len(hidden) > 0 && hidden[0] == position {
+			hidden = hidden[1:]
+		} else {
+			lines = append(lines, position)
+		}
+	}
+	return &evidence.Report{Lines: lines, P: slices.Repeat([]evidence.P{zero}, len(lines))}
+}
+
+func (g Gang) creep(c *world.Committee, collector uint32) *evidence.Report {
+	report := c.Honest(collector)
+	if len(c.Lines) == 0 {
+		return report
+	}
+	for target := range g.key("creep").At(uint64(c.Lines[0])).Sample(len(c.Lines), creepShare) {
+		_, off := slices.BinarySearch(c.Off, uint32(target))
+		if at, listed := slices.BinarySearch(report.Lines, uint32(target)); !listed && !off {
+			report.Lines = slices.Insert(report.Lines, at, uint32(target))
+			report.P = slices.Insert(report.P, at, c.Window.Cut()+1)
+		}
+	}
+	return report
+}

@@ -1,0 +1,134 @@
+// Package world is the simulator's ground truth: which lines are faulty in
+// each window, and the p-values that honest collectors find. All of it follows
+// from a seed, so any process can recompute any window, in any order.
+package world
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/sim/chance"
+)
+
+// The topology of a synthetic inventory: consecutive lines share a port, and
+// consecutive ports a node.
+const (
+	PortLines = 48
+	NodeLines = 20 * PortLines
+)
+
+// Noise says how honest collectors' errors depend on each other. Under each
+// kind, every honest p-value of a normal line is exactly uniform.
+type Noise string
+
+// The kinds of noise.
+const (
+	// Independent errors share nothing, whatever Rho is.
+	Independent Noise = "independent"
+	// WithinLine errors have correlation Rho between the collectors of a line.
+	WithinLine Noise = "line"
+	// AcrossPort errors have correlation Rho between all the collectors of all
+	// the lines of a port.
+	AcrossPort Noise = "port"
+	// Negative errors have correlation -Rho between neighbouring lines, and
+	// between a line's odd and even collectors.
+	Negative Noise = "negative"
+)
+
+// Noises lists every kind of noise.
+func Noises() []Noise { return []Noise{Independent, WithinLine, AcrossPort, Negative} }
+
+// Config describes a world. Start from Default.
+type Config struct {
+	Seed  uint64
+	Lines int
+	Noise Noise
+	Rho   float64
+
+	// Faults is roughly how many lines are faulty in an average window,
+	// leaving out storms and Broken lines.
+	Faults float64
+	// Spell is the length of a cycle, in windows. No fault outlasts its cycle,
+	// and the last tenth of each cycle has none.
+	Spell int
+	// In each window whose number StormEvery divides, StormShare of all lines
+	// have a clear fault. Zero means no storms.
+	StormEvery int
+	StormShare float64
+	// Broken is the share of lines that have a clear fault in every window.
+	Broken float64
+	// Off is the share of lines that never have data, and so never a fault.
+	Off float64
+}
+
+// Default returns a world of so many lines with uneven faults on a thousandth
+// of them, more in a small world, and a correlation of 0.9 within each line.
+func Default(seed uint64, lines int) Config {
+	return Config{
+		Seed: seed, Lines: lines, Noise: WithinLine, Rho: 0.9, Spell: 20,
+		Faults: max(float64(lines)/1000, min(30, float64(lines)/50)),
+	}
+}
+
+// A World is immutable and safe for concurrent use.
+type World struct {
+	config Config
+	key    chance.Key
+	off    lineSet
+	broken []Episode
+}
+
+// New builds the world that config describes.
+func New(config Config) (*World, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	w := &World{config: config, key: chance.Key(config.Seed).Named("world"), off: newLineSet(config.Lines)}
+	for line := range w.key.Named("off").Sample(config.Lines, config.Off) {
+		w.off.add(uint32(line))
+	}
+	for line := range w.key.Named("broken").Sample(config.Lines, config.Broken) {
+		w.broken = append(w.broken, Episode{First: uint32(line), Lines: 1, Shift: ClearShift})
+	}
+	return w, nil
+}
+
+func (c Config) check() error {
+	shares := map[string]float64{"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken, "the share that is off": c.Off}
+	for name, share := range shares {
+		if !(share >= 0 && share <= 1) {
+			return fmt.Errorf("%s must be from 0 to 1, not %g", name, share)
+		}
+	}
+	switch c.Noise {
+	case Independent, WithinLine, AcrossPort, Negative:
+	default:
+		return fmt.Errorf("unknown noise %q: choose from %v", c.Noise, Noises())
+	}
+	switch {
+	case c.Lines < 1:
+		return errors.New("a world needs at least one line")
+	case !(c.Faults >= 0 && c.Faults <= float64(c.Lines)):
+		return fmt.Errorf("the number of faults must be from 0 to the %d lines, not %g", c.Lines, c.Faults)
+	case c.Spell < 1 || c.StormEvery < 0:
+		return errors.New("cycles of faults and storms need a positive length")
+	}
+	return nil
+}
+
+// Config returns what the world was built from.
+func (w *World) Config() Config { return w.config }
+
+// Off reports whether a line never has data.
+func (w *World) Off(line uint32) bool { return w.off.has(line) }
+
+// lineSet is a set of line ids. It holds no id beyond the size it was made for.
+type lineSet []uint64
+
+func newLineSet(lines int) lineSet { return make(lineSet, (lines+63)/64) }
+
+func (s lineSet) add(line uint32) { s[line/64] |= 1 << (line % 64) }
+
+func (s lineSet) has(line uint32) bool {
+	return int(line/64) < len(s) && s[line/64]&(1<<(line%64)) != 0
+}

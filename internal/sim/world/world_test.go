@@ -1,0 +1,186 @@
+package world
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/chance"
+)
+
+func build(t testing.TB, config Config) *World {
+	t.Helper()
+	w, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func parse(t testing.TB, value float64) evidence.P {
+	t.Helper()
+	p, err := evidence.ParseP(value)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func everyNth(lines, first, step int) (ids []uint32) {
+	for line := first; line < lines; line += step {
+		ids = append(ids, uint32(line))
+	}
+	return ids
+}
+
+func wantNear(t *testing.T, what string, got int, want, tolerance float64) {
+	t.Helper()
+	if math.Abs(float64(got)-want) > tolerance*want+3 {
+		t.Errorf("%s: %d, want about %.0f", what, got, want)
+	}
+}
+
+// bothOver integrates the chance that two normals exceed z, given their correlation.
+func bothOver(z, rho float64) (sum float64) {
+	const step = 0.001
+	for x := z + step/2; x < 10; x += step {
+		sum += step * math.Exp(-x*x/2) / math.Sqrt(2*math.Pi) * chance.Tail((z-rho*x)/math.Sqrt(1-rho*rho))
+	}
+	return sum
+}
+
+func TestSparseNoiseHasTheModelsDistribution(t *testing.T) {
+	const lines, windows, cut = 480_000, 20, 0.01
+	for _, c := range []struct {
+		noise                      Noise
+		rho, collectors, neighbour float64
+	}{{Independent, 0.9, 0, 0}, {WithinLine, 0.5, 0.5, 0}, {WithinLine, 0.9, 0.9, 0}, {AcrossPort, 0.9, 0.9, 0.9}, {Negative, 0.3, -0.3, -0.3}} {
+		config := Default(1, lines)
+		config.Noise, config.Rho, config.Faults = c.noise, c.rho, 0
+		w, all := build(t, config), everyNth(lines, 0, 1)
+		var under, farUnder, together, neighbours int
+		for number := range int64(windows) {
+			committee := w.Window(number, parse(t, cut)).Committee(all)
+			first, second := committee.Honest(0), committee.Honest(1)
+			under += len(first.Lines)
+			for i, line := range first.Lines {
+				if first.P[i].Float() <= cut/10 {
+					farUnder++
+				}
+				if _, ok := slices.BinarySearch(second.Lines, line); ok {
+					together++
+				}
+				if line%2 == 1 && i > 0 && first.Lines[i-1] == line-1 {
+					neighbours++
+				}
+			}
+		}
+		name, draws, z := string(c.noise), float64(lines*windows), chance.Sigmas(cut)
+		wantNear(t, name+", under the cut", under, draws*cut, 0.05)
+		wantNear(t, name+", under a tenth of it", farUnder, draws*cut/10, 0.15)
+		wantNear(t, name+", for two collectors", together, draws*bothOver(z, c.collectors), 0.2)
+		wantNear(t, name+", for two neighbours", neighbours, draws/2*bothOver(z, c.neighbour), 0.2)
+	}
+}
+
+func TestCollectorsAgreeWhenRhoIsOne(t *testing.T) {
+	config := Default(2, 50_000)
+	config.Rho = 1
+	committee := build(t, config).Window(3, parse(t, 1e-3)).Committee(everyNth(50_000, 0, 1))
+	a, b := committee.Honest(4), committee.Honest(9)
+	if len(a.Lines) < 30 || !slices.Equal(a.Lines, b.Lines) || !slices.Equal(a.P, b.P) {
+		t.Errorf("reports differ or are too short:\n%v\n%v", a, b)
+	}
+}
+
+func TestFaultsAreUnevenAndRepeatable(t *testing.T) {
+	const windows = 2000
+	w, again := build(t, Default(3, 200_000)), build(t, Default(3, 200_000))
+	var total, quiet int
+	sizes, lasting := map[int]bool{}, false
+	for number := range int64(windows) {
+		number += 179_000_000
+		faults := w.Faults(number)
+		if !slices.Equal(faults, again.Faults(number)) {
+			t.Fatalf("window %d differs between two worlds of one seed", number)
+		}
+		for i := 1; i < len(faults); i++ {
+			if faults[i-1].Line >= faults[i].Line {
+				t.Fatalf("window %d is out of order at %d", number, i)
+			}
+		}
+		for _, episode := range w.Episodes(number) {
+			sizes[episode.Lines], lasting = true, lasting || episode.End-episode.Start > 10
+			if fault, _ := faults.Find(episode.First + uint32(episode.Lines) - 1); fault.Shift < episode.Shift {
+				t.Fatalf("window %d has %+v within %+v", number, fault, episode)
+			}
+		}
+		if total += len(faults); len(faults) == 0 {
+			quiet++
+		}
+	}
+	wantNear(t, "faults", total, 200*windows, 0.2)
+	wantNear(t, "quiet windows", quiet, windows/10, 0.05)
+	if !sizes[1] || !sizes[PortLines] || !sizes[NodeLines] || !lasting {
+		t.Errorf("episodes of sizes %v, lasting: %v", sizes, lasting)
+	}
+}
+
+func TestStormsSpareOnlyLinesThatAreOff(t *testing.T) {
+	config := Default(4, 10_000)
+	config.StormEvery, config.StormShare, config.Off = 5, 1, 0.02
+	w := build(t, config)
+	report := w.Window(10, parse(t, 1e-3)).Committee(everyNth(10_000, 0, 1)).Honest(0)
+	wantNear(t, "lines without data", len(report.NoData), 200, 0.25)
+	if len(report.Lines)+len(report.NoData) != 10_000 || slices.Min(report.P) < evidence.Strong {
+		t.Errorf("%d lines reported, the weakest at %g", len(report.Lines), slices.Min(report.P).Float())
+	}
+	if calm := w.Faults(11); len(calm) > 2000 {
+		t.Errorf("%d faults after the storm", len(calm))
+	}
+}
+
+func TestClearMeansEveryHonestReportIsStrong(t *testing.T) {
+	w := build(t, Default(5, 5000))
+	window := w.WindowWith(1, parse(t, 1e-3), w.Scatter(1, 500, 7.5))
+	committee, honest := window.Committee(everyNth(5000, 0, 1)), []uint32{3, 8, 20}
+	strong := map[uint32]int{}
+	for _, collector := range honest {
+		report := committee.Honest(collector)
+		for i, line := range report.Lines {
+			if report.P[i].Float() <= 1.001e-12 {
+				strong[line]++
+			}
+		}
+	}
+	clearFaults := 0
+	for _, fault := range window.Faults {
+		if got := window.Clear(fault, honest); got != (strong[fault.Line] == len(honest)) {
+			t.Errorf("line %d has %d strong reports, and Clear says %v", fault.Line, strong[fault.Line], got)
+		} else if got {
+			clearFaults++
+		}
+	}
+	if len(window.Faults) != 500 || clearFaults < 100 || clearFaults > 400 {
+		t.Errorf("%d of %d faults are clear", clearFaults, len(window.Faults))
+	}
+}
+
+func BenchmarkFullSizeWindow(b *testing.B) {
+	const lines, committees, perLine = 2_000_000, 571, 21
+	w, cut := build(b, Default(1, lines)), parse(b, 1e-3)
+	table := make([][]uint32, committees)
+	for i := range table {
+		table[i] = everyNth(lines, i, committees)
+	}
+	for number := int64(0); b.Loop(); number++ {
+		window := w.Window(number, cut)
+		for i, lines := range table {
+			committee := window.Committee(lines)
+			for seat := range perLine {
+				committee.Honest(uint32(i*perLine + seat))
+			}
+		}
+	}
+}
