@@ -1,0 +1,136 @@
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// The files of a node's credentials.
+const (
+	CertFile = "cert.pem"
+	KeyFile  = "key.pem"
+	CAFile   = "ca.pem"
+)
+
+// Credentials are what a node proves itself with, and whom it trusts.
+type Credentials struct {
+	id    Identity
+	roots *x509.CertPool
+	dir   string // empty if they are held only in memory
+
+	mu       sync.Mutex
+	current  *tls.Certificate
+	loadedAs os.FileInfo // the certificate file behind current
+}
+
+// New returns credentials that have no files behind them.
+func New(pair KeyPair, ca []byte) (*Credentials, error) {
+	c := &Credentials{roots: x509.NewCertPool()}
+	if !c.roots.AppendCertsFromPEM(ca) {
+		return nil, errors.New(CAFile + " holds no certificate")
+	}
+	cert, err := tls.X509KeyPair(pair.Cert, pair.Key)
+	if err != nil {
+		return nil, err
+	}
+	id, ok := subject(cert.Leaf)
+	if !ok {
+		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
+	}
+	c.id, c.current = id, &cert
+	return c, nil
+}
+
+// Load reads a node's credentials from its folder. If the certificate and key
+// are later replaced there, the next handshake uses the new ones.
+func Load(dir string) (*Credentials, error) {
+	var contents [3][]byte
+	info, err := os.Stat(filepath.Join(dir, CertFile))
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range []string{CertFile, KeyFile, CAFile} {
+		if contents[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	c, err := New(KeyPair{Cert: contents[0], Key: contents[1]}, contents[2])
+	if err != nil {
+		return nil, fmt.Errorf("credentials in %s: %w", dir, err)
+	}
+	c.dir, c.loadedAs = dir, info
+	return c, nil
+}
+
+// Identity returns whom the credentials belong to.
+func (c *Credentials) Identity() Identity { return c.id }
+
+// Expires returns when the certificate stops being valid.
+func (c *Credentials) Expires() time.Time { return c.certificate().Leaf.NotAfter }
+
+// certificate returns the newest usable certificate. Files that are half
+// copied, or belong to another node or cluster, leave the old one in use.
+func (c *Credentials) certificate() *tls.Certificate {
+	if c.dir == "" {
+		return c.current
+	}
+	info, err := os.Stat(filepath.Join(c.dir, CertFile))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil || (os.SameFile(info, c.loadedAs) && info.ModTime().Equal(c.loadedAs.ModTime())) {
+		return c.current
+	}
+	if renewed, err := Load(c.dir); err == nil && renewed.id == c.id && c.verify(renewed.current.Leaf, x509.ExtKeyUsageClientAuth) == nil {
+		c.current, c.loadedAs = renewed.current, renewed.loadedAs
+	}
+	return c.current
+}
+
+func (c *Credentials) verify(cert *x509.Certificate, usage x509.ExtKeyUsage) error {
+	_, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}})
+	return err
+}
+
+// ServerTLS returns an aggregator's configuration. A client need not present a
+// certificate, but one that it presents must be this cluster's.
+func (c *Credentials) ServerTLS(protos ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     protos,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientAuth:     tls.VerifyClientCertIfGiven,
+		ClientCAs:      c.roots,
+		// Connections are long-lived, so tickets would only add to a reconnection storm.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// ClientTLS returns the configuration for dialling any aggregator of this
+// cluster, under any address. proto may be empty.
+func (c *Credentials) ClientTLS(proto string) *tls.Config {
+	config := &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		CurvePreferences:     []tls.CurveID{tls.X25519},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		// verifyAggregator checks the chain and the role instead of the host name.
+		InsecureSkipVerify: true,
+		VerifyConnection:   c.verifyAggregator,
+	}
+	if proto != "" {
+		config.NextProtos = []string{proto}
+	}
+	return config
+}
+
+func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
+	if id, ok := Peer(state); !ok || id.Role != Aggregator {
+		return errors.New("the server is not a Quorvet aggregator")
+	}
+	return c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+}

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/table"
+)
+
+// MaxCollectors is the most collectors that a cluster can ever enrol.
+const MaxCollectors = 1_000_000
+
+// ReadInventory reads the full list of lines, as CSV with a line column and
+// optional region, node and port. The result follows previous, which may be nil.
+func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
+	builder := NewBuilder(previous)
+	rowOf := make([]uint32, builder.next.Len())
+	err := eachRow(r, []table.Column{
+		{Name: "line", Aliases: []string{"line id", "line name"}},
+		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
+		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
+		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
+	}, func(row int, fields []string) error {
+		id, err := builder.Add(fields[0], Place{Region: fields[1], Node: fields[2], Port: fields[3]})
+		switch {
+		case errors.Is(err, ErrDuplicate):
+			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
+		case err != nil:
+			return err
+		case int(id) == len(rowOf):
+			rowOf = append(rowOf, 0)
+		}
+		rowOf[id] = uint32(row)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return builder.Build(), nil
+}
+
+// ReadCollectors reads CSV with a collector column and an optional host.
+func ReadCollectors(r io.Reader) ([]Collector, error) {
+	var collectors []Collector
+	rowOf := map[string]int{}
+	err := eachRow(r, []table.Column{
+		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
+	}, func(row int, fields []string) error {
+		collector, err := NewCollector(fields[0], fields[1])
+		if err != nil {
+			return err
+		}
+		if first, listed := rowOf[collector.Name]; listed {
+			return fmt.Errorf("collector %q is %w, first in row %d", collector.Name, ErrDuplicate, first)
+		}
+		if len(collectors) == MaxCollectors {
+			return fmt.Errorf("more than %d collectors", MaxCollectors)
+		}
+		rowOf[collector.Name] = row
+		collectors = append(collectors, collector)
+		return nil
+	})
+	return collectors, err
+}
+
+// NewCollector checks a collector's name, which also names its folder. Host
+// names are compared without case, as in DNS.
+func NewCollector(name, host string) (Collector, error) {
+	if err := checkName(name); err != nil {
+		return Collector{}, err
+	}
+	if strings.ContainsAny(name, `/\`) || strings.HasPrefix(name, ".") {
+		return Collector{}, fmt.Errorf("collector %q cannot name a folder: it has a slash or begins with a dot", name)
+	}
+	if host != "" {
+		if err := checkName(host); err != nil {
+			return Collector{}, err
+		}
+	}
+	return Collector{Name: name, Host: strings.ToLower(host)}, nil
+}
+
+// eachRow visits the rows of a list, which must not be empty.
+func eachRow(r io.Reader, columns []table.Column, visit func(row int, fields []string) error) error {
+	rows, err := table.NewReader(r, columns...)
+	if err != nil {
+		return err
+	}
+	for count := 0; ; count++ {
+		fields, err := rows.Next()
+		switch {
+		case errors.Is(err, io.EOF) && count == 0:
+			return fmt.Errorf("the file has a header and no %ss", columns[0].Name)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case fields[0] == "":
+			return rows.Errorf("the %s column is empty", columns[0].Name)
+		}
+		if err := visit(rows.Row(), fields); err != nil {
+			return rows.Errorf("%w", err)
+		}
+	}
+}

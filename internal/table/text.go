@@ -1,0 +1,67 @@
+package table
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	bufferSize = 64 << 10
+	maxRowSize = 1 << 20
+)
+
+// openText returns r as uncompressed UTF-8 whose rows end in a line feed.
+func openText(r io.Reader) (*bufio.Reader, error) {
+	raw := bufio.NewReaderSize(r, bufferSize)
+	r = raw
+	// A read error is reported by the next read.
+	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
+		unzipped, err := gzip.NewReader(raw)
+		if err != nil {
+			return nil, err
+		}
+		r = unzipped
+	}
+	r = transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+	return bufio.NewReaderSize(&rowEnds{source: r}, bufferSize), nil
+}
+
+// rowEnds turns CR and CRLF into LF, and stops at a row too long to be a record.
+type rowEnds struct {
+	source  io.Reader
+	afterCR bool
+	pending int // bytes since the last line feed
+}
+
+func (e *rowEnds) Read(p []byte) (int, error) {
+	n, err := e.source.Read(p)
+	if e.afterCR || bytes.IndexByte(p[:n], '\r') >= 0 {
+		n = e.replaceCRs(p[:n])
+	}
+	if last := bytes.LastIndexByte(p[:n], '\n'); last >= 0 {
+		e.pending = n - last
+	} else if e.pending += n; e.pending > maxRowSize {
+		return 0, fmt.Errorf("a row is longer than %d bytes", maxRowSize)
+	}
+	return n, err
+}
+
+func (e *rowEnds) replaceCRs(p []byte) (kept int) {
+	for _, b := range p {
+		repeat := e.afterCR && b == '\n'
+		if e.afterCR = b == '\r'; e.afterCR {
+			b = '\n'
+		}
+		if !repeat {
+			p[kept] = b
+			kept++
+		}
+	}
+	return kept
+}
