@@ -1,0 +1,51 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Member is one replica of the log. One that does not vote is a learner.
+type Member struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	Voter   bool   `json:"voter"`
+}
+
+// Roster is the membership, as of the log entry at Index. It is immutable.
+type Roster struct {
+	Index   uint64   `json:"index"`
+	Members []Member `json:"members"`
+}
+
+// Member finds a member by its id.
+func (r Roster) Member(id uint64) (Member, bool) {
+	i := slices.IndexFunc(r.Members, func(m Member) bool { return m.ID == id })
+	if i < 0 {
+		return Member{}, false
+	}
+	return r.Members[i], true
+}
+
+// Voters lists the ids of the members that vote.
+func (r Roster) Voters() []uint64 { return r.ids(true) }
+
+func (r Roster) ids(voter bool) []uint64 {
+	var ids []uint64
+	for _, m := range r.Members {
+		if m.Voter == voter {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func (r Roster) majority() int { return len(r.Voters())/2 + 1 }
+
+// minority is the most disks that may be old or empty at one time.
+func (r Roster) minority() int { return len(r.Voters()) - r.majority() }
+
+func (r Roster) confState() *pb.ConfState {
+	return &pb.ConfState{Voters: r.ids(true), Learners: r.ids(false)}
+}
