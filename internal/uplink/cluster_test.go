@@ -1,0 +1,194 @@
+package uplink
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
+type cluster struct {
+	t      *testing.T
+	uplink *Uplink
+	tls    *tls.Config
+
+	mu       sync.Mutex
+	nodes    map[string]*node
+	revision uint64
+	decided  int64
+	fetches  int
+	seen     []uint64 // the revisions passed to OnAssignment
+}
+
+type node struct {
+	down, frozen bool
+	ahead        time.Duration
+	refuse       int // the code for the next report
+	dials        int
+	conns        []net.Conn
+	windows      []int64 // of the reports taken
+}
+
+var order = []string{"a", "b", "c", "d", "e"}
+
+type anyServer struct{}
+
+func (anyServer) ClientTLS(protocol string) *tls.Config {
+	return &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}}
+}
+
+// start runs an Uplink, after prepare has set the scene, and gives it time to settle.
+func start(t *testing.T, prepare func(*cluster)) *cluster {
+	public, key, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(nil, template, template, public, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &cluster{t: t, nodes: map[string]*node{}, revision: 1, tls: &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
+	}}
+	for _, name := range order {
+		c.nodes[name] = &node{}
+	}
+	if prepare != nil {
+		prepare(c)
+	}
+	c.uplink = New(Config{Credentials: anyServer{}, Seeds: order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
+		c.locked(func() { c.seen = append(c.seen, a.Revision) })
+	}})
+	var running sync.WaitGroup
+	running.Go(func() { c.uplink.Run(t.Context()) })
+	t.Cleanup(func() {
+		running.Wait()
+		time.Sleep(time.Minute) // The aggregators' goroutines see their connections closed.
+	})
+	time.Sleep(10 * time.Second)
+	return c
+}
+
+func (c *cluster) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *cluster) dial(_ context.Context, _, address string) (net.Conn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[address]
+	if n.dials++; n.down {
+		return nil, errors.New("connection refused")
+	}
+	client, server := net.Pipe()
+	n.conns = append(n.conns, server)
+	go c.serve(n, server)
+	return client, nil
+}
+
+func (c *cluster) kill(names ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range names {
+		c.nodes[name].down = true
+		for _, conn := range c.nodes[name].conns {
+			conn.Close()
+		}
+	}
+}
+
+func (c *cluster) waitWhileFrozen(n *node) {
+	for frozen := true; frozen && c.t.Context().Err() == nil; {
+		if c.locked(func() { frozen = n.frozen }); frozen {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (c *cluster) serve(n *node, raw net.Conn) {
+	defer raw.Close()
+	c.waitWhileFrozen(n)
+	conn := tls.Server(raw, c.tls)
+	if conn.Handshake() != nil {
+		return
+	}
+	status := func() {
+		c.waitWhileFrozen(n)
+		var s wire.Status
+		c.locked(func() {
+			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
+		})
+		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
+	}
+	for status(); ; {
+		kind, body, err := wire.ReadFrame(conn, 1<<20)
+		if err != nil {
+			return
+		}
+		c.waitWhileFrozen(n)
+		if answer := c.answer(n, kind, body); answer != nil {
+			_, _ = conn.Write(answer)
+		}
+		if kind != wire.KindFetch {
+			time.AfterFunc(wire.StatusDelay, status)
+		}
+	}
+}
+
+func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch kind {
+	case wire.KindFetch:
+		c.fetches++
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: order}, WindowMS: 10_000, Revision: c.revision})
+		return wire.Frame(wire.KindAssignment, body)
+	case wire.KindReport:
+		_, window, _, _ := wire.SplitReport(body)
+		if code := n.refuse; code != 0 {
+			n.refuse = 0
+			return wire.Frame(wire.KindRefusal, wire.Refuse(window, code, "no").Encode())
+		}
+		n.windows = append(n.windows, window)
+	}
+	return nil
+}
+
+func (c *cluster) send(windows ...int64) {
+	for _, w := range windows {
+		c.uplink.Send(wire.Report{Epoch: 1, Window: w})
+	}
+}
+
+func (c *cluster) wantLinks(want string) {
+	c.t.Helper()
+	c.uplink.mu.Lock()
+	defer c.uplink.mu.Unlock()
+	got := ""
+	for l := range c.uplink.links {
+		got += l.route.address
+	}
+	if got != want {
+		c.t.Fatalf("linked to %q, want %q", got, want)
+	}
+}
+
+func (c *cluster) wantWindows(name string, want ...int64) {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if got := c.nodes[name].windows; !slices.Equal(got, want) {
+		c.t.Fatalf("%s took windows %v, want %v", name, got, want)
+	}
+}

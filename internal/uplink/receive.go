@@ -1,0 +1,133 @@
+package uplink
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// restoreAfter is how long every aggregator heard from must name an older
+// revision before it is believed: the cluster was restored from a backup.
+const restoreAfter = 2 * wire.PingInterval
+
+// receive handles one frame. An error ends the link.
+func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
+	switch kind {
+	case wire.KindStatus:
+		status, err := wire.DecodeStatus(body)
+		if err == nil && u.onStatus(ctx, l, status) {
+			u.config.Logger.Info("linked to aggregator", "address", l.route.address)
+		}
+		return err
+	case wire.KindAssignment:
+		assignment, err := assignments.decode(body)
+		if err == nil {
+			u.onAssignment(l, assignment)
+		}
+		return err
+	case wire.KindRefusal:
+		refusal, err := wire.DecodeRefusal(body)
+		if err != nil {
+			return err
+		}
+		return u.onRefusal(l, refusal)
+	}
+	return nil // A later version may send more kinds.
+}
+
+// onStatus reports whether this Status opened the link.
+func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool {
+	offset := u.clock.offsetOf(status.NowMS)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if ctx.Err() != nil { // Hung up on meanwhile.
+		return false
+	}
+	opened := l.route.link == nil
+	if opened {
+		l.route.link, l.resendFrom = l, u.decided+1
+		u.nudge()
+	} else {
+		l.route.failures = 0 // Not at the opening: a link that always fails then must back off too.
+	}
+	l.await(u.fetching == l)
+
+	l.offsets.add(offset)
+	u.setClock()
+	u.decided = max(u.decided, status.Decided)
+	u.forget(u.decided)
+	l.resend(u.pending)
+	l.revision = status.Revision
+	u.fetchIfStale(l)
+	if opened {
+		l.send(pingFrame) // The first Status may have queued behind handshakes: ask the time again.
+	}
+	return opened
+}
+
+func (l *link) resend(reports []pending) {
+	if l.resendFrom == 0 {
+		return
+	}
+	for _, p := range reports {
+		if p.window >= l.resendFrom {
+			l.send(p.frame)
+		}
+	}
+	l.resendFrom = 0
+}
+
+// fetchIfStale asks l for the assignment if it has a better one, and no link has been asked.
+func (u *Uplink) fetchIfStale(l *link) {
+	held := u.Assignment()
+	switch {
+	case held == nil || l.revision >= held.Revision:
+		u.behind = time.Time{}
+	case u.behind.IsZero():
+		u.behind = time.Now()
+	}
+	if u.fetching == nil && u.outdatedBy(l.revision) {
+		u.fetching = l
+		l.send(fetchFrame)
+	}
+}
+
+func (u *Uplink) outdatedBy(revision uint64) bool {
+	held := u.Assignment()
+	return held == nil || revision > held.Revision || !u.behind.IsZero() && time.Since(u.behind) >= restoreAfter
+}
+
+func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.fetching != l {
+		return
+	}
+	u.fetching = nil
+	l.send(pingFrame) // The read deadline stands until a Status lifts it.
+	if u.outdatedBy(a.Revision) {
+		u.behind = time.Time{}
+		u.assignment.Store(a)
+		u.reorder(a.Aggregators)
+		u.nudge()
+	}
+}
+
+func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
+	if refusal.Window == 0 {
+		return fmt.Errorf("refused (%d): %w", refusal.Code, refusal)
+	}
+	if !refusal.Retryable() {
+		u.refused.Add(1)
+		u.config.Logger.Warn("report refused", "address", l.route.address, "window", refusal.Window, "code", refusal.Code, "reason", refusal.Reason)
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if l.resendFrom == 0 || refusal.Window < l.resendFrom {
+		l.resendFrom = refusal.Window
+	}
+	return nil
+}

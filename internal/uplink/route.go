@@ -1,0 +1,129 @@
+package uplink
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// Retries start at firstBackoff and double up to maxBackoff. Each waits a
+	// random half or more of that, since a whole fleet loses an aggregator at once.
+	firstBackoff = 250 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// seedPatience is how long a collector with no assignment waits for one seed
+	// before it tries another as well.
+	seedPatience = 2 * time.Second
+)
+
+// A route is the way to one aggregator: idle, being dialled, or linked.
+type route struct {
+	address  string
+	link     *link              // set while linked
+	hangUp   context.CancelFunc // set while dialled or linked
+	dialled  time.Time
+	failures int // in a row
+	retry    time.Time
+}
+
+// reconcile walks the routes in order until it has enough that work or soon
+// should, dialling those that it passes. It hangs up on the rest only when
+// enough are really linked, so a move never leaves a gap. It returns how long
+// its work holds if nothing happens.
+func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	wanted, patience := wire.Owners, wire.LinkTimeout
+	if u.Assignment() == nil {
+		wanted, patience = 1, seedPatience
+	}
+	now, wait := time.Now(), time.Hour
+	linked, expected := 0, 0
+	for _, r := range u.routes {
+		switch {
+		case linked >= wanted:
+			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
+				r.close()
+			}
+		case r.link != nil:
+			linked++
+		case linked+expected >= wanted:
+		case r.hangUp == nil && now.Before(r.retry):
+			wait = min(wait, r.retry.Sub(now))
+		default:
+			if r.hangUp == nil {
+				u.dial(ctx, r, links)
+			}
+			if left := r.dialled.Add(patience).Sub(now); r.failures == 0 && left > 0 {
+				expected++
+				wait = min(wait, left)
+			}
+		}
+	}
+	return wait
+}
+
+func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
+	ctx, hangUp := context.WithCancel(ctx)
+	r.hangUp, r.dialled = hangUp, time.Now()
+	links.Go(func() {
+		defer hangUp()
+		err := u.connect(ctx, r)
+		if u.ended(r, ctx.Err() == nil) {
+			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
+		}
+	})
+}
+
+// close ends a route's link or dial, if it has one.
+func (r *route) close() {
+	if r.hangUp != nil {
+		r.hangUp()
+		r.link = nil
+	}
+}
+
+// ended makes a route idle, and reports whether this is the first of a run of failures.
+func (u *Uplink) ended(r *route, failed bool) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	defer u.nudge()
+	r.link, r.hangUp = nil, nil
+	if u.fetching != nil && u.fetching.route == r {
+		u.fetching = nil
+		for l := range u.links {
+			u.fetchIfStale(l)
+		}
+	}
+	if !failed {
+		return false
+	}
+	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff)
+	r.retry = time.Now().Add(backoff - rand.N(backoff/2))
+	r.failures++
+	return r.failures == 1
+}
+
+// reorder adopts an assignment's list of aggregators, keeping the links that it still names.
+func (u *Uplink) reorder(addresses []string) {
+	if len(addresses) == 0 {
+		return
+	}
+	old := u.routes
+	u.routes = make([]*route, len(addresses))
+	for i, address := range addresses {
+		if at := slices.IndexFunc(old, func(r *route) bool { return r.address == address }); at >= 0 {
+			u.routes[i] = old[at]
+			old = slices.Delete(old, at, at+1)
+		} else {
+			u.routes[i] = &route{address: address}
+		}
+	}
+	for _, r := range old {
+		r.close()
+	}
+}

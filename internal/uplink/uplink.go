@@ -1,0 +1,186 @@
+// Package uplink is a collector's side of [wire.ReportProtocol]. It keeps links
+// to the aggregators that own the collector's committee, delivers reports
+// through their failures, and learns the assignment and the time from them.
+//
+// An idle Uplink costs one goroutine and one more for each link, so that a
+// process can host thousands.
+package uplink
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Credentials prove who the collector is, and check that a server is one of its aggregators.
+type Credentials interface {
+	ClientTLS(protocol string) *tls.Config
+}
+
+// Config says how to reach a cluster. Only Credentials and Seeds are required.
+type Config struct {
+	Credentials Credentials
+	// Seeds are aggregators' addresses. Once one has answered, the assignment's list replaces them.
+	Seeds  []string
+	Logger *slog.Logger
+	// OnAssignment is called from Run with the first assignment, and again
+	// whenever it changes. No link is replaced while it runs.
+	OnAssignment func(*wire.Assignment)
+	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// An Uplink connects one collector to its cluster. It is safe for concurrent use.
+type Uplink struct {
+	config     Config
+	clock      clock
+	assignment atomic.Pointer[wire.Assignment]
+	refused    atomic.Uint64
+	wake       chan struct{} // tells Run that a link or the assignment changed
+
+	mu       sync.Mutex // guards what follows, and every route and link; never held during I/O
+	routes   []*route   // in order of preference
+	pending  []pending  // undecided reports, oldest first
+	decided  int64
+	fetching *link     // the one link that has been asked for the assignment
+	behind   time.Time // since when every Status has named an older revision than ours
+}
+
+type pending struct {
+	window int64
+	frame  []byte
+}
+
+// New returns an Uplink that connects once it runs.
+func New(config Config) *Uplink {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
+	}
+	u := &Uplink{config: config, wake: make(chan struct{}, 1)}
+	u.clock.origin = time.Now()
+	for _, i := range rand.Perm(len(config.Seeds)) {
+		u.routes = append(u.routes, &route{address: config.Seeds[i]})
+	}
+	return u
+}
+
+// Run keeps the links up until ctx ends, and returns once they are closed.
+func (u *Uplink) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+
+	var announced *wire.Assignment
+	for {
+		timer.Reset(u.reconcile(ctx, &links))
+		if a := u.Assignment(); a != announced && u.config.OnAssignment != nil {
+			announced = a
+			u.config.OnAssignment(a)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-u.wake:
+		case <-timer.C:
+		}
+	}
+}
+
+// Assignment returns the current assignment, or nil before the first. It is
+// shared within the process, and must not be changed.
+func (u *Uplink) Assignment() *wire.Assignment { return u.assignment.Load() }
+
+// Now returns the cluster's time, which is known once there is an assignment.
+// It trails the aggregators by the network's delay, and does not depend on this
+// machine's wall clock.
+func (u *Uplink) Now() time.Time { return u.clock.now() }
+
+// Linked returns the number of open links.
+func (u *Uplink) Linked() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	n := 0
+	for range u.links {
+		n++
+	}
+	return n
+}
+
+// Pending returns the number of reports whose windows are not known to be decided.
+func (u *Uplink) Pending() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return len(u.pending)
+}
+
+// Refused returns how many times an aggregator has refused a report for good.
+func (u *Uplink) Refused() uint64 { return u.refused.Load() }
+
+// Send delivers a report on every link, and on each new one until its window is
+// decided or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
+func (u *Uplink) Send(report wire.Report) {
+	frame := wire.Frame(wire.KindReport, report.Encode())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if report.Window <= u.decided {
+		return
+	}
+	at := len(u.pending)
+	for at > 0 && u.pending[at-1].window > report.Window {
+		at--
+	}
+	u.pending = slices.Insert(u.pending, at, pending{report.Window, frame})
+	if a := u.Assignment(); a != nil {
+		u.forget(report.Window - a.Schedule().Horizon())
+	}
+	for l := range u.links {
+		l.send(frame)
+	}
+}
+
+// SendTo sends a report once, on the open link of that rank (0 is the most
+// preferred), if there is one. No honest collector needs it.
+func (u *Uplink) SendTo(rank int, report wire.Report) {
+	frame := wire.Frame(wire.KindReport, report.Encode())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for l := range u.links {
+		if rank == 0 {
+			l.send(frame)
+		}
+		rank--
+	}
+}
+
+// forget drops the reports up to and including a window.
+func (u *Uplink) forget(window int64) {
+	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window <= window })
+}
+
+// links yields the open links in order of preference.
+func (u *Uplink) links(yield func(*link) bool) {
+	for _, r := range u.routes {
+		if r.link != nil && !yield(r.link) {
+			return
+		}
+	}
+}
+
+func (u *Uplink) nudge() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
+	}
+}
