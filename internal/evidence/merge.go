@@ -1,6 +1,6 @@
 package evidence
 
-import "slices"
+import "math/bits"
 
 // Report is what one collector says about one window. Lines and NoData hold
 // positions in its committee's list of lines; they are ascending and disjoint.
@@ -63,13 +63,14 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 
 func (r *Rule) count(lines int, reports []*Report) (tallies []tally, missing int) {
 	tallies, missing = make([]tally, lines), r.params.PerLine
+	cut := r.cut
 	for _, report := range reports {
 		if report == nil {
 			continue
 		}
 		missing--
 		for i, line := range report.Lines {
-			if report.P[i] >= r.params.Cut {
+			if report.P[i] >= cut {
 				tallies[line].votes++
 			}
 			if report.P[i] >= Strong {
@@ -83,33 +84,67 @@ func (r *Rule) count(lines int, reports []*Report) (tallies []tally, missing int
 	return tallies, missing
 }
 
+// candidates merges the lines that a majority backs: each gets the mean of its
+// Need smallest e-values. It lays the p-values out in one column for each seat,
+// and sorts all lines at once with a network, which has no branch to mispredict.
 func (r *Rule) candidates(lines int, backed []uint32, reports []*Report) []Candidate {
-	k := r.params.PerLine
-	rowOf := make([]uint32, lines) // row 0 takes the entries of all other lines
+	rowOf := make([]uint32, lines) // Row 0 takes the entries of all other lines.
 	for i, line := range backed {
 		rowOf[line] = uint32(i + 1)
 	}
-	rows := make([]P, (len(backed)+1)*k)
+	rows := len(backed) + 1
+	cells := make([]P, rows*r.params.PerLine)
+	column := func(seat int) []P { return cells[seat*rows:][:rows] }
 	for seat, report := range reports {
 		if report == nil {
 			continue
 		}
+		own := column(seat)
 		for i, line := range report.Lines {
-			rows[int(rowOf[line])*k+seat] = report.P[i]
+			own[rowOf[line]] = report.P[i]
 		}
 	}
-	least := r.Threshold(r.params.Lines)
-	var candidates []Candidate
-	for i, line := range backed {
-		row := rows[(i+1)*k:][:k]
-		slices.Sort(row)
-		var sum E
-		for _, p := range row[:r.need] {
-			sum += r.Calibrate(p)
+	for _, pair := range r.network {
+		order(column(int(pair[0])), column(int(pair[1])))
+	}
+	sums := make([]E, rows)
+	for seat := range r.need {
+		for row, p := range column(seat) {
+			sums[row] += r.Calibrate(p)
 		}
-		if e := sum / E(r.need); e >= least {
+	}
+	candidates := make([]Candidate, 0, len(backed))
+	for i, line := range backed {
+		if e := (sums[i+1] / E(r.need)).rounded(); e >= r.least {
 			candidates = append(candidates, Candidate{line, e})
 		}
 	}
 	return candidates
+}
+
+// order leaves the weaker of each row's two p-values in weak.
+func order(weak, strong []P) {
+	strong = strong[:len(weak)]
+	for i, a := range weak {
+		gap := int32(a) - int32(strong[i])
+		excess := P(gap &^ (gap >> 31))
+		weak[i] -= excess
+		strong[i] += excess
+	}
+}
+
+// sortingNetwork lists the exchanges of Batcher's merge-exchange sort of k items.
+func sortingNetwork(k int) [][2]uint8 {
+	var pairs [][2]uint8
+	top := 1 << bits.Len(uint(k-1)) >> 1
+	for p := top; p > 0; p >>= 1 {
+		for q, match, gap := top, 0, p; gap > 0; q, match, gap = q>>1, p, q-p {
+			for i := range k - gap {
+				if i&p == match {
+					pairs = append(pairs, [2]uint8{uint8(i), uint8(i + gap)})
+				}
+			}
+		}
+	}
+	return pairs
 }

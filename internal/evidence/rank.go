@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -13,52 +12,131 @@ type Candidate struct {
 	E    E
 }
 
-// Rank is the global step, e-BH: it finds the largest R for which R candidates
-// have an e-value of at least m/(alpha R), and returns those in ascending order
-// of line. Each line must appear once at most. The argument is left unchanged.
-func (r *Rule) Rank(candidates []Candidate) []Candidate {
-	// Counting candidates by the smallest R that admits them avoids a sort.
-	admitted := make([]uint32, len(candidates)+1)
-	for _, c := range candidates {
-		if rank := r.rankNeeded(c.E); rank < uint64(len(admitted)) {
-			admitted[rank]++
-		}
-	}
-	size, total := 0, 0
-	for rank, count := range admitted {
-		if total += int(count); total >= rank {
-			size = rank
-		}
-	}
-	if size == 0 {
-		return nil
-	}
-	threshold := r.Threshold(size)
-	alerts := make([]Candidate, 0, size)
-	for _, c := range candidates {
-		if c.E >= threshold {
-			alerts = append(alerts, c)
-		}
-	}
-	slices.SortFunc(alerts, func(a, b Candidate) int { return cmp.Compare(a.Line, b.Line) })
-	return alerts
+// Tie is a number of lines that have the same merged e-value. They alert
+// together or not at all.
+type Tie struct {
+	E     E
+	Lines uint64
 }
 
-// Threshold returns the least e-value that a line needs to be one of so many
-// alerts: m/(alpha alerts), rounded up.
-func (r *Rule) Threshold(alerts int) E { return E(r.budgetOver(uint64(alerts))) }
-
-// rankNeeded returns the size of the smallest alert set that can hold e.
-func (r *Rule) rankNeeded(e E) uint64 { return r.budgetOver(uint64(e)) }
-
-// budgetOver returns m/(alpha x) in fixed point, rounded up and saturating.
-// Rounding up twice is exact: ceil(ceil(a/b)/c) = ceil(a/(bc)).
-func (r *Rule) budgetOver(x uint64) uint64 {
-	hi, lo := bits.Mul64(uint64(r.params.Lines)*uint64(One), billion)
-	if x == 0 || hi >= uint64(r.params.AlphaPPB) {
-		return math.MaxUint64
+// Rank is the global step. It returns the alerts among a window's candidates,
+// in ascending order of line. The candidates may come in any order, with each
+// line once at most, and are left unchanged.
+func (r *Rule) Rank(candidates []Candidate) []Candidate {
+	ties := tiesOf(candidates)
+	ties = ties[:r.Admit(ties)]
+	if len(ties) == 0 {
+		return nil
 	}
-	budget, rest := bits.Div64(hi, lo, uint64(r.params.AlphaPPB))
-	budget += min(rest, 1)
-	return (budget-1)/x + 1
+	return ascending(candidates, ties[len(ties)-1].E, int(countLines(ties)))
+}
+
+// Admit is the global step on a histogram. Of ties in descending order of
+// e-value, it returns how many alert: the most that form a safe set.
+func (r *Rule) Admit(ties []Tie) int {
+	size := countLines(ties)
+	for n := len(ties); n > 0; n-- {
+		if r.safe(ties[:n], size) {
+			return n
+		}
+		size -= ties[n-1].Lines
+	}
+	return 0
+}
+
+// safe reports whether the R lines of ties may alert together. They may if,
+// whichever j of them were false, their evidence would cover that:
+//
+//	j/R <= alpha (s + (1-s) sum(the j weakest e-values) / (m-R+j))
+//
+// where s is the slack. This is closed e-BH, with the lines outside the set
+// counted as having no evidence.
+func (r *Rule) safe(ties []Tie, size uint64) bool {
+	lines, slack := uint64(r.params.Lines), uint64(r.params.Slack)
+	if size == 0 || size > lines {
+		return false
+	}
+	if ties[len(ties)-1].E < max(r.least, r.threshold(size*uint64(r.params.Discount))) {
+		return false
+	}
+	// What the sum must reach is convex in j, so the end of each tie is the only
+	// place to check. It grows by less than ample a line.
+	ample := 4 * r.threshold(size)
+	var j, sum uint64
+	for _, tie := range slices.Backward(ties) {
+		if tie.E >= ample {
+			break
+		}
+		j += tie.Lines
+		sum += tie.Lines * uint64(tie.E)
+		normal := (lines - size + j) * uint64(One)
+		haveHi, haveLo := bits.Mul64(uint64(r.params.AlphaPPB)*size, slack*normal+(WholeSlack-slack)*sum)
+		needHi, needLo := bits.Mul64(billion*j, WholeSlack*normal)
+		if haveHi < needHi || haveHi == needHi && haveLo < needLo {
+			return false
+		}
+	}
+	return true
+}
+
+func tiesOf(candidates []Candidate) []Tie {
+	if len(candidates) == 0 {
+		return nil
+	}
+	var counts [levelCount]uint32
+	for _, c := range candidates {
+		counts[c.E.level()]++
+	}
+	var ties []Tie
+	for level, count := range slices.Backward(counts[:]) {
+		if count > 0 {
+			ties = append(ties, Tie{levelStart(level), uint64(count)})
+		}
+	}
+	return ties
+}
+
+func countLines(ties []Tie) (lines uint64) {
+	for _, tie := range ties {
+		lines += tie.Lines
+	}
+	return lines
+}
+
+// ascending returns the size candidates that reach least, ordered by line. In a
+// storm, a bitmap of the lines tells each its place far sooner than a sort.
+func ascending(candidates []Candidate, least E, size int) []Candidate {
+	var last uint32
+	for _, c := range candidates {
+		last = max(last, c.Line)
+	}
+	alerts := make([]Candidate, 0, size)
+	if int(last/64) > 16*size {
+		for _, c := range candidates {
+			if c.E >= least {
+				alerts = append(alerts, c)
+			}
+		}
+		slices.SortFunc(alerts, func(a, b Candidate) int { return cmp.Compare(a.Line, b.Line) })
+		return alerts
+	}
+	bitmap := make([]uint64, last/64+1)
+	for _, c := range candidates {
+		if c.E >= least {
+			bitmap[c.Line/64] |= 1 << (c.Line % 64)
+		}
+	}
+	before, total := make([]uint32, len(bitmap)), 0
+	for i, word := range bitmap {
+		before[i] = uint32(total)
+		total += bits.OnesCount64(word)
+	}
+	alerts = alerts[:total]
+	for _, c := range candidates {
+		if c.E >= least {
+			lower := bitmap[c.Line/64] & (1<<(c.Line%64) - 1)
+			alerts[int(before[c.Line/64])+bits.OnesCount64(lower)] = c
+		}
+	}
+	return alerts
 }

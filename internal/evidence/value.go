@@ -11,6 +11,7 @@ package evidence
 import (
 	"fmt"
 	"math"
+	"math/bits"
 )
 
 // P is a p-value, rounded up to 10 bits of mantissa and counted down from 1:
@@ -34,8 +35,12 @@ func ParseP(p float64) (P, error) {
 	if !(p >= 0 && p <= 1) {
 		return 0, fmt.Errorf("p-value %v is not between 0 and 1", p)
 	}
+	return roundUp(p), nil
+}
+
+func roundUp(p float64) P {
 	kept := (math.Float64bits(math.Abs(p)) + 1<<droppedBits - 1) >> droppedBits
-	return P(min(oneBits-kept, math.MaxUint16)), nil
+	return P(min(oneBits-kept, math.MaxUint16))
 }
 
 // Float returns the largest p-value that parses to p.
@@ -45,7 +50,7 @@ func (p P) Float() float64 {
 
 // units returns p.Float() as an exact count of 2^-63, for p up to Strong.
 func (p P) units() uint64 {
-	return uint64(math.Ldexp(p.Float(), 63))
+	return uint64(p.Float() * (1 << 63))
 }
 
 // E is an e-value in fixed point, rounded down. On a normal line its
@@ -57,3 +62,24 @@ const One E = 1 << 16
 
 // Float returns e as an ordinary number.
 func (e E) Float() float64 { return float64(e) / float64(One) }
+
+// Lines are ranked on the first eight significant bits of their e-values. That
+// costs under 1% of each, and lets a histogram stand in for a sort.
+const (
+	levelBits  = 7
+	levelCount = (64 - levelBits + 1) << levelBits
+)
+
+// level numbers e's first eight significant bits, in ascending order.
+func (e E) level() int {
+	shift := max(bits.Len64(uint64(e))-levelBits-1, 0)
+	return shift<<levelBits + int(e>>shift)
+}
+
+// levelStart returns the least E of a level.
+func levelStart(level int) E {
+	shift := max(level>>levelBits-1, 0)
+	return E(level-shift<<levelBits) << shift
+}
+
+func (e E) rounded() E { return levelStart(e.level()) }
