@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+)
+
+// MaxBody is the largest write, both as sent and once decompressed.
+const MaxBody = 16 << 20
+
+// A refusal is an error with the HTTP status that makes senders do the right
+// thing: split on 413, retry on 503, and drop on the rest.
+type refusal struct {
+	status int
+	reason string
+}
+
+func (r *refusal) Error() string { return r.reason }
+
+var errTooLarge = &refusal{http.StatusRequestEntityTooLarge,
+	fmt.Sprintf("a write may hold %d MiB, compressed or not: send smaller batches", MaxBody>>20)}
+
+// A workspace holds the memory that one write needs, for the next to reuse.
+type workspace struct {
+	batch    batch
+	sent     bytes.Buffer
+	expanded bytes.Buffer
+	gzip     gzip.Reader
+}
+
+// body reads and decompresses all of a request, so that a refused write has no effect.
+func (w *workspace) body(r *http.Request, encoding string) ([]byte, error) {
+	if r.ContentLength > MaxBody {
+		return nil, errTooLarge
+	}
+	sent, err := fill(&w.sent, r.Body)
+	if err != nil {
+		return nil, err
+	}
+	switch encoding {
+	case "", "identity":
+		return sent, nil
+	case "gzip":
+		if err := w.gzip.Reset(bytes.NewReader(sent)); err != nil {
+			return nil, fmt.Errorf("the body is not gzip: %w", err)
+		}
+		return fill(&w.expanded, &w.gzip)
+	case "snappy":
+		return w.expandSnappy(sent)
+	}
+	return nil, &refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("content encoding %.40q: use gzip, snappy or none", encoding)}
+}
+
+func (w *workspace) expandSnappy(sent []byte) ([]byte, error) {
+	errNotSnappy := errors.New("the body is not in Snappy's block format")
+	size, err := snappy.DecodedLen(sent)
+	if err != nil {
+		return nil, errNotSnappy
+	}
+	if size > MaxBody {
+		return nil, errTooLarge
+	}
+	w.expanded.Reset()
+	w.expanded.Grow(size)
+	body, err := snappy.Decode(w.expanded.AvailableBuffer()[:size], sent)
+	if err != nil {
+		return nil, errNotSnappy
+	}
+	return body, nil
+}
+
+func fill(buffer *bytes.Buffer, r io.Reader) ([]byte, error) {
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(io.LimitReader(r, MaxBody+1)); err != nil {
+		return nil, fmt.Errorf("reading the body: %w", err)
+	}
+	if buffer.Len() > MaxBody {
+		return nil, errTooLarge
+	}
+	return buffer.Bytes(), nil
+}

@@ -1,0 +1,108 @@
+// Package feed turns what pollers push, in Influx line protocol or Prometheus
+// remote write, into samples of a line's metric.
+package feed
+
+import (
+	"fmt"
+	"hash/maphash"
+	"time"
+)
+
+// A Sample is one reading. Line and Metric are borrowed: they are valid only
+// during the call that delivers the sample.
+type Sample struct {
+	Line, Metric []byte
+	// Series fingerprints the sample's labels. Two samples of one line and
+	// metric that differ in it come from different sources.
+	Series uint64
+	// Time is by the sender's clock, and zero if the sender gave none.
+	Time  time.Time
+	Value float64
+}
+
+// A Problem is why part of a write yielded no sample.
+type Problem int
+
+// The problems that a parser can see.
+const (
+	Malformed Problem = iota // not the protocol's syntax
+	Unnamed                  // no label names the line, or none the metric
+	Ignored                  // no reading of a line: text, a stale marker, a poller's bookkeeping
+)
+
+// A Sink receives what the parsers find. It must be safe for concurrent use.
+type Sink interface {
+	// Ready reports whether samples can be taken. Until then senders are told to retry.
+	Ready() bool
+	// Take consumes samples. local says that the sender runs on this machine,
+	// and so shares its clock.
+	Take(samples []Sample, local bool)
+	// Drop accounts for n samples that were passed over. detail describes the first.
+	Drop(problem Problem, n int, detail string)
+}
+
+// Labels that every Influx point has, besides its tags.
+const (
+	// NameLabel is a Prometheus series' name. For an Influx field it is
+	// measurement_field, or the measurement alone if the field is called value.
+	NameLabel        = "__name__"
+	MeasurementLabel = "_measurement"
+	FieldLabel       = "_field"
+)
+
+// Naming says which labels, or tags, name a sample's line and metric.
+type Naming struct {
+	// Line's labels must all be present. Their values are joined with "/".
+	Line []string
+	// Metric's labels are joined with "_", leaving out those that are absent.
+	Metric []string
+}
+
+// DefaultNaming takes the line from the label "line", and the metric from the series' name.
+func DefaultNaming() Naming {
+	return Naming{Line: []string{"line"}, Metric: []string{NameLabel}}
+}
+
+type label struct{ name, value []byte }
+
+type labels []label
+
+func (ls labels) get(name string) []byte {
+	for _, l := range ls {
+		if string(l.name) == name {
+			return l.value
+		}
+	}
+	return nil
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// fingerprint does not depend on the labels' order, which Influx leaves free.
+func (ls labels) fingerprint() uint64 {
+	var sum uint64
+	for _, l := range ls {
+		sum += (maphash.Bytes(fingerprintSeed, l.name) | 1) * maphash.Bytes(fingerprintSeed, l.value)
+	}
+	return sum
+}
+
+// appendJoined appends the values of the named labels, and returns how many there were.
+func (ls labels) appendJoined(dst []byte, names []string, separator byte) (_ []byte, found int) {
+	for _, name := range names {
+		value := ls.get(name)
+		if len(value) == 0 {
+			continue
+		}
+		if found++; found > 1 {
+			dst = append(dst, separator)
+		}
+		dst = append(dst, value...)
+	}
+	return dst, found
+}
+
+// maxLabels bounds the work that one series can ask for.
+const maxLabels = 256
+
+var errTooManyLabels = fmt.Errorf("more than %d labels or tags", maxLabels)
