@@ -1,3 +1,123 @@
 package main
 
-type setupCommands struct{}
+import (
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+type setupCommands struct {
+	Plan planCommand `cmd:"" help:"Size a fleet: how many collectors must test each line."`
+	Init initCommand `cmd:"" help:"Create a cluster's folders and credentials."`
+}
+
+type initCommand struct {
+	Dir         string        `arg:"" help:"A new or empty folder. Keep it private: it can enrol any node."`
+	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node and port; or a count of synthetic lines."`
+	Collectors  string        `required:"" placeholder:"FILE|N" help:"CSV with a collector column and an optional host; or a count."`
+	Aggregators []string      `required:"" placeholder:"HOST:PORT" help:"Where each aggregator is dialled. The first five vote."`
+	Window      time.Duration `default:"10s" help:"The length of a window."`
+	Lag         time.Duration `default:"0s" help:"How long after a window's end its samples may still arrive."`
+	PerLine     int           `placeholder:"K" help:"Collectors that test each line. By default, the smallest safe number."`
+	Compromised share         `default:"0.1" help:"The share of collectors, or of hosts, that may be taken over."`
+	Alpha       share         `default:"0.05" help:"The bound on the false discovery rate."`
+}
+
+func (initCommand) Help() string {
+	return `Each node's folder, DIR/aggregators/I or DIR/collectors/NAME, is all that its machine needs.
+
+Examples:
+
+	quorvet init fleet --lines lines.csv --collectors collectors.csv --aggregators a:7400,b:7400,c:7400
+	quorvet init trial --lines 1000 --collectors 21 --aggregators 127.0.0.1:7400 --window 1s`
+}
+
+func (c initCommand) Run() error {
+	if c.Window == 0 || c.Alpha == 0 || c.Compromised == 0 {
+		return fmt.Errorf("--window, --alpha and --compromised must be above 0")
+	}
+	options := folder.Options{
+		Aggregators: c.Aggregators, Window: c.Window, Lag: c.Lag,
+		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised),
+	}
+	var err error
+	if options.Inventory, err = loadInventory(c.Lines); err != nil {
+		return err
+	}
+	if options.Collectors, err = loadCollectors(c.Collectors); err != nil {
+		return err
+	}
+	size, err := options.Sizing()
+	if err != nil {
+		return fmt.Errorf("%w (`quorvet plan` compares sizes, and --per-line accepts the risk of one)", err)
+	}
+	if err := folder.Init(c.Dir, options); err != nil {
+		return err
+	}
+	fmt.Printf("Created %s: %d lines, %d collectors, %d aggregators, %v windows.\n",
+		c.Dir, options.Inventory.Count(), len(options.Collectors), len(c.Aggregators), c.Window)
+	fmt.Println(describeSizing(size, c.Compromised))
+	fmt.Printf("Start each node from its folder:\n  quorvet aggregator %s\n  quorvet collector %s\n",
+		folder.AggregatorDir(c.Dir, 0), folder.CollectorDir(c.Dir, options.Collectors[0].Name))
+	if size.Capture > placement.SafeCapture {
+		fmt.Fprintf(os.Stderr, "warning: --per-line %d is not safe for this fleet; see `quorvet plan`\n", c.PerLine)
+	}
+	if len(c.Aggregators) < 3 {
+		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators, losing one stops the cluster")
+	}
+	return nil
+}
+
+// share is a fraction, typed as 0.1 or as 10%.
+type share float64
+
+func (s *share) UnmarshalText(text []byte) error {
+	number, isPercent := strings.CutSuffix(string(text), "%")
+	value, err := strconv.ParseFloat(number, 64)
+	if isPercent {
+		value /= 100
+	}
+	if err != nil || !(value >= 0 && value < 1) {
+		return fmt.Errorf("%q is not a share under 1, such as 0.1 or 10%%", text)
+	}
+	*s = share(value)
+	return nil
+}
+
+func loadInventory(source string) (*placement.Inventory, error) {
+	return countOrFile(source, "lines", placement.MaxLines, placement.SyntheticInventory,
+		func(r io.Reader) (*placement.Inventory, error) { return placement.ReadInventory(r, nil) })
+}
+
+func loadCollectors(source string) ([]placement.Collector, error) {
+	return countOrFile(source, "collectors", placement.MaxCollectors, placement.SyntheticCollectors, placement.ReadCollectors)
+}
+
+var countPattern = regexp.MustCompile(`^-?\d[\d,_]*$`)
+
+// countOrFile makes a list from a count, or reads it from the file of that name.
+func countOrFile[T any](source, noun string, limit int, synthesise func(int) T, read func(io.Reader) (T, error)) (list T, err error) {
+	if countPattern.MatchString(source) {
+		count, err := strconv.Atoi(strings.NewReplacer(",", "", "_", "").Replace(source))
+		if err != nil || count < 1 || count > limit {
+			return list, fmt.Errorf("--%s must be a file, or a count from 1 to %d", noun, limit)
+		}
+		return synthesise(count), nil
+	}
+	file, err := os.Open(source)
+	if err != nil {
+		return list, err
+	}
+	defer file.Close()
+	if list, err = read(file); err != nil {
+		err = fmt.Errorf("%s: %w", source, err)
+	}
+	return list, err
+}

@@ -39,14 +39,11 @@ func NewEpoch(inventory *Inventory, collectors []Collector, rule evidence.Params
 	if inventory.Count() == 0 {
 		return nil, errors.New("the inventory has no lines")
 	}
-	if rule.PerLine < 1 || rule.PerLine > MaxPerLine {
-		return nil, fmt.Errorf("collectors per line must be from 1 to %d, not %d", MaxPerLine, rule.PerLine)
+	size, err := FleetOf(collectors, inventory.Count()).Size(rule.PerLine, 0)
+	if err != nil {
+		return nil, err
 	}
-	fleet := FleetOf(collectors, inventory.Count())
-	count := fleet.committees(rule.PerLine)
-	if count == 0 {
-		return nil, fleet.tooFewHosts(rule.PerLine)
-	}
+	count := size.Committees
 	e := &Epoch{Number: 1, Inventory: inventory, Collectors: collectors, Rule: rule}
 	e.Committees = make([]Committee, count)
 	for c, members := range dealSeats(key.stream("seats", e.Number), collectors, count, rule.PerLine) {

@@ -88,6 +88,12 @@ type Sizing struct {
 // cannot see the committees and takes a share either of the collectors or of
 // the hosts, the largest first, whichever is worse.
 func (f Fleet) Size(k int, compromised float64) (Sizing, error) {
+	if k < 1 || k > MaxPerLine {
+		return Sizing{}, fmt.Errorf("collectors per line must be from 1 to %d, not %d", MaxPerLine, k)
+	}
+	if !(compromised >= 0 && compromised <= 1) {
+		return Sizing{}, fmt.Errorf("the compromised share is %v: it must be from 0 to 1, such as 0.1 for 10%%", compromised)
+	}
 	count := f.committees(k)
 	if count == 0 {
 		return Sizing{}, f.tooFewHosts(k)
@@ -134,6 +140,14 @@ func Tail(population, liars, draws, need int) float64 {
 		sum += math.Exp(choose(liars, drawn) + choose(honest, draws-drawn) - choose(population, draws))
 	}
 	return min(sum, 1)
+}
+
+// Choose returns the sizing of the operator's own k, or the safe one if k is 0.
+func (f Fleet) Choose(k int, compromised float64) (Sizing, error) {
+	if k == 0 {
+		return f.SafeSize(compromised)
+	}
+	return f.Size(k, compromised)
 }
 
 // SafeSize returns the smallest odd committee size whose chance of capture is

@@ -1,0 +1,147 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// MaxVoters is how many of a new cluster's aggregators vote.
+	MaxVoters     = 5
+	defaultWindow = 10 * time.Second
+)
+
+// Options describes a new cluster. Those after Aggregators may be left zero.
+type Options struct {
+	Inventory   *placement.Inventory
+	Collectors  []placement.Collector
+	Aggregators []string // HOST:PORT
+
+	Window      time.Duration  // default 10 s
+	Lag         time.Duration  // default none
+	PerLine     int            // default: the smallest safe size
+	Alpha       float64        // default placement.DefaultAlpha
+	Compromised float64        // the share of liars to size for; default placement.DefaultCompromised
+	Key         *placement.Key // default random; set it only to repeat a simulation
+}
+
+// Sizing returns the committee size that Init would use, with its risk.
+func (o Options) Sizing() (placement.Sizing, error) {
+	fleet := placement.FleetOf(o.Collectors, o.Inventory.Count())
+	return fleet.Choose(o.PerLine, cmp.Or(o.Compromised, placement.DefaultCompromised))
+}
+
+func (o Options) cluster() Cluster {
+	c := Cluster{
+		ID:       strings.ToLower(rand.Text()[:16]),
+		Schedule: wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
+	}
+	for i, address := range o.Aggregators {
+		c.Aggregators = append(c.Aggregators, Member{Index: i, Address: strings.TrimSpace(address), Voter: i < MaxVoters})
+	}
+	return c
+}
+
+func (o Options) firstEpoch(key placement.Key) ([]byte, error) {
+	size, err := o.Sizing()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := evidence.DefaultParams(o.Inventory.Count(), size.PerLine, cmp.Or(o.Alpha, placement.DefaultAlpha))
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := placement.NewEpoch(o.Inventory, o.Collectors, rule, key)
+	if err != nil {
+		return nil, err
+	}
+	return epoch.MarshalBinary()
+}
+
+// Init creates a cluster's folders and credentials in dir, which must be empty
+// or absent. If it fails, it leaves no files there.
+func Init(dir string, options Options) error {
+	o := &Operator{Cluster: options.cluster(), Dir: dir, TokenKey: identity.NewTokenKey(), PlacementKey: placement.NewKey()}
+	if options.Key != nil {
+		o.PlacementKey = *options.Key
+	}
+	if err := o.check(); err != nil {
+		return err
+	}
+	epoch, err := options.firstEpoch(o.PlacementKey)
+	if err != nil {
+		return err
+	}
+	if o.authority, err = identity.NewAuthority(o.ID); err != nil {
+		return err
+	}
+	if err := claim(dir); err != nil {
+		return err
+	}
+	if err := o.found(epoch, options.Collectors); err != nil {
+		return errors.Join(err, empty(dir))
+	}
+	return nil
+}
+
+// claim makes sure that no other cluster is, or is being, written in dir.
+func claim(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: a new cluster needs a folder of its own", dir)
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(dir, privateDir), 0o700)
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+// found writes everything. cluster.json comes last, so an interrupted run
+// leaves nothing that passes for an operator's folder.
+func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
+	if err := writeFiles(filepath.Join(o.Dir, privateDir), append(o.keyFiles(), file{caKeyFile, o.authority.Key, secret})...); err != nil {
+		return err
+	}
+	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, epoch, secret}}
+	for _, member := range o.Aggregators {
+		if err := o.writeAggregator(member, founding...); err != nil {
+			return err
+		}
+	}
+	names := make([]string, len(collectors))
+	for i, collector := range collectors {
+		names[i] = collector.Name
+	}
+	if err := o.WriteCollectors(names); err != nil {
+		return err
+	}
+	var tokens []file
+	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
+		token := o.TokenKey.Issue(identity.Identity{Role: role, Name: string(role)})
+		tokens = append(tokens, file{tokenFile(role), []byte(token + "\n"), secret})
+	}
+	return writeFiles(o.Dir, append(tokens, o.publicFiles()...)...)
+}

@@ -1,0 +1,150 @@
+package folder
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+// Aggregator is the content of an aggregator's folder.
+type Aggregator struct {
+	Cluster
+	Index        int
+	Credentials  *identity.Credentials
+	TokenKey     identity.TokenKey
+	PlacementKey placement.Key
+	// TokenPath is the one-use token that lets an empty disk found the cluster.
+	// The file is absent once used, and from aggregators that were added later.
+	TokenPath string
+	// FirstEpochPath holds epoch 1, as placement.UnmarshalEpoch reads it. It is
+	// absent from aggregators that were added later.
+	FirstEpochPath string
+}
+
+// LoadAggregator reads DIR/aggregators/I, wherever it has been copied to.
+func LoadAggregator(dir string) (*Aggregator, error) {
+	cluster, credentials, err := loadNode(dir, identity.Aggregator)
+	if err != nil {
+		return nil, err
+	}
+	a := &Aggregator{
+		Cluster:        cluster,
+		Credentials:    credentials,
+		TokenPath:      filepath.Join(dir, createTokenFile),
+		FirstEpochPath: filepath.Join(dir, firstEpochFile),
+	}
+	a.Index, err = strconv.Atoi(credentials.Identity().Name)
+	if _, listed := cluster.Member(a.Index); err != nil || !listed {
+		return nil, fmt.Errorf("%s does not list %v", filepath.Join(dir, clusterFile), credentials.Identity())
+	}
+	a.TokenKey, a.PlacementKey, err = loadKeys(dir)
+	return a, err
+}
+
+// Address returns where other nodes dial this aggregator.
+func (a *Aggregator) Address() string {
+	self, _ := a.Member(a.Index)
+	return self.Address
+}
+
+// FirstEpoch reads the epoch that `init` drew.
+func (a *Aggregator) FirstEpoch() (*placement.Epoch, error) {
+	data, err := os.ReadFile(a.FirstEpochPath)
+	if err != nil {
+		return nil, err
+	}
+	return placement.UnmarshalEpoch(data)
+}
+
+// Collector is the content of a collector's folder.
+type Collector struct {
+	Cluster
+	Name        string
+	Credentials *identity.Credentials
+}
+
+// LoadCollector reads DIR/collectors/NAME, wherever it has been copied to.
+func LoadCollector(dir string) (*Collector, error) {
+	cluster, credentials, err := loadNode(dir, identity.Collector)
+	if err != nil {
+		return nil, err
+	}
+	return &Collector{cluster, credentials.Identity().Name, credentials}, nil
+}
+
+func loadNode(dir string, role identity.Role) (Cluster, *identity.Credentials, error) {
+	cluster, err := LoadCluster(dir)
+	if err != nil {
+		return Cluster{}, nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, privateDir)); err == nil {
+		return Cluster{}, nil, fmt.Errorf("%s is the whole cluster's folder: name one under %s", dir, filepath.Join(dir, string(role)+"s"))
+	}
+	credentials, err := identity.Load(dir)
+	if err != nil {
+		return Cluster{}, nil, err
+	}
+	if id := credentials.Identity(); id.Role != role {
+		return Cluster{}, nil, fmt.Errorf("%s is the folder of %v, and this command runs one of the %ss", dir, id, role)
+	}
+	return cluster, credentials, nil
+}
+
+// Client is what a program needs to call a cluster.
+type Client struct {
+	Addresses []string
+	CA        []byte
+	Token     string
+}
+
+// LoadClient reads cluster.json, ca.pem and the token of a reader or operator.
+func LoadClient(dir string, role identity.Role) (*Client, error) {
+	cluster, err := LoadCluster(dir)
+	if err != nil {
+		return nil, err
+	}
+	ca, err := os.ReadFile(filepath.Join(dir, identity.CAFile))
+	if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(filepath.Join(dir, tokenFile(role)))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{cluster.Addresses(), ca, strings.TrimSpace(string(token))}, nil
+}
+
+func tokenFile(role identity.Role) string { return string(role) + ".token" }
+
+// A key's file holds keyPrefix, which gives the format's version, and the key in hex.
+const keyPrefix = "qvkey1:"
+
+func encodeKey(key [32]byte) []byte { return []byte(keyPrefix + hex.EncodeToString(key[:]) + "\n") }
+
+func loadKey(path string) ([32]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	text, known := strings.CutPrefix(strings.TrimSpace(string(data)), keyPrefix)
+	key, err := hex.DecodeString(text)
+	if !known || err != nil || len(key) != 32 {
+		return [32]byte{}, fmt.Errorf("%s is damaged, or in a format that this build does not know", path)
+	}
+	return [32]byte(key), nil
+}
+
+func loadKeys(dir string) (identity.TokenKey, placement.Key, error) {
+	tokenKey, err := loadKey(filepath.Join(dir, tokenKeyFile))
+	if err != nil {
+		return identity.TokenKey{}, placement.Key{}, err
+	}
+	placementKey, err := loadKey(filepath.Join(dir, placementKeyFile))
+	return tokenKey, placementKey, err
+}
