@@ -1,0 +1,150 @@
+package decide
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/table"
+)
+
+// chunkRows is how many rows are allocated at once. Chunks never move, so a
+// large file needs no spare copy of itself.
+const chunkRows = 1 << 14
+
+// entry is one row of the file.
+type entry struct {
+	earlier   uint32 // the id of the same line's row before, or 0
+	collector uint32
+	p         evidence.P
+	missing   bool
+}
+
+// rows holds a file, in any order, at 12 bytes a row. The rows of each line
+// form a list that starts at the latest. Row ids count from 1.
+type rows struct {
+	lines, collectors placement.Numbering
+
+	latest []uint32 // by line
+	chunks []*[chunkRows]entry
+	count  uint32
+}
+
+func readRows(ctx context.Context, r io.Reader, maxLines int) (*rows, error) {
+	reader, err := table.NewReader(r,
+		table.Column{Name: "line", Aliases: []string{"line id", "line name"}},
+		table.Column{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+		table.Column{Name: "p", Aliases: []string{"p value", "p val"}},
+	)
+	if err != nil {
+		return nil, err
+	}
+	file := &rows{}
+	for {
+		fields, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return file, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		line, row, err := file.parse(reader, fields)
+		if err != nil {
+			return nil, err
+		}
+		if maxLines > 0 && file.lines.Len() > maxLines {
+			return nil, reader.Errorf("%q makes %d different lines, but --lines is %d", fields[0], file.lines.Len(), maxLines)
+		}
+		if err := file.add(line, row); err != nil {
+			return nil, reader.Errorf("%w", err)
+		}
+		if file.count%chunkRows == 0 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (f *rows) parse(reader *table.Reader, fields []string) (line uint32, row entry, err error) {
+	if line, err = f.lines.Number(fields[0]); err != nil {
+		return 0, row, reader.Errorf("line: %w", err)
+	}
+	if row.collector, err = f.collectors.Number(fields[1]); err != nil {
+		return 0, row, reader.Errorf("collector: %w", err)
+	}
+	if row.missing = isMissing(fields[2]); row.missing {
+		return line, row, nil
+	}
+	p, err := reader.Float(fields[2])
+	if err != nil {
+		return 0, row, err
+	}
+	if row.p, err = evidence.ParseP(p); err != nil {
+		return 0, row, reader.Errorf("%w", err)
+	}
+	return line, row, nil
+}
+
+// isMissing knows how R, spreadsheets and databases write an absent value.
+// NaN is not among them: it is a failed calculation, and the cluster refuses it.
+func isMissing(field string) bool {
+	if len(field) > len("NULL") {
+		return false
+	}
+	switch strings.ToUpper(field) {
+	case "", "NA", "N/A", "#N/A", "NULL":
+		return true
+	}
+	return false
+}
+
+func (f *rows) add(line uint32, row entry) error {
+	if f.count == math.MaxUint32 {
+		return fmt.Errorf("the file has more than %d rows", f.count)
+	}
+	if int(line) == len(f.latest) {
+		f.latest = append(f.latest, 0)
+	}
+	if f.count++; int(f.count/chunkRows) == len(f.chunks) {
+		f.chunks = append(f.chunks, new([chunkRows]entry))
+	}
+	row.earlier, f.latest[line] = f.latest[line], f.count
+	*f.at(f.count) = row
+	return nil
+}
+
+func (f *rows) at(id uint32) *entry { return &f.chunks[id/chunkRows][id%chunkRows] }
+
+// dropRepeats leaves one row for each collector of each line: its first with a
+// p-value, as in the cluster, where a collector's first report stands. It
+// returns how many rows it dropped, and the line with the most collectors.
+func (f *rows) dropRepeats() (dropped int, widest uint32, width int) {
+	type sighting struct{ line, id uint32 }
+	seen := make([]sighting, f.collectors.Len())
+	for i := range f.latest {
+		line, collectors := uint32(i), 0
+		for link := &f.latest[line]; *link != 0; {
+			row := f.at(*link)
+			last := &seen[row.collector]
+			if last.id == 0 || last.line != line {
+				*last = sighting{line, *link}
+				link = &row.earlier
+				collectors++
+				continue
+			}
+			if kept := f.at(last.id); !row.missing {
+				kept.p, kept.missing = row.p, false
+			}
+			*link = row.earlier
+			dropped++
+		}
+		if collectors > width {
+			widest, width = line, collectors
+		}
+	}
+	return dropped, widest, width
+}
