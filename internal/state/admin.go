@@ -1,0 +1,3 @@
+package state
+
+var adminCommands []func() Command

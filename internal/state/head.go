@@ -1,0 +1,168 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Head is the part of the state that is held in memory. A Head that a Store
+// has returned never changes.
+type Head struct {
+	Setup
+	Chain
+	// Current is the epoch of the next window to be decided. It is nil until
+	// the cluster's first epoch is active. Its inventory names every line of
+	// every record, since ids are never reused.
+	Current *Term
+	// Next is the epoch that is staged to follow, or nil.
+	Next *Term
+}
+
+// Setup is what changes seldom.
+type Setup struct {
+	Cluster  string        `json:"cluster"`
+	Schedule wire.Schedule `json:"schedule"`
+	// Revision grows whenever any collector's assignment may have changed.
+	Revision    uint64       `json:"revision"`
+	Aggregators []Aggregator `json:"aggregators"`
+	// Quarantined is keyed by collector id, and Revoked by role and name.
+	Quarantined map[uint32]Mark `json:"quarantined,omitempty"`
+	Revoked     map[string]Mark `json:"revoked,omitempty"`
+	// Retention is how many windows are kept. 0 keeps all.
+	Retention int64 `json:"retention,omitempty"`
+	// Lost lists the windows that a restore skipped.
+	Lost []Span `json:"lost,omitempty"`
+	// Tenures locates Current and Next in the stream of epochs.
+	Tenures [2]Tenure `json:"tenures"`
+}
+
+// Chain is what changes with every window.
+type Chain struct {
+	// First is the cluster's first window, and Oldest the first that has not expired.
+	First  int64 `json:"first"`
+	Oldest int64 `json:"oldest"`
+	// Last is the last window that is decided or lost: First-1 at the start.
+	Last int64 `json:"last"`
+	// Latest is the last window that has a record, or 0, and Digest is that record's.
+	Latest int64       `json:"latest"`
+	Digest wire.Digest `json:"digest"`
+	// Pending says that the set of window Last+1 is committed, and its label is not.
+	Pending bool `json:"pending,omitempty"`
+	// Trimmed is the window below which records have been deleted.
+	Trimmed int64 `json:"trimmed"`
+	// BlindSpent counts the blind lines that records have listed as differences
+	// from the newest base. A new base is written when they add up to its size.
+	BlindSpent int `json:"blind_spent"`
+}
+
+// Aggregator is a member of the cluster. Its ID is its index plus one.
+type Aggregator struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Level is the KnownLevel of its build, when last heard.
+	Level int `json:"level"`
+}
+
+// Mark records an operator's act.
+type Mark struct {
+	By     string `json:"by"`
+	AtMS   int64  `json:"at_ms"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// Span is a range of windows, both ends included.
+type Span struct {
+	From    int64 `json:"from"`
+	Through int64 `json:"through"`
+}
+
+// Tenure is an epoch's place in time.
+type Tenure struct {
+	Epoch uint64 `json:"epoch"`
+	// First is the epoch's first window, or 0 while it is only staged.
+	First int64 `json:"first"`
+}
+
+// Term is an epoch, ready for use.
+type Term struct {
+	*placement.Epoch
+	// First is the epoch's first window, or 0 while it is only staged.
+	First int64
+	// Merger is the epoch's rule.
+	Merger *evidence.Rule
+}
+
+func openTerm(encoded []byte, first int64) (*Term, error) {
+	epoch, err := placement.UnmarshalEpoch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	rule, err := evidence.NewRule(epoch.Rule)
+	if err != nil {
+		return nil, fmt.Errorf("epoch %d: %w", epoch.Number, err)
+	}
+	return &Term{Epoch: epoch, First: first, Merger: rule}, nil
+}
+
+// TermFor returns the epoch of an undecided window, or nil if there is none yet.
+func (h *Head) TermFor(window int64) *Term {
+	if h.Next != nil && h.Next.First != 0 && window >= h.Next.First {
+		return h.Next
+	}
+	return h.Current
+}
+
+// Owners returns all aggregators, in a committee's order of preference.
+func (h *Head) Owners(committee int) []uint64 {
+	ids := make([]uint64, len(h.Aggregators))
+	for i, a := range h.Aggregators {
+		ids[i] = a.ID
+	}
+	return placement.Owners(committee, ids)
+}
+
+// Address returns an aggregator's address, or "" if it is not a member.
+func (h *Head) Address(id uint64) string {
+	for _, a := range h.Aggregators {
+		if a.ID == id {
+			return a.Address
+		}
+	}
+	return ""
+}
+
+// Allows reports whether every aggregator can apply a kind of command.
+func (h *Head) Allows(kind Kind) bool {
+	for _, a := range h.Aggregators {
+		if a.Level < kind.Level() {
+			return false
+		}
+	}
+	return true
+}
+
+// IsRevoked reports whether an identity's credentials must be refused.
+func (h *Head) IsRevoked(who identity.Identity) bool {
+	_, revoked := h.Revoked[revocationKey(who)]
+	return revoked
+}
+
+func revocationKey(who identity.Identity) string { return fmt.Sprintf("%s/%s", who.Role, who.Name) }
+
+// Excluded returns the seats of a committee whose reports count as missing:
+// those of quarantined, revoked and retired collectors.
+func (h *Head) Excluded(term *Term, committee int) (seats uint64) {
+	for seat, id := range term.Committees[committee].Members {
+		collector := term.Collectors[id]
+		_, quarantined := h.Quarantined[id]
+		if quarantined || collector.Retired ||
+			len(h.Revoked) > 0 && h.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}

@@ -1,0 +1,210 @@
+package state
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Streams 1 to 15 are for windows and epochs, and 16 to 31 for incidents.
+const (
+	streamRecords ledger.Stream = 1 // by window
+	streamBlind   ledger.Stream = 2 // by the window that first used it
+	streamEpochs  ledger.Stream = 3 // by epoch
+)
+
+var (
+	keySetup   = []byte("setup")
+	keyChain   = []byte("chain")
+	keyPending = []byte("pending")
+)
+
+// Why a window has no record. Only ErrUndecided can change, and a replica
+// knows it to be true only after a barrier.
+var (
+	ErrUndecided = errors.New("the window is not decided yet")
+	ErrUnborn    = errors.New("the window is before the cluster's first")
+	ErrExpired   = errors.New("the window has expired")
+	ErrLost      = errors.New("the window was lost in a restore")
+)
+
+// Store is the state machine, and the way to read it. Its reading methods are
+// safe for concurrent use.
+type Store struct {
+	read      func(func(ledger.Reader) error) error
+	published atomic.Pointer[publication]
+
+	// Only the ledger's calls touch these.
+	head  Head
+	blind blindBase
+}
+
+type publication struct {
+	head     *Head
+	outdated chan struct{}
+}
+
+// NewStore returns an empty store that reads through read, which is a ledger's Read.
+func NewStore(read func(func(ledger.Reader) error) error) *Store {
+	s := &Store{read: read}
+	s.published.Store(&publication{head: &Head{}, outdated: make(chan struct{})})
+	return s
+}
+
+// Load implements ledger.Machine.
+func (s *Store) Load(r ledger.Reader) error {
+	var head Head
+	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain)); err != nil {
+		return err
+	}
+	for i, term := range []**Term{&head.Current, &head.Next} {
+		tenure := head.Tenures[i]
+		if tenure.Epoch == 0 {
+			continue
+		}
+		encoded, err := r.Item(streamEpochs, tenure.Epoch)
+		if err != nil {
+			return err
+		}
+		if *term, err = openTerm(encoded, tenure.First); err != nil {
+			return err
+		}
+	}
+	blind, err := lastBase(r, head.Last, math.MaxInt32)
+	s.head, s.blind = head, blind
+	return err
+}
+
+// Apply implements ledger.Machine.
+func (s *Store) Apply(tx ledger.Tx, data []byte) ([]byte, error) {
+	command, err := Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	result, err := command.apply(&change{tx: tx, head: &s.head, blind: &s.blind})
+	if refusal, ok := errors.AsType[Refusal](err); ok {
+		return append([]byte{refused}, refusal...), nil
+	}
+	return append([]byte{applied}, result...), err
+}
+
+// Publish implements ledger.Machine.
+func (s *Store) Publish() {
+	head := s.head
+	close(s.published.Swap(&publication{head: &head, outdated: make(chan struct{})}).outdated)
+}
+
+// Head returns the state as last published.
+func (s *Store) Head() *Head { return s.published.Load().head }
+
+// Watch returns the head, and a channel that is closed when more has been applied.
+func (s *Store) Watch() (*Head, <-chan struct{}) {
+	p := s.published.Load()
+	return p.head, p.outdated
+}
+
+// Absent returns why a window has no record, or nil if it has one.
+func (h *Head) Absent(window int64) error {
+	switch {
+	case h.Current == nil || window > h.Last:
+		return ErrUndecided
+	case window < h.First:
+		return ErrUnborn
+	case window < h.Oldest:
+		return ErrExpired
+	}
+	for _, span := range h.Lost {
+		if span.From <= window && window <= span.Through {
+			return ErrLost
+		}
+	}
+	return nil
+}
+
+// Record returns a decided window, or the error of Head.Absent. Name its lines
+// by the inventory of a Head taken afterwards.
+func (s *Store) Record(window int64) (record *wire.Record, err error) {
+	head := s.Head()
+	if err := head.Absent(window); err != nil {
+		return nil, err
+	}
+	err = s.read(func(r ledger.Reader) error {
+		record, err = readRecord(r, window, head.Current.Inventory.Len())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+// Summaries visits the records of the windows in [from, to), in order or in
+// reverse, until visit returns false. It does not decode their lists.
+func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary) bool) error {
+	head := s.Head()
+	from, to = max(from, head.Oldest), min(to, head.Last+1)
+	if from >= to {
+		return nil
+	}
+	return s.read(func(r ledger.Reader) (err error) {
+		scanErr := r.Items(streamRecords, uint64(from), uint64(to), reverse, func(seq uint64, value []byte) bool {
+			var summary wire.Summary
+			summary, _, _, err = decodeSummary(int64(seq), value)
+			return err == nil && visit(summary)
+		})
+		return errors.Join(scanErr, err)
+	})
+}
+
+// Epoch returns any epoch by its number. One that is over is decoded anew on each call.
+func (s *Store) Epoch(number uint64) (epoch *placement.Epoch, err error) {
+	head := s.Head()
+	for _, term := range []*Term{head.Current, head.Next} {
+		if term != nil && term.Number == number {
+			return term.Epoch, nil
+		}
+	}
+	err = s.read(func(r ledger.Reader) error {
+		encoded, err := r.Item(streamEpochs, number)
+		if err != nil {
+			return err
+		}
+		if encoded == nil {
+			return fmt.Errorf("there is no epoch %d", number)
+		}
+		epoch, err = placement.UnmarshalEpoch(encoded)
+		return err
+	})
+	return epoch, err
+}
+
+// A stored value is a version byte and JSON.
+const valueVersion = 1
+
+func (c *change) save(key []byte, value any) error {
+	text, err := json.Marshal(value)
+	if err == nil {
+		c.tx.Set(key, append([]byte{valueVersion}, text...))
+	}
+	return err
+}
+
+func (c *change) saveSetup() ([]byte, error) { return nil, c.save(keySetup, c.head.Setup) }
+
+// load leaves value alone if the key has none.
+func load(r ledger.Reader, key []byte, value any) error {
+	data, err := r.Get(key)
+	switch {
+	case err != nil || len(data) == 0:
+		return err
+	case data[0] != valueVersion:
+		return fmt.Errorf("%q is stored in an unknown format: run a newer quorvet", key)
+	}
+	return json.Unmarshal(data[1:], value)
+}
