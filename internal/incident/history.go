@@ -1,0 +1,145 @@
+package incident
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// past holds one bit for each of the last Memory windows; bit 0 is the newest.
+type past uint32
+
+func (p past) last(windows int) past { return p & (1<<windows - 1) }
+func (p past) count() int            { return bits.OnesCount32(uint32(p)) }
+func (p past) streak() int           { return bits.TrailingZeros32(^uint32(p)) }
+
+// fitful reports whether the bits have come and gone several times.
+func (p past) fitful() bool { return (p &^ (p >> 1)).count() >= 4 }
+
+// trace is the recent past of a line that has one worth keeping.
+type trace struct {
+	line     uint32
+	strength wire.Strength // of the newest window's alert, if any
+	alerts   past
+	blind    past     // counts published windows only
+	owner    *tracked // the incident that the line is now part of
+}
+
+// newlyBlind reports whether the line has stopped having verdicts of late. One
+// window is a blip, and a modem that is always off has no verdicts to lose.
+func (t *trace) newlyBlind() bool {
+	const before, seen = 12, 3
+	dark := t.blind.streak()
+	return dark >= 2 && dark+before <= Memory && (^t.blind>>dark).last(before).count() >= seen
+}
+
+// history is the recent past of all lines. Apart from the owners, it is a
+// function of the last records alone, so a new leader rebuilds it by reading them.
+type history struct {
+	traces   []trace // ascending by line
+	deferred past
+	issued   int // the line ids that existed at the last published window
+}
+
+// add shifts one window in. A deferred window says nothing about which lines
+// are blind, since it is the cluster that could not see.
+func (h *history) add(record *wire.Record, inventory topology) {
+	published := record.Status == wire.Published
+	h.deferred <<= 1
+	if !published {
+		h.deferred |= 1
+	}
+	h.age(published)
+
+	h.touch(len(record.Alerts), func(i int) uint32 { return record.Alerts[i].Line }, func(i int, t *trace) {
+		t.alerts, t.strength = t.alerts|1, record.Alerts[i].E
+	})
+	if !published {
+		return
+	}
+	blind := blindLines(record, inventory)
+	h.touch(len(blind), func(i int) uint32 { return blind[i] }, func(_ int, t *trace) {
+		t.blind |= 1
+		if int(t.line) >= h.issued {
+			t.blind = ^past(0) // It has never been seen.
+		}
+	})
+	h.issued = inventory.Len()
+}
+
+func blindLines(record *wire.Record, inventory topology) []uint32 {
+	if !record.AllBlind {
+		return record.Blind
+	}
+	all := make([]uint32, 0, inventory.Count())
+	for line := range uint32(inventory.Len()) {
+		if inventory.Active(line) {
+			all = append(all, line)
+		}
+	}
+	return all
+}
+
+// age makes room for a window in every trace, and drops those left empty.
+func (h *history) age(published bool) {
+	kept := h.traces[:0]
+	for _, t := range h.traces {
+		t.alerts, t.strength = t.alerts<<1, 0
+		if published {
+			t.blind <<= 1
+		}
+		if t.alerts|t.blind != 0 || t.owner != nil {
+			kept = append(kept, t)
+		}
+	}
+	h.traces = kept
+	if cap(kept) > 1024+4*len(kept) {
+		h.traces = slices.Clone(kept) // Give a storm's memory back.
+	}
+}
+
+// touch updates the traces of n ascending lines, and creates those that are missing.
+func (h *history) touch(n int, line func(i int) uint32, update func(i int, t *trace)) {
+	var created []trace
+	at := 0
+	for i := range n {
+		id := line(i)
+		for at < len(h.traces) && h.traces[at].line < id {
+			at++
+		}
+		if at < len(h.traces) && h.traces[at].line == id {
+			update(i, &h.traces[at])
+			continue
+		}
+		if created == nil {
+			created = make([]trace, 0, max(0, n-len(h.traces)))
+		}
+		created = append(created, trace{line: id})
+		update(i, &created[len(created)-1])
+	}
+	h.insert(created)
+}
+
+// insert merges ascending traces in, from the back.
+func (h *history) insert(created []trace) {
+	old := len(h.traces)
+	h.traces = append(h.traces, created...)
+	for to := len(h.traces) - 1; len(created) > 0; to-- {
+		if last := len(created) - 1; old == 0 || h.traces[old-1].line < created[last].line {
+			h.traces[to], created = created[last], created[:last]
+		} else {
+			old--
+			h.traces[to] = h.traces[old]
+		}
+	}
+}
+
+// well reports whether the line has been seen, and quiet, for long enough.
+// A window in which it was blind, or the cluster late, is not recovery.
+func (h *history) well(t *trace) bool {
+	if (t.alerts | t.blind | h.deferred).last(recent) != 0 {
+		return false
+	}
+	return !t.alerts.fitful() || t.alerts.last(restless) == 0
+}

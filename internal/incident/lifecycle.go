@@ -1,0 +1,150 @@
+package incident
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// tracked is an incident, and what the present window has done to it so far.
+type tracked struct {
+	Incident
+	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
+
+	joined, left []uint32
+	events       []EventType
+	heir         *tracked // takes over its lines, if it was merged
+	count        struct{ lines, blind, fitful int }
+	excused      bool // its last blind lines are let go
+}
+
+func (c *tracked) note(event EventType) {
+	if !slices.Contains(c.events, event) {
+		c.events = append(c.events, event)
+	}
+}
+
+func (c *tracked) take(lines []*trace) {
+	c.joined = slices.Grow(c.joined, len(lines))
+	for _, trace := range lines {
+		trace.owner = c
+		c.joined = append(c.joined, trace.line)
+	}
+	c.Lines += len(lines)
+	if len(c.ever) == 0 {
+		c.ever = []uint32{lines[0].line}
+	}
+}
+
+// revive reopens an incident that had looked well.
+func (t *Tracker) revive(c *tracked) {
+	if c.State == Open {
+		return
+	}
+	c.LongestGap = max(c.LongestGap, t.window-c.Since)
+	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
+	c.Flaps++
+	c.note(EventRelapsed)
+}
+
+// census lets go of the lines that are well, and counts the others.
+func (t *Tracker) census() {
+	for _, c := range t.cases {
+		c.excused = onlyOffModems(&c.Incident)
+	}
+	for i := range t.history.traces {
+		trace := &t.history.traces[i]
+		owner := trace.owner
+		if owner == nil {
+			continue
+		}
+		if t.history.well(trace) || !t.topology.Active(trace.line) || owner.excused && trace.blind&1 != 0 {
+			owner.left, trace.owner = append(owner.left, trace.line), nil
+			continue
+		}
+		if owner.heir != nil {
+			owner.left = append(owner.left, trace.line)
+			for owner.heir != nil {
+				owner = owner.heir
+			}
+			owner.joined, trace.owner = append(owner.joined, trace.line), owner
+		}
+		owner.count.lines++
+		owner.count.blind += int(trace.blind & 1)
+		if trace.alerts.fitful() || owner.Kind == Blind && trace.blind.fitful() {
+			owner.count.fitful++
+		}
+	}
+}
+
+// onlyOffModems reports whether nearly all of a large incident's lines were
+// seen to recover, and the rest are blind. So many are switched off at any time
+// that it could otherwise never resolve.
+func onlyOffModems(i *Incident) bool {
+	share := 50
+	if i.Kind == Blind {
+		share = 20
+	}
+	return i.Lines == i.Blind && i.Lines*share <= i.Peak
+}
+
+// settle brings an incident up to date after the census, and returns its change.
+func (t *Tracker) settle(c *tracked) (Change, bool) {
+	if !c.State.Live() && c.heir == nil {
+		return Change{}, false
+	}
+	isNew, recounted := c.Window == t.window, c.Blind != c.count.blind
+	c.Lines, c.Blind = c.count.lines, c.count.blind
+	if c.heir == nil {
+		t.grow(c)
+		t.heal(c)
+	}
+	if isNew {
+		c.Escalated = time.Time{}
+		c.events = slices.DeleteFunc(c.events, func(e EventType) bool { return e != EventMerged })
+		c.events = slices.Insert(c.events, 0, EventOpened)
+	}
+	slices.Sort(c.joined)
+	c.ever = union(c.ever, c.joined)
+
+	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
+	changed := recounted || len(c.joined)+len(c.left)+len(c.events) > 0
+	if changed {
+		c.Updated = t.now
+		change.Incident = c.Incident
+	}
+	*c = tracked{Incident: c.Incident, ever: c.ever}
+	return change, changed
+}
+
+// grow records a new peak, and what follows from it.
+func (t *Tracker) grow(c *tracked) {
+	if bits.Len(uint(c.Lines)) > bits.Len(uint(c.Peak)) {
+		c.note(EventGrew) // Once for each doubling.
+	}
+	c.Peak = max(c.Peak, c.Lines)
+	if c.Severity != Critical && (c.Peak >= t.policy.PageLines || c.Kind == Outage) {
+		c.Severity, c.Escalated = Critical, t.now
+		c.note(EventEscalated)
+	}
+	if !c.Flapping && (c.Flaps >= 2 || 2*c.count.fitful > c.Lines) {
+		c.Flapping = true
+		c.note(EventFlapping)
+	}
+}
+
+// heal moves an incident without lines toward Resolved. One that has relapsed
+// waits for twice its longest calm, so that a flapping source stops paging.
+func (t *Tracker) heal(c *tracked) {
+	if c.Lines > 0 || t.history.deferred.last(recent) != 0 {
+		return
+	}
+	switch hold := min(max(2*c.LongestGap, shortestHold), longestHold); {
+	case c.State == Open:
+		c.State, c.Since = Recovering, t.window
+		c.note(EventRecovering)
+	case t.window-c.Since >= hold:
+		c.State, c.Ended = Resolved, t.now
+		c.note(EventResolved)
+	}
+}

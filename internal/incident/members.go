@@ -1,0 +1,45 @@
+package incident
+
+import "slices"
+
+// Apply updates a saved incident. What people added to it is kept.
+func (s *Saved) Apply(change Change) {
+	acknowledged, notes := s.Acknowledged, s.Notes
+	s.Incident = change.Incident
+	s.Acknowledged, s.Notes = acknowledged, notes
+	s.Members = without(union(s.Members, change.Joined), change.Left)
+	s.Ever = union(s.Ever, change.Joined)
+}
+
+// union returns the lines of two ascending sets. It changes neither.
+func union(a, b []uint32) []uint32 {
+	if len(b) == 0 {
+		return a
+	}
+	out := make([]uint32, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		least := min(a[0], b[0])
+		out = append(out, least)
+		if a[0] == least {
+			a = a[1:]
+		}
+		if b[0] == least {
+			b = b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
+}
+
+// without returns the lines of a that are not in b, a subset of it.
+func without(a, b []uint32) []uint32 {
+	if len(b) == 0 {
+		return a
+	}
+	return slices.DeleteFunc(slices.Clone(a), func(line uint32) bool {
+		found := len(b) > 0 && b[0] == line
+		if found {
+			b = b[1:]
+		}
+		return found
+	})
+}

@@ -1,0 +1,171 @@
+package incident
+
+import (
+	"cmp"
+	"slices"
+)
+
+// place gives an incident to the troubled lines that have none and deserve one.
+func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
+	var fresh []*trace
+	for i := range t.history.traces {
+		if trace := &t.history.traces[i]; trace.owner == nil && troubled(trace) && t.topology.Active(trace.line) {
+			fresh = append(fresh, trace)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	g := grouping{topology: t.topology, kind: kind, persist: t.policy.Persist, decisive: t.decisive}
+	clusters, rest := g.clusters(fresh, t.seeds())
+	if kind == Blind {
+		clusters = append(clusters, t.scatteredBlind(rest)...)
+	}
+	homeless := slices.DeleteFunc(clusters, t.house)
+	for _, c := range t.summarise(homeless) {
+		opened := t.open(kind, t.topology.scope(c.site, c.lines[0].line))
+		opened.Sample = t.sample(c)
+		opened.take(c.lines)
+	}
+}
+
+func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
+
+func (t *Tracker) seeds() (seeds []*tracked) {
+	for _, c := range t.cases {
+		if t.young(c) && c.Kind != Outage {
+			seeds = append(seeds, c)
+		}
+	}
+	return seeds
+}
+
+// scatteredBlind finds lines that went blind together but share no cable, as
+// those of a dark committee do. They must far outnumber the modems that people
+// switch off in a window.
+func (t *Tracker) scatteredBlind(lines []*trace) []*cluster {
+	lines = slices.DeleteFunc(lines, func(trace *trace) bool {
+		dark := trace.blind.streak()
+		return dark != 3 && dark != 4
+	})
+	if len(lines) < max(20, t.topology.Count()/2000) {
+		return nil
+	}
+	return []*cluster{{site: network, kind: Blind, lines: lines}}
+}
+
+// house adds a cluster to an incident that exists, if it belongs to one.
+func (t *Tracker) house(c *cluster) bool {
+	var host *tracked
+	if len(c.seeds) > 0 {
+		host = t.unite(c)
+	} else if host = t.host(c); host == nil {
+		return false
+	}
+	t.revive(host)
+	host.take(c.lines)
+	return true
+}
+
+// unite merges a cluster's young incidents into one at the cluster's site. One
+// that has already paged survives, so that nobody is paged again.
+func (t *Tracker) unite(c *cluster) *tracked {
+	survivor := c.seeds[max(0, slices.IndexFunc(c.seeds, func(seed *tracked) bool { return seed.Severity == Critical }))]
+	for _, seed := range c.seeds {
+		if seed != survivor {
+			seed.State, seed.MergedInto, seed.Ended, seed.heir = Merged, survivor.ID, t.now, survivor
+			seed.note(EventMerged)
+			survivor.Lines += seed.Lines
+		}
+	}
+	if survivor.Scope.site() != c.site {
+		t.unfile(survivor)
+		survivor.Scope = t.topology.scope(c.site, c.lines[0].line)
+		t.file(survivor)
+		survivor.note(EventGrew)
+	}
+	return survivor
+}
+
+// host returns the narrowest incident that a cluster continues, or nil.
+func (t *Tracker) host(c *cluster) *tracked {
+	first := c.lines[0]
+	for s := c.site; ; s = t.topology.above(s, first.line) {
+		for _, candidate := range slices.Backward(t.at[s]) {
+			if candidate.Kind != Outage && candidate.State != Merged && t.continues(c, candidate) {
+				return candidate
+			}
+		}
+		if s == network {
+			return nil
+		}
+	}
+}
+
+// continues reports whether a cluster is more of an incident that covers it.
+// The tail of an old, large incident must not swallow a new fault: its page was
+// sent long ago.
+func (t *Tracker) continues(c *cluster, host *tracked) bool {
+	s, first := host.Scope.site(), c.lines[0]
+	if host.State == Open && dominant(host.Lines, t.topology.size(s)) {
+		return true
+	}
+	if s == c.site {
+		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
+		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host))
+	}
+	_, former := slices.BinarySearch(host.ever, first.line)
+	return host.State.Live() && former && (s.tier == tierPort || first.alerts>>recent != 0)
+}
+
+// summarise keeps a burst of new incidents to a number that people can read.
+// The largest stay on their own, and the rest become one across the network.
+func (t *Tracker) summarise(clusters []*cluster) []*cluster {
+	room := burst
+	for _, c := range t.cases {
+		if t.window-c.Window < young && c.State != Merged {
+			room--
+		}
+	}
+	if len(clusters) <= max(room, 0) {
+		return clusters
+	}
+	slices.SortStableFunc(clusters, func(a, b *cluster) int { return cmp.Compare(len(b.lines), len(a.lines)) })
+	kept := 0
+	for kept < min(burstKept, len(clusters)) && len(clusters[kept].lines) >= t.policy.PageLines {
+		kept++
+	}
+	if kept == len(clusters) {
+		return clusters
+	}
+	summary := &cluster{site: network, kind: clusters[0].kind}
+	for _, c := range clusters[kept:] {
+		summary.lines = append(summary.lines, c.lines...)
+	}
+	if t.house(summary) {
+		return clusters[:kept]
+	}
+	return append(clusters[:kept], summary)
+}
+
+// sample picks the strongest of a cluster's lines in this window.
+func (t *Tracker) sample(c *cluster) []Line {
+	var best []*trace
+	for _, trace := range c.lines {
+		if c.kind == Fault && trace.alerts&1 == 0 {
+			continue
+		}
+		at := len(best)
+		for at > 0 && best[at-1].strength < trace.strength {
+			at--
+		}
+		if at < sampleLines {
+			best = slices.Insert(best, at, trace)[:min(len(best)+1, sampleLines)]
+		}
+	}
+	sample := make([]Line, len(best))
+	for i, trace := range best {
+		sample[i] = Line{ID: trace.line, Name: t.topology.Name(trace.line), E: float64(trace.strength.Value())}
+	}
+	return sample
+}

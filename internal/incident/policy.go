@@ -1,0 +1,51 @@
+package incident
+
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Policy holds the choices that trade false incidents against speed.
+type Policy struct {
+	// PageLines is the size at which an incident becomes Critical.
+	PageLines int
+	// FalsePerDay is the budget, for each level of the topology, of false
+	// incidents that open on the evidence of a single window.
+	FalsePerDay float64
+	// Persist is in how many of six windows weaker evidence must alert.
+	Persist int
+}
+
+// DefaultPolicy returns the policy that docs/incidents.md measures.
+func DefaultPolicy() Policy { return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4} }
+
+// Durations, in windows.
+const (
+	// Memory is how many published windows a Tracker must recall before it
+	// decides as one that saw them all.
+	Memory = 32
+	// Reopen is how long after resolving an incident can come back under its id.
+	Reopen = 360
+
+	recent       = 6   // for judging persistence; also how long a line must look well
+	restless     = 24  // how long a line that comes and goes must look well
+	young        = 30  // how long a new incident can be joined with its neighbours
+	shortestHold = 12  // from Recovering to Resolved, if it never relapsed
+	longestHold  = 720 // the same, however slowly it flaps
+)
+
+const (
+	sampleLines = 8  // the lines of an incident whose evidence is kept
+	burst       = 50 // more young incidents than this are summarised
+	burstKept   = 10 // the largest of a burst, which stay on their own
+)
+
+// decisive returns the e-value that opens an incident at once. The e-values of
+// m normal lines have an expected sum of at most m, so by Markov's inequality
+// at most 1/B false groups a window reach B m. A clear fault always suffices.
+func (p Policy) decisive(rule *evidence.Rule, window time.Duration) float64 {
+	budget := float64(24*time.Hour) / float64(window) / p.FalsePerDay * float64(rule.Params().Lines)
+	return min(budget, float64(wire.StrengthOf(rule.Clear().Float()).Value()))
+}

@@ -1,0 +1,161 @@
+package incident
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Change is what one window did to one incident.
+type Change struct {
+	Incident     Incident // as it now stands, without what people added
+	Joined, Left []uint32 // ascending line ids
+	Events       []EventType
+}
+
+// Saved is an incident as the changes so far have left it.
+type Saved struct {
+	Incident
+	Members []uint32 // the lines affected now, ascending
+	Ever    []uint32 // all that ever were
+}
+
+// Tracker follows the decided windows, and says how each changes the incidents.
+//
+// Its decisions depend only on the changes made so far and on the last Memory
+// published windows. So one that is given those, by Recall and Restore, goes
+// on exactly as the one that made the changes would have.
+type Tracker struct {
+	policy   Policy
+	schedule wire.Schedule
+
+	history history
+	next    ID
+	cases   []*tracked // the live incidents and those that can reopen, by id
+	at      map[site][]*tracked
+
+	epoch    *placement.Epoch
+	topology topology
+	decisive float64
+	window   int64
+	now      time.Time // the window's end
+}
+
+// NewTracker returns a Tracker that knows of no window and no incident.
+func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
+	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}}
+}
+
+// Recall reads a window whose changes were already made. Windows come in order.
+func (t *Tracker) Recall(record *wire.Record, epoch *placement.Epoch) {
+	t.history.add(record, topology{epoch.Inventory})
+}
+
+// Restore takes over the incidents that are live or can still reopen, in order
+// of id. The next to open will be numbered next.
+func (t *Tracker) Restore(next ID, saved []Saved) {
+	t.next = next
+	type member struct {
+		line  uint32
+		owner *tracked
+	}
+	var members []member
+	for _, s := range saved {
+		c := &tracked{Incident: s.Incident, ever: s.Ever}
+		c.Acknowledged, c.Notes, c.SilencedBy = nil, nil, 0
+		t.cases = append(t.cases, c)
+		t.file(c)
+		for _, line := range s.Members {
+			members = append(members, member{line, c})
+		}
+	}
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.line, b.line) })
+	t.history.touch(len(members), func(i int) uint32 { return members[i].line },
+		func(i int, trace *trace) { trace.owner = members[i].owner })
+}
+
+// Step takes the next window, and returns its changes in order of id. Most
+// windows have none.
+func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, error) {
+	if epoch != t.epoch {
+		rule, err := evidence.NewRule(epoch.Rule)
+		if err != nil {
+			return nil, err
+		}
+		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
+	}
+	t.window, t.now = record.Window, t.schedule.End(record.Window).UTC()
+	t.history.add(record, t.topology)
+	t.forget()
+
+	t.place(Fault, func(trace *trace) bool { return trace.alerts.last(recent) != 0 })
+	if record.Status == wire.Published {
+		t.place(Blind, (*trace).newlyBlind)
+	} else {
+		t.raiseOutage()
+	}
+	t.census()
+
+	var changes []Change
+	for _, c := range t.cases {
+		if change, changed := t.settle(c); changed {
+			changes = append(changes, change)
+		}
+	}
+	return changes, nil
+}
+
+// forget drops the incidents that can no longer come back.
+func (t *Tracker) forget() {
+	t.cases = slices.DeleteFunc(t.cases, func(c *tracked) bool {
+		gone := !c.State.Live() && !c.CanReopen(t.now, t.schedule.Window)
+		if gone {
+			t.unfile(c)
+		}
+		return gone
+	})
+}
+
+// CanReopen reports whether a resolved incident would come back under its id.
+func (i *Incident) CanReopen(now time.Time, window time.Duration) bool {
+	return i.State == Resolved && now.Sub(i.Ended) <= Reopen*window
+}
+
+// file indexes an incident by its scope, in order of id.
+func (t *Tracker) file(c *tracked) {
+	s := c.Scope.site()
+	t.at[s] = append(t.at[s], c)
+	slices.SortFunc(t.at[s], func(a, b *tracked) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func (t *Tracker) unfile(c *tracked) {
+	s := c.Scope.site()
+	if t.at[s] = slices.DeleteFunc(t.at[s], func(other *tracked) bool { return other == c }); len(t.at[s]) == 0 {
+		delete(t.at, s)
+	}
+}
+
+// open starts an incident in this window.
+func (t *Tracker) open(kind Kind, scope Scope) *tracked {
+	c := &tracked{Incident: Incident{
+		ID: t.next, Kind: kind, State: Open, Severity: Warning, Scope: scope, Origin: scope,
+		Window: t.window, Opened: t.now, Since: t.window,
+	}}
+	t.next++
+	t.cases = append(t.cases, c)
+	t.file(c)
+	return c
+}
+
+func (t *Tracker) raiseOutage() {
+	i := slices.IndexFunc(t.at[network], func(c *tracked) bool { return c.Kind == Outage })
+	if i < 0 {
+		t.open(Outage, Scope{Level: LevelNetwork})
+		return
+	}
+	t.revive(t.at[network][i])
+}
