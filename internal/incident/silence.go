@@ -22,3 +22,14 @@ func (s *Silence) Over(now time.Time) bool { return s.Lifted != nil || !now.Befo
 func (s *Silence) Mutes(i *Incident, now time.Time) bool {
 	return i.Kind != Outage && !now.Before(s.From) && !s.Over(now) && s.Place.Covers(i.Scope.Place)
 }
+
+// MarkSilenced sets SilencedBy to the first silence that mutes a live incident, or to 0.
+func (i *Incident) MarkSilenced(silences []Silence, now time.Time) {
+	i.SilencedBy = 0
+	for _, s := range silences {
+		if i.State.Live() && s.Mutes(i, now) {
+			i.SilencedBy = s.ID
+			return
+		}
+	}
+}
