@@ -75,3 +75,13 @@ func (c *Client) Vouch(ctx context.Context, address string) error {
 	_, err := post[struct{}](ctx, c.Pin(address), "/v1/vouch", struct{}{})
 	return err
 }
+
+// Identity is whose token the client holds.
+type Identity struct {
+	Name string `json:"name"`
+	// Role is "reader" or "operator".
+	Role string `json:"role"`
+}
+
+// Me returns the name and role of the client's token.
+func (c *Client) Me(ctx context.Context) (Identity, error) { return get[Identity](ctx, c, "/v1/me") }

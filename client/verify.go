@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+)
+
+// maxDifferences ends a verification: after one difference, every later window differs too.
+const maxDifferences = 20
+
+// VerifyOptions says how much to check. The zero value checks everything.
+type VerifyOptions struct {
+	// Contents, if positive, is how many of the latest windows have their digest
+	// recomputed from their alerts and blind lines. For the older ones, only the
+	// links and the summaries are checked, which is far quicker.
+	Contents int64
+}
+
+// Verification is the outcome of Verify.
+type Verification struct {
+	From    int64 `json:"from"`
+	Through int64 `json:"through"`
+	// Windows counts those compared, and Recomputed those whose contents were checked too.
+	Windows    int64          `json:"windows"`
+	Recomputed int64          `json:"recomputed"`
+	Replicas   []ReplicaCheck `json:"replicas"`
+	Problems   []ChainProblem `json:"problems"`
+}
+
+// ReplicaCheck says how far one replica's chain was walked.
+type ReplicaCheck struct {
+	Address string `json:"address"`
+	Windows int64  `json:"windows"`
+	// Through is the last window walked, and Digest the last record's.
+	Through int64  `json:"through"`
+	Digest  string `json:"digest"`
+	// Error says why the walk did not reach the replica's last window.
+	Error string `json:"error,omitempty"`
+
+	last int64
+}
+
+// OK reports whether every replica was walked to its end, and no problem found.
+func (v *Verification) OK() bool {
+	return len(v.Problems) == 0 && !slices.ContainsFunc(v.Replicas, func(r ReplicaCheck) bool { return r.Error != "" })
+}
+
+// Verify walks the chain on each of the client's replicas, and compares them.
+// The replicas do the reading, so millions of windows cost a few requests. A
+// replica that is merely behind is compared as far as it goes.
+func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
+	v := &verifier{client: c, Verification: Verification{Problems: []ChainProblem{}}}
+	if err := v.survey(ctx); err != nil {
+		return nil, err
+	}
+	deepFrom := v.From
+	if options.Contents > 0 {
+		deepFrom = v.Through - options.Contents + 1
+	}
+	for next := v.From; next <= v.Through && len(v.Problems) < maxDifferences && !v.diverged; {
+		if next < deepFrom {
+			next = v.step(ctx, next, deepFrom-1, false)
+		} else {
+			next = v.step(ctx, next, v.Through, true)
+		}
+	}
+	return &v.Verification, ctx.Err()
+}
+
+type verifier struct {
+	Verification
+	client   *Client
+	diverged bool
+}
+
+// survey learns which windows each replica holds.
+func (v *verifier) survey(ctx context.Context) error {
+	v.Replicas = make([]ReplicaCheck, len(v.client.addresses))
+	statuses, errs := make([]Status, len(v.Replicas)), make([]error, len(v.Replicas))
+	var asking sync.WaitGroup
+	for i, address := range v.client.addresses {
+		asking.Go(func() { statuses[i], errs[i] = v.client.Pin(address).Status(ctx) })
+	}
+	asking.Wait()
+	if !slices.Contains(errs, nil) {
+		return errs[0]
+	}
+	for i, status := range statuses {
+		r := &v.Replicas[i]
+		r.Address, r.last = v.client.addresses[i], status.LastWindow
+		recovering := func(a AggregatorStatus) bool { return a.Index == status.Self && !a.Serving }
+		switch {
+		case errs[i] != nil:
+			r.Error = errs[i].Error()
+		case slices.ContainsFunc(status.Aggregators, recovering):
+			r.Error = "it is recovering"
+		case status.LastWindow != 0:
+			v.From, v.Through = max(v.From, status.FirstWindow), max(v.Through, status.LastWindow)
+		}
+	}
+	return nil
+}
+
+// walked is one replica's answer for a span.
+type walked struct {
+	ChainSpan
+	replica *ReplicaCheck
+}
+
+// walkAll asks every replica that reaches the span, and drops those that fail.
+func (v *verifier) walkAll(ctx context.Context, from, through int64, contents bool) []walked {
+	var spans []walked
+	for i := range v.Replicas {
+		if r := &v.Replicas[i]; r.Error == "" && r.last >= from && r.last != 0 {
+			spans, through = append(spans, walked{replica: r}), min(through, r.last)
+		}
+	}
+	var asking sync.WaitGroup
+	for i := range spans {
+		asking.Go(func() {
+			w := &spans[i]
+			var err error
+			if w.ChainSpan, err = v.client.walk(ctx, w.replica.Address, from, through, contents); err != nil {
+				w.replica.Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(spans, func(w walked) bool { return w.replica.Error != "" })
+}
+
+// step compares one span, and returns the window to go on from.
+func (v *verifier) step(ctx context.Context, from, through int64, contents bool) int64 {
+	spans := v.walkAll(ctx, from, through, contents)
+	if len(spans) == 0 {
+		return math.MaxInt64
+	}
+	start, end := from, through
+	for _, w := range spans {
+		start, end = max(start, w.From), min(end, w.Through)
+	}
+	if slices.ContainsFunc(spans, func(w walked) bool { return w.From != start }) {
+		return start // A window has just expired on some replicas.
+	}
+	for _, w := range spans {
+		v.account(w)
+	}
+	v.Windows += spans[0].Windows
+	if contents {
+		v.Recomputed += spans[0].Windows
+	}
+	if len(dissenters(spans)) > 0 {
+		v.locate(ctx, start, through, spans)
+	}
+	return max(start, end+1, from+1)
+}
+
+// account takes in one replica's own findings.
+func (v *verifier) account(w walked) {
+	r := w.replica
+	if w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
+		w.Problems = append(w.Problems, ChainProblem{Window: w.From, Problem: "it does not follow the digest of the window before"})
+	}
+	for _, problem := range w.Problems {
+		problem.Replicas = []string{r.Address}
+		v.Problems = append(v.Problems, problem)
+	}
+	if w.Windows > 0 {
+		r.Windows, r.Through, r.Digest = r.Windows+w.Windows, w.Through, w.Digest
+	}
+}
+
+// locate bisects a span on which the replicas differ, down to the first such window.
+func (v *verifier) locate(ctx context.Context, from, through int64, spans []walked) {
+	v.diverged = true
+	differing := dissenters(spans)
+	for from < through {
+		middle := from + (through-from)/2
+		half := v.walkAll(ctx, from, middle, false)
+		if others := dissenters(half); len(others) > 0 {
+			through, differing = middle, others
+		} else if len(half) > 0 {
+			from = half[0].Through + 1
+		} else {
+			break
+		}
+	}
+	v.Problems = append(v.Problems, ChainProblem{Window: from, Replicas: differing,
+		Problem: fmt.Sprintf("it differs from that of the other %d replicas; later windows were not all compared", len(spans)-len(differing))})
+}
+
+// dissenters returns the replicas whose fold is not the commonest.
+func dissenters(spans []walked) (addresses []string) {
+	votes, common := map[string]int{}, ""
+	for _, w := range spans {
+		if votes[w.Fold]++; votes[w.Fold] > votes[common] {
+			common = w.Fold
+		}
+	}
+	for _, w := range spans {
+		if w.Fold != common {
+			addresses = append(addresses, w.replica.Address)
+		}
+	}
+	return addresses
+}

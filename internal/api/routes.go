@@ -1,0 +1,164 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// access is who may use a route. An operator may do all that a reader may.
+type access byte
+
+const (
+	operators access = iota
+	readers
+	anyone
+)
+
+// need is what a route needs of this replica.
+type need byte
+
+const (
+	// fresh routes run after a barrier, unless a GET asks for ?stale=true.
+	fresh need = iota
+	// recovered routes run on whatever this replica has applied.
+	recovered
+	// running routes answer during recovery too.
+	running
+)
+
+// route is one operation of openapi.yaml; a test holds the two together. What
+// handle returns is sent as JSON, unless it is a sender.
+type route struct {
+	method, path string
+	access       access
+	need         need
+	handle       func(*call) (any, error)
+}
+
+func (s *server) routes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	return slices.Concat([]route{
+		{get, "/v1/windows/latest", readers, recovered, s.latestWindow},
+		{get, "/v1/windows/{number}", readers, recovered, s.window},
+		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
+		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},
+		{get, "/v1/windows", readers, fresh, s.summaries},
+		{get, "/v1/chain", readers, recovered, s.chain},
+
+		{get, "/v1/status", readers, running, s.status},
+		{get, "/v1/me", readers, running, me},
+		{post, "/v1/vouch", operators, running, s.vouch},
+		{get, "/v1/openapi.yaml", anyone, running, openAPI},
+	}, s.adminRoutes())
+}
+
+// handler checks who is asking and that this replica may answer, then runs the route.
+func (s *server) handler(r route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		c := &call{Request: request, writer: w, query: request.URL.Query()}
+		answer, err := s.run(r, c)
+		if err != nil {
+			answer = s.refusal(c, err)
+		}
+		respond(w, answer)
+	})
+}
+
+func (s *server) run(r route, c *call) (any, error) {
+	if r.access != anyone {
+		if err := s.authenticate(c, r.access); err != nil {
+			return nil, err
+		}
+	}
+	if r.need != running && !s.Cluster.Serving() {
+		return nil, errRecovering
+	}
+	if r.need == fresh {
+		if r.method != http.MethodGet || !c.flag("stale") {
+			if err := s.catchUp(c); err != nil {
+				return nil, err
+			}
+		}
+		if s.Store.Head().Current == nil {
+			return nil, unavailable("the cluster is starting")
+		}
+	}
+	return r.handle(c)
+}
+
+func (s *server) authenticate(c *call, allowed access) error {
+	scheme, token, _ := strings.Cut(c.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return refuse(http.StatusUnauthorized, "send a reader's or an operator's token as Authorization: Bearer TOKEN")
+	}
+	who, err := s.Tokens.Verify(strings.TrimSpace(token))
+	if err != nil {
+		return refuse(http.StatusUnauthorized, "%v", err)
+	}
+	c.who = who
+	if err := s.unrevoked(c); err != nil {
+		return err
+	}
+	switch {
+	case who.Role == identity.Operator, who.Role == identity.Reader && allowed == readers:
+		return nil
+	case allowed == readers:
+		return refuse(http.StatusForbidden, "this needs a reader's or an operator's token")
+	}
+	return refuse(http.StatusForbidden, "this needs an operator's token")
+}
+
+func (s *server) unrevoked(c *call) error {
+	if s.Store.Head().IsRevoked(c.who) {
+		return refuse(http.StatusUnauthorized, "the token of %s %q is revoked", c.who.Role, c.who.Name)
+	}
+	return nil
+}
+
+// barrierTimeout outlasts an election, and still lets a reader move on quickly.
+const barrierTimeout = 1500 * time.Millisecond
+
+func (s *server) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if s.Cluster.Barrier(ctx) != nil {
+		return unavailable("this aggregator cannot reach a majority")
+	}
+	return nil
+}
+
+// catchUp passes a barrier, which may bring news of the caller's revocation.
+func (s *server) catchUp(c *call) error {
+	if err := s.barrier(c.Context()); err != nil {
+		return err
+	}
+	return s.unrevoked(c)
+}
+
+const submitTimeout = 5 * time.Second
+
+// submit commits an operator's command. Its route has passed a barrier, so a
+// 503 tells the client that nothing was sent, and a 504 that something was.
+func (s *server) submit(c *call, command state.Command) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), submitTimeout)
+	defer cancel()
+	result, err := s.Cluster.Submit(ctx, command)
+	if err == nil {
+		err = s.Cluster.Barrier(ctx) // So that the answer, read here, shows the change.
+	}
+	if err != nil && !isRefusal(err) {
+		return nil, refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+	}
+	return result, err
+}
+
+// mark says who is acting, and when.
+func (s *server) mark(c *call, reason string) state.Mark {
+	return state.Mark{By: c.who.Name, AtMS: s.Cluster.Now().UnixMilli(), Reason: reason}
+}
