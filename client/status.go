@@ -41,6 +41,16 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
+// Aggregator returns the entry of the aggregator with that index.
+func (s Status) Aggregator(index int) (AggregatorStatus, bool) {
+	for _, a := range s.Aggregators {
+		if a.Index == index {
+			return a, true
+		}
+	}
+	return AggregatorStatus{}, false
+}
+
 // AggregatorStatus is one aggregator's health. Only Index, Address and Voter
 // mean anything unless it is Reachable.
 type AggregatorStatus struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -43,9 +44,18 @@ type ReplicaCheck struct {
 	last int64
 }
 
-// OK reports whether every replica was walked to its end, and no problem found.
-func (v *Verification) OK() bool {
-	return len(v.Problems) == 0 && !slices.ContainsFunc(v.Replicas, func(r ReplicaCheck) bool { return r.Error != "" })
+// Err is nil if every replica was walked to its end, and no problem was found.
+func (v *Verification) Err() error {
+	if len(v.Problems) > 0 {
+		p := v.Problems[0]
+		return fmt.Errorf("window %d on %s: %s", p.Window, strings.Join(p.Replicas, ", "), p.Problem)
+	}
+	for _, r := range v.Replicas {
+		if r.Error != "" {
+			return fmt.Errorf("replica %s was not verified", r.Address)
+		}
+	}
+	return nil
 }
 
 // Verify walks the chain on each of the client's replicas, and compares them.
@@ -91,11 +101,11 @@ func (v *verifier) survey(ctx context.Context) error {
 	for i, status := range statuses {
 		r := &v.Replicas[i]
 		r.Address, r.last = v.client.addresses[i], status.LastWindow
-		recovering := func(a AggregatorStatus) bool { return a.Index == status.Self && !a.Serving }
+		self, listed := status.Aggregator(status.Self)
 		switch {
 		case errs[i] != nil:
 			r.Error = errs[i].Error()
-		case slices.ContainsFunc(status.Aggregators, recovering):
+		case listed && !self.Serving:
 			r.Error = "it is recovering"
 		case status.LastWindow != 0:
 			v.From, v.Through = max(v.From, status.FirstWindow), max(v.Through, status.LastWindow)

@@ -1,3 +1,184 @@
 package main
 
-type readCommands struct{}
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+type readCommands struct {
+	Alerts alertsCommand `cmd:"" group:"Read a running cluster" help:"Print a window's alerts, or follow them."`
+	Status statusCommand `cmd:"" group:"Read a running cluster" help:"Show the cluster's health."`
+	Verify verifyCommand `cmd:"" group:"Read a running cluster" help:"Walk the chain of windows on every replica, and report any difference."`
+	Vouch  vouchCommand  `cmd:"" group:"Act as an operator" help:"Let the surviving aggregators recover without a voter that will never return."`
+}
+
+type alertsCommand struct {
+	Cluster clusterFlags `embed:""`
+	Window  *int64       `placeholder:"NUMBER" help:"The window to print, or to follow from. By default, the latest."`
+	Follow  bool         `short:"f" xor:"mode" help:"Go on printing each window as it is decided, through failovers and outages."`
+	Blind   bool         `xor:"mode" help:"List the window's blind lines instead."`
+	Output  formatFlags  `embed:""`
+}
+
+func (alertsCommand) Help() string {
+	return `Examples:
+
+	quorvet alerts fleet
+	quorvet alerts fleet --follow --json
+	quorvet alerts --aggregators a:7400,b:7400 --ca ca.pem --token-file reader.token --csv`
+}
+
+func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.Window != nil && *c.Window < 0 {
+		return errors.New("--window cannot be negative")
+	}
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	printer := display.NewWindowPrinter(os.Stdout, os.Stderr, c.Output.format())
+	if c.Follow {
+		return c.follow(ctx, cluster, printer, logger)
+	}
+	var window *client.Window
+	if c.Window == nil {
+		window, err = cluster.Latest(ctx)
+	} else {
+		window, err = cluster.Window(ctx, *c.Window)
+	}
+	if err != nil {
+		return err
+	}
+	if !c.Blind {
+		return printer.Print(window)
+	}
+	blind, err := cluster.Blind(ctx, window.Number)
+	if err != nil {
+		return err
+	}
+	if c.Output.JSON {
+		return display.Object(os.Stdout, blind)
+	}
+	return display.Lines.Print(os.Stdout, c.Output.format(), display.Each(blind.Lines))
+}
+
+func (c alertsCommand) follow(ctx context.Context, cluster *client.Client, printer *display.WindowPrinter, logger *slog.Logger) error {
+	from := client.FromLatest
+	if c.Window != nil {
+		from = *c.Window
+	}
+	for window, err := range cluster.Follow(ctx, from) {
+		if errors.Is(err, client.ErrGone) {
+			logger.Warn("skipping to the next window that exists", "reason", err)
+			continue
+		}
+		if err == nil {
+			err = printer.Print(window)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type statusCommand struct {
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c statusCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return display.Status(os.Stdout, c.Output.format(), status)
+}
+
+type verifyCommand struct {
+	Cluster  clusterFlags `embed:""`
+	Contents uint32       `default:"1000" placeholder:"N" help:"Also recompute the digests of the last N windows (${default} by default) from their alerts and blind lines. 0 means all."`
+	Output   formatFlags  `embed:""`
+}
+
+func (verifyCommand) Help() string {
+	return `Every window's link and summary is checked on every replica. It fails if any differ, or if a replica cannot be asked.
+
+Examples:
+
+	quorvet verify fleet
+	quorvet verify fleet --contents 0 --json`
+}
+
+func (c verifyCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	found, err := cluster.Verify(ctx, client.VerifyOptions{Contents: int64(c.Contents)})
+	if err != nil {
+		return err
+	}
+	if err := display.Verification(os.Stdout, c.Output.format(), found); err != nil {
+		return err
+	}
+	return found.Err()
+}
+
+type vouchCommand struct {
+	Cluster clusterFlags `embed:""`
+	For     []int        `required:"" placeholder:"INDEX" help:"The aggregators whose disks you vouch for."`
+	Yes     bool         `help:"Do not ask."`
+}
+
+func (vouchCommand) Help() string {
+	return `After a power cut, recovery waits for every voter, since any disk might be an old copy. If one will never return, vouch for the disks that were not restored, replaced or rolled back. Vouching for one that was can lose decided windows.
+
+Example:
+
+	quorvet vouch fleet --for 0,1,2,3`
+}
+
+func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	addresses := make([]string, len(c.For))
+	for i, index := range c.For {
+		aggregator, ok := status.Aggregator(index)
+		if !ok {
+			return fmt.Errorf("there is no aggregator %d", index)
+		}
+		addresses[i] = aggregator.Address
+	}
+	if !c.Yes {
+		if err := confirm(ctx, fmt.Sprintf("Have aggregators %v each kept their own disk, never restored or rolled back?", c.For)); err != nil {
+			return err
+		}
+	}
+	var failures error
+	for i, address := range addresses {
+		if err := cluster.Vouch(ctx, address); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("aggregator %d: %w", c.For[i], err))
+		} else {
+			fmt.Printf("Vouched for aggregator %d.\n", c.For[i])
+		}
+	}
+	return failures
+}

@@ -2,16 +2,12 @@ package api
 
 import (
 	_ "embed"
-	"fmt"
 	"net/http"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 )
-
-// assumedCompromised is the share of liars that the chance of capture is given for.
-const assumedCompromised = 0.1
 
 func (s *server) status(c *call) (any, error) {
 	status := s.Cluster.Status(c.Context())
@@ -39,12 +35,16 @@ func describe(status *client.Status, head *state.Head) {
 			}
 		}
 	}
-	status.Compromised = assumedCompromised
-	status.CaptureProbability = CAPTURE
+	status.Compromised = placement.DefaultCompromised
+	if size, err := placement.FleetOf(epoch.Collectors, status.Lines).Size(status.PerLine, status.Compromised); err == nil {
+		status.CaptureProbability = size.Capture
+	} else {
+		status.CaptureProbability = 1 // Too few collectors are left to fill one committee.
+	}
 }
 
 func me(c *call) (any, error) {
-	return client.Identity{Name: c.who.Name, Role: fmt.Sprint(c.who.Role)}, nil
+	return client.Identity{Name: c.who.Name, Role: string(c.who.Role)}, nil
 }
 
 func (s *server) vouch(c *call) (any, error) {

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+// clusterFlags say how to reach a running cluster. Embed them after a command's own arguments.
+type clusterFlags struct {
+	Dir         string   `arg:"" optional:"" env:"QUORVET_DIR" help:"The folder that init made, or a copy of its cluster.json, ca.pem and token."`
+	Aggregators []string `group:"Cluster, in place of DIR" env:"QUORVET_AGGREGATORS" placeholder:"HOST:PORT" help:"The aggregators to ask."`
+	CA          string   `group:"Cluster, in place of DIR" env:"QUORVET_CA" name:"ca" placeholder:"FILE" help:"The cluster's ca.pem."`
+	TokenFile   string   `group:"Cluster, in place of DIR" env:"QUORVET_TOKEN_FILE" placeholder:"FILE" help:"A file with your token. Or put the token itself in QUORVET_TOKEN."`
+}
+
+// connect returns a client. Flags and the environment override what DIR holds;
+// role only chooses which of its tokens is read.
+func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.Client, error) {
+	config := client.Config{Addresses: f.Aggregators, Logger: logger}
+	if f.Dir == "" && (len(f.Aggregators) == 0 || f.CA == "") {
+		return nil, errors.New("name the cluster's folder (or set QUORVET_DIR), or give --aggregators, --ca and --token-file")
+	}
+	if len(config.Addresses) == 0 {
+		cluster, err := folder.LoadCluster(f.Dir)
+		if err != nil {
+			return nil, err
+		}
+		config.Addresses = cluster.Addresses()
+	}
+	var err error
+	if config.CA, err = os.ReadFile(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile))); err != nil {
+		return nil, err
+	}
+	if config.Token, err = f.token(role); err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func (f clusterFlags) token(role identity.Role) (string, error) {
+	if token := os.Getenv("QUORVET_TOKEN"); f.TokenFile == "" && token != "" {
+		return strings.TrimSpace(token), nil
+	}
+	if f.TokenFile == "" && f.Dir == "" {
+		return "", errors.New("give --token-file, or set QUORVET_TOKEN")
+	}
+	text, err := os.ReadFile(cmp.Or(f.TokenFile, filepath.Join(f.Dir, string(role)+".token")))
+	if errors.Is(err, fs.ErrNotExist) && f.TokenFile == "" {
+		return "", fmt.Errorf("%s has no %s.token: give --token-file, or set QUORVET_TOKEN", f.Dir, role)
+	}
+	return strings.TrimSpace(string(text)), err
+}
+
+// formatFlags choose how a result is printed.
+type formatFlags struct {
+	JSON bool `xor:"format" help:"Print JSON."`
+	CSV  bool `xor:"format" name:"csv" help:"Print CSV."`
+}
+
+func (f formatFlags) format() display.Format {
+	switch {
+	case f.JSON:
+		return display.JSON
+	case f.CSV:
+		return display.CSV
+	}
+	return display.Text
+}
+
+// confirm asks a question on the terminal. Anything but a yes is an error.
+func confirm(ctx context.Context, question string) error {
+	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // No input is no.
+		answers <- strings.ToLower(strings.TrimSpace(answer))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("not confirmed, so nothing was changed (--yes confirms without asking)")
+}

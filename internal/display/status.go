@@ -1,0 +1,95 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+)
+
+// Status prints the cluster's health. In CSV it is the table of aggregators alone.
+func Status(w io.Writer, format Format, s client.Status) error {
+	if format == JSON {
+		return Object(w, s)
+	}
+	if format == Text {
+		overview(w, s)
+	}
+	aggregators := Table[client.AggregatorStatus]{
+		Columns: []string{"aggregator", "address", "role", "state", "last_window", "collectors", "clock_ms", "waiting_for"},
+		Row: func(a client.AggregatorStatus) []string {
+			row := []string{number(a.Index), a.Address, role(a, s.Leader)}
+			if !a.Reachable {
+				return append(row, "unreachable", "", "", "", "")
+			}
+			return append(row, a.Phase, number(a.LastWindow), number(a.Links), number(a.ClockOffsetMS),
+				strings.Trim(fmt.Sprint(a.WaitingFor), "[]"))
+		},
+	}
+	if err := aggregators.Print(w, format, Each(s.Aggregators)); err != nil || format != Text {
+		return err
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintln(w, "warning:", Plain(warning))
+	}
+	return nil
+}
+
+func overview(w io.Writer, s client.Status) {
+	leader := "none: nothing is being published"
+	if s.Leader != client.NoLeader {
+		leader = fmt.Sprintf("aggregator %d, term %d", s.Leader, s.Term)
+	}
+	fmt.Fprintf(w, "cluster      %s, as aggregator %d sees it\nleader       %s\n", s.Cluster, s.Self, leader)
+	if s.LastWindow != 0 {
+		age := s.Time.Sub(time.UnixMilli((s.LastWindow+1)*s.WindowMS + s.LagMS))
+		fmt.Fprintf(w, "last window  %d, which closed %v ago (windows of %v)\n",
+			s.LastWindow, age.Round(100*time.Millisecond), time.Duration(s.WindowMS)*time.Millisecond)
+	}
+	if s.Epoch != 0 {
+		fmt.Fprintf(w, "epoch        %d: %s in %s of %d\n", s.Epoch, count(s.Lines, "line"), count(s.Committees, "committee"), s.PerLine)
+		fmt.Fprintf(w, "collectors   %d of %d heard, %d quarantined\n", s.CollectorsHeard, s.Collectors, s.Quarantined)
+		fmt.Fprintf(w, "capture      %.2g%% chance that some committee has a lying majority, if %.3g%% lie\n",
+			100*s.CaptureProbability, 100*s.Compromised)
+	}
+	fmt.Fprintln(w)
+}
+
+func role(a client.AggregatorStatus, leader int) string {
+	switch {
+	case a.Index == leader:
+		return "leader"
+	case a.Voter:
+		return "voter"
+	}
+	return "non-voter"
+}
+
+var replicaChecks = Table[client.ReplicaCheck]{
+	Columns: []string{"replica", "windows", "through", "digest", "error"},
+	Row: func(r client.ReplicaCheck) []string {
+		return []string{r.Address, number(r.Windows), number(r.Through), r.Digest, r.Error}
+	},
+}
+
+// Verification prints what verify found.
+func Verification(w io.Writer, format Format, v *client.Verification) error {
+	if format == JSON {
+		return Object(w, struct {
+			OK bool `json:"ok"`
+			*client.Verification
+		}{v.Err() == nil, v})
+	}
+	if err := replicaChecks.Print(w, format, Each(v.Replicas)); err != nil || format == CSV {
+		return err
+	}
+	for _, p := range v.Problems {
+		fmt.Fprintf(w, "window %d on %s: %s\n", p.Window, strings.Join(p.Replicas, ", "), Plain(p.Problem))
+	}
+	if len(v.Problems) == 0 {
+		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", count(v.Windows, "window"), v.Recomputed)
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+// Package display prints what the client reads: as tables for people, and as
+// JSON or CSV for programs.
+package display
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/quorvet/quorvet/internal/table"
+)
+
+// Format is a way to print.
+type Format byte
+
+// The formats.
+const (
+	Text Format = iota
+	JSON
+	CSV
+)
+
+// Table says how to print a list of T as rows.
+type Table[T any] struct {
+	Columns []string
+	Row     func(T) []string
+	// Empty is printed, in Text only, in place of a table with no rows.
+	Empty string
+}
+
+// Print writes the items. In JSON they are one array. Nothing is written if
+// the first is an error.
+func (t Table[T]) Print(w io.Writer, format Format, items iter.Seq2[T, error]) error {
+	out := bufio.NewWriter(w)
+	rows := newRowWriter(out, format, t.Columns)
+	count := 0
+	for item, err := range items {
+		if err != nil && count == 0 {
+			return err
+		}
+		if err == nil && format == JSON {
+			err = writeElement(out, item, count == 0)
+		} else if err == nil {
+			err = rows.Write(t.Row(item)...)
+		}
+		if err != nil {
+			return errors.Join(err, rows.Flush(), out.Flush())
+		}
+		count++
+	}
+	switch {
+	case format == JSON && count == 0:
+		fmt.Fprintln(out, "[]")
+	case format == JSON:
+		fmt.Fprintln(out, "\n]")
+	case format == Text && count == 0:
+		fmt.Fprintln(out, t.Empty)
+	}
+	return errors.Join(rows.Flush(), out.Flush())
+}
+
+// Follow writes each item as it comes. In JSON each is an object on a line of its own.
+func (t Table[T]) Follow(w io.Writer, format Format, items iter.Seq2[T, error]) error {
+	rows := newRowWriter(w, format, t.Columns)
+	for item, err := range items {
+		if err == nil && format == JSON {
+			err = Object(w, item)
+		} else if err == nil {
+			err = errors.Join(rows.Write(t.Row(item)...), rows.Flush())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Each presents a slice as the sequence that a Table prints.
+func Each[T any](items []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Object writes one value as a line of JSON.
+func Object(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+func writeElement(w io.Writer, item any, first bool) error {
+	text, err := json.Marshal(item)
+	if err != nil {
+		return err
+	}
+	separator := ","
+	if first {
+		separator = "["
+	}
+	_, err = fmt.Fprintf(w, "%s\n%s", separator, text)
+	return err
+}
+
+type rowWriter interface {
+	Write(fields ...string) error
+	Flush() error
+}
+
+func newRowWriter(w io.Writer, format Format, columns []string) rowWriter {
+	if format != CSV {
+		return &textWriter{out: w, header: columns, widths: make([]int, len(columns))}
+	}
+	rows := table.NewWriter(w)
+	_ = rows.Write(columns...) // Flush reports the error.
+	return rows
+}
+
+// alignedRows is how many rows are held back to find the columns' widths.
+const alignedRows = 1000
+
+// textWriter aligns columns. They only ever widen, so rows can be flushed as they come.
+type textWriter struct {
+	out    io.Writer
+	header []string
+	widths []int
+	rows   [][]string
+}
+
+func (t *textWriter) Write(fields ...string) error {
+	if header := t.header; header != nil {
+		t.header = nil
+		_ = t.Write(strings.Split(strings.ToUpper(strings.ReplaceAll(strings.Join(header, ","), "_", " ")), ",")...)
+	}
+	for i, field := range fields {
+		fields[i] = Plain(field)
+		t.widths[i] = max(t.widths[i], utf8.RuneCountInString(fields[i]))
+	}
+	if t.rows = append(t.rows, fields); len(t.rows) < alignedRows {
+		return nil
+	}
+	return t.Flush()
+}
+
+func (t *textWriter) Flush() error {
+	var text []byte
+	for _, row := range t.rows {
+		pad := 0
+		for i, field := range row {
+			if field != "" {
+				text, pad = append(append(text, strings.Repeat(" ", pad)...), field...), 0
+			}
+			pad += t.widths[i] - utf8.RuneCountInString(field) + 2
+		}
+		text = append(text, '\n')
+	}
+	t.rows = t.rows[:0]
+	_, err := t.out.Write(text)
+	return err
+}
+
+// Plain makes users' text safe for a terminal, by spelling out control characters.
+func Plain(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return text
+	}
+	return strconv.QuoteToGraphic(text)
+}
+
+// when writes a time in UTC, or nothing for the zero time.
+func when(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format("2006-01-02T15:04:05.999Z")
+}
+
+func number[N int | int64](n N) string { return strconv.FormatInt(int64(n), 10) }
+
+func unsigned(n uint64) string { return strconv.FormatUint(n, 10) }
