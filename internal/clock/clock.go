@@ -1,0 +1,109 @@
+// Package clock tells the cluster's time: the median of the voters' clocks,
+// carried forward on this machine's monotonic clock. One wrong clock, this
+// machine's included, does not move it.
+package clock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// fresh is how long a voter's reading counts.
+	fresh = 3 * time.Second
+	// tolerance is how far apart two clocks may be and still agree. It is also
+	// the longest round trip that gives a reading.
+	tolerance = time.Second
+)
+
+// Wall returns this machine's own idea of the time, which only counts as one vote.
+func Wall() time.Time { return time.Now().Round(0) }
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	origin time.Time
+	// epoch is the cluster's time at origin, in Unix nanoseconds, or 0 while unknown.
+	epoch atomic.Int64
+
+	mu       sync.Mutex
+	readings map[uint64]reading
+}
+
+// reading is one voter's opinion of Clock.epoch.
+type reading struct {
+	epoch int64
+	taken time.Time
+}
+
+// New returns a clock that does not know the time yet.
+func New() *Clock { return &Clock{origin: time.Now(), readings: map[uint64]reading{}} }
+
+// Known reports whether a majority of voters has told the time. Until then, Now is this machine's.
+func (c *Clock) Known() bool { return c.epoch.Load() != 0 }
+
+// Now returns the cluster's time.
+func (c *Clock) Now() time.Time {
+	epoch := c.epoch.Load()
+	if epoch == 0 {
+		return Wall()
+	}
+	return time.Unix(0, epoch).Add(time.Since(c.origin))
+}
+
+// Observe takes what a voter's Wall showed in answer to a question asked at
+// the given moment. voters is how many the cluster has.
+func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
+	epoch, ok := c.epochOf(wall, asked)
+	if !ok {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readings[voter] = reading{epoch: epoch, taken: time.Now()}
+	var epochs []int64
+	for _, r := range c.readings {
+		if time.Since(r.taken) <= fresh {
+			epochs = append(epochs, r.epoch)
+		}
+	}
+	slices.Sort(epochs)
+	// Of two clocks that differ, nobody can tell which is right.
+	if len(epochs) > voters/2 && (len(epochs) != 2 || epochs[1]-epochs[0] <= int64(tolerance)) {
+		c.epoch.Store(epochs[(len(epochs)-1)/2])
+	}
+}
+
+// Borrow takes a peer's Now, if this clock has nothing better.
+func (c *Clock) Borrow(now, asked time.Time) {
+	if epoch, ok := c.epochOf(now, asked); ok {
+		c.epoch.CompareAndSwap(0, epoch)
+	}
+}
+
+func (c *Clock) epochOf(shown, asked time.Time) (epoch int64, ok bool) {
+	trip := time.Since(asked)
+	return shown.UnixNano() - int64(asked.Sub(c.origin)+trip/2), trip <= tolerance
+}
+
+// SleepUntil returns once the cluster's time has reached t, or ctx has ended.
+func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
+	for left := t.Sub(c.Now()); left > 0; left = t.Sub(c.Now()) {
+		if err := Sleep(ctx, min(left, tolerance)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// Sleep returns after d, or with ctx's error once that has ended.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

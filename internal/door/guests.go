@@ -1,0 +1,186 @@
+package door
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+const (
+	// MaxStrangers is how many connections may be open without a certificate or a valid token.
+	MaxStrangers = 4096
+	// MaxPerCollector is how many connections one collector may hold. A new one closes its oldest.
+	MaxPerCollector = 4
+	// ConnectBurst is how many connections a collector may make at once. It
+	// regains three a window, or one in two seconds if that is more.
+	ConnectBurst = 20
+
+	// credit is how many handshakes that prove no identity an address may make
+	// on one route before it goes in the slow lane. It regains one for each
+	// that does, and one every creditEvery.
+	credit      = 64
+	creditEvery = 2 * time.Second
+	// maxDebtors bounds the memory of addresses.
+	maxDebtors = 1 << 16
+)
+
+// guests tracks every open connection.
+type guests struct {
+	connectRate rate.Limit
+
+	mu   sync.Mutex
+	open map[*conn]struct{}
+	// strangers has each address's connections that have proved nothing, oldest first.
+	strangers  map[netip.Addr][]*conn
+	crowd      int
+	collectors map[identity.Identity]*visits
+	// debts has when each debtor's credit will be whole again.
+	debts map[debtor]time.Time
+}
+
+type visits struct {
+	limiter *rate.Limiter
+	conns   []*conn
+}
+
+type debtor struct {
+	source netip.Addr
+	route  int
+}
+
+func newGuests(window time.Duration) *guests {
+	return &guests{
+		connectRate: rate.Every(min(2*time.Second, window/3)),
+		open:        map[*conn]struct{}{},
+		strangers:   map[netip.Addr][]*conn{},
+		collectors:  map[identity.Identity]*visits{},
+		debts:       map[debtor]time.Time{},
+	}
+}
+
+// arrive admits a stranger. In a full house, the address with the most strangers loses one.
+func (g *guests) arrive(c *conn) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.crowd >= MaxStrangers {
+		most := g.strangers[c.source]
+		for _, conns := range g.strangers {
+			if len(conns) > len(most) {
+				most = conns
+			}
+		}
+		if most[0].source == c.source {
+			return false
+		}
+		g.expel(most[0])
+	}
+	g.open[c] = struct{}{}
+	g.strangers[c.source] = append(g.strangers[c.source], c)
+	g.crowd++
+	return true
+}
+
+// identify admits a connection that has shown a certificate, unless its collector connects too often.
+func (g *guests) identify(c *conn, who identity.Identity) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, open := g.open[c]; !open {
+		return false
+	}
+	if who.Role == identity.Collector {
+		v := g.collectors[who]
+		if v == nil {
+			v = &visits{limiter: rate.NewLimiter(g.connectRate, ConnectBurst)}
+			g.collectors[who] = v
+		}
+		if !v.limiter.Allow() {
+			return false
+		}
+		if len(v.conns) == MaxPerCollector {
+			g.expel(v.conns[0])
+		}
+		c.who, v.conns = who, append(v.conns, c)
+	}
+	g.know(c)
+	return true
+}
+
+func (g *guests) trust(c *conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.know(c)
+}
+
+func (g *guests) leave(c *conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.forget(c)
+}
+
+func (g *guests) closeAll() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for c := range g.open {
+		g.expel(c)
+	}
+}
+
+func (g *guests) inCredit(source netip.Addr, route int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Until(g.debts[debtor{source, route}]) < credit*creditEvery
+}
+
+// settle charges an address for a handshake that proved no identity, or repays it for one that did.
+func (g *guests) settle(source netip.Addr, route int, good bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	who, now := debtor{source, route}, time.Now()
+	debt := min(max(0, g.debts[who].Sub(now)), 2*credit*creditEvery) + creditEvery
+	if good {
+		debt -= 2 * creditEvery
+	}
+	if len(g.debts) >= maxDebtors {
+		maps.DeleteFunc(g.debts, func(_ debtor, whole time.Time) bool { return whole.Before(now) })
+	}
+	if debt <= 0 || len(g.debts) >= maxDebtors {
+		delete(g.debts, who)
+		return
+	}
+	g.debts[who] = now.Add(debt)
+}
+
+// The rest needs g.mu.
+
+// expel closes the socket without waiting: Close waits for the socket's reader.
+func (g *guests) expel(c *conn) {
+	g.forget(c)
+	go c.Conn.Close()
+}
+
+func (g *guests) forget(c *conn) {
+	delete(g.open, c)
+	g.know(c)
+	if v := g.collectors[c.who]; v != nil {
+		v.conns = slices.DeleteFunc(v.conns, func(other *conn) bool { return other == c })
+	}
+}
+
+// know removes a connection from the strangers.
+func (g *guests) know(c *conn) {
+	conns := g.strangers[c.source]
+	i := slices.Index(conns, c)
+	if i < 0 {
+		return
+	}
+	g.crowd--
+	if g.strangers[c.source] = slices.Delete(conns, i, i+1); len(conns) == 1 {
+		delete(g.strangers, c.source)
+	}
+}

@@ -1,0 +1,129 @@
+package gather
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+const (
+	// pace is the least time between two censuses of one shard, and retry the time after one that failed.
+	pace  = 5 * time.Millisecond
+	retry = 50 * time.Millisecond
+	// tick is how often the limits are looked at while nothing else happens.
+	tick = 20 * time.Millisecond
+
+	countTimeout = 2 * time.Second
+	orderTimeout = 5 * time.Second
+)
+
+// Gatherer gathers windows for one term of leadership. It is safe for concurrent use.
+type Gatherer struct {
+	Mesh   *peer.Mesh
+	Own    *shard.Shard
+	Clock  *clock.Clock
+	Roster *Roster
+	// Since is when the leadership began.
+	Since time.Time
+}
+
+// run is the gathering of one window. Only the goroutine that reads news touches tally.
+type run struct {
+	*Gatherer
+	term  *state.Term
+	key   shard.Key
+	tally *Tally
+	news  chan func()
+}
+
+// Gather returns the set of a window that has closed. It fails only if ctx ends.
+func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (*Set, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	term := head.TermFor(window)
+	limits := LimitsFor(head.Schedule.Close(window), g.Since, g.Clock.Now())
+	r := &run{
+		Gatherer: g, term: term, key: shard.Key{Window: window, Epoch: term.Number},
+		tally: NewTally(head, term, g.Mesh.Self(), limits), news: make(chan func(), 64),
+	}
+	for _, aggregator := range head.Aggregators {
+		go r.count(ctx, aggregator.ID)
+	}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+		case take := <-r.news:
+			take()
+		}
+		for range len(r.news) {
+			(<-r.news)()
+		}
+		now := g.Clock.Now()
+		orders := r.tally.Orders(now)
+		if set, done := r.tally.Done(now); done {
+			return set, nil
+		}
+		for _, order := range orders {
+			go r.carry(ctx, order)
+		}
+	}
+}
+
+// count follows one shard's census until ctx ends.
+func (r *run) count(ctx context.Context, id uint64) {
+	var version uint64
+	for {
+		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version}, countTimeout)
+		version = census.Version
+		pause := pace
+		if err != nil {
+			census, pause = shard.Census{}, retry
+		}
+		r.tell(ctx, func() {
+			r.tally.Counted(id, census.Held)
+			r.tally.Await(r.Roster.Awaited(r.term, census.Heard, r.Clock.Now()))
+		})
+		if clock.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// carry takes an order to its shard. One that fails is given again by the tally.
+func (r *run) carry(ctx context.Context, order Order) {
+	selection := shard.Selection{Key: r.key, Picks: order.Picks}
+	if order.Lend {
+		if loans, err := call(ctx, r.Mesh, shard.LendCall, order.Shard, selection, orderTimeout); err == nil {
+			r.Own.Adopt(r.key, loans)
+		}
+		return
+	}
+	views, err := call(ctx, r.Mesh, shard.MergeCall, order.Shard, selection, orderTimeout)
+	if err != nil {
+		views = nil
+	}
+	r.tell(ctx, func() { r.tally.Merged(order, views) })
+}
+
+func (r *run) tell(ctx context.Context, take func()) {
+	select {
+	case r.news <- take:
+	case <-ctx.Done():
+	}
+}
+
+// call outlives ctx, since cancelling a request closes its connection, and the
+// next window would pay for a handshake.
+func call[Request, Reply any](ctx context.Context, mesh *peer.Mesh, method peer.Method[Request, Reply], id uint64, request Request, timeout time.Duration) (Reply, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return method.Call(ctx, mesh, id, request)
+}

@@ -1,0 +1,68 @@
+// Package gather is the leader's side of one window: it learns which reports
+// the shards hold, has each committee merged by one of them, knows when to stop
+// waiting, and ranks the result.
+//
+// Deciding early never harms the false discovery rate; it can only lose faults.
+// So a window ends as soon as every awaited report is merged. Failing that, it
+// ends after a grace, unless the reports still missing could make some line
+// outside the set a clear fault. A minority cannot keep that true by itself.
+package gather
+
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// Grace is how long after the close stragglers are awaited in any case.
+	Grace = 700 * time.Millisecond
+	// Patience replaces Grace while fewer than Turnout of the awaited reports
+	// have come. The delay is then more than a lying minority's doing, and
+	// stopping would lose most weak faults.
+	Patience = 2 * time.Second
+	Turnout  = 0.8
+
+	// dwell lets every shard answer a leader that starts on a window late.
+	dwell = 150 * time.Millisecond
+	// hedge is how long a merge may take before another holder is asked too.
+	hedge = 300 * time.Millisecond
+	// stall is how long a committee's reports stay split between shards before the leader collects them.
+	stall = 500 * time.Millisecond
+	// lastCall is the time for news of a report that came just before the cutoff,
+	// and linger the most that merging such reports may take.
+	lastCall = 300 * time.Millisecond
+	linger   = time.Second
+)
+
+// Limits are the moments at which a window's wait changes.
+type Limits struct {
+	Grace, Patience, Cutoff time.Time
+}
+
+// LimitsFor returns the limits of a window that closed at closed, for a leader
+// that has led since leading, and starts on it at start.
+//
+// A leader elected after the close gives collectors up to one cutoff to send
+// again, as far as the deadline allows. If the deadline is lost anyway, it
+// gives them all of it.
+func LimitsFor(closed, leading, start time.Time) Limits {
+	cutoff := later(closed, leading).Add(wire.Cutoff)
+	deadline := closed.Add(wire.Deadline)
+	if latest := deadline.Add(-linger - 1500*time.Millisecond); start.Before(deadline.Add(-linger)) && cutoff.After(latest) {
+		cutoff = latest
+	}
+	soonest := start.Add(dwell)
+	return Limits{
+		Grace:    later(closed.Add(Grace), soonest),
+		Patience: later(closed, leading).Add(Patience),
+		Cutoff:   later(cutoff, soonest),
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

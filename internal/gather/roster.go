@@ -1,0 +1,60 @@
+package gather
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Roster is one leader's knowledge of which collectors are alive. One that no
+// aggregator has heard from for a while is gone, and is not awaited: otherwise
+// one dark committee would hold every window to the cutoff. A new leader starts
+// by awaiting all. It is safe for concurrent use.
+type Roster struct {
+	goneAfter time.Duration
+
+	mu sync.Mutex
+	// heardMS is indexed by collector id. One that has just been seated counts as heard.
+	heardMS []int64
+	epoch   uint64
+}
+
+// NewRoster returns a roster on which a collector is gone after three silent windows, or 20 s if that is longer.
+func NewRoster(schedule wire.Schedule) *Roster {
+	return &Roster{goneAfter: max(3*schedule.Window, 20*time.Second)}
+}
+
+// Awaited takes the seats that some shard has heard from lately, if any, and
+// returns the seats that are not gone. Both have a mask for each committee.
+func (r *Roster) Awaited(term *state.Term, heard []uint64, now time.Time) []uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nowMS, limit := now.UnixMilli(), now.Add(-r.goneAfter).UnixMilli()
+	if term.Number > r.epoch {
+		r.epoch = term.Number
+		r.heardMS = append(r.heardMS, make([]int64, len(term.Collectors)-len(r.heardMS))...)
+	}
+	awaited := make([]uint64, len(term.Committees))
+	alive := 0
+	for c, committee := range term.Committees {
+		for seat, collector := range committee.Members {
+			if r.heardMS[collector] == 0 || heard != nil && heard[c]>>seat&1 == 1 {
+				r.heardMS[collector] = nowMS
+			}
+			if r.heardMS[collector] >= limit {
+				awaited[c] |= 1 << seat
+				alive++
+			}
+		}
+	}
+	// When most of the fleet is silent, the fault is likelier the network's,
+	// and an early set would be mostly blind.
+	if k := term.Rule.PerLine; 2*alive < k*len(awaited) {
+		for c := range awaited {
+			awaited[c] = 1<<k - 1
+		}
+	}
+	return awaited
+}

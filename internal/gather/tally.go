@@ -1,0 +1,296 @@
+package gather
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// Tally is what the leader knows of one window. It has no I/O and no clock.
+//
+// It keeps one view of each committee. Any view will do for the false discovery
+// rate, whatever liars told other shards, and one that lacks too much to rule
+// out a clear fault keeps the window open.
+type Tally struct {
+	term   *state.Term
+	self   uint64
+	limits Limits
+
+	committees []committee
+	// held has the last census of each shard that answers.
+	held map[uint64][]uint64
+	// ripe says that the grace is over.
+	ripe bool
+	// set ranks the current views. It is nil when they have changed.
+	set *Set
+}
+
+type committee struct {
+	owners []uint64 // all shards, in order of preference
+	// counted are the seats that are not excluded, and awaited those of them that are not gone.
+	counted, awaited uint64
+
+	view *shard.View
+	// current says that view holds all that one shard was known to have at some moment after the grace.
+	current bool
+
+	// asked has the shards that are merging this committee, and askedAt the time of the last request.
+	asked   map[uint64]bool
+	askedAt time.Time
+	// most is the most reports that one shard has held, and movedAt when that last grew or a loan was asked.
+	most    int
+	movedAt time.Time
+}
+
+// Order asks one shard to merge some committees, or to lend reports to the leader's own shard.
+type Order struct {
+	Shard uint64
+	Lend  bool
+	// Ripe says that the order was given after the grace.
+	Ripe  bool
+	Picks []shard.Pick
+}
+
+// NewTally starts on a window of the given epoch, on the leader self.
+func NewTally(head *state.Head, term *state.Term, self uint64, limits Limits) *Tally {
+	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}}
+	for c := range t.committees {
+		counted := (1<<term.Rule.PerLine - 1) &^ head.Excluded(term, c)
+		t.committees[c] = committee{owners: head.Owners(c), counted: counted, awaited: counted, asked: map[uint64]bool{}}
+	}
+	return t
+}
+
+// Await sets the seats that are not gone.
+func (t *Tally) Await(seats []uint64) {
+	for c := range t.committees {
+		t.committees[c].awaited = seats[c] & t.committees[c].counted
+	}
+}
+
+// Counted takes a shard's census, or nil if the shard did not answer.
+func (t *Tally) Counted(id uint64, held []uint64) {
+	if held == nil {
+		delete(t.held, id)
+		return
+	}
+	t.held[id] = held
+}
+
+// Merged takes the answer to a merge order, which has no views if it failed.
+func (t *Tally) Merged(order Order, views []shard.View) {
+	for _, pick := range order.Picks {
+		delete(t.committees[pick.Committee].asked, order.Shard)
+	}
+	if views == nil {
+		delete(t.held, order.Shard) // Until its next census.
+	}
+	for i := range views {
+		c := &t.committees[views[i].Committee]
+		if c.view == nil || c.worth(views[i].Seats) > c.worth(c.view.Seats) {
+			c.view, t.set = &views[i], nil
+			c.current = c.current || order.Ripe
+		}
+	}
+}
+
+// Orders returns what to ask of the shards now.
+func (t *Tally) Orders(now time.Time) []Order {
+	t.ripe = t.ripe || !now.Before(t.limits.Cutoff) ||
+		!now.Before(t.limits.Grace) && (!now.Before(t.limits.Patience) || t.turnout() >= Turnout)
+	merges, loans := map[uint64][]shard.Pick{}, map[uint64][]shard.Pick{}
+	for i := range t.committees {
+		c := &t.committees[i]
+		if t.complete(i) {
+			continue
+		}
+		best, union := t.holdings(i)
+		if most := count(best); most > c.most {
+			c.most, c.movedAt = most, now
+		}
+		if c.worth(best) <= c.worth(c.merged()) {
+			c.current = t.ripe
+		} else if t.worthMerging(i, best, now) {
+			if id, ok := t.merger(i, now); ok {
+				c.asked[id], c.askedAt = true, now
+				merges[id] = append(merges[id], shard.Pick{Committee: i, Seats: c.counted})
+			}
+		}
+		if t.ripe && union != best && t.doubtful(i) && now.Sub(c.movedAt) >= t.stall(now) {
+			c.movedAt = now
+			t.borrow(i, loans)
+		}
+	}
+	var orders []Order
+	for id, picks := range merges {
+		orders = append(orders, Order{Shard: id, Ripe: t.ripe, Picks: picks})
+	}
+	for id, picks := range loans {
+		orders = append(orders, Order{Shard: id, Lend: true, Picks: picks})
+	}
+	return orders
+}
+
+// Done returns the window's set, once there is no reason to wait longer. Call it after Orders.
+func (t *Tally) Done(now time.Time) (*Set, bool) {
+	if !now.Before(t.limits.Cutoff.Add(linger)) {
+		return t.rank(), true
+	}
+	over := !now.Before(t.limits.Cutoff.Add(lastCall))
+	var doubts []int
+	for i := range t.committees {
+		c := &t.committees[i]
+		if t.complete(i) {
+			continue
+		}
+		if !c.current {
+			return nil, false
+		}
+		if !t.doubtful(i) {
+			continue
+		}
+		if _, union := t.holdings(i); over && c.worth(union) <= c.worth(c.merged()) {
+			continue
+		}
+		if t.dark(i, c.merged()) {
+			return nil, false
+		}
+		doubts = append(doubts, i)
+	}
+	set := t.rank()
+	for _, i := range doubts {
+		for line := range t.doubtfulLines(i) {
+			if !set.Has(line) {
+				return nil, false
+			}
+		}
+	}
+	return set, true
+}
+
+// worthMerging reports whether a view of the given seats could bring the window's
+// end nearer or, while it stays open anyway, find many more weak faults.
+func (t *Tally) worthMerging(i int, seats uint64, now time.Time) bool {
+	switch c := &t.committees[i]; {
+	case t.suffice(i, seats):
+		return true
+	case !t.ripe:
+		return false
+	case c.current && !t.doubtful(i):
+		return count(seats) >= count(c.merged())+3
+	}
+	return !t.dark(i, seats) || !now.Before(t.limits.Cutoff)
+}
+
+// complete reports whether nothing more is wanted of a committee.
+func (t *Tally) complete(i int) bool {
+	return len(t.term.Committees[i].Lines) == 0 || t.suffice(i, t.committees[i].merged())
+}
+
+// suffice reports whether seats are all that are awaited, and enough to alert.
+// With fewer, those that are gone have until the grace to show up.
+func (t *Tally) suffice(i int, seats uint64) bool {
+	return t.committees[i].awaited&^seats == 0 && count(seats) >= t.term.Merger.Need()
+}
+
+// dark reports whether so many awaited reports are not among seats that any line could be a clear fault.
+func (t *Tally) dark(i int, seats uint64) bool {
+	return count(t.committees[i].awaited&^seats) >= t.term.Merger.Need()
+}
+
+// doubtful reports whether the awaited reports that a committee's view lacks could make a clear fault.
+func (t *Tally) doubtful(i int) bool {
+	for range t.doubtfulLines(i) {
+		return true
+	}
+	return t.dark(i, t.committees[i].merged())
+}
+
+// doubtfulLines yields the lines with some strong reports, which the awaited ones could make enough.
+func (t *Tally) doubtfulLines(i int) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		c := &t.committees[i]
+		if c.view == nil {
+			return
+		}
+		enough := t.term.Merger.Need() - count(c.awaited&^c.view.Seats)
+		for _, line := range c.view.Unsettled {
+			if line.Strong >= enough && !yield(t.term.Committees[i].Lines[line.Line]) {
+				return
+			}
+		}
+	}
+}
+
+// holdings returns the counted seats of the shard that holds the most of a committee, and of all shards together.
+func (t *Tally) holdings(i int) (best, union uint64) {
+	c := &t.committees[i]
+	for _, held := range t.held {
+		seats := held[i] & c.counted
+		if union |= seats; c.worth(seats) > c.worth(best) {
+			best = seats
+		}
+	}
+	return best, union
+}
+
+// merger picks, of the shards not yet asked, the one that holds most, unless a recent request is still out.
+func (t *Tally) merger(i int, now time.Time) (id uint64, ok bool) {
+	c := &t.committees[i]
+	if len(c.asked) > 0 && now.Sub(c.askedAt) < hedge {
+		return 0, false
+	}
+	top := c.worth(c.merged())
+	for _, owner := range c.owners {
+		if held := t.held[owner]; held != nil && !c.asked[owner] && c.worth(held[i]&c.counted) > top {
+			id, ok, top = owner, true, c.worth(held[i]&c.counted)
+		}
+	}
+	return id, ok
+}
+
+// borrow asks for each report of a split committee that the leader's own shard lacks.
+func (t *Tally) borrow(i int, loans map[uint64][]shard.Pick) {
+	lacking := t.committees[i].counted
+	if own := t.held[t.self]; own != nil {
+		lacking &^= own[i]
+	}
+	for id, held := range t.held {
+		if seats := held[i] & lacking; seats != 0 {
+			loans[id] = append(loans[id], shard.Pick{Committee: i, Seats: seats})
+		}
+	}
+}
+
+func (t *Tally) stall(now time.Time) time.Duration {
+	if now.Before(t.limits.Cutoff) {
+		return stall
+	}
+	return dwell
+}
+
+// turnout is the share of awaited reports that have reached some shard.
+func (t *Tally) turnout() float64 {
+	arrived, awaited := 0, 0
+	for i := range t.committees {
+		_, union := t.holdings(i)
+		arrived += count((union | t.committees[i].merged()) & t.committees[i].awaited)
+		awaited += count(t.committees[i].awaited)
+	}
+	return float64(arrived) / float64(max(1, awaited))
+}
+
+func (c *committee) merged() uint64 {
+	if c.view == nil {
+		return 0
+	}
+	return c.view.Seats
+}
+
+// worth orders sets of reports: by how many are awaited, then by how many there are.
+func (c *committee) worth(seats uint64) int { return count(seats&c.awaited)<<8 | count(seats) }
+
+func count(seats uint64) int { return bits.OnesCount64(seats) }

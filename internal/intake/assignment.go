@@ -1,0 +1,60 @@
+package intake
+
+import (
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// assignment returns what the caller is to do, less the last decided window.
+func (c caller) assignment() *wire.Assignment {
+	h := c.head
+	a := &wire.Assignment{
+		Duty: *c.duty(h.Current), Revision: h.Revision,
+		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
+	}
+	if h.Next != nil {
+		a.Next = c.duty(h.Next)
+	}
+	return a
+}
+
+func (c caller) duty(term *state.Term) *wire.Duty {
+	duty := &wire.Duty{Epoch: term.Number, FirstWindow: term.First, Cut: term.Merger.Cut().Float(), Lines: []string{}}
+	committee := c.committee(term)
+	if committee >= 0 {
+		for _, line := range term.Committees[committee].Lines {
+			duty.Lines = append(duty.Lines, term.Inventory.Name(line))
+		}
+	}
+	for _, id := range c.head.Owners(max(0, committee)) {
+		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))
+	}
+	return duty
+}
+
+// assignments keeps the frames of one revision, since a committee's members all get the same.
+type assignments struct {
+	mu       sync.Mutex
+	revision uint64
+	frames   map[[2]int]func() ([]byte, error) // by committee, in this epoch and the next
+}
+
+func (a *assignments) frame(c caller) ([]byte, error) {
+	key := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}
+	a.mu.Lock()
+	if a.frames == nil || a.revision != c.head.Revision {
+		a.revision, a.frames = c.head.Revision, map[[2]int]func() ([]byte, error){}
+	}
+	frame := a.frames[key]
+	if frame == nil {
+		frame = sync.OnceValues(func() ([]byte, error) {
+			body, err := wire.EncodeAssignment(c.assignment())
+			return wire.Frame(wire.KindAssignment, body), err
+		})
+		a.frames[key] = frame
+	}
+	a.mu.Unlock()
+	return frame()
+}

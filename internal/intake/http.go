@@ -1,0 +1,119 @@
+package intake
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// smallBody is the size up to which a JSON report never waits behind others.
+	smallBody = 8 << 10
+	// bodyTimeout is how long a JSON report may take to arrive.
+	bodyTimeout = wire.Cutoff
+)
+
+// Routes adds the collectors' HTTPS routes.
+func (in *Intake) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/assignment", in.route(in.getAssignment))
+	mux.HandleFunc("POST /v1/reports", in.route(func(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
+		return in.answered(in.postReport(w, r, c))
+	}))
+}
+
+func (in *Intake) route(handle func(http.ResponseWriter, *http.Request, caller) *wire.Refusal) http.HandlerFunc {
+	serve := func(w http.ResponseWriter, r *http.Request) *wire.Refusal {
+		who, certified := identity.Peer(*r.TLS)
+		if !certified {
+			return wire.Refuse(0, http.StatusUnauthorized, "present a collector's certificate")
+		}
+		if who.Role != identity.Collector {
+			return wire.Refuse(0, http.StatusForbidden, "this is for collectors' certificates only")
+		}
+		c, refusal := in.recognise(who)
+		if refusal != nil {
+			return refusal
+		}
+		return handle(w, r, c)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		refusal := serve(w, r)
+		if refusal == nil {
+			return
+		}
+		if refusal.Retryable() {
+			w.Header().Set("Retry-After", "1")
+		}
+		// Closing spares the server from reading the rest of the body, and
+		// brings a caller in a loop under the limit on connections.
+		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly {
+			w.Header().Set("Connection", "close")
+		}
+		reply(w, refusal.Code, map[string]string{"error": refusal.Reason})
+	}
+}
+
+func reply(w http.ResponseWriter, code int, body any) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body)
+}
+
+func (c caller) pay(price int) *wire.Refusal {
+	if c.meter.AllowN(time.Now(), price) {
+		return nil
+	}
+	return wire.Refuse(0, http.StatusTooManyRequests,
+		"too many requests: a collector may send %d large or %d small ones a window", perWindow/largest, perWindow)
+}
+
+func (in *Intake) getAssignment(w http.ResponseWriter, _ *http.Request, c caller) *wire.Refusal {
+	if refusal := c.pay(largest); refusal != nil {
+		return refusal
+	}
+	assignment := c.assignment()
+	assignment.Decided = c.head.Last
+	reply(w, http.StatusOK, assignment)
+	return nil
+}
+
+func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
+	if refusal := c.pay(1); refusal != nil {
+		return refusal
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return wire.Refuse(0, http.StatusUnsupportedMediaType, "send reports uncompressed")
+	}
+	limit := c.jsonLimit()
+	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
+	if r.ContentLength > int64(limit) {
+		return tooLarge
+	}
+	if r.ContentLength < 0 || r.ContentLength > smallBody {
+		if !c.meter.uploading.TryLock() {
+			return wire.Refuse(0, http.StatusTooManyRequests, "send one large report at a time")
+		}
+		defer c.meter.uploading.Unlock()
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit)))
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return tooLarge
+	} else if err != nil {
+		return wire.Refuse(0, http.StatusRequestTimeout, "the report did not arrive whole within %v", bodyTimeout)
+	}
+	if refusal := c.pay(cost(len(body), limit) - 1); refusal != nil {
+		return refusal
+	}
+	window, refusal := in.takeJSON(c, body)
+	if refusal == nil {
+		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Last})
+	}
+	return refusal
+}

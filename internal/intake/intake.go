@@ -1,0 +1,119 @@
+// Package intake is what collectors talk to: assignments out and reports in,
+// as frames or as JSON. A collector is whoever its certificate names, and every
+// limit here is per collector.
+package intake
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A collector's requests are metered in sixteenths of its largest report. A
+// small report or a ping costs one, and an assignment costs sixteen.
+const (
+	largest = 16
+	// perWindow is what a collector regains in a window, or in 10 s if that is shorter.
+	perWindow = 4 * largest
+	burst     = 16 * largest
+)
+
+// Config joins an intake to its aggregator.
+type Config struct {
+	Shard *shard.Shard
+	Head  func() *state.Head
+	Now   func() time.Time
+	// Ready reports whether this aggregator has caught up, knows the time, and has an epoch.
+	Ready func() bool
+	// Answered is told the HTTP status of each report, whichever way it came.
+	Answered func(code int)
+}
+
+// Intake is safe for concurrent use.
+type Intake struct {
+	Config
+	links       atomic.Int64
+	meters      sync.Map // collector name to *meter
+	assignments assignments
+	// heavy lets one large JSON report be parsed at a time.
+	heavy sync.Mutex
+}
+
+type meter struct {
+	*rate.Limiter
+	// uploading is held while a large JSON report is in memory.
+	uploading sync.Mutex
+}
+
+// New returns an intake.
+func New(config Config) *Intake { return &Intake{Config: config} }
+
+// Links returns how many collectors' frame connections are open.
+func (in *Intake) Links() int { return int(in.links.Load()) }
+
+// caller is an enrolled collector, as of one head.
+type caller struct {
+	id    uint32
+	head  *state.Head
+	meter *meter
+}
+
+func (in *Intake) recognise(who identity.Identity) (caller, *wire.Refusal) {
+	if !in.Ready() {
+		return caller{}, wire.Refuse(0, http.StatusServiceUnavailable, "this aggregator is not serving yet: use the next")
+	}
+	head := in.Head()
+	id, enrolled := head.Current.CollectorID(who.Name)
+	if !enrolled && head.Next != nil {
+		id, enrolled = head.Next.CollectorID(who.Name)
+	}
+	if !enrolled || head.IsRevoked(who) {
+		return caller{}, wire.Refuse(0, http.StatusForbidden, "collector %q is not enrolled, or is revoked", who.Name)
+	}
+	m, ok := in.meters.Load(who.Name)
+	if !ok {
+		refill := rate.Every(min(head.Schedule.Window, 10*time.Second) / perWindow)
+		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst)})
+	}
+	return caller{id: id, head: head, meter: m.(*meter)}, nil
+}
+
+// committee returns the caller's committee in an epoch, or -1.
+func (c caller) committee(term *state.Term) int {
+	if term != nil {
+		if committee, _, seated := term.Seat(c.id); seated {
+			return committee
+		}
+	}
+	return -1
+}
+
+// mostLines returns the longer of the caller's lists of lines, in this epoch and the next.
+func (c caller) mostLines() (lines int) {
+	for _, term := range []*state.Term{c.head.Current, c.head.Next} {
+		if committee := c.committee(term); committee >= 0 {
+			lines = max(lines, len(term.Committees[committee].Lines))
+		}
+	}
+	return lines
+}
+
+// cost prices a body of the given size, out of a limit.
+func cost(size, limit int) int { return min(largest, 1+largest*size/max(limit, 4096)) }
+
+func (in *Intake) answered(refusal *wire.Refusal) *wire.Refusal {
+	code := http.StatusAccepted
+	if refusal != nil {
+		code = refusal.Code
+	}
+	in.Answered(code)
+	return refusal
+}

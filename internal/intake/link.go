@@ -1,0 +1,118 @@
+package intake
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// link is one collector's frame connection.
+type link struct {
+	*Intake
+	conn net.Conn
+	who  identity.Identity
+	// owed says that a Status is due, and timer sends it.
+	owed  atomic.Bool
+	timer *time.Timer
+}
+
+// ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it.
+func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
+	in.links.Add(1)
+	defer in.links.Add(-1)
+	defer conn.Close()
+	l := &link{Intake: in, conn: conn, who: who}
+	l.timer = time.AfterFunc(wire.IdleTimeout, l.sendStatus)
+	defer l.timer.Stop()
+
+	c, refusal := in.recognise(who)
+	if refusal != nil {
+		l.refuse(refusal)
+		return
+	}
+	in.Shard.Hear(c.id)
+	l.sendStatus()
+	for limit := wire.MaxReportSize(c.mostLines()); ; {
+		var err error
+		if limit, err = l.serveFrame(limit); err != nil {
+			if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+				l.refuse(in.answered(refusal))
+			}
+			return
+		}
+	}
+}
+
+// serveFrame reads and answers a frame of at most limit bytes, and returns the
+// limit for the next. An error ends the link.
+func (l *link) serveFrame(limit int) (int, error) {
+	_ = l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout))
+	kind, body, err := wire.ReadFrame(l.conn, limit)
+	if errors.Is(err, wire.ErrTooLarge) {
+		return 0, wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
+	} else if err != nil {
+		return 0, err
+	}
+	c, refusal := l.recognise(l.who)
+	if refusal != nil {
+		return 0, refusal
+	}
+	price := cost(len(body), limit)
+	if kind == wire.KindFetch {
+		price = largest
+	}
+	// A collector over its rate is read more slowly, which loses nothing.
+	time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
+
+	switch kind {
+	case wire.KindReport:
+		err = l.take(c, body)
+	case wire.KindPing:
+		l.Shard.Hear(c.id)
+	case wire.KindFetch:
+		var frame []byte
+		if frame, err = l.assignments.frame(c); err == nil {
+			l.send(frame)
+		}
+	default:
+		err = wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
+	}
+	if kind != wire.KindFetch && l.owed.CompareAndSwap(false, true) {
+		l.timer.Reset(wire.StatusDelay)
+	}
+	return wire.MaxReportSize(c.mostLines()), err
+}
+
+func (l *link) take(c caller, body []byte) error {
+	epoch, window, findings, err := wire.SplitReport(body)
+	if err != nil {
+		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+	}
+	refusal := l.answered(l.Shard.Take(c.id, shard.Key{Window: window, Epoch: epoch}, findings))
+	if refusal != nil && refusal.Code != http.StatusConflict {
+		l.refuse(refusal)
+	}
+	return nil
+}
+
+func (l *link) sendStatus() {
+	l.owed.Store(false)
+	head := l.Head()
+	l.send(wire.Frame(wire.KindStatus, wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision}.Encode()))
+}
+
+func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }
+
+// send closes a connection that does not take the frame in time, which ends its reader.
+func (l *link) send(frame []byte) {
+	_ = l.conn.SetWriteDeadline(time.Now().Add(2 * wire.LinkTimeout))
+	if _, err := l.conn.Write(frame); err != nil {
+		l.conn.Close()
+	}
+}

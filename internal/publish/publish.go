@@ -1,0 +1,113 @@
+// Package publish is the leader's loop: it gathers each window as it closes,
+// and commits the sets and their labels in order.
+package publish
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/gather"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Publisher publishes for one term of leadership, on a cluster that has an epoch.
+type Publisher struct {
+	Gatherer *gather.Gatherer
+	Head     func() *state.Head
+	// Commit returns once a command is applied on this node.
+	Commit func(context.Context, state.Command) ([]byte, error)
+	// Published is told of each window, and how long after its close it was gathered and readable.
+	Published func(set *gather.Set, gathered, readable time.Duration)
+	Logger    *slog.Logger
+}
+
+// gathering is a window on its way. set is nil if it was given up.
+type gathering struct {
+	window int64
+	epoch  uint64
+	set    *gather.Set
+	took   time.Duration
+	done   chan struct{}
+}
+
+// Run publishes until ctx ends or a command fails. Everything that it needs to
+// carry on is in the state, so run it again after an error.
+func (p *Publisher) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := p.catchUp(ctx); err != nil {
+		return err
+	}
+	head := p.Head()
+	// Windows are gathered side by side, so that one that waits for its cutoff does not start the next late.
+	queue := make(chan *gathering, max(16, wire.Deadline/head.Schedule.Window))
+	go p.start(ctx, head.Last+1, queue)
+	for g := range queue {
+		if <-g.done; g.set == nil {
+			break
+		}
+		if _, err := p.Commit(ctx, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded)); err != nil {
+			return err
+		}
+		if err := p.settle(ctx, g.window); err != nil {
+			return err
+		}
+		p.Published(g.set, g.took, p.now().Sub(head.Schedule.Close(g.window)))
+	}
+	return ctx.Err()
+}
+
+// catchUp labels a set that an earlier leader left, and defers the windows whose reports are gone.
+func (p *Publisher) catchUp(ctx context.Context) error {
+	if head := p.Head(); head.Pending {
+		if err := p.settle(ctx, head.Last+1); err != nil {
+			return err
+		}
+	}
+	for {
+		head, now := p.Head(), p.now()
+		beyond := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1
+		if beyond <= head.Last {
+			return nil
+		}
+		through := min(beyond, head.Last+state.MaxAbandoned)
+		p.Logger.Warn("deferring windows whose reports are gone", "from", head.Last+1, "through", through)
+		if _, err := p.Commit(ctx, &state.Abandon{Through: through, NowMS: now.UnixMilli()}); err != nil {
+			return err
+		}
+	}
+}
+
+// settle must be called after the window's set is known to be committed.
+func (p *Publisher) settle(ctx context.Context, window int64) error {
+	_, err := p.Commit(ctx, &state.Settle{Window: window, NowMS: p.now().UnixMilli()})
+	return err
+}
+
+// start begins to gather each window at its close.
+func (p *Publisher) start(ctx context.Context, window int64, queue chan<- *gathering) {
+	defer close(queue)
+	schedule := p.Head().Schedule
+	for ; p.clock().SleepUntil(ctx, schedule.Close(window)) == nil; window++ {
+		g := &gathering{window: window, done: make(chan struct{})}
+		select {
+		case queue <- g:
+		case <-ctx.Done():
+			return
+		}
+		head := p.Head()
+		g.epoch = head.TermFor(window).Number
+		go func() {
+			defer close(g.done)
+			g.set, _ = p.Gatherer.Gather(ctx, head, g.window)
+			g.took = p.now().Sub(schedule.Close(g.window))
+		}()
+	}
+}
+
+func (p *Publisher) clock() *clock.Clock { return p.Gatherer.Clock }
+
+func (p *Publisher) now() time.Time { return p.clock().Now() }

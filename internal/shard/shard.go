@@ -1,0 +1,232 @@
+// Package shard holds the reports that have reached one aggregator, and merges
+// a committee's reports into a view when the leader asks. Nothing here is
+// durable: collectors send again whatever is undecided.
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// lead is how far ahead of the cluster's time a reported window may start.
+	lead = 2 * time.Second
+	// overhead is what a held report costs beyond its bytes.
+	overhead = 64
+	// keptBytes bounds the reports of decided windows, which are kept as evidence.
+	keptBytes = 64 << 20
+	// keptAtLeast is how long after its decision a window is kept regardless.
+	keptAtLeast = 5 * time.Second
+	// keptWindows bounds the number of decided windows that are kept.
+	keptWindows = 360
+)
+
+// Allowance is how many bytes of undecided reports an aggregator holds for one
+// collector with so many lines: sixteen of the largest, or 256 KiB.
+func Allowance(lines int) int { return max(256<<10, 16*wire.MaxReportSize(lines)) }
+
+// Shard is safe for concurrent use.
+type Shard struct {
+	head func() *state.Head
+	now  func() time.Time
+
+	mu      sync.Mutex
+	windows map[Key]*window
+	// collectors is indexed by collector id, and grows as needed.
+	collectors []account
+}
+
+// Key names one window's reports. The epoch gives meaning to seats and positions.
+type Key struct {
+	Window int64
+	Epoch  uint64
+}
+
+type account struct {
+	heardMS int64 // when it last reported, however late, or connected
+	held    int   // bytes of its undecided reports
+}
+
+type window struct {
+	term  *state.Term
+	slots []slot // by committee
+	bytes int
+	// version counts the reports taken. grown is closed when it next grows.
+	version uint64
+	grown   chan struct{}
+	// decided is when Sweep first saw the window decided.
+	decided time.Time
+}
+
+// slot is one committee's reports. A seat's findings never change once set.
+type slot struct {
+	seats    uint64
+	findings []wire.Findings
+}
+
+// New returns an empty shard that follows a state and the cluster's time.
+func New(head func() *state.Head, now func() time.Time) *Shard {
+	return &Shard{head: head, now: now, windows: map[Key]*window{}}
+}
+
+// Admit returns the epoch and committee in which a collector may report on a window.
+func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, seat int, refusal *wire.Refusal) {
+	head, now := s.head(), s.now()
+	s.Hear(collector)
+	refuse := func(code int, format string, args ...any) (*state.Term, int, int, *wire.Refusal) {
+		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
+	}
+	term = head.TermFor(key.Window)
+	switch current := head.Schedule.At(now.Add(lead)); {
+	case key.Window > current:
+		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
+	case key.Window <= head.Last:
+		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
+	case key.Window < head.Schedule.LastClosed(now)-head.Schedule.Horizon():
+		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
+	case key.Epoch > term.Number: // This replica may be the one that is behind.
+		return refuse(http.StatusTooEarly, "window %d is in epoch %d, not %d", key.Window, term.Number, key.Epoch)
+	case key.Epoch < term.Number:
+		return refuse(http.StatusUnprocessableEntity, "window %d is in epoch %d, not %d: fetch the assignment", key.Window, term.Number, key.Epoch)
+	}
+	committee, seat, seated := term.Seat(collector)
+	if !seated {
+		return refuse(http.StatusUnprocessableEntity, "this collector has no lines in epoch %d", term.Number)
+	}
+	return term, committee, seat, nil
+}
+
+var scratch = sync.Pool{New: func() any { return new(evidence.Report) }}
+
+// Take holds a collector's report, and keeps findings. The first report stands:
+// the same one again is taken with no effect, and a different one is refused.
+func (s *Shard) Take(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
+	term, committee, seat, refusal := s.Admit(collector, key)
+	if refusal != nil {
+		return refusal
+	}
+	lines := len(term.Committees[committee].Lines)
+	report := scratch.Get().(*evidence.Report)
+	err := findings.Decode(report, lines)
+	scratch.Put(report)
+	if err != nil {
+		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.open(key, term)
+	switch first := w.slots[committee].at(seat); {
+	case first != nil && bytes.Equal(first, findings):
+		return nil
+	case first != nil:
+		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
+	case s.account(collector).held+len(findings) > Allowance(lines):
+		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", Allowance(lines))
+	}
+	s.put(w, committee, seat, findings)
+	return nil
+}
+
+// Hear notes that a collector is alive.
+func (s *Shard) Hear(collector uint32) {
+	now := s.now().UnixMilli()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.account(collector).heardMS = now
+}
+
+// Sweep frees the allowance of decided windows, forgets what is no longer
+// needed, and returns the windows that were decided since the last call, in order.
+func (s *Shard) Sweep() (decided []Key) {
+	head, now := s.head(), s.now()
+	if head.Current == nil {
+		return nil
+	}
+	horizon := head.Schedule.LastClosed(now) - head.Schedule.Horizon()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keys := slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
+	kept := 0
+	for _, key := range slices.Backward(keys) {
+		w := s.windows[key]
+		if key.Window > head.Last && key.Window >= horizon {
+			continue
+		}
+		if w.decided.IsZero() {
+			w.decided = now
+			s.release(w)
+			if key.Window <= head.Last {
+				decided = append(decided, key)
+			}
+		}
+		kept += w.bytes
+		old := now.Sub(w.decided) > keptAtLeast && (kept > keptBytes || key.Window <= head.Last-keptWindows)
+		if old || key.Window > head.Last {
+			delete(s.windows, key)
+		}
+	}
+	slices.Reverse(decided)
+	return decided
+}
+
+// The rest needs s.mu.
+
+func (s *Shard) account(collector uint32) *account {
+	if missing := int(collector) + 1 - len(s.collectors); missing > 0 {
+		s.collectors = append(s.collectors, make([]account, missing)...)
+	}
+	return &s.collectors[collector]
+}
+
+func (s *Shard) open(key Key, term *state.Term) *window {
+	w := s.windows[key]
+	if w == nil {
+		w = &window{term: term, slots: make([]slot, len(term.Committees))}
+		s.windows[key] = w
+	}
+	return w
+}
+
+func (s *Shard) put(w *window, committee, seat int, findings wire.Findings) {
+	members, slot := w.term.Committees[committee].Members, &w.slots[committee]
+	if slot.findings == nil {
+		slot.findings = make([]wire.Findings, len(members))
+	}
+	slot.findings[seat] = findings
+	slot.seats |= 1 << seat
+	w.bytes += len(findings) + overhead
+	if w.decided.IsZero() {
+		s.account(members[seat]).held += len(findings) + overhead
+	}
+	w.version++
+	if w.grown != nil {
+		close(w.grown)
+		w.grown = nil
+	}
+}
+
+func (s *Shard) release(w *window) {
+	for committee, slot := range w.slots {
+		for seat, findings := range slot.findings {
+			if findings != nil {
+				s.account(w.term.Committees[committee].Members[seat]).held -= len(findings) + overhead
+			}
+		}
+	}
+}
+
+func (s slot) at(seat int) wire.Findings {
+	if s.findings == nil {
+		return nil
+	}
+	return s.findings[seat]
+}
