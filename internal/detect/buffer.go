@@ -1,0 +1,228 @@
+package detect
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// Outcome says what became of a sample.
+type Outcome uint8
+
+// The outcomes of Observe.
+const (
+	// Taken samples count in their window.
+	Taken Outcome = iota
+	// Late samples belong to a window that has closed.
+	Late
+	// Early samples are over five minutes, and over 16 windows, past the last closed window.
+	Early
+	// Invalid samples are NaN, infinite or absurdly large, or name no line or metric.
+	Invalid
+	// Full means that MaxWaiting samples already wait for their windows to close.
+	Full
+)
+
+func (o Outcome) String() string { return [...]string{"taken", "late", "early", "invalid", "full"}[o] }
+
+const (
+	// MaxWaiting bounds the samples that wait for their windows to close, at 16 bytes each.
+	MaxWaiting = 1 << 25
+	maxValue   = 1e30
+	maxBatches = 1 << 13
+	// maxSeconds keeps times, and differences between them, within int64 nanoseconds.
+	maxSeconds = math.MaxInt64/int64(time.Second) - 1
+	unopened   = math.MinInt64
+)
+
+// A sample's offset is from its window's start, in units of 2^shift nanoseconds.
+type sample struct {
+	line, offset uint32
+	value        float64
+}
+
+// A batch is one open window's samples, by metric, as they arrived.
+type batch struct {
+	window, start int64
+	samples       [][]sample
+}
+
+// A buffer holds the samples of the windows that are still open.
+type buffer struct {
+	length  int64 // of a window, in nanoseconds
+	shift   uint
+	ahead   int64
+	closed  int64
+	waiting int
+	open    map[int64]*batch
+	latest  *batch // the one last added to
+	spare   *batch
+}
+
+func newBuffer(window time.Duration) buffer {
+	return buffer{
+		length: int64(window),
+		shift:  uint(max(0, bits.Len64(uint64(window))-32)),
+		ahead:  max(16, int64(5*time.Minute/window)),
+		closed: unopened,
+		open:   map[int64]*batch{},
+	}
+}
+
+func (b *buffer) add(line uint32, metric MetricID, t time.Time, v float64) Outcome {
+	switch seconds := t.Unix(); {
+	case seconds < 0:
+		return Late
+	case seconds > maxSeconds:
+		return Early
+	case b.waiting >= MaxWaiting:
+		return Full
+	}
+	at := t.UnixNano()
+	if b.latest == nil || uint64(at-b.latest.start) >= uint64(b.length) {
+		if outcome := b.turnTo(at / b.length); outcome != Taken {
+			return outcome
+		}
+	}
+	to := b.latest
+	for int(metric) >= len(to.samples) {
+		to.samples = append(to.samples, nil)
+	}
+	to.samples[metric] = append(to.samples[metric], sample{line, uint32((at - to.start) >> b.shift), v})
+	b.waiting++
+	return Taken
+}
+
+// turnTo makes a window's batch the latest, opening it if need be.
+func (b *buffer) turnTo(window int64) Outcome {
+	to, ok := b.open[window]
+	switch {
+	case ok:
+	case window <= b.closed:
+		return Late
+	case b.closed != unopened && window > b.closed+b.ahead:
+		return Early
+	case len(b.open) >= maxBatches:
+		return Full
+	default:
+		if to, b.spare = b.spare, nil; to == nil {
+			to = &batch{}
+		}
+		to.window, to.start = window, window*b.length
+		b.open[window] = to
+	}
+	b.latest = to
+	return Taken
+}
+
+// close removes and returns the batches up to a window, oldest first.
+func (b *buffer) close(window int64) []*batch {
+	b.closed = max(b.closed, window)
+	b.latest = nil
+	var due []*batch
+	for number, open := range b.open {
+		switch {
+		case number <= window:
+			due = append(due, open)
+		case number > b.closed+b.ahead: // It was taken before the first close said what time it is.
+			b.recycle(open)
+		default:
+			continue
+		}
+		delete(b.open, number)
+	}
+	slices.SortFunc(due, func(x, y *batch) int { return cmp.Compare(x.window, y.window) })
+	return due
+}
+
+func (b *buffer) recycle(done *batch) {
+	for metric, samples := range done.samples {
+		b.waiting -= len(samples)
+		done.samples[metric] = samples[:0]
+	}
+	b.spare = done
+}
+
+// move renumbers the waiting samples' lines, and drops those that move to -1.
+func (b *buffer) move(moved []int) {
+	for _, open := range b.open {
+		for metric, samples := range open.samples {
+			kept := samples[:0]
+			for _, s := range samples {
+				if to := moved[s.line]; to >= 0 {
+					s.line = uint32(to)
+					kept = append(kept, s)
+				}
+			}
+			b.waiting -= len(samples) - len(kept)
+			open.samples[metric] = kept
+		}
+	}
+}
+
+// scratch is memory that every series reuses.
+type scratch struct {
+	ends           []uint32
+	grouped        []sample
+	values, sorted []float64
+}
+
+// byLine yields each line's samples in time order, without repeats.
+func (s *scratch) byLine(samples []sample, lines int) iter.Seq2[int, []sample] {
+	return func(yield func(int, []sample) bool) {
+		if !inLineOrder(samples) {
+			samples = s.group(samples, lines)
+		}
+		for len(samples) > 0 {
+			n, ordered := 1, true
+			for ; n < len(samples) && samples[n].line == samples[0].line; n++ {
+				ordered = ordered && samples[n].offset > samples[n-1].offset
+			}
+			group := samples[:n]
+			if samples = samples[n:]; !ordered {
+				group = inTimeOrder(group)
+			}
+			if !yield(int(group[0].line), group) {
+				return
+			}
+		}
+	}
+}
+
+func inLineOrder(samples []sample) bool {
+	for i := 1; i < len(samples); i++ {
+		if samples[i].line < samples[i-1].line {
+			return false
+		}
+	}
+	return true
+}
+
+// group is a stable counting sort by line.
+func (s *scratch) group(samples []sample, lines int) []sample {
+	s.ends = append(s.ends[:0], make([]uint32, lines+1)...)
+	s.grouped = slices.Grow(s.grouped[:0], len(samples))[:len(samples)]
+	for _, one := range samples {
+		s.ends[one.line+1]++
+	}
+	for line := range lines {
+		s.ends[line+1] += s.ends[line]
+	}
+	for _, one := range samples {
+		s.grouped[s.ends[one.line]] = one
+		s.ends[one.line]++
+	}
+	return s.grouped
+}
+
+// inTimeOrder sorts one series' samples. Of those at one time it keeps the
+// least, so that the order of arrival changes nothing.
+func inTimeOrder(group []sample) []sample {
+	slices.SortFunc(group, func(a, b sample) int {
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.value, b.value))
+	})
+	return slices.CompactFunc(group, func(a, b sample) bool { return a.offset == b.offset })
+}

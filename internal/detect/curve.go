@@ -1,0 +1,128 @@
+package detect
+
+import "math"
+
+// leastShape is the lightest tail that is ever assumed. It puts 1e-12 at 9 sigmas, not 7.
+const leastShape = 0.03
+
+// energy is a scale on which a Gaussian score is very nearly exponential, with
+// mean gaussianSpread, and a Student's t score very nearly Pareto. One
+// generalised Pareto curve on this scale therefore covers both. On the scores
+// themselves it would have to treat Gaussian noise as exponential or worse.
+func energy(z float64) float64 { return z * (z + 1.5) }
+
+const gaussianSpread = 2.24
+
+// A curve is a generalised Pareto tail of energy, from one bin upward.
+type curve struct {
+	from          int
+	share         float64 // the chance of reaching from
+	shape, spread float64
+}
+
+func (c curve) excess(z float64) float64 { return energy(z) - energy(edgeOf(c.from)) }
+
+// hazard is minus the log of the chance of reaching z, having reached the curve's first bin.
+func (c curve) hazard(z float64) float64 {
+	return math.Log1p(c.shape*c.excess(z)/c.spread) / c.shape
+}
+
+func (c curve) chance(bin int) float64 {
+	if bin < c.from {
+		return 0
+	}
+	return c.share * math.Exp(-c.hazard(edgeOf(bin)))
+}
+
+func middleOf(bin int) float64 { return (edgeOf(bin) + edgeOf(bin+1)) / 2 }
+
+// fitCurves returns curves of which the highest is the tail. The main one is
+// fitted to the top of the scores. Others are added where still higher scores
+// are heavier than it says, as when rare bursts sit on top of mild noise.
+func fitCurves(h *histogram, above *[bins]float64, total float64) []curve {
+	top := max(min(total/2, 2000), math.Pow(total, 0.6))
+	from := startOfTop(above, top)
+	// Two units of log-likelihood are two standard errors. A small pool gets less, or it would hear nothing.
+	main := fitCurve(h, from, above[from], total, min(2, 0.5+above[from]/400))
+	curves := []curve{{0, 0.4, leastShape, gaussianSpread}, main, anchored(startOfTop(above, 0.9), above, total)}
+	for top = min(top, above[from]) / 4; top >= 4; top /= 4 {
+		if from = startOfTop(above, top); main.understates(h, from, above[from]) {
+			curves = append(curves, fitCurve(h, from, above[from], total, 0.25))
+		}
+	}
+	return curves
+}
+
+// startOfTop returns the highest bin, after the first, with count scores in or above it.
+func startOfTop(above *[bins]float64, count float64) int {
+	bin := 1
+	for bin+1 < bins && above[bin+1] >= count {
+		bin++
+	}
+	return bin
+}
+
+// anchored returns the lightest curve allowed from a bin: a Gaussian tail as wide as it takes to get there.
+func anchored(from int, above *[bins]float64, total float64) curve {
+	share := above[from] / total
+	return curve{from, share, leastShape, leastSpread(from, share)}
+}
+
+func leastSpread(from int, share float64) float64 {
+	return energy(edgeOf(from)) / max(1, -math.Log(2*share))
+}
+
+// understates reports whether the count scores from a bin on go further than c expects, by three standard errors.
+func (c curve) understates(h *histogram, from int, count float64) bool {
+	sum, start := 0.0, c.hazard(edgeOf(from))
+	for bin := from; bin < bins; bin++ {
+		if h.Counts[bin] > 0 {
+			sum += h.Counts[bin] * (c.hazard(middleOf(bin)) - start)
+		}
+	}
+	return sum > count+3*math.Sqrt(count)
+}
+
+// fitCurve returns the heaviest curve whose log-likelihood, for the count scores
+// from a bin on, is within doubt of the best.
+func fitCurve(h *histogram, from int, count, total, doubt float64) curve {
+	c := curve{from: from, share: count / total}
+	var weights, excesses []float64
+	for bin := from; bin < bins; bin++ {
+		if h.Counts[bin] > 0 {
+			weights, excesses = append(weights, h.Counts[bin]/count), append(excesses, c.excess(middleOf(bin)))
+		}
+	}
+	// Given the log of shape/spread, the best shape has a closed form, which leaves one dimension to search.
+	shapeAt := func(logRatio float64) float64 {
+		shape, ratio := 0.0, math.Exp(logRatio)
+		for i, excess := range excesses {
+			shape += weights[i] * math.Log1p(ratio*excess)
+		}
+		return shape
+	}
+	likelihood := func(logRatio float64) float64 {
+		shape := shapeAt(logRatio)
+		return count * (logRatio - math.Log(shape) - shape)
+	}
+	const most = 8
+	least := crossing(-48, most, func(x float64) bool { return shapeAt(x) >= leastShape })
+	best := crossing(least, most, func(x float64) bool { return likelihood(x+0.01) < likelihood(x) })
+	enough := likelihood(best) - doubt
+	heaviest := crossing(best, most, func(x float64) bool { return likelihood(x) < enough })
+	c.shape = max(shapeAt(heaviest), leastShape)
+	c.spread = max(c.shape/math.Exp(heaviest), leastSpread(from, c.share))
+	return c
+}
+
+// crossing returns, by bisection, about the least x between low and high at which past is true.
+func crossing(low, high float64, past func(float64) bool) float64 {
+	for high-low > 0.01 {
+		if middle := (low + high) / 2; past(middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return high
+}

@@ -1,0 +1,171 @@
+// Package detect is the collector's test: it turns raw samples into one
+// p-value for each line and window. It does no I/O and reads no clock.
+//
+// A sample passes through four steps:
+//
+//   - buffer.go holds it until its window closes, then sorts and deduplicates.
+//   - series.go turns one line's samples of one metric into values to test.
+//   - track.go scores the level that those values sustained against the line's
+//     own baseline.
+//   - pool.go and tail.go turn the score into a p-value, by how often the
+//     collector's other lines have reached it.
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// WarmUp is how many windows with samples a metric of a line needs before its first verdict.
+	WarmUp = 20
+	// MaxMetrics is how many metrics are tested besides those that the config names.
+	MaxMetrics = 32
+	// margin multiplies every p-value, for what the pools' history does not show.
+	margin = 2
+)
+
+// MetricID stands for a metric's name in one Detector.
+type MetricID int
+
+// A Detector tests a set of lines. It is not safe for concurrent use.
+type Detector struct {
+	config  Config
+	lines   []string
+	metrics []*metric
+	ids     map[string]MetricID
+	buffer  buffer
+	scratch scratch
+	p       []float64
+	tests   []int32
+}
+
+// New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
+func New(config Config, window time.Duration) *Detector {
+	return &Detector{config: config, ids: map[string]MetricID{}, buffer: newBuffer(window)}
+}
+
+// Lines returns the lines' names by position. The caller must not change them.
+func (d *Detector) Lines() []string { return d.lines }
+
+// SetLines replaces the lines. Those that stay keep their baselines and waiting samples.
+func (d *Detector) SetLines(names []string) {
+	position := make(map[string]int, len(names))
+	for i, name := range names {
+		position[name] = i
+	}
+	moved := make([]int, len(d.lines))
+	for i, name := range d.lines {
+		to, stays := position[name]
+		if !stays {
+			to = -1
+		}
+		moved[i] = to
+	}
+	for _, m := range d.metrics {
+		m.move(moved, len(names))
+	}
+	d.buffer.move(moved)
+	d.lines = slices.Clone(names)
+}
+
+// AddLine appends a line and returns its position.
+func (d *Detector) AddLine(name string) int {
+	d.lines = append(d.lines, name)
+	return len(d.lines) - 1
+}
+
+// Metric returns a metric's id, registering it if it is new. It returns false
+// for a metric that the config ignores, and for one beyond MaxMetrics.
+func (d *Detector) Metric(name string) (MetricID, bool) {
+	if id, ok := d.ids[name]; ok {
+		return id, true
+	}
+	config, named := d.config.of(name)
+	if config.Ignore || !named && len(d.metrics) >= MaxMetrics+len(d.config.Metrics) {
+		return 0, false
+	}
+	id := MetricID(len(d.metrics))
+	d.metrics = append(d.metrics, &metric{Name: name, Config: config})
+	d.ids[name] = id
+	return id, true
+}
+
+// Ignores reports whether the config ignores a metric.
+func (d *Detector) Ignores(name string) bool {
+	config, _ := d.config.of(name)
+	return config.Ignore
+}
+
+// Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.
+func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
+	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= maxValue) {
+		return Invalid
+	}
+	return d.buffer.add(uint32(line), metric, t, v)
+}
+
+// Close ends a window, and any earlier ones that are still open. It returns the
+// window's p-value for each line, NaN where there is no verdict. The slice is
+// valid until the next Close. A window that is already closed has no verdicts.
+func (d *Detector) Close(window int64) []float64 {
+	d.p = slices.Grow(d.p[:0], len(d.lines))[:len(d.lines)]
+	d.tests = slices.Grow(d.tests[:0], len(d.lines))[:len(d.lines)]
+	for i := range d.p {
+		d.p[i], d.tests[i] = 1, 0
+	}
+	due := d.buffer.close(window)
+	for _, b := range due {
+		for id, samples := range b.samples {
+			d.test(d.metrics[id], b, samples)
+		}
+		d.buffer.recycle(b)
+	}
+	if window == d.buffer.closed {
+		d.gather((window + 1) * d.buffer.length)
+	}
+	// Bonferroni's bound holds however a line's metrics depend on each other.
+	for i, tests := range d.tests {
+		if tests == 0 {
+			d.p[i] = math.NaN()
+			continue
+		}
+		d.p[i] = min(1, d.p[i]*float64(tests)*margin)
+	}
+	return d.p
+}
+
+// test gives each line's samples of one metric, in one window, to its series.
+func (d *Detector) test(m *metric, b *batch, samples []sample) {
+	if len(samples) == 0 {
+		return
+	}
+	m.begin(len(d.lines))
+	at := moment{start: b.start, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
+		m.Series[line].step(m, group, at, &d.scratch)
+	}
+}
+
+// gather collects, for each line, the verdicts that stand at the end of a window.
+func (d *Detector) gather(end int64) {
+	for _, m := range d.metrics {
+		for line := range m.Series {
+			if s := &m.Series[line]; s.stands(end, d.buffer.length) {
+				d.p[line] = min(d.p[line], float64(s.P))
+				d.tests[line]++
+			}
+		}
+	}
+}
+
+// Accept makes a line's present state its baseline, after a harmless change.
+// Each of its metrics that is alerting warms up again.
+func (d *Detector) Accept(line int) {
+	for _, m := range d.metrics {
+		if line < len(m.Series) && m.Series[line].Held {
+			m.Series[line].forget()
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A moment is the window being closed.
+type moment struct {
+	start, length int64
+	shift         uint
+	acceptAfter   time.Duration
+}
+
+func (at moment) timeOf(s sample) int64 { return at.start + int64(s.offset)<<at.shift }
+
+// A series is one metric of one line.
+type series struct {
+	Tracks    [2]track // by side
+	LastTime  int64    // of the last sample, in Unix nanoseconds; 0 before the first
+	LastValue float64
+	HeldSince int64
+	Interval  float32 // usual time between samples, in nanoseconds
+	Samples   float32 // usual number of values in a window that has any
+	Zeros     float32 // share of healthy values that are exactly 0
+	Quantum   float32 // smallest healthy step between values; 0 if there was none
+	Slack     float32 // doubt about the baseline after a silence, in scales
+	P         float32 // the last verdict; 0 is none
+	Age       uint16  // windows learned from, up to memory
+	Rises     uint8
+	Falls     uint8
+	Counter   bool
+	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
+	Held bool
+}
+
+// A reading is what a series gave in one window.
+type reading struct {
+	values, sorted []float64
+	zeros          int
+	step           float64 // smallest nonzero difference between values; +Inf if there is none
+}
+
+// stands reports whether the last verdict covers the window that ends at end.
+// A line that is polled less often than once a window keeps its verdict until
+// the next poll is overdue by half. Repeating a valid p-value leaves it valid.
+func (s *series) stands(end, length int64) bool {
+	silence := end - s.LastTime
+	return s.P > 0 && silence > 0 && (silence <= length || float32(silence) <= 1.5*s.Interval)
+}
+
+// step tests one window's samples, which are in time order, and then learns from them.
+func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
+	if s.LastTime >= at.start { // The baseline was saved by a clock that ran ahead.
+		s.LastTime = 0
+	}
+	s.classify(m, samples)
+	r := s.read(samples, at, buffers)
+	s.noteTiming(samples, at)
+	s.P = 0
+	if len(r.values) == 0 {
+		return
+	}
+	if s.Held && at.acceptAfter > 0 && at.start-s.HeldSince >= int64(at.acceptAfter) {
+		s.forget()
+	}
+	first, last := sidesOf(m.Config.Bad)
+	var findings [2]finding
+	p := 1.0
+	for side := first; side <= last; side++ {
+		f := &findings[side]
+		s.Tracks[side].judge(f, s, m, side, &r)
+		p = min(p, f.p)
+	}
+	if s.Age >= WarmUp {
+		s.P = float32(p * float64(last-first+1))
+		if !s.Held {
+			s.HeldSince = at.start
+		}
+		s.Held = p <= holdAt || s.Held && p <= releaseAbove
+	}
+	for side := first; side <= last; side++ {
+		s.Tracks[side].learn(&findings[side], s)
+	}
+	if !s.Held {
+		s.learn(&r)
+	}
+}
+
+// read returns a gauge's values, or a counter's rates. A counter that falls has
+// wrapped or been reset, and the rate across that step is unknown.
+func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
+	r := reading{values: buffers.values[:0], step: math.Inf(1)}
+	lastTime, last := s.LastTime, s.LastValue
+	for _, one := range samples {
+		now, change := at.timeOf(one), one.value-last
+		switch {
+		case !s.Counter:
+			r.values = append(r.values, one.value)
+			if size := math.Abs(change); size < r.step && size > 0 && lastTime != 0 {
+				r.step = size
+			}
+		case lastTime != 0 && change >= 0:
+			r.values = append(r.values, change*1e9/float64(now-lastTime))
+		}
+		lastTime, last = now, one.value
+	}
+	for _, v := range r.values {
+		if v == 0 {
+			r.zeros++
+		}
+	}
+	r.sorted = append(buffers.sorted[:0], r.values...)
+	sortValues(r.sorted)
+	buffers.values, buffers.sorted = r.values, r.sorted
+	return r
+}
+
+// sortValues sorts a window's values. On the usual few, an insertion sort with
+// no branch on the data beats the library's, which mispredicts half of them.
+func sortValues(v []float64) {
+	if len(v) > 16 {
+		slices.Sort(v)
+		return
+	}
+	var keys [16]int64
+	for i, x := range v {
+		key := ordered(int64(math.Float64bits(x)))
+		for j, other := range keys[:i] {
+			keys[j], key = min(other, key), max(other, key)
+		}
+		keys[i] = key
+	}
+	for i := range v {
+		v[i] = math.Float64frombits(uint64(ordered(keys[i])))
+	}
+}
+
+// ordered maps a float's bits to an integer that sorts like the float, and back.
+func ordered(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
+
+// noteTiming learns the polling interval, and loosens the baseline after a
+// silence, in which the line may have drifted.
+func (s *series) noteTiming(samples []sample, at moment) {
+	last := samples[len(samples)-1]
+	if s.LastTime != 0 {
+		elapsed := float32(at.timeOf(last) - s.LastTime)
+		interval := elapsed / float32(len(samples))
+		if s.Interval == 0 {
+			s.Interval = interval
+		}
+		if missed := elapsed / max(s.Interval, float32(at.length)); missed > 4 && !s.Held && !s.mostlyZero() {
+			s.Slack = min(s.Slack+missed*driftPerWindow, maxSlack)
+		}
+		s.Interval += (min(interval, 2*s.Interval) - s.Interval) / 4
+	}
+	s.LastTime, s.LastValue = at.timeOf(last), last.value
+}
+
+// learn updates what is known about the healthy values, apart from their level.
+func (s *series) learn(r *reading) {
+	s.Age = min(s.Age+1, memory)
+	n, gain := float32(len(r.values)), 1/float32(s.Age)
+	s.Samples += (n - s.Samples) * gain
+	s.Zeros += (float32(r.zeros)/n - s.Zeros) * gain
+	if step := float32(r.step); step <= math.MaxFloat32 && (s.Quantum == 0 || step < s.Quantum) {
+		s.Quantum = step
+	}
+	s.Slack /= 1 + s.Slack
+	if s.Slack < 0.1 {
+		s.Slack = 0
+	}
+}
+
+// forget drops the baseline, so that the series warms up again.
+func (s *series) forget() {
+	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
+}
+
+// mostlyZero marks counts of rare events, such as errors and lost probes.
+func (s *series) mostlyZero() bool { return s.Zeros > 0.75 }
+
+// sparse marks series with too few values in a window to outvote a spike.
+func (s *series) sparse() bool { return s.Samples < 2.5 }
+
+// leastScale keeps the first flicker of a constant or quantised series from
+// counting as infinitely many scales.
+func (s *series) leastScale(level float64, r *reading) float64 {
+	quantum := float64(s.Quantum)
+	switch {
+	case s.Counter:
+		quantum = 1e9 / float64(max(s.Interval, 1))
+	case quantum == 0 || s.mostlyZero():
+		// A first step is no measure of the quantum, since it may be the fault.
+		guess := 0.05 * math.Abs(level)
+		if worst := r.sorted[len(r.sorted)-1]; worst == math.Trunc(worst) {
+			guess = max(guess, 1)
+		} else if s.mostlyZero() {
+			guess = max(guess, 0.05)
+		}
+		if quantum == 0 {
+			quantum = guess
+		}
+		quantum = min(quantum, guess, r.step)
+	}
+	if s.mostlyZero() {
+		quantum /= float64(min(s.Samples, 10))
+	}
+	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
+}

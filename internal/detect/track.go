@@ -1,0 +1,177 @@
+package detect
+
+import (
+	"math"
+	"slices"
+)
+
+// A side is one direction in which a series is tested.
+type side uint8
+
+const (
+	high side = iota
+	low
+)
+
+func sidesOf(bad Direction) (first, last side) {
+	switch bad {
+	case High:
+		return high, high
+	case Low:
+		return low, low
+	}
+	return high, low
+}
+
+const (
+	// seeds is how many windows give a baseline its first, robust, estimate.
+	seeds = 5
+	// memory is how many windows the scale is averaged over.
+	memory = 256
+	// levelMemory is how many windows the level is averaged over: few enough to follow a daily cycle.
+	levelMemory = 24
+	// clip is the most, in scales, that one window tells the baseline.
+	clip = 3
+
+	// A series is held from a p-value of holdAt until one above releaseAbove. An
+	// easier hold would trap healthy lines that drift away from a frozen baseline.
+	holdAt       = 1e-8
+	releaseAbove = 1e-5
+
+	// driftPerWindow and maxSlack size the doubt after a silence, in scales.
+	driftPerWindow = 1.0 / 48
+	maxSlack       = 12
+
+	// zeroWeight multiplies the distance to a value of exactly zero, on a line
+	// that runs well above it: nothing at all is worse than very little.
+	zeroWeight = 64
+	// patience is how many windows a sudden improvement is kept out of the
+	// baseline, so that its end does not look like a fault.
+	patience = 360
+)
+
+// A track is a series' baseline for one side. It mirrors the low side's values,
+// so that larger is always worse.
+type track struct {
+	Level   float64
+	Scale   float32        // mean distance from Level, in Gaussian sigmas
+	Recent  [seeds]float32 // the last scores, newest first; while seeding, offsets from Level
+	Record  float32        // the largest healthy score, fading
+	Better  uint16         // windows of sudden improvement so far
+	Episode episode
+	Pending lesson
+}
+
+// A finding is one window's test of one track.
+type finding struct {
+	lesson
+	level float64 // that the window sustained
+	scale float64
+	p     float64
+	pools poolSet
+}
+
+// judge scores a window against the baseline.
+func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
+	w := view{reading: r, sign: 1 - 2*float64(side), level: t.Level}
+	f.level, f.p = w.sustained(s.mostlyZero()), 1
+	if s.Age < seeds {
+		return
+	}
+	if s.Held && t.Episode.recovered(f.level, float64(t.Scale)) {
+		s.shift(side, f.level-t.Level)
+		w.level = t.Level
+	}
+	f.scale = max(float64(t.Scale), s.leastScale(t.Level, r)) * float64(1+s.Slack)
+	n := float32(len(r.values))
+	if n < 0.75*s.Samples {
+		f.scale *= math.Sqrt(float64(s.Samples / n))
+	}
+	w.perScale, w.zeroWeight = 1/f.scale, 1
+	if r.zeros > 0 && side == low && t.farFromZero(s) {
+		w.zeroWeight = zeroWeight
+	}
+	f.Score = w.score(f.level)
+	if s.Age < WarmUp/2 {
+		return
+	}
+	f.pools = m.poolsFor(side, s, t)
+	if s.sparse() {
+		f.Peak, f.Pair = f.Score, min(f.Score, t.Recent[0])
+		f.Score = min(f.Score, slices.Min(t.Recent[:span-1]))
+	} else {
+		f.Peak, f.Pair = w.peaks()
+	}
+	f.Valid = n >= s.Samples/2 && s.Slack < 0.5
+	f.p = f.pools.test(f, &w, s, t.Episode.Length+1)
+}
+
+func (t *track) farFromZero(s *series) bool {
+	least := 3.0
+	if s.sparse() {
+		least = 8
+	}
+	return s.Zeros < 0.25 && -t.Level > least*float64(t.Scale)
+}
+
+// shift moves both of a series' baselines, by an amount given for one side.
+func (s *series) shift(side side, by float64) {
+	s.Tracks[side].Level += by
+	s.Tracks[1-side].Level -= by
+}
+
+// learn updates the baseline and the pools from a finding.
+func (t *track) learn(f *finding, s *series) {
+	if s.Age < seeds {
+		t.seed(int(s.Age), f.level)
+		return
+	}
+	now := f.Score
+	if s.sparse() && s.Age >= WarmUp/2 {
+		now = f.Peak
+	}
+	copy(t.Recent[1:], t.Recent[:])
+	t.Recent[0] = now
+	if s.Age >= WarmUp/2 {
+		t.teach(f, s, now)
+	}
+	if now > -farScore*1.5 {
+		t.Better = 0
+	} else if t.Better < patience && s.Age >= WarmUp {
+		t.Better++
+		return
+	}
+	if s.Held {
+		return
+	}
+	residual := f.level - t.Level
+	if limit := clip * f.scale; math.Abs(residual) > limit {
+		residual = math.Copysign(limit, residual)
+	}
+	age := float64(s.Age)
+	t.Level += residual * max(1/min(age+1, levelMemory), float64(s.Slack/(1+s.Slack)))
+	if s.Slack < 0.5 && (t.Episode.Length <= brief || s.Age < WarmUp) {
+		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
+		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)
+	}
+}
+
+// seed starts the baseline from the median of the first windows, and their median distance from it.
+func (t *track) seed(age int, level float64) {
+	if age == 0 {
+		t.Level = level
+	}
+	t.Recent[age] = float32(level - t.Level)
+	if age < seeds-1 {
+		return
+	}
+	slices.Sort(t.Recent[:])
+	median := t.Recent[seeds/2]
+	for i, offset := range t.Recent {
+		t.Recent[i] = max(offset-median, median-offset)
+	}
+	slices.Sort(t.Recent[:])
+	t.Level += float64(median)
+	t.Scale = 1.5 * t.Recent[seeds-2]
+	t.Recent = [seeds]float32{}
+}

@@ -1,0 +1,68 @@
+package detect
+
+// A view is one window's values as one track sees them.
+type view struct {
+	*reading
+	sign       float64 // -1 mirrors the low side
+	level      float64 // the baseline's
+	perScale   float64
+	zeroWeight float64
+}
+
+// sustained returns the level that most of the window reached: the mean of the
+// values ranked from about 10% to 40% up from the best. A fault moves them
+// all, while spikes in up to 60% of the samples move none. For counts that are
+// mostly zero it takes the ranks just under the median, so that most is enough.
+func (w *view) sustained(mostlyZero bool) float64 {
+	n := len(w.sorted)
+	from, to := n/8, n*2/5
+	if mostlyZero {
+		from, to = n*3/10, n/2
+	}
+	to = max(to, from+1)
+	if w.sign < 0 {
+		from, to = n-to, n-from
+	}
+	sum := 0.0
+	for _, v := range w.sorted[from:to] {
+		sum += v
+	}
+	return w.sign * sum / float64(to-from)
+}
+
+// score returns how many scales a mirrored value is worse than the baseline.
+func (w *view) score(x float64) float32 {
+	z := (x - w.level) * w.perScale
+	if x == 0 {
+		z *= w.zeroWeight
+	}
+	return float32(max(-maxScore, min(z, maxScore)))
+}
+
+// peaks returns the worst value's score, and the worst that two neighbours both reached.
+func (w *view) peaks() (one, two float32) {
+	worst := w.sorted[len(w.sorted)-1]
+	if w.sign < 0 {
+		worst = -w.sorted[0]
+	}
+	one = w.score(worst)
+	if one < 1 || len(w.values) < 2 {
+		return one, 0
+	}
+	pair := -maxValue
+	for i, v := range w.values[1:] {
+		pair = max(pair, min(w.sign*v, w.sign*w.values[i]))
+	}
+	return one, w.score(pair)
+}
+
+// reaching counts the values that score z or more.
+func (w *view) reaching(z float32) int {
+	count := 0
+	for _, v := range w.values {
+		if w.score(w.sign*v) >= z {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,100 @@
+package telemetry
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+// dice is a SplitMix64 stream. It costs nothing to seed, so each line, window and purpose has its own.
+type dice uint64
+
+func mix(a, b uint64) uint64 {
+	d := dice(a*0xd1342543de82ef95 + b*0xaf251af3b0f025b5)
+	return d.next()
+}
+
+func (d *dice) next() uint64 {
+	*d += 0x9e3779b97f4a7c15
+	z := uint64(*d)
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// Uint64 makes dice a rand.Source.
+func (d *dice) Uint64() uint64 { return d.next() }
+
+// uniform is never 0 or 1.
+func (d *dice) uniform() float64 { return (float64(int64(d.next()>>12)) + 0.5) / (1 << 52) }
+
+func (d *dice) chance(p float64) bool             { return d.uniform() < p }
+func (d *dice) below(n int) int                   { return int(d.next() >> 32 * uint64(n) >> 32) }
+func (d *dice) between(low, high float64) float64 { return low + (high-low)*d.uniform() }
+func (d *dice) exponential() float64              { return -math.Log(d.uniform()) }
+
+// spread draws evenly on a log scale.
+func (d *dice) spread(low, high float64) float64 {
+	return low * math.Exp(d.uniform()*math.Log(high/low))
+}
+
+// pareto is at least 1, with a tail of the given index.
+func (d *dice) pareto(index float64) float64 { return math.Exp(d.exponential() / index) }
+
+// gaussians returns a generator of exact normal draws that continues the stream.
+func (d *dice) gaussians() *rand.Rand { return rand.New(d) }
+
+// A scene is one metric of one line in one window.
+type scene struct {
+	key    uint64
+	window int64
+	fault  Fault
+}
+
+// traits draws what is fixed about the line.
+func (s scene) traits() dice { return dice(s.key) }
+
+// at returns the stream of one purpose at one step of its own clock.
+func (s scene) at(purpose uint64, step int64) dice { return dice(mix(s.key+purpose, uint64(step))) }
+
+// day returns a daily cycle between -1 and 1, where phase is a share of a day.
+func (s scene) day(phase float64) float64 {
+	return math.Sin(2 * math.Pi * (float64(s.window%(daySeconds/windowSeconds))*windowSeconds/daySeconds + phase))
+}
+
+// wander adds a Gaussian process that takes a new direction every period seconds.
+func (s scene) wander(values *[windowSeconds]float64, purpose uint64, period int64, size float64) {
+	second := s.window*windowSeconds + int64(s.key>>40)
+	knot, into := second/period, second%period
+	from, to := s.knot(purpose, knot), s.knot(purpose, knot+1)
+	step := 1 / float64(period)
+	for i := range values {
+		values[i] += size * (from + (to-from)*float64(into)*step)
+		if into++; into == period {
+			knot, into = knot+1, 0
+			from, to = to, s.knot(purpose, knot+1)
+		}
+	}
+}
+
+func (s scene) knot(purpose uint64, step int64) float64 {
+	d := s.at(purpose, step)
+	return d.gaussians().NormFloat64()
+}
+
+// bursts calls hit for each second of the window that lies in a burst. A burst
+// starts in a window with the given chance and lasts a geometric time, of at most 20 s.
+func (s scene) bursts(purpose uint64, chance, meanSeconds float64, hit func(second int, strength float64, d *dice)) {
+	for back := range 3 {
+		d := s.at(purpose, s.window-int64(back))
+		if d.chance(chance) {
+			burst := d
+			start := burst.below(windowSeconds) - back*windowSeconds
+			end := start + min(20, 1+int(burst.exponential()*(meanSeconds-0.5)))
+			strength := burst.uniform()
+			burst = s.at(purpose+uint64(back)<<8+1<<16, s.window)
+			for second := max(start, 0); second < min(end, windowSeconds); second++ {
+				hit(second, strength, &burst)
+			}
+		}
+	}
+}
