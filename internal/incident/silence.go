@@ -17,10 +17,23 @@ type Silence struct {
 // Over reports whether the silence has expired or was lifted.
 func (s *Silence) Over(now time.Time) bool { return s.Lifted != nil || !now.Before(s.Until) }
 
+// Span returns when the silence is, or was, in force.
+func (s *Silence) Span() (from, until time.Time) {
+	from, until = s.From, s.Until
+	if s.Created.At.After(from) {
+		from = s.Created.At
+	}
+	if s.Lifted != nil {
+		until = s.Lifted.At
+	}
+	return from, until
+}
+
 // Mutes reports whether the silence holds the incident back at the given time.
 // Work on the network never excuses an outage of the cluster itself.
-func (s *Silence) Mutes(i *Incident, now time.Time) bool {
-	return i.Kind != Outage && !now.Before(s.From) && !s.Over(now) && s.Place.Covers(i.Scope.Place)
+func (s *Silence) Mutes(i *Incident, at time.Time) bool {
+	from, until := s.Span()
+	return i.Kind != Outage && !at.Before(from) && at.Before(until) && s.Place.Covers(i.Scope.Place)
 }
 
 // MarkSilenced sets SilencedBy to the first silence that mutes a live incident, or to 0.

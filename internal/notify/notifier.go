@@ -1,0 +1,114 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Notifier sends one aggregator's alerts to every Alertmanager.
+type Notifier struct {
+	// URLs come from ParseURL.
+	URLs []*url.URL
+	// Cluster is the cluster's id, and Console this aggregator's own URL.
+	Cluster, Console string
+	Schedule         wire.Schedule
+	Store            *state.Store
+	// Now is the cluster's time.
+	Now       func() time.Time
+	Transport http.RoundTripper // nil for the default
+	Logger    *slog.Logger
+}
+
+// connect starts a receiver for each URL, which runs until ctx ends.
+func (n *Notifier) connect(ctx context.Context) (offer func([]alert), wait func()) {
+	client := &http.Client{
+		Transport:     n.Transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	var running sync.WaitGroup
+	receivers := make([]*receiver, len(n.URLs))
+	for i, u := range n.URLs {
+		receivers[i] = &receiver{url: u, client: client, logger: n.Logger, latest: make(chan []alert, 1)}
+		running.Go(func() { receivers[i].run(ctx) })
+	}
+	return func(alerts []alert) {
+		for _, r := range receivers {
+			r.offer(alerts)
+		}
+	}, running.Wait
+}
+
+// Lead sends the incidents, as they change and again at intervals, until ctx
+// ends. Only the leader runs it: a replica that is behind would revive old ones.
+func (n *Notifier) Lead(ctx context.Context) {
+	offer, wait := n.connect(ctx)
+	defer wait()
+	due := time.NewTimer(0)
+	defer due.Stop()
+	var sent uint64 // the last event that was offered
+	for expired := true; ctx.Err() == nil; {
+		_, changed := n.Store.Watch()
+		if event, err := n.Store.LastEvent(); expired || err != nil || event != sent {
+			sent = event
+			due.Reset(n.send(offer))
+		}
+		select {
+		case <-changed:
+			expired = false
+		case <-due.C:
+			expired = true
+		case <-ctx.Done():
+		}
+	}
+}
+
+// send offers all current alerts, and returns how soon to do so again.
+func (n *Notifier) send(offer func([]alert)) time.Duration {
+	s := situation{cluster: n.Cluster, console: n.Console, schedule: n.Schedule, now: n.Now()}
+	incidents, err := n.Store.Current(s.now.Add(-afterlife))
+	if err == nil {
+		s.silences, err = n.Store.Silences()
+	}
+	if err != nil {
+		n.Logger.Warn("cannot read the incidents to send", "error", err)
+		return retry
+	}
+	// Critical ones go first. Of two outages, which share their labels, the newer counts.
+	slices.SortFunc(incidents, func(a, b incident.Incident) int {
+		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(b.ID, a.ID))
+	})
+	var alerts []alert
+	known := map[labels]bool{}
+	for i := range incidents {
+		for _, a := range s.alerts(&incidents[i]) {
+			if !known[a.Labels] {
+				alerts, known[a.Labels] = append(alerts, a), true
+			}
+		}
+	}
+	offer(alerts)
+	return s.untilChange(resend)
+}
+
+// untilChange returns how soon a silence starts or ends, up to a limit.
+func (s *situation) untilChange(limit time.Duration) time.Duration {
+	for _, silence := range s.silences {
+		from, until := silence.Span()
+		for _, edge := range []time.Time{from, until} {
+			if edge.After(s.now) {
+				limit = min(limit, edge.Sub(s.now))
+			}
+		}
+	}
+	return limit
+}

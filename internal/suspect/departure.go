@@ -1,0 +1,173 @@
+package suspect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+)
+
+// Levels of evidence besides the cut and evidence.Strong.
+const (
+	marked   evidence.P = 20 << 10 // p = 2^-20, about 1e-6
+	flagrant evidence.P = 60 << 10 // p = 2^-60, about 1e-18
+)
+
+// tally counts what a committee's reports say about one line.
+type tally struct{ listed, strong, flagrant, noData uint8 }
+
+// consensus is what a majority says about one line. A majority always holds
+// an honest collector, so liars cannot make one up.
+type consensus struct{ seen, passed, faulty, beyondDoubt bool }
+
+// conduct compares one report with its committee's consensus.
+type conduct struct {
+	listed, marked int // its entries at or under the cut, and at or under marked
+	noData         int // lines that a majority has a verdict on, and it has not
+
+	unbacked, invented int // its entries, and its strong ones, on lines that a majority passed
+	hidden, denied     int // faulty lines, and those beyond doubt, that it passed
+}
+
+// departure is how badly a seat behaved in one window, and on how many lines.
+type departure struct{ weight, lines int }
+
+// The weights of departures. An honest collector can make a slight one when
+// liars side with its most extreme honest peer; a grave one is far beyond that.
+const (
+	slight = 1
+	grave  = 3
+)
+
+// panel is one committee's reports of one window.
+type panel struct {
+	rule     *evidence.Rule
+	lines    int
+	verdicts []consensus // by position
+	total    struct{ seen, faulty, beyondDoubt int }
+}
+
+// departures judges each seat, for each Behaviour. It returns nil if too few
+// reported to hold a majority.
+func departures(lines int, reports []*evidence.Report, rule *evidence.Rule) [][behaviours]departure {
+	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
+	if len(present) < rule.Need() {
+		return nil
+	}
+	p := panel{rule: rule, lines: lines}
+	p.agree(present)
+
+	conducts := make([]conduct, len(reports))
+	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
+	markedLines := slices.Clone(listed)
+	for seat, report := range reports {
+		if report != nil {
+			c := p.compare(report)
+			conducts[seat], listed[seat], markedLines[seat] = c, c.listed+c.noData, c.marked+c.noData
+		}
+	}
+	usual, usualMarked := p.typical(listed), p.typical(markedLines)
+
+	judged := make([][behaviours]departure, len(reports))
+	for seat, c := range conducts {
+		judged[seat] = [behaviours]departure{p.flooding(c, usual), hiding(c, usualMarked), p.withholding(c, reports[seat])}
+	}
+	return judged
+}
+
+func (p *panel) agree(reports []*evidence.Report) {
+	tallies, cut := make([]tally, p.lines), p.rule.Cut()
+	for _, report := range reports {
+		for i, line := range report.Lines {
+			t, value := &tallies[line], report.P[i]
+			t.listed += one(value >= cut)
+			t.strong += one(value >= evidence.Strong)
+			t.flagrant += one(value >= flagrant)
+		}
+		for _, line := range report.NoData {
+			tallies[line].noData++
+		}
+	}
+	need := p.rule.Need()
+	most := need + max(1, need/2) // holds several honest collectors
+	p.verdicts = make([]consensus, p.lines)
+	for line, t := range tallies {
+		verdicts := len(reports) - int(t.noData)
+		c := consensus{
+			seen:        verdicts >= need,
+			passed:      verdicts-int(t.listed) >= need,
+			faulty:      int(t.strong) >= need,
+			beyondDoubt: int(t.flagrant) >= need || int(t.strong) >= most,
+		}
+		p.verdicts[line] = c
+		p.total.seen += int(one(c.seen))
+		p.total.faulty += int(one(c.faulty))
+		p.total.beyondDoubt += int(one(c.beyondDoubt))
+	}
+}
+
+func (p *panel) compare(report *evidence.Report) conduct {
+	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()
+	for i, line := range report.Lines {
+		v, value := p.verdicts[line], report.P[i]
+		if value < cut {
+			continue
+		}
+		c.listed++
+		c.marked += int(one(value >= marked))
+		c.unbacked += int(one(v.passed))
+		c.invented += int(one(v.passed && value >= evidence.Strong))
+		c.hidden -= int(one(v.faulty))
+		c.denied -= int(one(v.beyondDoubt))
+	}
+	for _, line := range report.NoData {
+		v := p.verdicts[line]
+		c.noData += int(one(v.seen))
+		c.hidden -= int(one(v.faulty))
+		c.denied -= int(one(v.beyondDoubt))
+	}
+	return c
+}
+
+// typical returns a count that a majority does not exceed, so liars cannot
+// push it under the least honest one. Honest collectors disagree about weak
+// faults, and it scales each limit to how many of those there may be.
+func (p *panel) typical(counts []int) int {
+	slices.Sort(counts)
+	return counts[p.rule.Need()-1]
+}
+
+func (p *panel) flooding(c conduct, usual int) departure {
+	byChance := 20 + int(4*float64(p.lines)*p.rule.Cut().Float())
+	if c.invented >= 3+usual/4 || c.unbacked > byChance+2*usual {
+		return departure{grave, c.unbacked}
+	}
+	return departure{}
+}
+
+func hiding(c conduct, usualMarked int) departure {
+	switch {
+	case c.denied > usualMarked/10:
+		return departure{grave, c.hidden}
+	case c.hidden > usualMarked/3:
+		return departure{slight, c.hidden}
+	}
+	return departure{}
+}
+
+func (p *panel) withholding(c conduct, report *evidence.Report) departure {
+	switch {
+	case report == nil:
+		return departure{slight, p.total.seen}
+	case 2*c.noData > p.total.seen:
+		return departure{slight, c.noData}
+	}
+	return departure{}
+}
+
+func one(b bool) uint8 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,132 @@
+package suspect
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+)
+
+// Span is how many windows of conduct count.
+const Span = 30
+
+const behaviours = 3
+
+// charges lists the behaviours, gravest first, with the weight of departures
+// within the Span that names a collector for each.
+var charges = [behaviours]struct {
+	behaviour Behaviour
+	stance    Stance
+	weight    int
+}{
+	{Flooding, Contradicting, 5 * grave},
+	{Hiding, Contradicting, 5 * grave},
+	{Withholding, Silent, silentWindows * slight},
+}
+
+const silentWindows = 20
+
+// Scorer follows the conduct of one committee, as one aggregator hears it.
+type Scorer struct {
+	committee int
+	names     []string
+	windows   []judged // the last Span, in order
+}
+
+type judged struct {
+	window int64
+	seats  [][behaviours]departure
+}
+
+// NewScorer returns a Scorer for a committee whose collectors are named by seat.
+func NewScorer(committee int, names []string) *Scorer {
+	return &Scorer{committee: committee, names: names}
+}
+
+// Observe takes a decided window's reports by seat, nil where one is missing.
+// They must be well formed for so many lines. Windows come in order, each once.
+func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
+	s.windows = slices.DeleteFunc(s.windows, func(j judged) bool { return j.window <= window-Span })
+	if seats := departures(lines, reports, rule); seats != nil {
+		s.windows = append(s.windows, judged{window, seats})
+	}
+}
+
+// Opinion is what one aggregator makes of one committee.
+type Opinion struct {
+	Committee int `json:"committee"`
+	// Seasoned says that it has heard enough windows to tell who is silent.
+	Seasoned bool      `json:"seasoned"`
+	Findings []Finding `json:"findings,omitempty"`
+}
+
+// Opinion returns the findings on the windows observed so far.
+func (s *Scorer) Opinion() Opinion {
+	opinion := Opinion{Committee: s.committee, Seasoned: len(s.windows) >= silentWindows}
+	for seat := range s.names {
+		if finding, named := s.find(seat); named {
+			opinion.Findings = append(opinion.Findings, finding)
+		}
+	}
+	return opinion
+}
+
+// find returns the gravest charge that stands against a seat.
+func (s *Scorer) find(seat int) (Finding, bool) {
+	for b, charge := range charges {
+		f := Finding{Collector: s.names[seat], Committee: s.committee, Seats: len(s.names), Behaviour: charge.behaviour, Stance: charge.stance}
+		weight := 0
+		for _, j := range s.windows {
+			if d := j.seats[seat][b]; d.weight > 0 {
+				weight += d.weight
+				f.Windows, f.Lines, f.Last = f.Windows+1, d.lines, j.window
+			}
+		}
+		if weight >= charge.weight {
+			f.Score = float64(f.Windows) / Span
+			return f, true
+		}
+	}
+	return Finding{}, false
+}
+
+// Combine joins several aggregators' opinions into one ranking, worst first.
+//
+// A liar may lie to one aggregator only, so one opinion is enough to name a
+// collector as contradicting. A broken link silences it at one aggregator only,
+// so it is named as silent only if every seasoned opinion agrees.
+func Combine(opinions []Opinion) []Finding {
+	seasoned, silent, worst := map[int]int{}, map[string]int{}, map[string]Finding{}
+	for _, opinion := range opinions {
+		seasoned[opinion.Committee] += int(one(opinion.Seasoned))
+		for _, f := range opinion.Findings {
+			silent[f.Collector] += int(one(f.Stance == Silent))
+			if other, known := worst[f.Collector]; !known || rank(f, other) < 0 {
+				worst[f.Collector] = f
+			}
+		}
+	}
+	findings := slices.DeleteFunc(slices.SortedFunc(maps.Values(worst), rank), func(f Finding) bool {
+		return f.Stance == Silent && silent[f.Collector] < seasoned[f.Committee]
+	})
+	suspects := map[int]int{}
+	for _, f := range findings {
+		suspects[f.Committee]++
+	}
+	for i := range findings {
+		f := &findings[i]
+		f.Suspects = suspects[f.Committee]
+		f.NearHalf = 3*f.Suspects >= f.Seats
+	}
+	return findings
+}
+
+func rank(a, b Finding) int {
+	return cmp.Or(
+		cmp.Compare(one(a.Stance == Silent), one(b.Stance == Silent)),
+		cmp.Compare(b.Score, a.Score),
+		cmp.Compare(b.Lines, a.Lines),
+		cmp.Compare(a.Collector, b.Collector),
+	)
+}
