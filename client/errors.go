@@ -26,8 +26,10 @@ type Error struct {
 	// Code is the HTTP status.
 	Code    int    `json:"-"`
 	Message string `json:"error"`
-	// Next, with ErrGone, is the first later window that can be asked for.
+	// Next, with ErrGone, is the first later window or event that can be asked for.
 	Next int64 `json:"next,omitempty"`
+	// BlindLines, with ErrConflict, is how many lines a quarantine would blind.
+	BlindLines int `json:"blind_lines,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -57,11 +57,23 @@ func (f clusterFlags) token(role identity.Role) (string, error) {
 	if f.TokenFile == "" && f.Dir == "" {
 		return "", errors.New("give --token-file, or set QUORVET_TOKEN")
 	}
-	text, err := os.ReadFile(cmp.Or(f.TokenFile, filepath.Join(f.Dir, string(role)+".token")))
+	text, err := os.ReadFile(cmp.Or(f.TokenFile, f.tokenPath(role)))
 	if errors.Is(err, fs.ErrNotExist) && f.TokenFile == "" {
 		return "", fmt.Errorf("%s has no %s.token: give --token-file, or set QUORVET_TOKEN", f.Dir, role)
 	}
 	return strings.TrimSpace(string(text)), err
+}
+
+func (f clusterFlags) tokenPath(role identity.Role) string {
+	return filepath.Join(f.Dir, string(role)+".token")
+}
+
+// highestRole is for commands that show more to an operator, if DIR has such a token.
+func (f clusterFlags) highestRole() identity.Role {
+	if _, err := os.Stat(f.tokenPath(identity.Operator)); err != nil {
+		return identity.Reader
+	}
+	return identity.Operator
 }
 
 // formatFlags choose how a result is printed.

@@ -13,10 +13,32 @@ import (
 )
 
 type readCommands struct {
-	Alerts alertsCommand `cmd:"" group:"Read a running cluster" help:"Print a window's alerts, or follow them."`
-	Status statusCommand `cmd:"" group:"Read a running cluster" help:"Show the cluster's health."`
-	Verify verifyCommand `cmd:"" group:"Read a running cluster" help:"Walk the chain of windows on every replica, and report any difference."`
-	Vouch  vouchCommand  `cmd:"" group:"Act as an operator" help:"Let the surviving aggregators recover without a voter that will never return."`
+	Reading readerCommands `embed:"" group:"Read a running cluster"`
+	OnCall  onCallCommands `embed:"" group:"On call, with an operator's token"`
+}
+
+type readerCommands struct {
+	Alerts    alertsCommand    `cmd:"" help:"Print a window's alerts, or follow them."`
+	Windows   windowsCommand   `cmd:"" help:"List windows with their counts and latency; by default, five minutes of them."`
+	Incidents incidentsCommand `cmd:"" help:"List incidents; by default, the live ones."`
+	Incident  incidentCommand  `cmd:"" help:"Show one incident, or its lines, history or evidence."`
+	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents and silences, or follow it."`
+	Silences  silencesCommand  `cmd:"" help:"List silences."`
+	History   historyCommand   `cmd:"" help:"Show when a line was alerting or blind; by default, over a day."`
+	Evidence  evidenceCommand  `cmd:"" help:"Show what each of a line's collectors said."`
+	Status    statusCommand    `cmd:"" help:"Show the cluster's health."`
+	Verify    verifyCommand    `cmd:"" help:"Walk the chain of windows on every replica, and report any difference."`
+}
+
+type onCallCommands struct {
+	Acknowledge acknowledgeCommand `cmd:"" aliases:"ack" help:"Take an incident."`
+	Note        noteCommand        `cmd:"" help:"Add a note to an incident."`
+	Silence     silenceCommand     `cmd:"" help:"Keep a place from paging during maintenance."`
+	Unsilence   unsilenceCommand   `cmd:"" help:"End a silence early."`
+	Suspects    suspectsCommand    `cmd:"" help:"Rank the collectors that depart from their committees."`
+	Quarantine  quarantineCommand  `cmd:"" help:"Make collectors' reports count as missing."`
+	Release     releaseCommand     `cmd:"" help:"End the quarantine of collectors."`
+	Vouch       vouchCommand       `cmd:"" help:"Let the surviving aggregators recover without a voter that will never return."`
 }
 
 type alertsCommand struct {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -146,4 +147,12 @@ func (c *call) period() (from, to time.Time) {
 		c.reject("to is before from")
 	}
 	return from, to
+}
+
+// choice checks that a parameter's value, unless empty, is one of the options.
+func choice[T ~string](c *call, name, value string, options ...T) T {
+	if value != "" && !slices.Contains(options, T(value)) {
+		c.reject("%s must be one of %v, not %.40q", name, options, value)
+	}
+	return T(value)
 }

@@ -41,7 +41,7 @@ func (s *server) refusal(c *call, err error) *client.Error {
 	if c.Context().Err() == nil {
 		s.Logger.Warn("request failed", "route", c.Pattern, "error", err)
 	}
-	if c.Method != http.MethodGet { // A 503 would invite the change to be sent again.
+	if c.Method == http.MethodPost { // A 503 would invite the change to be sent again.
 		return refuse(http.StatusInternalServerError, "%v", err)
 	}
 	return refuse(http.StatusServiceUnavailable, "this aggregator cannot answer: %v", err)
@@ -80,12 +80,4 @@ func wrongMethod(allowed []string) http.HandlerFunc {
 		w.Header().Set("Allow", strings.Join(allowed, ", "))
 		respond(w, refuse(http.StatusMethodNotAllowed, "this path takes %s", strings.Join(allowed, " or ")))
 	}
-}
-
-// page cuts a list that was read with one item to spare, and gives the cursor after its last item.
-func page[T any](items []T, limit int, cursor func(last T) int64) client.Page[T] {
-	if len(items) <= limit {
-		return client.Page[T]{Items: append([]T{}, items...)}
-	}
-	return client.Page[T]{Items: items[:limit], Next: fmt.Sprint(cursor(items[limit-1]))}
 }

@@ -51,6 +51,25 @@ func (s *server) routes() []route {
 		{get, "/v1/windows", readers, fresh, s.summaries},
 		{get, "/v1/chain", readers, recovered, s.chain},
 
+		{get, "/v1/incidents", readers, fresh, s.incidents},
+		{get, "/v1/incidents/{id}", readers, fresh, s.onIncident(showIncident)},
+		{get, "/v1/incidents/{id}/lines", readers, fresh, s.onIncident(s.incidentLines)},
+		{get, "/v1/incidents/{id}/events", readers, fresh, s.onIncident(s.incidentEvents)},
+		{get, "/v1/incidents/{id}/evidence", readers, fresh, s.onIncident(s.incidentEvidence)},
+		{post, "/v1/incidents/{id}/acknowledge", operators, fresh, s.onIncident(s.acknowledge)},
+		{post, "/v1/incidents/{id}/notes", operators, fresh, s.onIncident(s.addNote)},
+		{get, "/v1/events", readers, fresh, s.events},
+		{get, "/v1/silences", readers, fresh, s.silences},
+		{post, "/v1/silences", operators, fresh, s.addSilence},
+		{post, "/v1/silences/{id}/lift", operators, fresh, s.liftSilence},
+
+		{get, "/v1/history", readers, fresh, s.lineHistory},
+		{get, "/v1/evidence", readers, fresh, s.evidence},
+		{get, "/v1/suspects", operators, fresh, s.suspects},
+		{get, "/v1/quarantine", operators, fresh, s.quarantined},
+		{post, "/v1/quarantine", operators, fresh, s.quarantine},
+		{post, "/v1/release", operators, fresh, s.release},
+
 		{get, "/v1/status", readers, running, s.status},
 		{get, "/v1/me", readers, running, me},
 		{post, "/v1/vouch", operators, running, s.vouch},
@@ -80,16 +99,23 @@ func (s *server) run(r route, c *call) (any, error) {
 		return nil, errRecovering
 	}
 	if r.need == fresh {
-		if r.method != http.MethodGet || !c.flag("stale") {
-			if err := s.catchUp(c); err != nil {
-				return nil, err
-			}
-		}
-		if s.Store.Head().Current == nil {
-			return nil, unavailable("the cluster is starting")
+		if err := s.freshen(c); err != nil {
+			return nil, err
 		}
 	}
 	return r.handle(c)
+}
+
+func (s *server) freshen(c *call) error {
+	if c.Method == http.MethodPost || !c.flag("stale") {
+		if err := s.catchUp(c); err != nil {
+			return err
+		}
+	}
+	if s.Store.Head().Current == nil {
+		return unavailable("the cluster is starting")
+	}
+	return nil
 }
 
 func (s *server) authenticate(c *call, allowed access) error {

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net/url"
+	"time"
+)
+
+// Spell is a run of windows in which a line was alerting, or was blind.
+type Spell struct {
+	// State is "alert" or "blind".
+	State   string    `json:"state"`
+	From    int64     `json:"from_window"`
+	Through int64     `json:"through_window"`
+	Start   time.Time `json:"start"`
+	End     time.Time `json:"end"`
+	// PeakE is the largest e-value of an alert spell.
+	PeakE uint64 `json:"peak_e,omitempty"`
+}
+
+// History is one page of a line's past. Between its spells the line had verdicts and did not alert.
+type History struct {
+	Place   Place `json:"place"`
+	Retired bool  `json:"retired"`
+	// From and Through are the windows that this page covers. A spell may go on in the next page.
+	From    int64 `json:"from_window"`
+	Through int64 `json:"through_window"`
+	Page[Spell]
+}
+
+// Spells yields the spells of a line in a period, newest first.
+func (c *Client) Spells(ctx context.Context, line string, period Period) iter.Seq2[Spell, error] {
+	query := period.query()
+	query.Set("line", line)
+	return func(yield func(Spell, error) bool) {
+		var held Spell // Its start may be on the next page.
+		for spell, err := range list[Spell](ctx, c, "/v1/history", query) {
+			switch {
+			case err != nil:
+				yield(Spell{}, err)
+				return
+			case spell.State == held.State && spell.Through+1 == held.From:
+				held.From, held.Start, held.PeakE = spell.From, spell.Start, max(held.PeakE, spell.PeakE)
+			case held.State != "" && !yield(held, nil):
+				return
+			default:
+				held = spell
+			}
+		}
+		if held.State != "" {
+			yield(held, nil)
+		}
+	}
+}
+
+// Evidence is what a line's collectors said in one window.
+type Evidence struct {
+	Line   string `json:"line"`
+	Window int64  `json:"window"`
+	// Testimonies begin with the strongest.
+	Testimonies []Testimony `json:"testimonies"`
+}
+
+// Testimony is one collector's verdict.
+type Testimony struct {
+	// Collector is given to operators only.
+	Collector string `json:"collector,omitempty"`
+	// Verdict is "outlier", "normal", "no_data", "missing" or "quarantined".
+	Verdict string `json:"verdict"`
+	// P is an outlier's p-value, rounded up.
+	P float64 `json:"p,omitempty"`
+}
+
+// Evidence returns what a line's collectors said in a window, or in the latest
+// with FromLatest. It is kept for recent windows, and for those that opened an
+// incident on the line; for others it returns ErrGone.
+func (c *Client) Evidence(ctx context.Context, line string, window int64) (Evidence, error) {
+	query := url.Values{"line": {line}}
+	if window != FromLatest {
+		query.Set("window", fmt.Sprint(window))
+	}
+	return get[Evidence](ctx, c, "/v1/evidence?"+query.Encode())
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+type incidentsCommand struct {
+	Cluster  clusterFlags `embed:""`
+	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
+	Kind     string       `default:"" enum:",fault,blind,outage" placeholder:"KIND" help:"Only fault, blind or outage incidents."`
+	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
+	Search   string       `placeholder:"TEXT" help:"An id, a line's name, or part of a title, place or note."`
+	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`
+	Period   periodFlags  `embed:""`
+	Stale    bool         `help:"Accept the answer of an aggregator that cannot reach a majority."`
+	Output   formatFlags  `embed:""`
+}
+
+func (incidentsCommand) Help() string {
+	return `Examples:
+
+	quorvet incidents fleet --severity critical
+	quorvet incidents fleet --state all --line line-17 --since 24h --csv`
+}
+
+func (c incidentsCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	query := client.IncidentQuery{Kind: c.Kind, Severity: c.Severity, Search: c.Search, Line: c.Line, Period: c.Period.period(), Stale: c.Stale}
+	if !slices.Contains(c.State, "all") {
+		query.States = c.State
+	}
+	return display.Incidents.Print(os.Stdout, c.Output.format(), cluster.Incidents(ctx, query))
+}
+
+type incidentCommand struct {
+	ID       uint64       `arg:"" help:"The incident's id."`
+	Cluster  clusterFlags `embed:""`
+	Lines    bool         `xor:"part" help:"List the lines that it has affected."`
+	Events   bool         `xor:"part" help:"List its history."`
+	Evidence bool         `xor:"part" help:"List what the collectors said as it opened. Only an operator's token shows their names."`
+	Output   formatFlags  `embed:""`
+}
+
+func (c incidentCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(c.Cluster.highestRole(), logger)
+	if err != nil {
+		return err
+	}
+	switch format := c.Output.format(); {
+	case c.Lines:
+		return display.IncidentLines.Print(os.Stdout, format, cluster.IncidentLines(ctx, c.ID))
+	case c.Events:
+		return display.Events.Print(os.Stdout, format, cluster.IncidentEvents(ctx, c.ID))
+	case c.Evidence:
+		return display.Evidence(os.Stdout, format, cluster.IncidentEvidence(ctx, c.ID))
+	}
+	return c.Output.incident(cluster.Incident(ctx, c.ID))
+}
+
+func (f formatFlags) incident(i client.Incident, err error) error {
+	if err != nil {
+		return err
+	}
+	return display.Incident(os.Stdout, f.format(), i)
+}
+
+type acknowledgeCommand struct {
+	ID      uint64       `arg:"" help:"The incident's id."`
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c acknowledgeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.incident(cluster.Acknowledge(ctx, c.ID))
+}
+
+type noteCommand struct {
+	ID      uint64       `arg:"" help:"The incident's id."`
+	Text    string       `arg:"" help:"The note, in quotes."`
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c noteCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.incident(cluster.AddNote(ctx, c.ID, c.Text))
+}
+
+type eventsCommand struct {
+	Cluster clusterFlags `embed:""`
+	After   uint64       `placeholder:"SEQ" help:"Resume after this event. By default, begin with the oldest kept."`
+	Follow  bool         `short:"f" help:"Go on printing each event as it happens."`
+	Output  formatFlags  `embed:""`
+}
+
+func (c eventsCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	if c.Follow {
+		return display.Events.Follow(os.Stdout, c.Output.format(), cluster.FollowEvents(ctx, c.After))
+	}
+	return display.Events.Print(os.Stdout, c.Output.format(), cluster.Events(ctx, c.After))
+}
+
+type silencesCommand struct {
+	Cluster clusterFlags `embed:""`
+	All     bool         `help:"Include those that have expired or were lifted."`
+	Output  formatFlags  `embed:""`
+}
+
+func (c silencesCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	return display.Silences.Print(os.Stdout, c.Output.format(), cluster.Silences(ctx, c.All))
+}
+
+type silenceCommand struct {
+	Cluster    clusterFlags  `embed:""`
+	Region     string        `placeholder:"NAME" help:"The region to silence."`
+	Node       string        `placeholder:"NAME" help:"The node; in any region, unless --region is given."`
+	Port       string        `placeholder:"NAME" help:"The port; on any node, unless --node is given."`
+	Line       string        `placeholder:"NAME" help:"One line."`
+	Everything bool          `help:"The whole network."`
+	For        time.Duration `required:"" placeholder:"DURATION" help:"How long it lasts, such as 2h."`
+	From       time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-05T22:00:00Z. By default, now."`
+	Reason     string        `required:"" placeholder:"TEXT" help:"Why."`
+	Output     formatFlags   `embed:""`
+}
+
+func (silenceCommand) Help() string {
+	return `Incidents that lie wholly within the place do not page. They are still recorded, and no alert set changes.
+
+Example:
+
+	quorvet silence fleet --region north --node n17 --for 2h --reason "line card swap"`
+}
+
+func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.For < time.Second || c.For.Seconds() > math.MaxUint32 {
+		return fmt.Errorf("--for cannot be %v", c.For)
+	}
+	place := client.Place{Region: c.Region, Node: c.Node, Port: c.Port, Line: c.Line}
+	if c.Everything == (place != client.Place{}) {
+		return errors.New("give --region, --node, --port or --line, or else --everything")
+	}
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.silence(cluster.AddSilence(ctx, client.SilenceRequest{
+		Place: place, Everything: c.Everything, From: c.From, Seconds: uint32(c.For.Seconds()), Reason: c.Reason,
+	}))
+}
+
+type unsilenceCommand struct {
+	ID      uint64       `arg:"" help:"The silence's id."`
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c unsilenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.silence(cluster.LiftSilence(ctx, c.ID))
+}
+
+func (f formatFlags) silence(s client.Silence, err error) error {
+	if err != nil {
+		return err
+	}
+	if f.JSON {
+		return display.Object(os.Stdout, s)
+	}
+	return display.Silences.Print(os.Stdout, f.format(), display.Each([]client.Silence{s}))
+}

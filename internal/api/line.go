@@ -1,0 +1,158 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// historyBudget is how long one page of a line's history may search.
+const historyBudget = 250 * time.Millisecond
+
+// line looks up the line that the query names. A name is never part of a path, where "/" and ".." have meanings.
+func (s *server) line(c *call) (uint32, error) {
+	name := c.query.Get("line")
+	if name == "" {
+		c.reject("line must be given")
+	}
+	if c.invalid != nil {
+		return 0, c.invalid
+	}
+	id, ok := s.Store.Head().Current.Inventory.Lookup(name)
+	if !ok {
+		return 0, refuse(http.StatusNotFound, "there is no line %.200q", name)
+	}
+	return id, nil
+}
+
+func placeOf(lines *placement.Inventory, id uint32) client.Place {
+	p := lines.Place(id)
+	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: lines.Name(id)}
+}
+
+// namesakes returns a line's id, and the ids that its name had before it was retired and added again.
+func namesakes(lines *placement.Inventory, line uint32) []uint32 {
+	ids := []uint32{line}
+	for id := uint32(0); id < line && lines.Count() < lines.Len(); id++ {
+		if !lines.Active(id) && lines.Name(id) == lines.Name(line) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (s *server) lineHistory(c *call) (any, error) {
+	from, to := c.windows(s.Store.Head().Schedule)
+	limit := c.limit()
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	head := s.Store.Head()
+	lines := head.Current.Inventory
+	history := client.History{Place: placeOf(lines, line), Retired: !lines.Active(line), From: max(from, head.Oldest), Through: min(to-1, head.Last)}
+	history.Items = []client.Spell{}
+	return readingHistory(c.Context(), s, func() (any, error) {
+		deadline := time.Now().Add(historyBudget)
+		err := s.Store.Sightings(namesakes(lines, line), history.From, history.Through+1, func(seen state.Sighting) bool {
+			history.Items = extendSpells(history.Items, seen, head.Schedule)
+			resume := seen.Window
+			if len(history.Items) > limit {
+				history.Items, resume = history.Items[:limit], seen.Window+1
+			} else if time.Now().Before(deadline) || seen.Window == history.From {
+				return true
+			}
+			history.From, history.Next = resume, fmt.Sprint(resume)
+			return false
+		})
+		return history, err
+	})
+}
+
+// extendSpells adds the next older window to a list of spells.
+func extendSpells(spells []client.Spell, seen state.Sighting, schedule wire.Schedule) []client.Spell {
+	kind := "alert"
+	switch {
+	case seen.Alert:
+	case seen.Blind:
+		kind = "blind"
+	default:
+		return spells
+	}
+	if n := len(spells); n == 0 || spells[n-1].State != kind || spells[n-1].From != seen.Window+1 {
+		spells = append(spells, client.Spell{State: kind, Through: seen.Window, End: schedule.End(seen.Window)})
+	}
+	last := &spells[len(spells)-1]
+	last.From, last.Start, last.PeakE = seen.Window, schedule.Start(seen.Window), max(last.PeakE, seen.E.Value())
+	return spells
+}
+
+// evidence prefers what the log keeps, so that an opening window always reads the same.
+func (s *server) evidence(c *call) (any, error) {
+	window := c.number("window", s.Store.Head().Latest)
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.explain(window, s.Store.Head().Absent(window)); err != nil {
+		return nil, err
+	}
+	said, err := s.keptEvidence(window, line)
+	if err == nil && len(said) == 0 {
+		said, err = s.Cluster.Evidence(c.Context(), window, line)
+	}
+	if err == nil && len(said) == 0 {
+		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
+	}
+	return s.publicEvidence(c, window, state.LineEvidence{Line: line, Testimonies: said}), err
+}
+
+// keptEvidence returns the testimonies on a line, if the window opened an incident with it in its sample.
+func (s *server) keptEvidence(window int64, line uint32) ([]wire.Testimony, error) {
+	opened := s.Store.Head().Schedule.End(window)
+	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &line, From: opened, To: opened.Add(time.Millisecond)})
+	if err != nil {
+		return nil, err
+	}
+	for _, i := range incidents {
+		if i.Window != window {
+			continue
+		}
+		kept, err := s.Store.OpeningEvidence(i.ID)
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(kept, func(e state.LineEvidence) bool { return e.Line == line }); at >= 0 {
+			return kept[at].Testimonies, nil
+		}
+	}
+	return nil, nil
+}
+
+var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.NoData, wire.Missing, wire.Quarantined}
+
+// publicEvidence orders testimonies by what they say, which tells a reader nothing of seats.
+func (s *server) publicEvidence(c *call, window int64, e state.LineEvidence) client.Evidence {
+	epoch := s.Store.Head().Current
+	said := slices.SortedStableFunc(slices.Values(e.Testimonies), func(a, b wire.Testimony) int {
+		return cmp.Or(cmp.Compare(slices.Index(verdictOrder, a.Verdict), slices.Index(verdictOrder, b.Verdict)), cmp.Compare(b.P, a.P))
+	})
+	return client.Evidence{Line: epoch.Inventory.Name(e.Line), Window: window, Testimonies: convert(said, func(t wire.Testimony) client.Testimony {
+		public := client.Testimony{Verdict: string(t.Verdict)}
+		if t.Verdict == wire.Outlier {
+			public.P = t.P.Float()
+		}
+		if c.who.Role == identity.Operator {
+			public.Collector = epoch.Collectors[t.Collector].Name
+		}
+		return public
+	})}
+}

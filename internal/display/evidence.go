@@ -1,0 +1,65 @@
+package display
+
+import (
+	"io"
+	"iter"
+	"strconv"
+
+	"github.com/quorvet/quorvet/client"
+)
+
+// Spells is the table of a line's history.
+var Spells = Table[client.Spell]{
+	Columns: []string{"state", "start", "end", "from_window", "through_window", "peak_e"},
+	Row: func(s client.Spell) []string {
+		return []string{s.State, when(s.Start), when(s.End), number(s.From), number(s.Through), onlyIf(s.PeakE != 0, unsigned(s.PeakE))}
+	},
+	Empty: "The line was neither alerting nor blind in that time.",
+}
+
+// testimony is one row of evidence.
+type testimony struct {
+	Line   string `json:"line"`
+	Window int64  `json:"window"`
+	client.Testimony
+}
+
+var testimonies = Table[testimony]{
+	Columns: []string{"line", "window", "verdict", "p", "collector"},
+	Row: func(t testimony) []string {
+		return []string{t.Line, number(t.Window), t.Verdict, onlyIf(t.P != 0, strconv.FormatFloat(t.P, 'g', 4, 64)), t.Collector}
+	},
+	Empty: "No evidence is kept.",
+}
+
+// Evidence prints a row for each testimony.
+func Evidence(w io.Writer, format Format, all iter.Seq2[client.Evidence, error]) error {
+	var rows []testimony
+	for evidence, err := range all {
+		if err != nil {
+			return err
+		}
+		for _, said := range evidence.Testimonies {
+			rows = append(rows, testimony{evidence.Line, evidence.Window, said})
+		}
+	}
+	return testimonies.Print(w, format, Each(rows))
+}
+
+// Suspects is the table of suspect collectors.
+var Suspects = Table[client.Suspect]{
+	Columns: []string{"collector", "behaviour", "stance", "score", "windows", "committee", "its_suspects", "quarantined", "warning"},
+	Row: func(s client.Suspect) []string {
+		return []string{s.Collector, s.Behaviour, s.Stance, strconv.FormatFloat(s.Score, 'f', 2, 64), number(s.Windows),
+			number(s.Committee), number(s.CommitteeSuspects) + " of " + number(s.CommitteeSeats),
+			strconv.FormatBool(s.Quarantined), onlyIf(s.NearHalf, "its committee's suspects are near half")}
+	},
+	Empty: "No suspects.",
+}
+
+// Quarantined is the table of collectors in quarantine.
+var Quarantined = Table[client.Quarantined]{
+	Columns: []string{"collector", "since", "by", "reason"},
+	Row:     func(q client.Quarantined) []string { return []string{q.Collector, when(q.At), q.By, q.Reason} },
+	Empty:   "No collector is in quarantine.",
+}

@@ -1,0 +1,95 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+)
+
+// Incidents is the table of incidents.
+var Incidents = Table[client.Incident]{
+	Columns: []string{"id", "opened", "severity", "state", "lines", "acknowledged", "flags", "title"},
+	Row: func(i client.Incident) []string {
+		by := ""
+		if i.Acknowledged != nil {
+			by = i.Acknowledged.By
+		}
+		return []string{unsigned(i.ID), when(i.Opened), i.Severity, i.State, number(i.Lines), by, flags(i), i.Title}
+	},
+	Empty: "No incidents.",
+}
+
+func flags(i client.Incident) string {
+	return strings.TrimSpace(onlyIf(i.Flapping, "flapping ") + onlyIf(i.SilencedBy != 0, "silenced"))
+}
+
+func onlyIf(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+// Incident prints one incident in full. In CSV it is a table of one row.
+func Incident(w io.Writer, format Format, i client.Incident) error {
+	switch format {
+	case JSON:
+		return Object(w, i)
+	case CSV:
+		return Incidents.Print(w, CSV, Each([]client.Incident{i}))
+	}
+	var text strings.Builder
+	field := func(name, value string) {
+		if value != "" {
+			fmt.Fprintf(&text, "%-13s %s\n", name, Plain(value))
+		}
+	}
+	field("incident "+unsigned(i.ID), i.Title)
+	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
+	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
+	field("place", i.Place.String())
+	field("lines", fmt.Sprintf("%d now, %d of them blind; %d at most", i.Lines, i.BlindLines, i.PeakLines))
+	field("opened", fmt.Sprintf("%s, by window %d", when(i.Opened), i.Window))
+	field("ended", when(i.Ended))
+	if stamp := i.Acknowledged; stamp != nil {
+		field("acknowledged", when(stamp.At)+" by "+stamp.By)
+	}
+	for _, note := range i.Notes {
+		field("note", when(note.At)+" by "+note.By+": "+note.Text)
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
+// IncidentLines is the table of an incident's lines.
+var IncidentLines = Table[client.IncidentLine]{
+	Columns: []string{"line", "affected"},
+	Row:     func(l client.IncidentLine) []string { return []string{l.Line, strconv.FormatBool(l.Affected)} },
+	Empty:   "No lines.",
+}
+
+// Events is the table of events.
+var Events = Table[client.Event]{
+	Columns: []string{"seq", "at", "type", "incident", "silence", "by", "text"},
+	Row: func(e client.Event) []string {
+		return []string{unsigned(e.Seq), when(e.At), e.Type,
+			onlyIf(e.Incident != 0, unsigned(e.Incident)), onlyIf(e.Silence != 0, unsigned(e.Silence)), e.By, e.Text}
+	},
+	Empty: "No events.",
+}
+
+// Silences is the table of silences.
+var Silences = Table[client.Silence]{
+	Columns: []string{"id", "state", "place", "from", "until", "by", "reason"},
+	Row: func(s client.Silence) []string {
+		place := s.Place.String()
+		if place == "" {
+			place = "(everything)"
+		}
+		return []string{unsigned(s.ID), s.State, place, when(s.From), when(s.Until), s.Created.By, s.Reason}
+	},
+	Empty: "No silences.",
+}
