@@ -1,3 +1,107 @@
 package main
 
-type collectCommands struct{}
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/collector"
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/feed"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/uplink"
+)
+
+type collectCommands struct {
+	Collector collectorCommand `cmd:"" help:"Run one collector."`
+}
+
+type collectorCommand struct {
+	Dir         string   `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
+	Listen      string   `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
+	Config      string   `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
+	LineLabel   []string `default:"line" placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
+	MetricLabel []string `default:"__name__" placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
+	TokenFile   string   `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
+	Data        string   `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
+}
+
+func (collectorCommand) Help() string {
+	return `The collector takes Influx line protocol at /write and /api/v2/write, and Prometheus remote write at /api/v1/write. It lists the lines to poll at /lines, at /targets for Prometheus, and in data/lines.txt. Its address is in data/address.
+
+Examples:
+
+	quorvet collector fleet/collectors/collector-0
+	quorvet collector fleet/collectors/collector-0 --line-label node,port --config dsl.yaml
+	curl -d 'dsl,line=line-7 snr=31.5' "http://$(cat fleet/collectors/collector-0/data/address)/write"`
+}
+
+func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	self, err := folder.LoadCollector(c.Dir)
+	if err != nil {
+		return err
+	}
+	feeds, err := c.feeds()
+	if err != nil {
+		return err
+	}
+	test, err := readTestConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
+	running, err := collector.New(collector.Config{
+		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: logger.With("collector", self.Name)},
+		Window: self.Schedule.Window, Test: test, Data: data,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := running.Listen(c.Listen, feeds)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
+	group.Go(func() error { return running.Run(ctx) })
+	return group.Wait()
+}
+
+func (c collectorCommand) feeds() (collector.Feeds, error) {
+	feeds := collector.Feeds{Naming: feed.Naming{Line: c.LineLabel, Metric: c.MetricLabel}}
+	if len(c.LineLabel) == 0 || len(c.MetricLabel) == 0 || slices.Contains(slices.Concat(c.LineLabel, c.MetricLabel), "") {
+		return feeds, errors.New("--line-label and --metric-label take the names of labels, and none may be empty")
+	}
+	if c.TokenFile == "" {
+		return feeds, nil
+	}
+	text, err := os.ReadFile(c.TokenFile)
+	if feeds.Token = strings.TrimSpace(string(text)); err == nil && feeds.Token == "" {
+		err = fmt.Errorf("%s holds no token", c.TokenFile)
+	}
+	return feeds, err
+}
+
+// readTestConfig returns the default config if there is no path.
+func readTestConfig(path string) (detect.Config, error) {
+	if path == "" {
+		return detect.Config{}, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return detect.Config{}, err
+	}
+	config, err := detect.ParseConfig(text)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return config, err
+}

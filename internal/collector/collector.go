@@ -1,0 +1,132 @@
+// Package collector is the edge process. It takes samples of its assigned
+// lines, tests each line at every window's close, and sends one sparse report.
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// clockCheck bounds a wait for a window's close, since the cluster's time may be corrected meanwhile.
+const clockCheck = 2 * time.Second
+
+// Config describes a collector.
+type Config struct {
+	// Uplink says how to reach the cluster. The collector logs to its Logger,
+	// and sets its OnAssignment.
+	Uplink uplink.Config
+	// Window is the cluster's window length.
+	Window time.Duration
+	Test   detect.Config
+	// Data is the folder for what should survive a restart. If empty, nothing does.
+	Data string
+	// Poll, if set, is a feed within the process. It is called just before each
+	// window is tested, and may use the detector until it returns. lines are the
+	// detector's lines.
+	Poll func(window int64, lines []string, d *detect.Detector)
+	// OnReport, if set, sees each report just before it is sent.
+	OnReport func(wire.Report)
+}
+
+// A Collector turns samples into reports. It is a [feed.Sink], and safe for concurrent use.
+type Collector struct {
+	config   Config
+	logger   *slog.Logger
+	uplink   *uplink.Uplink
+	disk     disk
+	assigned chan struct{} // signals a new assignment
+	tally    tally
+
+	mu           sync.Mutex // guards what follows
+	detector     *detect.Detector
+	roster       roster
+	sources      sources
+	skew         time.Duration              // the cluster's clock less this machine's, in whole seconds
+	metrics      map[string]detect.MetricID // spares the detector a string for each sample
+	stats        stats
+	saveFailures uint64
+}
+
+// New returns a collector with the baselines that config.Data holds.
+func New(config Config) (*Collector, error) {
+	c := &Collector{
+		config:   config,
+		logger:   config.Uplink.Logger,
+		disk:     disk(config.Data),
+		assigned: make(chan struct{}, 1),
+		detector: detect.New(config.Test, config.Window),
+		metrics:  map[string]detect.MetricID{},
+	}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	if err := c.restore(&config.Uplink); err != nil {
+		return nil, err
+	}
+	config.Uplink.OnAssignment = func(*wire.Assignment) {
+		select {
+		case c.assigned <- struct{}{}:
+		default:
+		}
+	}
+	c.uplink = uplink.New(config.Uplink)
+	return c, nil
+}
+
+// Uplink returns the collector's connection to its cluster.
+func (c *Collector) Uplink() *uplink.Uplink { return c.uplink }
+
+// Run reports each window that closes until ctx ends, and then saves the baselines.
+func (c *Collector) Run(ctx context.Context) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { c.uplink.Run(ctx) })
+
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-c.assigned:
+	}
+	if err := c.adopt(c.uplink.Assignment()); err != nil {
+		return err
+	}
+	if c.disk != "" {
+		background.Go(func() { c.saveRegularly(ctx) })
+	}
+	return c.reportWindows(ctx)
+}
+
+// reportWindows starts with the first window still open. An earlier one may
+// have been reported by this collector's last run, and has no samples in this one.
+func (c *Collector) reportWindows(ctx context.Context) error {
+	next := c.schedule().LastClosed(c.uplink.Now()) + 1
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.assigned:
+			if err := c.adopt(c.uplink.Assignment()); err != nil {
+				return err
+			}
+		case <-timer.C:
+		}
+		schedule := c.schedule()
+		closed := schedule.LastClosed(c.uplink.Now())
+		for next = max(next, closed-schedule.Horizon()+1); next <= closed && ctx.Err() == nil; next++ {
+			c.report(next)
+		}
+		timer.Reset(min(schedule.Close(next).Sub(c.uplink.Now()), clockCheck))
+	}
+}
+
+func (c *Collector) schedule() wire.Schedule { return c.currentRoster().assignment.Schedule() }

@@ -1,0 +1,142 @@
+package collector
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/uplink"
+)
+
+// The files of a collector's data folder.
+const (
+	baselinesFile   = "baselines"
+	linesFile       = "lines.txt"
+	aggregatorsFile = "aggregators.json"
+	addressFile     = "address"
+)
+
+// saveInterval is the most learning that a crash loses.
+const saveInterval = time.Minute
+
+// A disk is the path of a data folder. The empty one keeps nothing.
+type disk string
+
+func (d disk) path(name string) string { return filepath.Join(string(d), name) }
+
+// read returns nil for a file that was never written.
+func (d disk) read(name string) ([]byte, error) {
+	if d == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// write replaces a file, so that a reader or a crash finds the old content or the new.
+func (d disk) write(name string, data []byte) error {
+	if d == "" {
+		return nil
+	}
+	if err := os.MkdirAll(string(d), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(d.path(name + ".new"))
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), d.path(name))
+}
+
+// knownAggregators outlives the list in the collector's folder, all of which may be replaced in time.
+type knownAggregators struct {
+	Version   int      `json:"version"`
+	Addresses []string `json:"addresses"`
+}
+
+const knownAggregatorsVersion = 1
+
+// publish writes the lines for pollers, and the aggregators for the next start.
+func (d disk) publish(r roster) error {
+	if d == "" {
+		return nil
+	}
+	known, err := json.Marshal(knownAggregators{knownAggregatorsVersion, r.assignment.Aggregators})
+	return errors.Join(err, d.write(aggregatorsFile, known), d.write(linesFile, r.text()))
+}
+
+// text lists the roster's lines, one to a row.
+func (r roster) text() []byte {
+	if len(r.lines) == 0 {
+		return nil
+	}
+	return []byte(strings.Join(r.lines, "\n") + "\n")
+}
+
+// restore loads the baselines, and adds the aggregators last heard of to the seeds.
+// Baselines that cannot be read stop the start, because learning afresh would
+// take every present fault for normal.
+func (c *Collector) restore(config *uplink.Config) error {
+	baselines, err := c.disk.read(baselinesFile)
+	if baselines != nil {
+		err = c.detector.UnmarshalBinary(baselines)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
+	}
+
+	var known knownAggregators
+	if data, err := c.disk.read(aggregatorsFile); data == nil {
+		return err
+	} else if json.Unmarshal(data, &known) != nil || known.Version != knownAggregatorsVersion {
+		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", c.disk.path(aggregatorsFile))
+	}
+	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Addresses))))
+	return nil
+}
+
+// saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
+func (c *Collector) saveRegularly(ctx context.Context) {
+	for ctx.Err() == nil {
+		schedule, now := c.schedule(), c.uplink.Now()
+		due := now.Add(saveInterval)
+		if schedule.Window <= saveInterval {
+			due = schedule.Close(schedule.LastClosed(due) - 1).Add(schedule.Window/4 + rand.N(schedule.Window/2))
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(max(due.Sub(now), saveInterval/2)):
+		}
+		if err := c.save(); err != nil {
+			c.logger.Error("cannot save the baselines", "error", err)
+			c.mu.Lock()
+			c.saveFailures++
+			c.mu.Unlock()
+		}
+	}
+}
+
+func (c *Collector) save() error {
+	c.mu.Lock()
+	baselines, err := c.detector.MarshalBinary()
+	c.mu.Unlock()
+	if err == nil {
+		err = c.disk.write(baselinesFile, baselines)
+	}
+	return err
+}

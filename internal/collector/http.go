@@ -1,0 +1,116 @@
+package collector
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/feed"
+)
+
+// Feeds configures a collector's HTTP side.
+type Feeds struct {
+	Naming feed.Naming
+	// Token, if set, guards everything but health and metrics.
+	Token string
+}
+
+// Handler serves the feeds, the assigned lines, health and metrics.
+func (c *Collector) Handler(feeds Feeds) http.Handler {
+	guarded := http.NewServeMux()
+	feed.Register(guarded, feeds.Naming, c)
+	guarded.HandleFunc("GET /lines", c.withRoster(func(w http.ResponseWriter, r roster) {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, _ = w.Write(r.text())
+	}))
+	guarded.HandleFunc("GET /targets", c.withRoster(func(w http.ResponseWriter, r roster) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(r.targets(feeds.Naming.Line))
+	}))
+
+	mux := http.NewServeMux()
+	mux.Handle("/", requireToken(feeds.Token, guarded))
+	mux.Handle("GET /metrics", c.metricsHandler())
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", c.withRoster(func(w http.ResponseWriter, _ roster) {
+		if c.uplink.Linked() == 0 {
+			http.Error(w, "no link to any aggregator", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}))
+	// Loopback alone does not keep out a web page that is open on this machine.
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+// withRoster answers 503 until the lines are known: an empty list would make a poller drop its targets.
+func (c *Collector) withRoster(serve func(http.ResponseWriter, roster)) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if r := c.currentRoster(); r.assignment != nil {
+			serve(w, r)
+		} else {
+			http.Error(w, "the collector has no assignment yet", http.StatusServiceUnavailable)
+		}
+	}
+}
+
+// A targetGroup is one entry of Prometheus's HTTP service discovery.
+type targetGroup struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+// targets labels each line so that its samples come back under its name.
+func (r roster) targets(lineLabels []string) []targetGroup {
+	groups := make([]targetGroup, len(r.lines))
+	for i, line := range r.lines {
+		groups[i] = targetGroup{Targets: []string{line}, Labels: map[string]string{}}
+		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
+			groups[i].Labels[lineLabels[part]] = value
+		}
+	}
+	return groups
+}
+
+// requireToken takes the token as Prometheus (Bearer), Influx 2 (Token) and Influx 1 (a password) send it.
+func requireToken(token string, next http.Handler) http.Handler {
+	if token == "" {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, given, basic := r.BasicAuth()
+		if !basic {
+			_, given, _ = strings.Cut(r.Header.Get("Authorization"), " ")
+		}
+		if subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+			http.Error(w, "this collector needs its feed token", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Serve serves Handler until ctx ends, and closes the listener.
+func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feeds) error {
+	server := &http.Server{
+		Handler:           c.Handler(feeds),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	c.logger.Info("taking samples", "url", "http://"+listener.Addr().String())
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

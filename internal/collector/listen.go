@@ -1,0 +1,57 @@
+package collector
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// The loopback ports from which a collector takes the first that is free.
+const (
+	firstPort = 9480
+	portCount = 4000
+)
+
+// Listen opens the collector's HTTP address, and records it in the data folder.
+//
+// With no address it reuses the recorded one if that is on loopback, and
+// otherwise takes a free loopback port. So collectors can share a host with no
+// configuration, and each keeps its port whatever order they restart in.
+func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
+	recorded, err := c.disk.read(addressFile)
+	if err != nil {
+		return nil, err
+	}
+	if last := strings.TrimSpace(string(recorded)); address == "" && strings.HasPrefix(last, "127.") {
+		address = last
+	}
+	if address != "" && feeds.Token == "" {
+		if at, err := net.ResolveTCPAddr("tcp", address); err == nil && !at.IP.IsLoopback() {
+			return nil, fmt.Errorf("other machines could write samples to %s: listen on loopback, or give --token-file", address)
+		}
+	}
+	listener, err := listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("%w (if this collector is not running already, give it another address with --listen)", err)
+	}
+	if err := c.disk.write(addressFile, []byte(listener.Addr().String()+"\n")); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func listen(address string) (listener net.Listener, err error) {
+	if address != "" {
+		return net.Listen("tcp", address)
+	}
+	for i := range portCount {
+		listener, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(firstPort+i))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return listener, err
+}

@@ -1,0 +1,60 @@
+package collector
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A roster is the lines that a collector tests: those of the current epoch,
+// then those of a coming one, on which it is warming up. It never changes once made.
+type roster struct {
+	assignment *wire.Assignment // nil until the first arrives
+	lines      []string
+	index      map[string]int // of lines
+}
+
+func newRoster(a *wire.Assignment) roster {
+	r := roster{assignment: a, lines: slices.Clip(a.Lines), index: make(map[string]int, len(a.Lines))}
+	for i, name := range r.lines {
+		r.index[name] = i
+	}
+	if a.Next == nil {
+		return r
+	}
+	for _, name := range a.Next.Lines {
+		if _, kept := r.index[name]; !kept {
+			r.index[name] = len(r.lines)
+			r.lines = append(r.lines, name)
+		}
+	}
+	return r
+}
+
+func (c *Collector) currentRoster() roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roster
+}
+
+// adopt makes an assignment the current one. Lines that stay keep their baselines.
+func (c *Collector) adopt(a *wire.Assignment) error {
+	if window := a.Schedule().Window; window != c.config.Window {
+		return fmt.Errorf("the cluster's window is %v, and this collector's is %v", window, c.config.Window)
+	}
+	r := newRoster(a)
+	c.mu.Lock()
+	if c.roster.assignment == nil || !slices.Equal(r.lines, c.roster.lines) {
+		c.detector.SetLines(r.lines)
+		c.sources = sources{}
+	}
+	c.roster = r
+	c.mu.Unlock()
+
+	c.logger.Info("assigned", "epoch", a.Epoch, "lines", len(a.Lines), "coming_lines", len(r.lines)-len(a.Lines))
+	if err := c.disk.publish(r); err != nil {
+		c.logger.Error("cannot write the assignment to the data folder", "error", err)
+	}
+	return nil
+}
