@@ -1,3 +1,50 @@
 package main
 
-type serveCommands struct{}
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/folder"
+)
+
+type serveCommands struct {
+	Aggregator aggregatorCommand `cmd:"" help:"Run one aggregator."`
+}
+
+type aggregatorCommand struct {
+	Folder       string   `arg:"" type:"existingdir" help:"The aggregator's folder, as init made it."`
+	Listen       string   `placeholder:"ADDRESS" help:"Where to listen. The default is the address given to init."`
+	Data         string   `placeholder:"PATH" type:"path" help:"Where to keep the log. The default is data/ in the folder."`
+	Alertmanager []string `placeholder:"URL" env:"QUORVET_ALERTMANAGER" help:"Send incidents to this Alertmanager. Name every peer, and the same on every aggregator."`
+}
+
+func (aggregatorCommand) Help() string {
+	return `Examples:
+
+  quorvet aggregator cluster/aggregators/0
+  quorvet aggregator /etc/quorvet/aggregator --listen :7400 --data /var/lib/quorvet`
+}
+
+func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	home, err := folder.LoadAggregator(c.Folder)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.Address()))
+	if err != nil {
+		return err
+	}
+	config := aggregator.Config{
+		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), Listener: listener,
+		Alertmanagers: c.Alertmanager, Logger: logger,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		config.Version = info.Main.Version
+	}
+	return aggregator.Run(ctx, config)
+}

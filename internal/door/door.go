@@ -29,7 +29,7 @@ type Route struct {
 	// so turning them away must be cheap.
 	Open func() bool
 	// Serve takes over the connection. who is zero if there was no certificate.
-	Serve func(conn *tls.Conn, who identity.Identity)
+	Serve func(conn net.Conn, who identity.Identity)
 }
 
 // Config describes a door. A client that names no protocol takes the first route.
@@ -71,7 +71,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 			continue
 		}
 		source, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
-		c := &conn{Conn: socket, guests: d.guests, source: source.Addr()}
+		c := &conn{Conn: socket, guests: d.guests, debtor: debtor{source: source.Addr()}}
 		if !d.guests.arrive(c) {
 			d.Refused("crowded")
 			socket.Close()
@@ -87,16 +87,16 @@ var (
 )
 
 func (d *door) greet(c *conn, server *tls.Config) {
-	route, spent := 0, false
+	spent := false
 	secure := tls.Server(c, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(hello.SupportedProtos, r.Protocol) }))
-			if open := d.Routes[route].Open; open != nil && !open() {
+			c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(hello.SupportedProtos, r.Protocol) }))
+			if open := d.Routes[c.route].Open; open != nil && !open() {
 				return nil, errClosed
 			}
-			lane := d.lanes[route]
-			if !d.guests.inCredit(c.source, route) {
+			lane := d.lanes[c.route]
+			if !d.guests.inCredit(c.debtor) {
 				lane = d.slow
 			}
 			began := time.Now()
@@ -106,9 +106,6 @@ func (d *door) greet(c *conn, server *tls.Config) {
 			c.lane = lane
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
-			if server.GetConfigForClient != nil {
-				return server.GetConfigForClient(hello)
-			}
 			return server, nil
 		},
 	})
@@ -119,7 +116,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 
 	who, known := identity.Peer(secure.ConnectionState())
 	refusal := ""
-	switch role := d.Routes[route].Role; {
+	switch role := d.Routes[c.route].Role; {
 	case errors.Is(err, errClosed), errors.Is(err, errBusy):
 		refusal = err.Error()
 	case err != nil:
@@ -130,7 +127,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 		refusal = "too_often"
 	}
 	if good := known && refusal == ""; good || spent {
-		d.guests.settle(c.source, route, good)
+		d.guests.settle(c.debtor, good)
 	}
 	if refusal != "" {
 		d.Refused(refusal)
@@ -138,14 +135,14 @@ func (d *door) greet(c *conn, server *tls.Config) {
 		return
 	}
 	// A new goroutine, since the handshake has grown this one's stack for good.
-	go d.Routes[route].Serve(secure, who)
+	go d.Routes[c.route].Serve(secure, who)
 }
 
-// Trust exempts a connection from the limit on strangers, once it has shown a valid token.
+// Trust exempts a connection from the limits on strangers, once it has shown a valid token.
 func Trust(secure net.Conn) {
 	if t, ok := secure.(*tls.Conn); ok {
-		if c, ok := t.NetConn().(*conn); ok {
-			c.guests.trust(c)
+		if c, ok := t.NetConn().(*conn); ok && c.guests.trust(c) {
+			c.guests.settle(c.debtor, true)
 		}
 	}
 }

@@ -49,6 +49,7 @@ type visits struct {
 	conns   []*conn
 }
 
+// debtor is an address on one route.
 type debtor struct {
 	source netip.Addr
 	route  int
@@ -111,10 +112,10 @@ func (g *guests) identify(c *conn, who identity.Identity) bool {
 	return true
 }
 
-func (g *guests) trust(c *conn) {
+func (g *guests) trust(c *conn) (wasStranger bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.know(c)
+	return g.know(c)
 }
 
 func (g *guests) leave(c *conn) {
@@ -131,17 +132,17 @@ func (g *guests) closeAll() {
 	}
 }
 
-func (g *guests) inCredit(source netip.Addr, route int) bool {
+func (g *guests) inCredit(who debtor) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Until(g.debts[debtor{source, route}]) < credit*creditEvery
+	return time.Until(g.debts[who]) < credit*creditEvery
 }
 
 // settle charges an address for a handshake that proved no identity, or repays it for one that did.
-func (g *guests) settle(source netip.Addr, route int, good bool) {
+func (g *guests) settle(who debtor, good bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	who, now := debtor{source, route}, time.Now()
+	now := time.Now()
 	debt := min(max(0, g.debts[who].Sub(now)), 2*credit*creditEvery) + creditEvery
 	if good {
 		debt -= 2 * creditEvery
@@ -173,14 +174,15 @@ func (g *guests) forget(c *conn) {
 }
 
 // know removes a connection from the strangers.
-func (g *guests) know(c *conn) {
+func (g *guests) know(c *conn) (wasStranger bool) {
 	conns := g.strangers[c.source]
 	i := slices.Index(conns, c)
 	if i < 0 {
-		return
+		return false
 	}
 	g.crowd--
 	if g.strangers[c.source] = slices.Delete(conns, i, i+1); len(conns) == 1 {
 		delete(g.strangers, c.source)
 	}
+	return true
 }

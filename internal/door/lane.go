@@ -2,10 +2,8 @@ package door
 
 import (
 	"net"
-	"net/netip"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -38,7 +36,7 @@ func newSlowLane() *lane {
 
 // enter waits for a turn, or returns false at once if the lane is full.
 func (l *lane) enter() bool {
-	if l.inside.Load() >= laneLength || !l.limiter.AllowN(time.Now(), 1) {
+	if l.inside.Load() >= laneLength || !l.limiter.Allow() {
 		return false
 	}
 	l.inside.Add(1)
@@ -50,7 +48,7 @@ func (l *lane) enter() bool {
 type conn struct {
 	net.Conn
 	guests *guests
-	source netip.Addr
+	debtor
 	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
 	lane *lane
 	// who is set once a collector is identified. guests.mu guards it.

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"crypto/tls"
 	"net"
 	"sync"
 
@@ -22,7 +21,7 @@ func NewListener() *Listener {
 }
 
 // Admit passes a connection to Accept.
-func (l *Listener) Admit(conn *tls.Conn, _ identity.Identity) {
+func (l *Listener) Admit(conn net.Conn, _ identity.Identity) {
 	select {
 	case l.conns <- conn:
 	case <-l.closed:

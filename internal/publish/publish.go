@@ -20,7 +20,7 @@ type Publisher struct {
 	// Commit returns once a command is applied on this node.
 	Commit func(context.Context, state.Command) ([]byte, error)
 	// Published is told of each window, and how long after its close it was gathered and readable.
-	Published func(set *gather.Set, gathered, readable time.Duration)
+	Published func(label wire.Label, set *gather.Set, gathered, readable time.Duration)
 	Logger    *slog.Logger
 }
 
@@ -52,10 +52,11 @@ func (p *Publisher) Run(ctx context.Context) error {
 		if _, err := p.Commit(ctx, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded)); err != nil {
 			return err
 		}
-		if err := p.settle(ctx, g.window); err != nil {
+		label, err := p.settle(ctx, g.window)
+		if err != nil {
 			return err
 		}
-		p.Published(g.set, g.took, p.now().Sub(head.Schedule.Close(g.window)))
+		p.Published(label, g.set, g.took, p.now().Sub(head.Schedule.Close(g.window)))
 	}
 	return ctx.Err()
 }
@@ -63,7 +64,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 // catchUp labels a set that an earlier leader left, and defers the windows whose reports are gone.
 func (p *Publisher) catchUp(ctx context.Context) error {
 	if head := p.Head(); head.Pending {
-		if err := p.settle(ctx, head.Last+1); err != nil {
+		if _, err := p.settle(ctx, head.Last+1); err != nil {
 			return err
 		}
 	}
@@ -82,9 +83,16 @@ func (p *Publisher) catchUp(ctx context.Context) error {
 }
 
 // settle must be called after the window's set is known to be committed.
-func (p *Publisher) settle(ctx context.Context, window int64) error {
-	_, err := p.Commit(ctx, &state.Settle{Window: window, NowMS: p.now().UnixMilli()})
-	return err
+func (p *Publisher) settle(ctx context.Context, window int64) (wire.Label, error) {
+	result, err := p.Commit(ctx, &state.Settle{Window: window, NowMS: p.now().UnixMilli()})
+	if err != nil {
+		return 0, err
+	}
+	label := wire.Label(result[0])
+	if label == wire.Deferred {
+		p.Logger.Warn("window deferred", "window", window)
+	}
+	return label, nil
 }
 
 // start begins to gather each window at its close.

@@ -55,7 +55,7 @@ func (d *Decide) apply(c *change) ([]byte, error) {
 
 // Settle labels the pending window and makes its record readable. A proposal
 // can commit long after it was made, so only a leader that has seen the set
-// committed can say whether that was in time.
+// committed can say whether that was in time. Its result is the label.
 type Settle struct {
 	Window int64 `json:"window"`
 	// NowMS is the cluster's time at a moment when the set was known to be committed.
@@ -90,7 +90,7 @@ func (s *Settle) apply(c *change) ([]byte, error) {
 	if record.LatencyMS <= wire.Deadline.Milliseconds() {
 		record.Status = wire.Published
 	}
-	return nil, c.extend(record)
+	return []byte{byte(record.Status)}, c.extend(record)
 }
 
 // Abandon defers the windows up to Through, whose reports are beyond the

@@ -1,0 +1,3 @@
+package aggregator
+
+func (s *Server) wireAdmin() {}

@@ -1,0 +1,141 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// pulse is how often aggregators ask each other for the time, and how long they wait for an answer.
+const pulse = time.Second
+
+const healthCall peer.Method[checkup, health] = "health"
+
+type checkup struct {
+	// Epoch, if not 0, asks which of its collectors have been heard.
+	Epoch uint64
+}
+
+type health struct {
+	// Wall is the machine's own clock, and Now the cluster's, or zero while that is unknown.
+	Wall, Now  time.Time
+	Level      int
+	Version    string
+	Log        ledger.Status
+	LastWindow int64
+	Links      int
+	Heard      []uint64
+	Expires    time.Time
+}
+
+func (s *Server) health(_ context.Context, ask checkup) (health, error) {
+	head := s.store.Head()
+	h := health{
+		Level: state.KnownLevel, Version: s.Version, Log: s.ledger.Status(),
+		LastWindow: head.Latest, Links: s.intake.Links(), Expires: s.Folder.Credentials.Expires(),
+	}
+	if head.Current != nil && head.Current.Number == ask.Epoch {
+		h.Heard = s.shard.Heard(head.Current)
+	}
+	if h.Wall = clock.Wall(); s.clock.Known() {
+		h.Now = s.Now()
+	}
+	return h, nil
+}
+
+// keepTime feeds the clock, and notes each member's level.
+func (s *Server) keepTime(ctx context.Context) {
+	for {
+		members := s.ledger.Status().Members
+		voters := 0
+		for _, m := range members {
+			if m.Voter {
+				voters++
+			}
+		}
+		for _, m := range members {
+			go s.askTime(ctx, m, voters)
+		}
+		pause := pulse
+		if !s.clock.Known() {
+			pause /= 10
+		}
+		if clock.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	asked := time.Now()
+	h, err := healthCall.Call(ctx, s.mesh, m.ID, checkup{})
+	if err != nil {
+		return
+	}
+	s.levels.Store(m.ID, h.Level)
+	if m.Voter {
+		s.clock.Observe(m.ID, h.Wall, asked, voters)
+	}
+	if !h.Now.IsZero() {
+		s.clock.Borrow(h.Now, asked)
+	}
+}
+
+// Status implements api.Cluster.
+func (s *Server) Status(ctx context.Context) client.Status {
+	ctx, cancel := context.WithTimeout(ctx, pulse)
+	defer cancel()
+	own, ask := s.ledger.Status(), checkup{}
+	var heard []uint64
+	if term := s.store.Head().Current; term != nil {
+		ask.Epoch, heard = term.Number, make([]uint64, len(term.Committees))
+	}
+	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
+	for i, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(own), ask) {
+		m := own.Members[i]
+		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
+		if answer.Err == nil {
+			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
+			for committee, seats := range answer.Reply.Heard {
+				heard[committee] |= seats
+			}
+		}
+		status.Aggregators = append(status.Aggregators, row)
+	}
+	for _, seats := range heard {
+		status.CollectorsHeard += bits.OnesCount64(seats)
+	}
+	status.Time = s.Now().UTC()
+	return status
+}
+
+// describe fills in an aggregator's row, and returns what an operator should see to.
+func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
+	row.Reachable, row.Serving, row.Phase, row.Applied = true, h.Log.Serving, h.Log.Phase, h.Log.Applied
+	row.LastWindow, row.Links, row.Version = h.LastWindow, h.Links, h.Version
+	for _, id := range h.Log.WaitingFor {
+		row.WaitingFor = append(row.WaitingFor, int(id)-1)
+	}
+	if !h.Now.IsZero() {
+		offset := h.Wall.Sub(h.Now)
+		if row.ClockOffsetMS = offset.Milliseconds(); offset.Abs() > time.Second {
+			warnings = append(warnings, fmt.Sprintf("The clock of aggregator %d is off by %v.", row.Index, offset.Round(time.Second)))
+		}
+	}
+	if h.Log.Damaged {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))
+	}
+	if h.Expires.Sub(h.Wall) < 30*24*time.Hour {
+		warnings = append(warnings, fmt.Sprintf("The certificate of aggregator %d expires on %s.", row.Index, h.Expires.UTC().Format(time.DateOnly)))
+	}
+	return warnings
+}

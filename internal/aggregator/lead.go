@@ -1,0 +1,116 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/gather"
+	"github.com/quorvet/quorvet/internal/publish"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// lead does the leader's duties whenever this aggregator leads.
+func (s *Server) lead(ctx context.Context) {
+	for {
+		leading, err := s.ledger.Lead(ctx)
+		if err != nil {
+			return
+		}
+		s.Logger.Info("leading", "term", s.ledger.Status().Term)
+		s.persist(leading, duty{"founding the cluster", s.found})
+		var duties sync.WaitGroup
+		for _, d := range s.duties {
+			duties.Go(func() { s.persist(leading, d) })
+		}
+		duties.Wait()
+		<-leading.Done()
+	}
+}
+
+// persist runs a duty until it succeeds or the leadership ends.
+func (s *Server) persist(leading context.Context, d duty) {
+	for pause := 20 * time.Millisecond; leading.Err() == nil; pause = min(2*pause, time.Second) {
+		err := d.run(leading)
+		if err == nil || clock.Sleep(leading, pause) != nil {
+			return
+		}
+		s.Logger.Warn("trying again", "duty", d.name, "error", err)
+	}
+}
+
+// found waits for the time to be known, and does whatever a new cluster still lacks before its first window.
+func (s *Server) found(ctx context.Context) error {
+	for !s.clock.Known() {
+		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	for {
+		var step state.Command
+		switch head := s.store.Head(); {
+		case head.Current != nil:
+			return nil
+		case head.Cluster == "":
+			step = &state.Found{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
+		case head.Aggregators == nil:
+			step = &state.SetAggregators{Aggregators: s.members(head)}
+		case head.Next == nil:
+			epoch, err := os.ReadFile(s.Folder.FirstEpochPath)
+			if err != nil {
+				return fmt.Errorf("reading the first epoch: %w", err)
+			}
+			step = &state.Stage{Epoch: epoch}
+		default:
+			// Collectors need a moment to connect, and report only windows that close after that.
+			step = &state.Activate{Epoch: head.Next.Number, First: head.Schedule.At(s.Now().Add(2 * time.Second))}
+		}
+		if _, err := s.commit(ctx, step); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) publish(leading context.Context) error {
+	publisher := publish.Publisher{
+		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: gather.NewRoster(s.store.Head().Schedule), Since: s.Now()},
+		Head:     s.store.Head, Commit: s.commit, Published: s.metrics.published, Logger: s.Logger,
+	}
+	return errors.Join(publisher.Run(leading), leading.Err())
+}
+
+// mirrorMembers keeps the state's list of aggregators equal to the log's.
+func (s *Server) mirrorMembers(leading context.Context) error {
+	for {
+		head := s.store.Head()
+		if members := s.members(head); !slices.Equal(members, head.Aggregators) {
+			if _, err := s.commit(leading, &state.SetAggregators{Aggregators: members}); err != nil {
+				return err
+			}
+		}
+		if err := clock.Sleep(leading, pulse); err != nil {
+			return err
+		}
+	}
+}
+
+// members lists the log's members, each with the level last heard from it.
+func (s *Server) members(head *state.Head) []state.Aggregator {
+	var members []state.Aggregator
+	for _, m := range s.ledger.Status().Members {
+		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: 1}
+		if level, heard := s.levels.Load(m.ID); heard {
+			member.Level = level.(int)
+		} else if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
+			member.Level = head.Aggregators[i].Level
+		}
+		members = append(members, member)
+	}
+	slices.SortFunc(members, func(a, b state.Aggregator) int { return int(a.ID) - int(b.ID) })
+	return members
+}

@@ -1,0 +1,125 @@
+package aggregator
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/api"
+	"github.com/quorvet/quorvet/internal/door"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// The ALPN names of what aggregators speak among themselves.
+const (
+	logProtocol  = "quorvet-log/1"
+	peerProtocol = "quorvet-peer/1"
+)
+
+const dialTimeout = 3 * time.Second
+
+type connKey struct{}
+
+// opaque hides a TLS connection's protocol from net/http, which would not know it.
+type opaque struct{ net.Conn }
+
+// listen serves the socket until ctx ends.
+func (s *Server) listen(ctx context.Context) {
+	public, private := door.NewListener(), door.NewListener()
+	for listener, handler := range map[*door.Listener]http.Handler{public: s.publicHandler(), private: s.mesh} {
+		server := &http.Server{
+			Handler:           handler,
+			BaseContext:       func(net.Listener) context.Context { return ctx },
+			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+			ReadHeaderTimeout: 10 * time.Second,
+			IdleTimeout:       2 * time.Minute,
+			MaxHeaderBytes:    16 << 10,
+			HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10},
+			ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+		}
+		go func() { _ = server.Serve(listener) }() // It ends only by Close.
+		defer server.Close()
+	}
+	door.Serve(ctx, s.Listener, door.Config{
+		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Refused: s.metrics.connection, Logger: s.Logger,
+		Routes: []door.Route{
+			{Protocol: "h2", Serve: public.Admit},
+			{Protocol: "http/1.1", Serve: public.Admit},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Serve: s.intake.ServeLink},
+			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromPeer(s.ledger.Serve)},
+			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
+				private.Admit(opaque{conn}, identity.Identity{})
+			})},
+		},
+	})
+}
+
+// fromPeer passes on the connections of aggregators that are not revoked.
+func (s *Server) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+	return func(conn net.Conn, who identity.Identity) {
+		index, err := strconv.ParseUint(who.Name, 10, 32)
+		if err != nil || s.store.Head().IsRevoked(who) {
+			conn.Close()
+			return
+		}
+		serve(conn, index+1)
+	}
+}
+
+func (s *Server) publicHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.intake.Routes(mux)
+	mux.Handle("GET /metrics", s.metrics.handler())
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		switch status := s.ledger.Status(); {
+		case !status.Serving:
+			http.Error(w, status.Phase, http.StatusServiceUnavailable)
+		case status.Leader == 0 || !s.ready():
+			http.Error(w, "waiting for a leader", http.StatusServiceUnavailable)
+		default:
+			fmt.Fprintln(w, "ready")
+		}
+	})
+	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Tokens: s.Folder.TokenKey, Logger: s.Logger}))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
+			if _, err := s.Folder.TokenKey.Verify(token); err == nil {
+				door.Trust(r.Context().Value(connKey{}).(net.Conn))
+			}
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
+	for _, m := range s.ledger.Status().Members {
+		if m.ID == id {
+			conn, err := s.dial(ctx, m, peerProtocol)
+			return opaque{conn}, err
+		}
+	}
+	return nil, fmt.Errorf("aggregator %d is not a member", id-1)
+}
+
+// dial connects to a member, and checks that it is that member which answers.
+func (s *Server) dial(ctx context.Context, m ledger.Member, protocol string) (net.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: s.Folder.Credentials.ClientTLS(protocol)}
+	conn, err := dialer.DialContext(ctx, "tcp", m.Address)
+	if err != nil {
+		return nil, err
+	}
+	if who, _ := identity.Peer(conn.(*tls.Conn).ConnectionState()); who.Name != strconv.FormatUint(m.ID-1, 10) {
+		conn.Close()
+		return nil, fmt.Errorf("%s is aggregator %s, not %d", m.Address, who.Name, m.ID-1)
+	}
+	return conn, nil
+}

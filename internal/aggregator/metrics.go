@@ -1,0 +1,106 @@
+package aggregator
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/gather"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// metrics name no line and no collector, so /metrics needs no token.
+type metrics struct {
+	registry         *prometheus.Registry
+	reports, refused *prometheus.CounterVec
+	windows          *prometheus.CounterVec
+	gather, publish  prometheus.Histogram
+	merged           prometheus.Gauge
+}
+
+func newMetrics(s *Server) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	auto := promauto.With(prometheus.WrapRegistererWithPrefix("quorvet_", m.registry))
+	counter := func(name, label, help string) *prometheus.CounterVec {
+		return auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	histogram := func(name, help string) prometheus.Histogram {
+		return auto.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.05, .1, .25, .5, .75, 1, 2, 3, 5, 10, 15}})
+	}
+	m.reports = counter("reports_total", "code", "Reports received, by the HTTP status of their answer.")
+	m.refused = counter("connections_refused_total", "reason", "Connections turned away.")
+	m.windows = counter("windows_total", "status", "Windows that this aggregator gathered and committed as leader.")
+	m.windows.WithLabelValues(wire.Published.String())
+	m.windows.WithLabelValues(wire.Deferred.String())
+	m.gather = histogram("gather_seconds", "Time from a window's close until its set was ranked, on the leader.")
+	m.publish = histogram("publish_seconds", "Time from a window's close until it was readable on the leader.")
+	m.merged = auto.NewGauge(prometheus.GaugeOpts{Name: "window_reports", Help: "Reports merged in the last window that this aggregator led."})
+
+	gauge := func(name, help string, value func() float64) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	latest := func(name, help string, value func(wire.Summary) int) {
+		gauge(name, help, func() (v float64) {
+			window := s.store.Head().Latest
+			_ = s.store.Summaries(window, window+1, false, func(summary wire.Summary) bool { // 0 until it can be read.
+				v = float64(value(summary))
+				return false
+			})
+			return v
+		})
+	}
+	gauge("serving", "1 once this aggregator has caught up.", func() float64 { return number(s.Serving()) })
+	gauge("leader", "1 on the leader.", func() float64 { return number(s.ledger.Status().Leader == s.id) })
+	gauge("term", "The log's election term.", func() float64 { return float64(s.ledger.Status().Term) })
+	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.ledger.Status().Damaged) })
+	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.intake.Links()) })
+	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return clock.Wall().Sub(s.Now()).Seconds() })
+	gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
+		return float64(s.Folder.Credentials.Expires().Unix())
+	})
+	gauge("undecided_seconds", "How long ago the oldest undecided window closed, or 0.", func() float64 {
+		if head := s.store.Head(); head.Current != nil {
+			return max(0, s.Now().Sub(head.Schedule.Close(head.Last+1)).Seconds())
+		}
+		return 0
+	})
+	gauge("lines", "Lines in the inventory.", func() float64 {
+		if term := s.store.Head().Current; term != nil {
+			return float64(term.Inventory.Count())
+		}
+		return 0
+	})
+	latest("alert_lines", "Alerts in the latest window.", func(w wire.Summary) int { return w.AlertLines })
+	latest("blind_lines", "Blind lines in the latest window.", func(w wire.Summary) int { return w.BlindLines })
+	latest("degraded_lines", "Degraded lines in the latest window.", func(w wire.Summary) int { return w.DegradedLines })
+	return m
+}
+
+func number(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (m *metrics) handler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 2})
+}
+
+func (m *metrics) report(code int) { m.reports.WithLabelValues(strconv.Itoa(code)).Inc() }
+
+func (m *metrics) connection(reason string) { m.refused.WithLabelValues(reason).Inc() }
+
+func (m *metrics) published(label wire.Label, set *gather.Set, gathered, readable time.Duration) {
+	m.windows.WithLabelValues(label.String()).Inc()
+	m.merged.Set(float64(set.Reports))
+	m.gather.Observe(gathered.Seconds())
+	m.publish.Observe(readable.Seconds())
+}

@@ -1,0 +1,149 @@
+// Package aggregator is the server: it joins the door, the intake, the shard,
+// the log and the API, and runs the leader's duties while it leads.
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/intake"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// Config describes one aggregator.
+type Config struct {
+	Folder *folder.Aggregator
+	// Data is the folder of the log and the state.
+	Data string
+	// Listener is the one socket for collectors, readers and peers. Run closes it.
+	Listener net.Listener
+	// Alertmanagers are the base URLs of every Alertmanager peer.
+	Alertmanagers []string
+	// Version names this build in the cluster's status.
+	Version string
+	Logger  *slog.Logger
+}
+
+// Server is a running aggregator.
+type Server struct {
+	Config
+	id      uint64
+	ledger  *ledger.Ledger
+	store   *state.Store
+	clock   *clock.Clock
+	mesh    *peer.Mesh
+	shard   *shard.Shard
+	intake  *intake.Intake
+	metrics *metrics
+	// levels has the state.KnownLevel that each member last told, by id.
+	levels sync.Map
+
+	// chores run for as long as the server, and duties while it leads and has an
+	// epoch. A duty that returns an error is run again.
+	chores []func(context.Context)
+	duties []duty
+	// reviews are told, in order, of each window whose reports the shard holds, once it is decided.
+	reviews []func(shard.Key)
+}
+
+type duty struct {
+	name string
+	run  func(leading context.Context) error
+}
+
+// Run serves until ctx ends, or until the log cannot go on.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	s, err := open(config)
+	if err != nil {
+		return err
+	}
+	defer s.mesh.Close()
+	s.Logger.Info("aggregator started", "index", s.Folder.Index, "cluster", s.Folder.ID, "listen", s.Listener.Addr().String())
+
+	// The rest outlives ctx, since the log needs its peers to hand over leadership.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var chores sync.WaitGroup
+	for _, chore := range s.chores {
+		chores.Go(func() { chore(running) })
+	}
+	err = s.ledger.Run(ctx)
+	stop()
+	chores.Wait()
+	return err
+}
+
+func open(config Config) (*Server, error) {
+	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New()}
+	s.store = state.NewStore(func(read func(ledger.Reader) error) error { return s.ledger.Read(read) })
+	var members []ledger.Member
+	for _, m := range s.Folder.Aggregators {
+		members = append(members, ledger.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
+	}
+	var err error
+	s.ledger, err = ledger.Open(ledger.Config{
+		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: members, TokenPath: s.Folder.TokenPath,
+		Machine: s.store, Logger: s.Logger,
+		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", s.Data, err)
+	}
+	s.mesh = peer.NewMesh(s.id, s.dialPeer)
+	s.shard = shard.New(s.store.Head, s.clock.Now)
+	s.metrics = newMetrics(s)
+	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report})
+
+	s.shard.Serve(s.mesh)
+	healthCall.Serve(s.mesh, s.health)
+	submitCall.Serve(s.mesh, s.submitted)
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.sweep, s.lead}
+	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
+	s.wireIncidents()
+	s.wireAdmin()
+	return s, nil
+}
+
+// Serving implements api.Cluster.
+func (s *Server) Serving() bool { return s.ledger.Status().Serving }
+
+// Barrier implements api.Cluster.
+func (s *Server) Barrier(ctx context.Context) error { return s.ledger.Barrier(ctx) }
+
+// Now implements api.Cluster.
+func (s *Server) Now() time.Time { return s.clock.Now() }
+
+// Vouch implements api.Cluster.
+func (s *Server) Vouch() error { return s.ledger.Vouch() }
+
+// ready reports whether this aggregator can take reports.
+func (s *Server) ready() bool { return s.clock.Known() && s.store.Head().Current != nil && s.Serving() }
+
+// sweep tidies the shard, a few times a second so that it is not done at the moment of a decision.
+func (s *Server) sweep(ctx context.Context) {
+	for clock.Sleep(ctx, 500*time.Millisecond) == nil {
+		for _, key := range s.shard.Sweep() {
+			for _, review := range s.reviews {
+				review(key)
+			}
+		}
+	}
+}
+
+// memberIDs returns the ids of all members.
+func memberIDs(status ledger.Status) []uint64 {
+	var ids []uint64
+	for _, m := range status.Members {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}

@@ -1,0 +1,82 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+const submitCall peer.Method[submission, receipt] = "submit"
+
+type submission struct {
+	Kind    state.Kind
+	Command []byte
+}
+
+type receipt struct {
+	// NotLeader says that nothing was proposed.
+	NotLeader bool
+	Outcome   []byte
+}
+
+// leaderWait is how long a submission waits for the cluster to have a leader.
+const leaderWait = 5 * time.Second
+
+// Submit implements api.Cluster. On success this node has applied the command too.
+func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	encoded, err := state.Encode(command)
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); time.Since(began) < leaderWait; {
+		if leader := s.ledger.Status().Leader; leader != 0 {
+			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Kind: command.Kind(), Command: encoded})
+			if err != nil {
+				return nil, err
+			}
+			if !got.NotLeader {
+				_ = s.Barrier(ctx) // The outcome stands, even if this node cannot catch up just now.
+				return state.Outcome(got.Outcome)
+			}
+		}
+		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return nil, errors.New("the cluster has no leader")
+}
+
+func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
+	outcome, err := s.propose(ctx, sub.Kind, sub.Command)
+	if errors.Is(err, ledger.ErrNotLeader) {
+		return receipt{NotLeader: true}, nil
+	}
+	return receipt{Outcome: outcome}, err
+}
+
+// commit is Submit for the leader's duties, which must end with the leadership.
+func (s *Server) commit(ctx context.Context, command state.Command) ([]byte, error) {
+	encoded, err := state.Encode(command)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.propose(ctx, command.Kind(), encoded)
+	if err != nil {
+		return nil, err
+	}
+	return state.Outcome(outcome)
+}
+
+// propose keeps out of the log any command that would stop an aggregator of an older build.
+func (s *Server) propose(ctx context.Context, kind state.Kind, command []byte) ([]byte, error) {
+	if !s.store.Head().Allows(kind) {
+		return nil, fmt.Errorf("this needs every aggregator to run a build with commands of level %d: finish the upgrade first", kind.Level())
+	}
+	return s.ledger.Propose(ctx, command)
+}
