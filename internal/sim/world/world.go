@@ -59,6 +59,9 @@ type Config struct {
 	Broken float64
 	// Off is the share of lines that never have data, and so never a fault.
 	Off float64
+	// Stragglers is the share of honest reports that are later than Straggle.
+	// Zero means that all are sent at the close.
+	Stragglers float64
 }
 
 // Default returns a world of so many lines with uneven faults on a thousandth
@@ -94,7 +97,10 @@ func New(config Config) (*World, error) {
 }
 
 func (c Config) check() error {
-	shares := map[string]float64{"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken, "the share that is off": c.Off}
+	shares := map[string]float64{
+		"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken,
+		"the share that is off": c.Off, "the share of stragglers": c.Stragglers,
+	}
 	for name, share := range shares {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("%s must be from 0 to 1, not %g", name, share)

@@ -184,3 +184,18 @@ func BenchmarkFullSizeWindow(b *testing.B) {
 		}
 	}
 }
+
+func TestTheChosenShareOfReportsStraggles(t *testing.T) {
+	config := Default(6, 10)
+	config.Stragglers = 0.05
+	w, late := build(t, config), 0
+	for collector := range uint32(100_000) {
+		if w.Delay(1, collector) > Straggle {
+			late++
+		}
+	}
+	wantNear(t, "stragglers", late, 5000, 0.05)
+	if delay := build(t, Default(6, 10)).Delay(1, 1); delay != 0 {
+		t.Errorf("a prompt collector waits %v", delay)
+	}
+}

@@ -1,0 +1,219 @@
+// Package cluster runs a Quorvet cluster on this machine, as real aggregator
+// processes with real sockets and disks, for the demo and for tests. No process
+// outlives the caller, however the caller ends.
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/sim/child"
+)
+
+// Config describes a local cluster.
+type Config struct {
+	// Binary is the quorvet program. Tests get one from Build.
+	Binary string
+	// Dir, if set, must be empty or absent, and is kept. The default is a
+	// temporary folder, which is removed.
+	Dir string
+	// Options are init's. If they name no aggregators, Aggregators free
+	// addresses on loopback are chosen, 5 by default.
+	Options     folder.Options
+	Aggregators int
+	// Cores, if set, is each aggregator's GOMAXPROCS. Pin also gives each that
+	// many CPUs of its own, and keeps the other processes off them (Linux only).
+	Cores int
+	Pin   bool
+	// Flags, if set, returns further arguments for an aggregator, each time it starts.
+	Flags func(index int) []string
+}
+
+// A Cluster is safe for concurrent use, with one caller for each aggregator at a time.
+type Cluster struct {
+	// Dir is the folder that init made. Each process's log is in Dir/logs.
+	Dir string
+	folder.Cluster
+
+	config Config
+	group  *child.Group
+	cpus   cpuPlan
+	reader *client.Client
+
+	mu   sync.Mutex
+	runs map[int][]*child.Process // every run of each aggregator, the current one last
+}
+
+// Create makes a cluster's folders, and starts nothing. The caller must Close it.
+func Create(config Config) (_ *Cluster, err error) {
+	c := &Cluster{Dir: config.Dir, config: config, runs: map[int][]*child.Process{}}
+	defer func() {
+		if err != nil {
+			c.Close()
+		}
+	}()
+	scratch := ""
+	if c.Dir == "" {
+		if scratch, err = os.MkdirTemp("", "quorvet-"); err != nil {
+			return nil, err
+		}
+		c.Dir = scratch
+	}
+	if c.group, err = child.NewGroup(scratch); err != nil {
+		return nil, err
+	}
+	if err := c.initialise(); err != nil {
+		return nil, err
+	}
+	access, err := c.Access(identity.Reader)
+	if err != nil {
+		return nil, err
+	}
+	c.reader, err = client.New(access)
+	return c, err
+}
+
+func (c *Cluster) initialise() (err error) {
+	options := c.config.Options
+	if len(options.Aggregators) == 0 {
+		if options.Aggregators, err = FreeAddresses(cmp.Or(c.config.Aggregators, folder.MaxVoters)); err != nil {
+			return err
+		}
+	}
+	if c.config.Pin {
+		if c.cpus, err = planCPUs(len(options.Aggregators), c.config.Cores); err != nil {
+			return err
+		}
+	}
+	if err := folder.Init(c.Dir, options); err != nil {
+		return err
+	}
+	if c.Cluster, err = folder.LoadCluster(c.Dir); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(c.Dir, "logs"), 0o700)
+}
+
+// Close kills every process, and removes the folder if it is temporary.
+func (c *Cluster) Close() {
+	if c.reader != nil {
+		c.reader.Close()
+	}
+	if c.group != nil {
+		c.group.Close()
+	}
+	if c.config.Dir == "" {
+		_ = os.RemoveAll(c.Dir) // Nothing can be done about a temporary folder that stays.
+	}
+}
+
+// Failed yields the first exit of a process that nobody asked for, with the end of its log.
+func (c *Cluster) Failed() <-chan error { return c.group.Failed() }
+
+// Access returns what a reader or an operator needs to call the cluster.
+func (c *Cluster) Access(role identity.Role) (client.Config, error) {
+	return Access(c.Dir, role)
+}
+
+// Access returns what a reader or an operator needs to call the cluster that init made in dir.
+func Access(dir string, role identity.Role) (client.Config, error) {
+	access, err := folder.LoadClient(dir, role)
+	if err != nil {
+		return client.Config{}, err
+	}
+	return client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token}, nil
+}
+
+// Reader returns a client with the reader's token.
+func (c *Cluster) Reader() *client.Client { return c.reader }
+
+// LogPath returns the log of the process with a name, such as "aggregator-0".
+func (c *Cluster) LogPath(name string) string { return filepath.Join(c.Dir, "logs", name+".log") }
+
+// Command returns a quorvet command for Launch, kept off the aggregators' CPUs.
+func (c *Cluster) Command(args ...string) *exec.Cmd {
+	return onCPUs(c.cpus.others, c.config.Binary, args)
+}
+
+// Launch starts a process that ends with the cluster. Its standard error is
+// added to the log with its name.
+func (c *Cluster) Launch(name string, cmd *exec.Cmd) (*child.Process, error) {
+	log, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd.Stderr = log
+	return c.group.Start(name, cmd)
+}
+
+// Start starts an aggregator that is not running, on whatever its folder holds.
+func (c *Cluster) Start(index int) error {
+	if current := c.Aggregator(index); current != nil && current.Running() {
+		return fmt.Errorf("aggregator %d is already running", index)
+	}
+	args := []string{"aggregator", folder.AggregatorDir(c.Dir, index)}
+	if c.config.Flags != nil {
+		args = append(args, c.config.Flags(index)...)
+	}
+	cmd := onCPUs(c.cpus.aggregators[index], c.config.Binary, args)
+	if c.config.Cores > 0 {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.config.Cores))
+	}
+	process, err := c.Launch(fmt.Sprint("aggregator-", index), cmd)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.runs[index] = append(c.runs[index], process)
+	return nil
+}
+
+// StartAll starts the aggregators that init made.
+func (c *Cluster) StartAll() (err error) {
+	for _, member := range c.Aggregators {
+		err = errors.Join(err, c.Start(member.Index))
+	}
+	return err
+}
+
+// Aggregator returns an aggregator's latest process, to kill, stop, pause or
+// resume. It is nil before the first Start.
+func (c *Cluster) Aggregator(index int) *child.Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if runs := c.runs[index]; len(runs) > 0 {
+		return runs[len(runs)-1]
+	}
+	return nil
+}
+
+// Restart kills an aggregator if it is running, and starts it again.
+func (c *Cluster) Restart(index int) error {
+	if current := c.Aggregator(index); current != nil {
+		current.Kill()
+	}
+	return c.Start(index)
+}
+
+// Usage returns the CPU time of all the aggregators so far, dead runs
+// included, and the most memory that any one of them has held.
+func (c *Cluster) Usage() (usage child.Usage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, runs := range c.runs {
+		for _, run := range runs {
+			usage = usage.Plus(run.Usage())
+		}
+	}
+	return usage
+}

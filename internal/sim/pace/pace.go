@@ -1,0 +1,28 @@
+// Package pace holds the waits that the simulator's processes make.
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+	return ctx.Err() == nil
+}
+
+// Until asks every 50 ms until done says yes. It fails only when ctx ends.
+func Until(ctx context.Context, done func() bool) error {
+	for !done() {
+		if !Sleep(ctx, 50*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
