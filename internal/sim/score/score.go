@@ -57,7 +57,7 @@ type Card struct {
 	Deadline time.Duration
 
 	rows      []Row
-	latencies []time.Duration
+	latencies []float64 // in milliseconds
 }
 
 // Add scores an answer against its window's faults, of which isClear picks
@@ -82,7 +82,7 @@ func (c *Card) Add(answer Answer, faults world.Faults, isClear func(world.Fault)
 		if answer.Status != Published {
 			latency = max(latency, c.Deadline)
 		}
-		c.latencies = append(c.latencies, latency)
+		c.latencies = append(c.latencies, milliseconds(latency))
 		row.LatencyMS = max(row.LatencyMS, milliseconds(latency))
 	}
 	c.rows = append(c.rows, row)
@@ -130,8 +130,8 @@ func (c *Card) Summary() Summary {
 	s.WeakRecall = recall(found-clearFound, s.Faults-s.ClearFaults)
 
 	sorted := slices.Sorted(slices.Values(c.latencies))
-	s.LatencyP50MS, s.LatencyP90MS = percentile(sorted, 0.5), percentile(sorted, 0.9)
-	s.LatencyP99MS, s.LatencyMaxMS = percentile(sorted, 0.99), percentile(sorted, 1)
+	s.LatencyP50MS, s.LatencyP90MS = Percentile(sorted, 0.5), Percentile(sorted, 0.9)
+	s.LatencyP99MS, s.LatencyMaxMS = Percentile(sorted, 0.99), Percentile(sorted, 1)
 	return s
 }
 
@@ -154,12 +154,12 @@ func recall(found, all int) float64 {
 	return float64(found) / float64(all)
 }
 
-// percentile returns, in milliseconds, the least value that a share of sorted do not exceed.
-func percentile(sorted []time.Duration, share float64) float64 {
+// Percentile returns the least value that a share of sorted do not exceed.
+func Percentile(sorted []float64, share float64) float64 {
 	if len(sorted) == 0 {
 		return 0
 	}
-	return milliseconds(sorted[int(math.Ceil(share*float64(len(sorted))))-1])
+	return sorted[int(math.Ceil(share*float64(len(sorted))))-1]
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A timing is what the liars say, and when.
+type timing struct {
+	name   string
+	attack liar.Attack
+	delay  time.Duration
+}
+
+var timings = []timing{
+	{"hide first", liar.Hide, 0},
+	{"flood first", liar.Flood, 0},
+	{"flood last", liar.Flood, wire.Cutoff - 100*time.Millisecond},
+	{"never", liar.Withhold, 0},
+}
+
+type lab struct {
+	term  *state.Term
+	liars liar.Set
+	// worlds differ only in their share of stragglers.
+	worlds []*world.World
+}
+
+func newLab(o options) (*lab, error) {
+	if o.Windows < 1 || len(o.Stragglers) == 0 {
+		return nil, errors.New("at least one window and one share of stragglers are needed")
+	}
+	epoch, err := placement.Synthetic(o.Lines, o.Collectors, o.PerLine, sha256.Sum256(fmt.Append(nil, o.Seed)))
+	if err != nil {
+		return nil, err
+	}
+	rule, err := evidence.NewRule(epoch.Rule)
+	if err != nil {
+		return nil, err
+	}
+	l := &lab{term: &state.Term{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1)}
+	for _, share := range o.Stragglers {
+		config := world.Default(o.Seed, o.Lines)
+		config.Stragglers = share
+		w, err := world.New(config)
+		if err != nil {
+			return nil, err
+		}
+		l.worlds = append(l.worlds, w)
+	}
+	return l, nil
+}
+
+// An arrival is one report reaching the aggregators.
+type arrival struct {
+	committee, seat int
+	at              time.Duration
+}
+
+// A scene is one window of one cell.
+type scene struct {
+	term *state.Term
+	// reports are by committee and seat.
+	reports [][]*evidence.Report
+	// arrivals are in order of time.
+	arrivals []arrival
+}
+
+// play returns one window's result for each cell and rule.
+func (l *lab) play(number int64) (results []result) {
+	window := l.worlds[0].Window(number, l.term.Merger.Cut())
+	for _, timing := range timings {
+		reports := l.reports(window, timing.attack)
+		for _, w := range l.worlds {
+			s := &scene{term: l.term, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay)}
+			patient := s.alerts(wire.Cutoff)
+			found := l.haul(window, patient)
+			for _, rule := range rules {
+				wait, alerts := rule.decide(s)
+				alerts = slices.DeleteFunc(alerts, func(line uint32) bool {
+					_, both := slices.BinarySearch(patient, line)
+					return !both
+				})
+				results = append(results, result{
+					stragglers: w.Config().Stragglers, liars: timing.name, rule: rule.name,
+					waits: []float64{wait.Seconds()}, found: found, kept: l.haul(window, alerts),
+				})
+			}
+		}
+	}
+	return results
+}
+
+func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*evidence.Report {
+	reports := make([][]*evidence.Report, len(l.term.Committees))
+	for i, committee := range l.term.Committees {
+		seen := window.Committee(committee.Lines)
+		lie := liar.Gang{Attack: attack}.Play(seen, 0).Report
+		for _, id := range committee.Members {
+			report := lie
+			if !l.liars.Has(id) {
+				report = seen.Honest(id)
+			}
+			reports[i] = append(reports[i], report)
+		}
+	}
+	return reports
+}
+
+func (l *lab) arrivals(w *world.World, number int64, reports [][]*evidence.Report, liarDelay time.Duration) (arrivals []arrival) {
+	for i, committee := range l.term.Committees {
+		for seat, id := range committee.Members {
+			at := liarDelay
+			if !l.liars.Has(id) {
+				at = w.Delay(number, id)
+			}
+			if reports[i][seat] != nil {
+				arrivals = append(arrivals, arrival{i, seat, at})
+			}
+		}
+	}
+	slices.SortFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	return arrivals
+}
+
+// haul counts the faults among alerts.
+func (l *lab) haul(window *world.Window, alerts []uint32) (h haul) {
+	for _, line := range alerts {
+		fault, faulty := window.Faults.Find(line)
+		if !faulty {
+			continue
+		}
+		committee, _, _ := l.term.Position(line)
+		if window.Clear(fault, l.liars.Honest(l.term.Committees[committee].Members)) {
+			h.clear++
+		} else {
+			h.weak++
+		}
+	}
+	return h
+}
+
+// held returns each committee's mask of the seats that have arrived by a moment.
+func (s *scene) held(by time.Duration) []uint64 {
+	held := make([]uint64, len(s.reports))
+	for _, a := range s.arrivals {
+		if a.at > by {
+			break
+		}
+		held[a.committee] |= 1 << a.seat
+	}
+	return held
+}
+
+func (s *scene) merge(committee int, seats uint64) evidence.View {
+	reports := slices.Clone(s.reports[committee])
+	for seat := range reports {
+		if seats>>seat&1 == 0 {
+			reports[seat] = nil
+		}
+	}
+	return s.term.Merger.Merge(len(s.term.Committees[committee].Lines), reports)
+}
+
+// alerts returns the lines, ascending, that the reports up to a moment alert.
+func (s *scene) alerts(by time.Duration) (lines []uint32) {
+	var candidates []evidence.Candidate
+	for i, seats := range s.held(by) {
+		for _, candidate := range s.merge(i, seats).Candidates {
+			candidates = append(candidates, evidence.Candidate{Line: s.term.Committees[i].Lines[candidate.Line], E: candidate.E})
+		}
+	}
+	for _, alert := range s.term.Merger.Rank(candidates) {
+		lines = append(lines, alert.Line)
+	}
+	return lines
+}
