@@ -1,3 +1,55 @@
 package main
 
-type simCommands struct{}
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/sim/watch"
+)
+
+type simCommands struct {
+	Demo  demoCommand  `cmd:"" help:"Start a local cluster on synthetic lines, with liars, and score it."`
+	Fleet fleetCommand `cmd:"" help:"Host simulated collectors, honest and lying, for a running cluster."`
+	Score scoreCommand `cmd:"" help:"Check a running cluster's answers against a simulated fleet's truth."`
+}
+
+// scoringFlags are shared by demo and score.
+type scoringFlags struct {
+	Windows int  `default:"30" help:"Windows to score; 0 goes on until Ctrl-C."`
+	Readers int  `default:"5" help:"Readers that each fetch every window."`
+	JSON    bool `help:"Print one JSON object at the end. The line for each window goes to standard error."`
+}
+
+// narration returns where the text for people goes.
+func (f scoringFlags) narration() io.Writer {
+	if f.JSON {
+		return os.Stderr
+	}
+	return os.Stdout
+}
+
+func (f scoringFlags) table() func(score.Row) { return watch.Table(f.narration()) }
+
+// conclude prints a result, and fails if replicas contradicted each other. A
+// poor score is a finding, not an error.
+func (f scoringFlags) conclude(result interface{ Print(io.Writer) }, conflicts []string) error {
+	if !f.JSON {
+		result.Print(os.Stdout)
+	} else if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
+		return err
+	}
+	if len(conflicts) > 0 {
+		return errors.New(conflicts[0])
+	}
+	return nil
+}
+
+// fleetFlags are shared by demo and fleet.
+type fleetFlags struct {
+	PerProcess     int    `default:"3000" help:"Most collectors in one process; 1 gives each its own."`
+	ReconnectEvery int    `placeholder:"N" help:"Drop every collector's connections at once in every Nth window."`
+	LogSent        string `placeholder:"DIR" help:"Write each window's reports there, as CSV that decide reads."`
+}

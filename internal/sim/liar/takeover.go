@@ -14,6 +14,11 @@ type Set []bool
 // Has reports whether a collector lies. One that the set never heard of does not.
 func (s Set) Has(collector uint32) bool { return int(collector) < len(s) && s[collector] }
 
+// Count returns the number of liars.
+func (s Set) Count() int {
+	return len(slices.DeleteFunc(slices.Clone(s), func(lies bool) bool { return !lies }))
+}
+
 // Honest returns those of members who do not lie.
 func (s Set) Honest(members []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(members), s.Has)

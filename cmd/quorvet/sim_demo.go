@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/sim/demo"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+)
+
+type demoCommand struct {
+	Lines       int           `default:"20000" help:"Lines to watch."`
+	Collectors  int           `default:"60" help:"Collectors in the fleet."`
+	Aggregators int           `default:"5" help:"Aggregator processes."`
+	PerLine     int           `placeholder:"K" help:"Collectors that test each line (default: the smallest safe number)."`
+	Window      time.Duration `default:"1s" help:"Length of a window."`
+	Dir         string        `placeholder:"DIR" help:"Make the cluster there and keep it, with its logs (default: a temporary folder)."`
+
+	Scoring  scoringFlags      `embed:""`
+	Scenario scenario.Scenario `embed:"" group:"Scenario"`
+	Fleet    fleetFlags        `embed:"" group:"Load and failures"`
+
+	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two" help:"Kill the leader, or two aggregators, between a window's close and its commit; then restart them."`
+	KillEvery       int       `group:"Load and failures" default:"5" help:"Windows from one kill to the next."`
+	AggregatorCores int       `group:"Load and failures" placeholder:"N" help:"Limit each aggregator to N cores (GOMAXPROCS)."`
+	Pin             bool      `group:"Load and failures" help:"Also give each aggregator CPUs of its own (Linux, with taskset)."`
+}
+
+func (demoCommand) Help() string {
+	return `Runs real aggregator processes and a fleet of collectors on this machine, plants
+faults that only the scorer knows, and prints what readers got for each window.
+
+Examples:
+  quorvet demo
+  quorvet demo --windows 200 --window 200ms --attack flood --json
+  quorvet demo --kill leader --windows 0
+  quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values`
+}
+
+func (c *demoCommand) Run(ctx context.Context) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	result, err := demo.Run(ctx, demo.Config{
+		Scenario: c.Scenario, Lines: c.Lines, Collectors: c.Collectors, Aggregators: c.Aggregators, PerLine: c.PerLine,
+		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers,
+		Kill: c.Kill, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
+		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
+		AggregatorCores: c.AggregatorCores, Pin: c.Pin, CollectorsAProcess: c.Fleet.PerProcess,
+		Progress: c.Scoring.narration(), OnWindow: c.Scoring.table(),
+	})
+	if err != nil {
+		return err
+	}
+	return c.Scoring.conclude(result, result.Conflicts)
+}

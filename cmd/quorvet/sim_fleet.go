@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/quorvet/quorvet/internal/sim/fleet"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+)
+
+type fleetCommand struct {
+	Dir   string     `arg:"" type:"existingdir" help:"The folder made by init with --lines N, or a copy of it."`
+	Part  string     `xor:"which" placeholder:"I/N" help:"Host part I of N, counted from 0 (default: all collectors)."`
+	Range fleet.Span `xor:"which" placeholder:"FIRST:END" help:"Host these collectors, counted committee by committee."`
+
+	Fleet    fleetFlags        `embed:""`
+	Scenario scenario.Scenario `embed:"" group:"Scenario"`
+}
+
+func (fleetCommand) Help() string {
+	return `Prints one line once every collector is connected, and runs until it is stopped.
+Give every fleet and the scorer the same scenario flags.
+
+Examples:
+  quorvet fleet cluster --seed 7 --attack flood
+  quorvet fleet cluster --part 3/100 --per-process 1 --seed 7`
+}
+
+func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ReconnectEvery: c.Fleet.ReconnectEvery, LogDir: c.Fleet.LogSent}
+	if config.Span.Len() == 0 {
+		stage, err := c.Scenario.Load(c.Dir, false)
+		if err != nil {
+			return err
+		}
+		if config.Span, err = fleet.ParsePart(c.Part, len(stage.Epoch.Collectors)); err != nil {
+			return err
+		}
+	}
+	ready := func() { fmt.Printf("ready: collectors %v are connected\n", config.Span) }
+	if config.Span.Len() <= min(c.Fleet.PerProcess, fleet.MaxPerProcess) {
+		return fleet.Run(ctx, config, logger, ready)
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return fleet.Supervise(ctx, binary, config, c.Fleet.PerProcess, ready)
+}

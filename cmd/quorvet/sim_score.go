@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/sim/cluster"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/watch"
+)
+
+type scoreCommand struct {
+	Dir         string   `arg:"" type:"existingdir" help:"The folder made by init with --lines N, or a copy of it."`
+	Aggregators []string `placeholder:"HOST:PORT" help:"Read from these addresses (default: those in the folder)."`
+	From        int64    `placeholder:"WINDOW" help:"First window to score (default: the next). Latency means nothing for a past one."`
+
+	Scoring  scoringFlags      `embed:""`
+	Scenario scenario.Scenario `embed:"" group:"Scenario"`
+}
+
+func (scoreCommand) Help() string {
+	return `Start it once the fleets are ready, with the same scenario flags. Latency is
+measured by this machine's clock, so keep that in step with the aggregators'.
+
+Example:
+  quorvet score cluster --seed 7 --attack flood --readers 40 --windows 200 --json`
+}
+
+func (c *scoreCommand) Run(ctx context.Context) error {
+	stage, err := c.Scenario.Load(c.Dir, true)
+	if err != nil {
+		return err
+	}
+	description, err := folder.LoadCluster(c.Dir)
+	if err != nil {
+		return err
+	}
+	access, err := cluster.Access(c.Dir, identity.Reader)
+	if err != nil {
+		return err
+	}
+	if len(c.Aggregators) > 0 {
+		access.Addresses = c.Aggregators
+	}
+	watcher, err := watch.New(watch.Config{
+		Client: access, Schedule: description.Schedule, Stage: stage, Readers: c.Scoring.Readers,
+		From: cmp.Or(c.From, watch.NextWindow(description.Schedule, time.Now())), Windows: c.Scoring.Windows, OnWindow: c.Scoring.table(),
+	})
+	if err != nil {
+		return err
+	}
+	if err := watcher.Follow(ctx); err != nil {
+		return err
+	}
+	if err := watcher.Compare(ctx); err != nil {
+		return err
+	}
+	result := watcher.Result()
+	return c.Scoring.conclude(result, result.Conflicts)
+}

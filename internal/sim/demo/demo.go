@@ -1,0 +1,176 @@
+// Package demo joins the simulator's parts: it starts a local cluster and a
+// fleet, disturbs them if asked, and scores what readers get.
+package demo
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/cluster"
+	"github.com/quorvet/quorvet/internal/sim/fleet"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/sim/watch"
+)
+
+// startLimit bounds the start of the cluster and the fleet, at any size.
+const startLimit = 10 * time.Minute
+
+// Config describes a run. The demo command's help explains each field.
+type Config struct {
+	Scenario                            scenario.Scenario
+	Lines, Collectors, Aggregators      int
+	PerLine                             int
+	Window                              time.Duration
+	Windows, Readers                    int
+	Kill                                Kill
+	KillEvery, ReconnectEvery           int
+	Binary, Dir, LogDir                 string
+	AggregatorCores, CollectorsAProcess int
+	Pin                                 bool
+
+	// Progress is told what is starting, and where the console is.
+	Progress io.Writer
+	// OnWindow is called with each window's score. It may be nil.
+	OnWindow func(score.Row)
+}
+
+type run struct {
+	Config
+	cluster *cluster.Cluster
+	stage   *scenario.Stage
+	fleet   []*child.Process
+}
+
+// Run runs a demo to its last window. If ctx ends once scoring has begun, it
+// returns the result so far. It leaves no process behind.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	r := &run{Config: config}
+	if err := r.create(); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	running, stop := r.cluster.Supervise(ctx)
+	defer stop()
+	if err := r.start(running); err != nil {
+		return nil, err
+	}
+	result, err := r.measure(running)
+	if running.Err() != nil && ctx.Err() == nil {
+		return nil, context.Cause(running)
+	}
+	return result, err
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Lines < 1 || c.Lines > placement.MaxLines:
+		return fmt.Errorf("the number of lines must be from 1 to %d", placement.MaxLines)
+	case c.Collectors < placement.MinPerLine || c.Collectors > 1_000_000:
+		return fmt.Errorf("the number of collectors must be from %d to 1000000", placement.MinPerLine)
+	case c.Readers < 1 || c.KillEvery < 1:
+		return errors.New("the number of readers, and of windows between kills, must be at least 1")
+	case min(c.Windows, c.ReconnectEvery, c.AggregatorCores) < 0:
+		return errors.New("a number of windows or of cores cannot be negative")
+	case c.Kill == KillTwo && c.Aggregators < folder.MaxVoters:
+		return fmt.Errorf("only a cluster of %d or more aggregators survives the loss of two", folder.MaxVoters)
+	}
+	_, err := c.Scenario.World(c.Lines)
+	return err
+}
+
+func (r *run) create() (err error) {
+	key := placement.Key(sha256.Sum256(fmt.Append(nil, "demo ", r.Scenario.Seed)))
+	r.cluster, err = cluster.Create(cluster.Config{
+		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Cores: r.AggregatorCores, Pin: r.Pin,
+		Options: folder.Options{
+			Inventory: placement.SyntheticInventory(r.Lines), Collectors: placement.SyntheticCollectors(r.Collectors),
+			Window: r.Window, PerLine: r.PerLine, Key: &key,
+		},
+	})
+	return err
+}
+
+func (r *run) start(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	defer cancel()
+	if err := r.cluster.StartAll(); err != nil {
+		return err
+	}
+	if r.stage, err = r.Scenario.Load(r.cluster.Dir, true); err != nil {
+		return err
+	}
+	fmt.Fprintf(r.Progress, "Starting %d aggregators and %d collectors for %d lines, %d collectors a line. %d collectors lie (%s).\n",
+		len(r.cluster.Aggregators), r.Collectors, r.Lines, r.stage.Epoch.Rule.PerLine, r.stage.Lying.Count(), r.Scenario.Attack)
+	if _, err := r.cluster.Ready(ctx); err != nil {
+		return err
+	}
+	hosted := fleet.Config{
+		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
+		ReconnectEvery: r.ReconnectEvery, LogDir: r.LogDir,
+	}
+	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, cmp.Or(r.CollectorsAProcess, fleet.MaxPerProcess)); err != nil {
+		return err
+	}
+	operator, err := r.cluster.Access(identity.Operator)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(r.Progress, "Console  https://%s/#token=%s\n         (the demo's own authority signs its certificate)\nToken    %[2]s\nFolder   %s\n\n",
+		operator.Addresses[0], operator.Token, r.cluster.Dir)
+	return nil
+}
+
+func (r *run) measure(ctx context.Context) (*Result, error) {
+	access, err := r.cluster.Access(identity.Reader)
+	if err != nil {
+		return nil, err
+	}
+	schedule := r.cluster.Schedule
+	first := watch.NextWindow(schedule, time.Now())
+	killer := newKiller(r.cluster, r.Kill, r.KillEvery, r.Scenario.Seed)
+	watcher, err := watch.New(watch.Config{
+		Client: access, Schedule: schedule, Stage: r.stage, Readers: r.Readers, From: first, Windows: r.Windows,
+		OnWindow: func(row score.Row) {
+			killer.observe(row)
+			if r.OnWindow != nil {
+				r.OnWindow(row)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	before := r.sample()
+	following, done := context.WithCancel(ctx)
+	defer done()
+	group, following := errgroup.WithContext(following)
+	group.Go(func() error { return killer.run(following, first) })
+	group.Go(func() error {
+		defer done()
+		return watcher.Follow(following)
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	after := r.sample()
+	if err := watcher.Compare(ctx); err != nil {
+		return nil, err
+	}
+	return r.result(watcher.Result(), killer.failovers(), before, after), nil
+}

@@ -1,0 +1,155 @@
+package demo
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/sim/chance"
+	"github.com/quorvet/quorvet/internal/sim/cluster"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Kill says which aggregators the demo kills.
+type Kill string
+
+// The choices.
+const (
+	KillNone   Kill = "none"
+	KillLeader Kill = "leader"
+	// KillTwo kills the leader and another, or, every other time, two followers.
+	KillTwo Kill = "two"
+)
+
+// Failovers is the score of the windows in which aggregators were killed.
+type Failovers struct {
+	Kills int `json:"kills"`
+	// BeforeCommit counts the kills that came before the window's commit, by
+	// the latency in its record. LatencyP99 is over those windows' slowest readers.
+	BeforeCommit int     `json:"kills_before_commit"`
+	LatencyP99   float64 `json:"failover_latency_p99_ms"`
+}
+
+// A killer kills aggregators between a window's close and its commit, and
+// starts them again once every reader has the window.
+type killer struct {
+	cluster *cluster.Cluster
+	kill    Kill
+	every   int64
+	key     chance.Key
+
+	kills int
+	hit   []int64 // the windows with a kill before the commit
+
+	mu   sync.Mutex
+	rows map[int64]score.Row
+}
+
+func newKiller(c *cluster.Cluster, kill Kill, every int, seed uint64) *killer {
+	return &killer{cluster: c, kill: kill, every: int64(every), key: chance.Key(seed).Named("kill"), rows: map[int64]score.Row{}}
+}
+
+func (k *killer) observe(row score.Row) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.rows[row.Window] = row
+}
+
+// run strikes in every Nth window, or as soon after as all aggregators serve again.
+func (k *killer) run(ctx context.Context, first int64) error {
+	if k.kill != KillLeader && k.kill != KillTwo {
+		return nil
+	}
+	schedule := k.cluster.Schedule
+	commit := time.Duration(0) // the shortest time from a close to a commit so far
+	for window := first + max(1, k.every-1); ; {
+		if !pace.Sleep(ctx, time.Until(schedule.Close(window))-min(schedule.Window/2, time.Second)) {
+			return nil
+		}
+		if latency := k.commitLatency(ctx, window-1); commit == 0 || 0 < latency && latency < commit {
+			commit = latency
+		}
+		leader, amiss := k.cluster.Leader(ctx)
+		if amiss != nil || time.Now().After(schedule.Close(window)) {
+			window++
+			continue
+		}
+		delay := time.Duration(k.key.At(uint64(window)).Uniform() * float64(commit))
+		if err := k.strike(ctx, window, delay, k.victims(window, leader)); err != nil {
+			return err
+		}
+		window += k.every
+	}
+}
+
+// commitLatency returns the latency in a window's record, or 0 if it is not decided.
+func (k *killer) commitLatency(ctx context.Context, number int64) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, wire.Deadline)
+	defer cancel()
+	window, err := k.cluster.Reader().Window(ctx, number)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(window.LatencyMS) * time.Millisecond
+}
+
+func (k *killer) victims(window int64, leader int) []int {
+	if k.kill == KillLeader {
+		return []int{leader}
+	}
+	count, key := len(k.cluster.Aggregators), k.key.At(uint64(window))
+	step := key.At(0).Below(count - 1)
+	follower := func(step int) int { return (leader + 1 + step%(count-1)) % count }
+	if k.kills%2 == 0 {
+		return []int{leader, follower(step)}
+	}
+	return []int{follower(step), follower(step + 1 + key.At(1).Below(count-2))}
+}
+
+func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, victims []int) error {
+	closed := k.cluster.Schedule.Close(window)
+	if !pace.Sleep(ctx, time.Until(closed)+delay) {
+		return nil
+	}
+	for _, index := range victims {
+		k.cluster.Aggregator(index).Pause() // At once: Kill first reads what the process has used.
+	}
+	struck := time.Since(closed)
+	for _, index := range victims {
+		k.cluster.Aggregator(index).Kill()
+	}
+
+	_ = pace.Until(ctx, func() bool { return k.scored(window) }) // They are started again either way.
+	if k.scored(window) {
+		k.kills++
+		if latency := k.commitLatency(context.WithoutCancel(ctx), window); latency == 0 || latency > struck {
+			k.hit = append(k.hit, window)
+		}
+	}
+	for _, index := range victims {
+		if err := k.cluster.Start(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *killer) scored(window int64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_, ok := k.rows[window]
+	return ok
+}
+
+// failovers must be called after run has returned.
+func (k *killer) failovers() Failovers {
+	latencies := make([]float64, len(k.hit))
+	for i, window := range k.hit {
+		latencies[i] = k.rows[window].LatencyMS
+	}
+	slices.Sort(latencies)
+	return Failovers{Kills: k.kills, BeforeCommit: len(k.hit), LatencyP99: score.Percentile(latencies, 0.99)}
+}

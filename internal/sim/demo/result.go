@@ -1,0 +1,74 @@
+package demo
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/watch"
+)
+
+// Result is what `demo --json` prints.
+type Result struct {
+	watch.Result
+	Failovers
+	// Elections counts the terms that began while windows were being scored.
+	Elections uint64 `json:"elections"`
+	// AggregatorCPU and FleetCPU are core-seconds for each window's length of
+	// the run, over all of their processes.
+	AggregatorCPU float64 `json:"aggregator_cpu_s_per_window"`
+	FleetCPU      float64 `json:"fleet_cpu_s_per_window"`
+	// AggregatorMemory is the most that any one aggregator held, its start included.
+	AggregatorMemory float64 `json:"aggregator_peak_mib"`
+
+	Lines       int               `json:"lines"`
+	Collectors  int               `json:"collectors"`
+	PerLine     int               `json:"per_line"`
+	Aggregators int               `json:"aggregators"`
+	WindowMS    int64             `json:"window_ms"`
+	Scenario    scenario.Scenario `json:"scenario"`
+}
+
+// A sample is the state of the counters at one moment.
+type sample struct {
+	at                 time.Time
+	aggregators, fleet child.Usage
+	term               uint64
+}
+
+func (r *run) sample() sample {
+	s := sample{at: time.Now(), aggregators: r.cluster.Usage(), term: r.cluster.Term()}
+	for _, process := range r.fleet {
+		s.fleet = s.fleet.Plus(process.Usage())
+	}
+	return s
+}
+
+func (r *run) result(scored watch.Result, failovers Failovers, before, after sample) *Result {
+	// Each window costs one burst at its close, so count closes and not time.
+	schedule := r.cluster.Schedule
+	closes := float64(max(1, schedule.LastClosed(after.at)-schedule.LastClosed(before.at)))
+	perWindow := func(from, to child.Usage) float64 { return math.Round((to.CPU-from.CPU).Seconds()/closes*1000) / 1000 }
+	return &Result{
+		Result: scored, Failovers: failovers, Elections: after.term - min(before.term, after.term),
+		AggregatorCPU: perWindow(before.aggregators, after.aggregators), FleetCPU: perWindow(before.fleet, after.fleet),
+		AggregatorMemory: math.Round(float64(after.aggregators.PeakMemory) / (1 << 20)),
+		Lines:            r.Lines, Collectors: r.Collectors, PerLine: r.stage.Epoch.Rule.PerLine,
+		Aggregators: len(r.cluster.Aggregators), WindowMS: schedule.Window.Milliseconds(), Scenario: r.Scenario,
+	}
+}
+
+// Print writes the result for a person to read.
+func (r *Result) Print(out io.Writer) {
+	r.Result.Print(out)
+	if r.Kills > 0 {
+		fmt.Fprintf(out, "Kills         %d, of which %d came before the commit; those windows' p99 was %.0f ms\n", r.Kills, r.BeforeCommit, r.LatencyP99)
+	}
+	if r.AggregatorMemory > 0 {
+		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d elections\n",
+			r.AggregatorCPU, r.AggregatorMemory, r.Elections)
+	}
+}

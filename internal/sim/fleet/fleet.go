@@ -1,0 +1,157 @@
+// Package fleet hosts simulated collectors, honest and lying. Each has its own
+// identity and its own connections, so the aggregators cannot tell a fleet from
+// as many machines.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Config says which collectors to host, and how they behave.
+type Config struct {
+	// Dir is the folder that init made, or a copy with the first aggregator's
+	// folder and those of the hosted collectors.
+	Dir      string
+	Scenario scenario.Scenario
+	Span     Span
+	// ReconnectEvery, if set, drops every connection at once in each Nth window.
+	ReconnectEvery int
+	// LogDir, if set, gets a CSV file of what was sent in each window.
+	LogDir string
+}
+
+// A member is one hosted collector.
+type member struct {
+	id     uint32
+	name   string
+	lies   bool
+	uplink *uplink.Uplink
+	run    func(context.Context) error
+	warm   atomic.Bool // its test, if it runs one, is warm and on time
+}
+
+type fleet struct {
+	Config
+	stage    *scenario.Stage
+	schedule wire.Schedule
+	owners   int // the links that each collector keeps
+	logger   *slog.Logger
+	dialer   dialer
+	sent     *sentLog
+	pollers  *pollers
+	members  []*member
+}
+
+// Run hosts the collectors in this process until ctx ends. It calls ready once
+// all of them are connected and reporting.
+func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) error {
+	f, err := load(config, logger)
+	if err != nil {
+		return err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, m := range f.members {
+		group.Go(func() error { return m.run(groupCtx) })
+	}
+	group.Go(func() error {
+		if err := pace.Until(groupCtx, f.all(f.connected)); err != nil {
+			return err
+		}
+		group.Go(func() error { return f.play(groupCtx) })
+		if err := pace.Until(groupCtx, f.all(func(m *member) bool { return !f.tests(m) || m.warm.Load() })); err != nil {
+			return err
+		}
+		ready()
+		if f.ReconnectEvery > 0 {
+			return f.reconnect(groupCtx)
+		}
+		return nil
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func load(config Config, logger *slog.Logger) (*fleet, error) {
+	stage, err := config.Scenario.Load(config.Dir, config.Scenario.Attack == liar.AllKnowing)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := folder.LoadCluster(folder.AggregatorDir(config.Dir, 0))
+	if err != nil {
+		return nil, err
+	}
+	ids, err := config.Span.of(stage.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	f := &fleet{
+		Config: config, stage: stage, schedule: cluster.Schedule, owners: min(wire.Owners, len(cluster.Aggregators)),
+		logger: logger, pollers: newPollers(stage.World, cluster.Schedule.Window), members: make([]*member, len(ids)),
+	}
+	if f.sent, err = newSentLog(config.LogDir, config.Span); err != nil {
+		return nil, err
+	}
+	return f, inParallel(len(ids), func(i int) (err error) {
+		f.members[i], err = f.enlist(ids[i])
+		return err
+	})
+}
+
+func (f *fleet) enlist(id uint32) (*member, error) {
+	m := &member{id: id, name: f.stage.Epoch.Collectors[id].Name, lies: f.stage.Lying.Has(id)}
+	own, err := folder.LoadCollector(folder.CollectorDir(f.Dir, m.name))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", m.name, err)
+	}
+	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses(), Dial: f.dialer.dial}
+	if len(f.members) == 1 || id%100 == 0 { // Thousands would all log the same outage.
+		link.Logger = f.logger.With("collector", m.name)
+	}
+	if f.tests(m) {
+		return m, f.equip(m, link)
+	}
+	m.uplink = uplink.New(link)
+	m.run = func(ctx context.Context) error {
+		m.uplink.Run(ctx)
+		return nil
+	}
+	return m, nil
+}
+
+// tests reports whether a member runs the real collector and its test.
+func (f *fleet) tests(m *member) bool { return !m.lies && f.Scenario.Source == scenario.Metrics }
+
+func (f *fleet) connected(m *member) bool {
+	return m.uplink.Assignment() != nil && m.uplink.Linked() >= f.owners
+}
+
+// all returns a test of whether something is true of every member.
+func (f *fleet) all(holds func(*member) bool) func() bool {
+	return func() bool { return !slices.ContainsFunc(f.members, func(m *member) bool { return !holds(m) }) }
+}
+
+// inParallel calls do for each number under n, on every core.
+func inParallel(n int, do func(int) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}

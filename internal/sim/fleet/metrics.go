@@ -1,0 +1,189 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector"
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// catchUp is how many windows a collector gets to make up for its warming.
+// After that it counts as ready, and its lateness shows in the score.
+const catchUp = 30
+
+// equip makes a member run the real collector, whose test sees only samples.
+func (f *fleet) equip(m *member, link uplink.Config) error {
+	var (
+		running context.Context
+		fail    context.CancelCauseFunc
+		p       *poller
+		polls   int
+	)
+	c, err := collector.New(collector.Config{
+		Uplink: link, Window: f.schedule.Window, Test: telemetry.Config(),
+		Poll: func(window int64, lines []string, d *detect.Detector) {
+			if p == nil || !slices.Equal(p.names, lines) {
+				fresh := p == nil
+				var err error
+				if p, err = f.pollers.of(lines); err != nil {
+					fail(err)
+					return
+				}
+				if fresh {
+					p.warm(d, window)
+				}
+			}
+			p.feed(d, window)
+			if polls++; polls > catchUp || m.uplink.Now().Before(f.schedule.Close(window+1)) {
+				m.warm.Store(true)
+			}
+		},
+		OnReport: func(report wire.Report) {
+			if err := f.sent.add(m.name, m.uplink.Assignment().For(report.Window).Lines, report); err != nil {
+				fail(err)
+			}
+			due := f.schedule.Close(report.Window).Add(f.stage.World.Delay(report.Window, m.id))
+			pace.Sleep(running, due.Sub(m.uplink.Now()))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	m.uplink = c.Uplink()
+	m.run = func(ctx context.Context) error {
+		running, fail = context.WithCancelCause(ctx)
+		defer fail(nil)
+		if err := c.Run(running); err != nil {
+			return err
+		}
+		return context.Cause(running)
+	}
+	return nil
+}
+
+// pollers holds a poller for each list of lines that the fleet has met.
+type pollers struct {
+	source telemetry.Source
+	world  *world.World
+	truth  recent[world.Faults]
+
+	mu      sync.Mutex
+	byFirst map[string]*poller
+}
+
+func newPollers(w *world.World, window time.Duration) *pollers {
+	return &pollers{
+		source: telemetry.Source{Seed: w.Config().Seed, Window: window, OneMetric: true},
+		world:  w, byFirst: map[string]*poller{},
+	}
+}
+
+func (ps *pollers) of(names []string) (*poller, error) {
+	if len(names) == 0 {
+		return &poller{pollers: ps}, nil
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.byFirst[names[0]]; p != nil && slices.Equal(p.names, names) {
+		return p, nil
+	}
+	lines, err := lineIDs(names)
+	if err != nil {
+		return nil, err
+	}
+	ps.byFirst[names[0]] = &poller{pollers: ps, names: names, lines: lines}
+	return ps.byFirst[names[0]], nil
+}
+
+// A poller measures one committee's lines. Its collectors see the same samples,
+// so they share the cost of making them, and of the history before the start.
+type poller struct {
+	*pollers
+	names []string
+	lines []uint32
+
+	warming sync.Once
+	warmed  *detect.Detector
+	samples recent[[]sample]
+}
+
+// A sample is a telemetry.Sample of the line at a position, packed.
+type sample struct {
+	position, metric int32
+	unixNano         int64
+	value            float64
+}
+
+// warm gives d the baselines of a collector that has been running for a while.
+func (p *poller) warm(d *detect.Detector, first int64) {
+	p.warming.Do(func() {
+		p.warmed = d.Clone()
+		// Another member may start a little earlier, on windows that must still be open.
+		p.source.Warm(p.warmed, p.lines, first-1)
+	})
+	*d = *p.warmed.Clone()
+}
+
+func (p *poller) feed(d *detect.Detector, window int64) {
+	var ids [len(telemetry.Stories)]detect.MetricID
+	for metric, story := range telemetry.Stories {
+		ids[metric], _ = d.Metric(story.Name) // The config names every story.
+	}
+	for _, s := range p.samples.get(window, p.measure) {
+		d.Observe(int(s.position), ids[s.metric], time.Unix(0, s.unixNano), s.value)
+	}
+}
+
+func (p *poller) measure(window int64) []sample {
+	faults := p.truth.get(window, p.world.Faults)
+	samples := make([]sample, 0, 11*len(p.lines))
+	var polled []telemetry.Sample
+	for position, line := range p.lines {
+		polled = p.source.Append(polled[:0], line, window, p.state(line, faults))
+		for _, s := range polled {
+			samples = append(samples, sample{int32(position), int32(s.Metric), s.Time.UnixNano(), s.Value})
+		}
+	}
+	return samples
+}
+
+// state turns the world's truth about a line into a physical fault.
+func (p *poller) state(line uint32, faults world.Faults) telemetry.Fault {
+	switch fault, faulty := faults.Find(line); {
+	case p.world.Off(line):
+		return telemetry.Fault{Kind: telemetry.Silent}
+	case !faulty:
+		return telemetry.Fault{}
+	case fault.Shift >= world.ClearShift:
+		return telemetry.Fault{Kind: telemetry.Obvious[int(line)%len(telemetry.Obvious)]}
+	default:
+		return telemetry.Fault{Kind: telemetry.Fade, Size: float64(fault.Shift)}
+	}
+}
+
+// recent remembers a value for each of the last few windows asked for.
+type recent[T any] struct {
+	mu    sync.Mutex
+	slots [3]struct {
+		window int64
+		value  T
+	}
+}
+
+func (r *recent[T]) get(window int64, compute func(int64) T) T {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slot := &r.slots[window%int64(len(r.slots))]
+	if slot.window != window {
+		slot.window, slot.value = window, compute(window)
+	}
+	return slot.value
+}

@@ -1,0 +1,127 @@
+package fleet
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A bench is the hosted members of one committee that do not run the test.
+type bench struct {
+	duty    *wire.Duty
+	lines   []uint32
+	members []*member
+}
+
+// play makes the reports of the members that do not run the test. It prepares
+// them halfway through each window, when the window before is usually decided,
+// so that a window's latency is the cluster's and not the generator's.
+func (f *fleet) play(ctx context.Context) error {
+	var benches map[*wire.Duty]*bench
+	for number := f.schedule.LastClosed(f.now()) + 1; ; number++ {
+		if !f.sleepUntil(ctx, f.schedule.Close(number).Add(-f.schedule.Window/2)) {
+			return ctx.Err()
+		}
+		var err error
+		if benches, err = f.seat(number, benches); err != nil {
+			return err
+		}
+		if err := f.prepare(number, benches); err != nil {
+			return err
+		}
+		if late := f.now().Sub(f.schedule.Close(number)); late > f.schedule.Window/2 {
+			f.logger.Warn("the fleet prepared a window late, which counts against the cluster", "window", number, "late", late)
+		}
+	}
+}
+
+// now returns the cluster's time.
+func (f *fleet) now() time.Time { return f.members[0].uplink.Now() }
+
+func (f *fleet) sleepUntil(ctx context.Context, t time.Time) bool {
+	return pace.Sleep(ctx, t.Sub(f.now()))
+}
+
+// seat groups the members by their duty in a window. It reuses the line ids of
+// the benches before.
+func (f *fleet) seat(number int64, before map[*wire.Duty]*bench) (map[*wire.Duty]*bench, error) {
+	benches := map[*wire.Duty]*bench{}
+	for _, m := range f.members {
+		duty := m.uplink.Assignment().For(number)
+		if f.tests(m) || len(duty.Lines) == 0 {
+			continue
+		}
+		if benches[duty] == nil {
+			b := &bench{duty: duty}
+			var err error
+			if old := before[duty]; old != nil {
+				b.lines = old.lines
+			} else if b.lines, err = lineIDs(duty.Lines); err != nil {
+				return nil, err
+			}
+			benches[duty] = b
+		}
+		benches[duty].members = append(benches[duty].members, m)
+	}
+	return benches, nil
+}
+
+func lineIDs(names []string) (ids []uint32, err error) {
+	ids = make([]uint32, len(names))
+	for i, name := range names {
+		if ids[i], err = scenario.LineID(name); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
+	if len(benches) == 0 {
+		return nil
+	}
+	window := f.stage.World.Window(number, f.stage.Rule.Cut())
+	all := slices.Collect(maps.Values(benches))
+	return inParallel(len(all), func(i int) error {
+		b := all[i]
+		committee := window.Committee(b.lines)
+		for _, m := range b.members {
+			move := f.move(committee, m)
+			if move.Report == nil {
+				continue
+			}
+			report := wire.Report{Epoch: b.duty.Epoch, Window: number, Report: *move.Report}
+			if err := f.sent.add(m.name, b.duty.Lines, report); err != nil {
+				return err
+			}
+			due := f.schedule.Close(number).Add(move.Delay)
+			time.AfterFunc(due.Sub(m.uplink.Now()), func() { m.send(report, move) })
+		}
+		return nil
+	})
+}
+
+func (f *fleet) move(committee *world.Committee, m *member) liar.Move {
+	if m.lies {
+		return f.stage.Gang.Play(committee, m.id)
+	}
+	return liar.Move{Report: committee.Honest(m.id), Delay: f.stage.World.Delay(committee.Window.Number, m.id)}
+}
+
+func (m *member) send(report wire.Report, move liar.Move) {
+	if move.Other == nil {
+		m.uplink.Send(report)
+		return
+	}
+	for rank := range wire.Owners {
+		m.uplink.SendTo(rank, report)
+		report.Report = *move.Other
+	}
+}

@@ -1,0 +1,179 @@
+// Package scenario holds the choices that a simulated fleet and its scorer must
+// agree on. Given the same ones and the same cluster, they agree on the truth
+// and on who lies, without talking to each other.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Where honest collectors get their p-values.
+const (
+	Metrics = "metrics"  // from the collector's own test, on synthetic samples
+	PValues = "p-values" // straight from the world's noise
+)
+
+// A Scenario is also a set of command-line flags.
+type Scenario struct {
+	Seed       uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
+	Source     string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
+	Liars      float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
+	Attack     liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, all-knowing, none, or mixed (the default)."`
+	Takeover   string      `json:"takeover" default:"random" enum:"random,hosts,minority" help:"Who lies: a random share, whole hosts, or the largest minority of every committee whatever --liars says."`
+	Noise      world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
+	Rho        float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
+	Faults     float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
+	Off        float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
+	StormEvery int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
+	StormShare float64     `json:"storm_share" default:"0.2" placeholder:"SHARE" help:"Share of the lines that fault at once in a storm (default: ${default})."`
+	Stragglers float64     `json:"stragglers" placeholder:"SHARE" help:"Share of honest reports that are over 0.8 s late, with a heavy tail."`
+}
+
+// Default returns the scenario that no flags give.
+func Default() Scenario {
+	var s Scenario
+	if err := kong.ApplyDefaults(&s); err != nil {
+		panic(err) // The tags above are wrong.
+	}
+	return s
+}
+
+// Flags returns the arguments that give another process the same scenario.
+func (s Scenario) Flags() []string {
+	return strings.Fields(fmt.Sprintf(
+		"--seed=%d --source=%s --liars=%g --attack=%s --takeover=%s --noise=%s --rho=%g --faults=%g"+
+			" --off=%g --storm-every=%d --storm-share=%g --stragglers=%g",
+		s.Seed, s.Source, s.Liars, s.Attack, s.Takeover, s.Noise, s.Rho, s.Faults,
+		s.Off, s.StormEvery, s.StormShare, s.Stragglers))
+}
+
+// World checks the scenario, and builds its world of so many lines.
+func (s Scenario) World(lines int) (*world.World, error) {
+	if _, err := liar.ParseAttack(string(s.Attack)); err != nil {
+		return nil, err
+	}
+	if !(s.Liars >= 0 && s.Liars <= 1) {
+		return nil, fmt.Errorf("the share of liars must be from 0 to 1, not %g", s.Liars)
+	}
+	config := world.Default(s.Seed, lines)
+	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers
+	config.StormEvery, config.StormShare = s.StormEvery, s.StormShare
+	if s.Faults != -1 {
+		config.Faults = s.Faults
+	}
+	return world.New(config)
+}
+
+// A Stage is a scenario applied to one cluster.
+type Stage struct {
+	Scenario
+	// Epoch is the cluster's first. It may lack its lines: see Load.
+	Epoch *placement.Epoch
+	Rule  *evidence.Rule
+	World *world.World
+	// Lying says who lies, and Gang how.
+	Lying liar.Set
+	Gang  liar.Gang
+}
+
+// Load sets a scenario on the cluster that init made in dir. Unless withLines
+// is set, it reads only who sits where, which is much cheaper.
+func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
+	epoch, err := readEpoch(dir, withLines)
+	if err != nil {
+		return nil, fmt.Errorf("reading the committees from the first aggregator's folder: %w", err)
+	}
+	rule, err := evidence.NewRule(epoch.Rule)
+	if err != nil {
+		return nil, err
+	}
+	w, err := s.World(epoch.Rule.Lines)
+	if err != nil {
+		return nil, err
+	}
+	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w}
+	stage.Lying = stage.takeOver()
+	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}
+	if withLines {
+		stage.Gang.Oracle = &liar.Oracle{Rule: rule, Liars: stage.Lying, Members: stage.Members()}
+		for _, committee := range epoch.Committees {
+			stage.Gang.Oracle.Lines = append(stage.Gang.Oracle.Lines, committee.Lines)
+		}
+	}
+	return stage, nil
+}
+
+func readEpoch(dir string, withLines bool) (*placement.Epoch, error) {
+	first, err := folder.LoadAggregator(folder.AggregatorDir(dir, 0))
+	if err != nil {
+		return nil, err
+	}
+	if withLines {
+		return first.FirstEpoch()
+	}
+	file, err := os.Open(first.FirstEpochPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return placement.ReadSeating(file)
+}
+
+func (s *Stage) takeOver() liar.Set {
+	collectors := s.Epoch.Collectors
+	switch {
+	case s.Attack == liar.None:
+		return nil
+	case s.Takeover == "minority":
+		return liar.Minority(s.Seed, len(collectors), s.Members())
+	case s.Takeover == "hosts":
+		hosts := make([]string, len(collectors))
+		for id, collector := range collectors {
+			hosts[id] = collector.Host
+		}
+		return liar.ByHost(s.Seed, hosts, s.Liars)
+	}
+	return liar.Random(s.Seed, len(collectors), s.Liars)
+}
+
+// Members returns the collector ids of each committee.
+func (s *Stage) Members() [][]uint32 {
+	members := make([][]uint32, len(s.Epoch.Committees))
+	for i, committee := range s.Epoch.Committees {
+		members[i] = committee.Members
+	}
+	return members
+}
+
+// Captured counts the committees in which half or more lie. The guarantee does not cover them.
+func (s *Stage) Captured() int {
+	captured := 0
+	for _, members := range s.Members() {
+		if 2*len(s.Lying.Honest(members)) <= len(members) {
+			captured++
+		}
+	}
+	return captured
+}
+
+// LineID returns the number in a synthetic line's name.
+func LineID(name string) (uint32, error) {
+	digits, ok := strings.CutPrefix(name, "line-")
+	id, err := strconv.ParseUint(digits, 10, 32)
+	if !ok || err != nil {
+		return 0, fmt.Errorf("line %q is not synthetic: make the cluster with init --lines N", name)
+	}
+	return uint32(id), nil
+}
