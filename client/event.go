@@ -75,7 +75,10 @@ func (c *Client) events(ctx context.Context, after uint64, wait time.Duration) i
 					return
 				}
 			}
-			if !following && len(page.Items) == 0 {
+			if len(page.Items) == 0 { // Any that were there have expired.
+				last = max(last, page.Last)
+			}
+			if !following && last >= page.Last {
 				return
 			}
 		}

@@ -44,18 +44,24 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 			return found, err
 		}
 	}
+	if found.Last, err = s.Store.LastEvent(); err != nil {
+		return found, err
+	}
 	events, err := s.Store.Events(after, limit)
 	if err != nil {
 		return found, err
 	}
-	if after > 0 && len(events) > 0 && events[0].Seq != after+1 {
-		gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, events[0].Seq-1)
-		gone.Next = int64(events[0].Seq)
+	first := found.Last + 1
+	if len(events) > 0 {
+		first, found.Last = events[0].Seq, max(found.Last, events[len(events)-1].Seq)
+	}
+	if after > 0 && first > after+1 {
+		gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, first-1)
+		gone.Next = int64(first)
 		return found, gone
 	}
 	found.Items = convert(events, publicEvent)
-	found.Last, err = s.Store.LastEvent()
-	return found, err
+	return found, nil
 }
 
 func publicEvent(e incident.Event) client.Event {
@@ -83,6 +89,9 @@ func (e *eventStream) send(w http.ResponseWriter) {
 			text, _ := json.Marshal(event) // It came from JSON.
 			fmt.Fprintf(w, "id: %d\ndata: %s\n\n", event.Seq, text)
 			e.after = event.Seq
+		}
+		if len(e.page.Items) == 0 { // Any that were there have expired.
+			e.after = max(e.after, e.page.Last)
 		}
 		if http.NewResponseController(w).Flush() != nil || e.server.unrevoked(e.call) != nil {
 			return

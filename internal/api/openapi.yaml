@@ -1,1 +1,786 @@
 openapi: 3.0.3
+info:
+  title: Quorvet
+  version: "1"
+  description: |
+    Served by every aggregator. A 503 means "ask another": nothing was changed.
+    A 504 means that a change may or may not have been committed.
+    A list gives `next` while more follows; pass it back as `cursor`.
+  license: {name: Apache-2.0}
+security: [{token: []}]
+tags:
+  - {name: reader, description: Needs a reader's or an operator's token.}
+  - {name: operator, description: Needs an operator's token.}
+  - {name: collector, description: "Needs a collector's TLS certificate, and no token."}
+  - {name: public, description: Needs nothing.}
+
+paths:
+  /v1/windows/latest:
+    get:
+      operationId: latestWindow
+      tags: [reader]
+      summary: The last decided window. It never goes backwards.
+      parameters:
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Window'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}:
+    get:
+      operationId: window
+      tags: [reader]
+      summary: One window, the same bytes from every replica.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Window'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/blind:
+    get:
+      operationId: blindLines
+      tags: [reader]
+      summary: A window's blind lines.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BlindLines'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/alerts:
+    get:
+      operationId: searchAlerts
+      tags: [reader]
+      summary: A window's alerts, a page at a time.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, in any case."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/AlertPage'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows:
+    get:
+      operationId: summaries
+      tags: [reader]
+      summary: Windows without their alerts, newest first.
+      parameters:
+        - {$ref: '#/components/parameters/from'}
+        - {$ref: '#/components/parameters/to'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SummaryPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/chain:
+    get:
+      operationId: walkChain
+      tags: [reader]
+      summary: Check this replica's own records. It may stop before `through`.
+      parameters:
+        - {name: from, in: query, schema: {type: integer, format: int64}, description: "The first window."}
+        - {name: through, in: query, schema: {type: integer, format: int64}, description: "The last window."}
+        - {name: contents, in: query, schema: {type: boolean}, description: "Recompute each digest too."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChainSpan'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents:
+    get:
+      operationId: incidents
+      tags: [reader]
+      summary: Incidents, newest first. With `from` or `to`, those that were live in that time.
+      parameters:
+        - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
+        - {name: kind, in: query, schema: {type: string, enum: [fault, blind, outage]}, description: "What opened it."}
+        - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
+        - {name: search, in: query, schema: {type: string}, description: "An id, a line's name, or part of a title, place or note."}
+        - {name: line, in: query, schema: {type: string}, description: "A line that it has ever affected."}
+        - {$ref: '#/components/parameters/from'}
+        - {$ref: '#/components/parameters/to'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/IncidentPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}:
+    get:
+      operationId: incident
+      tags: [reader]
+      summary: One incident.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/lines:
+    get:
+      operationId: incidentLines
+      tags: [reader]
+      summary: Every line that it has affected.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/IncidentLinePage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/events:
+    get:
+      operationId: incidentEvents
+      tags: [reader]
+      summary: Its history, newest first.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/EventPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/evidence:
+    get:
+      operationId: incidentEvidence
+      tags: [reader]
+      summary: What the collectors said of its strongest lines as it opened.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/EvidencePage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/acknowledge:
+    post:
+      operationId: acknowledge
+      tags: [operator]
+      summary: Take an incident. The first acknowledgement stands.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/notes:
+    post:
+      operationId: addNote
+      tags: [operator]
+      summary: Add a note.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [text], properties: {text: {type: string, maxLength: 4096}}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/events:
+    get:
+      operationId: events
+      tags: [reader]
+      summary: Events, oldest first. A caller that accepts text/event-stream gets a stream.
+      parameters:
+        - {name: after, in: query, schema: {type: integer, format: int64}, description: "The last seq seen. By default, begin with the oldest kept."}
+        - {name: Last-Event-ID, in: header, schema: {type: integer, format: int64}, description: Overrides after.}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/wait'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/EventRun'}}, text/event-stream: {schema: {type: string}}}
+        '410': {description: "Events after that one have expired.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/silences:
+    get:
+      operationId: silences
+      tags: [reader]
+      summary: Pending and active silences, newest first.
+      parameters:
+        - {name: all, in: query, schema: {type: boolean}, description: "Include those that are over."}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SilencePage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: addSilence
+      tags: [operator]
+      summary: Start or schedule a silence.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SilenceRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Silence'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/silences/{id}/lift:
+    post:
+      operationId: liftSilence
+      tags: [operator]
+      summary: End a silence early.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Silence'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/history:
+    get:
+      operationId: history
+      tags: [reader]
+      summary: When a line was alerting or blind, newest first. A page may be empty and still have `next`.
+      parameters:
+        - {$ref: '#/components/parameters/line'}
+        - {$ref: '#/components/parameters/from'}
+        - {$ref: '#/components/parameters/to'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/History'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/evidence:
+    get:
+      operationId: evidence
+      tags: [reader]
+      summary: What each of a line's collectors said in a window.
+      parameters:
+        - {$ref: '#/components/parameters/line'}
+        - {$ref: '#/components/parameters/stale'}
+        - {name: window, in: query, schema: {type: integer, format: int64}, description: "By default, the latest."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Evidence'}}}
+        '410': {description: "The reports are no longer held.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/suspects:
+    get:
+      operationId: suspects
+      tags: [operator]
+      summary: The collectors that depart from their committees, worst first.
+      parameters:
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SuspectPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/quarantine:
+    get:
+      operationId: quarantined
+      tags: [operator]
+      summary: The collectors in quarantine.
+      parameters:
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/QuarantinedPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: quarantine
+      tags: [operator]
+      summary: Make collectors' reports count as missing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/QuarantineRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/QuarantineResult'}}}
+        '409': {description: "It would blind more lines than accept_blind_lines.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/release:
+    post:
+      operationId: release
+      tags: [operator]
+      summary: End the quarantine of collectors.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [collectors], properties: {collectors: {type: array, items: {type: string}}}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/QuarantineResult'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/status:
+    get:
+      operationId: status
+      tags: [reader]
+      summary: This aggregator's view of the cluster. It answers while recovering too.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/me:
+    get:
+      operationId: me
+      tags: [reader]
+      summary: The token's name and role.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identity'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/vouch:
+    post:
+      operationId: vouch
+      tags: [operator]
+      summary: Declare that this recovering aggregator's disk is not an old copy.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/openapi.yaml:
+    get:
+      operationId: openAPI
+      tags: [public]
+      summary: This file.
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/yaml: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/assignment:
+    get:
+      operationId: assignment
+      tags: [collector]
+      summary: The caller's lines, and where to report.
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Assignment'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/reports:
+    post:
+      operationId: report
+      tags: [collector]
+      summary: Report on one window. The first report stands.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Report'}}}
+      responses:
+        '202':
+          description: Taken
+          content: {application/json: {schema: {type: object, properties: {window: {type: integer, format: int64}, decided: {type: integer, format: int64}}}}}
+        '409': {description: "The window is decided, too old, or already reported otherwise.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '413': {description: "Larger than any report on the caller's lines.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '422': {description: "A bad p-value, a line that is not the caller's, or an old epoch.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '425': {description: "The window or the epoch has not started here. Send it again.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '429': {description: "Over the caller's allowance. Send it again.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Refusal: {description: The reason., content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+  parameters:
+    number: {name: number, in: path, required: true, schema: {type: integer, format: int64}, description: "The window's start in Unix milliseconds, divided by its length."}
+    id: {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+    line: {name: line, in: query, required: true, schema: {type: string}, description: "The line's name."}
+    wait: {name: wait, in: query, schema: {type: string}, description: "How long to wait for it, such as 20s; 60s at most."}
+    cursor: {name: cursor, in: query, schema: {type: string}, description: "The next of the page before."}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}, description: "The most items on a page."}
+    from: {name: from, in: query, schema: {type: string, format: date-time}, description: "The start of a period."}
+    to: {name: to, in: query, schema: {type: string, format: date-time}, description: "The end of a period, not included."}
+    stale: {name: stale, in: query, schema: {type: boolean}, description: "Answer even if this replica cannot reach a majority, and so may be behind."}
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        next: {type: integer, format: int64, description: "With 410, the first later window or event that exists."}
+        blind_lines: {type: integer, format: int64, description: "With 409, the lines that a quarantine would blind."}
+    Summary:
+      type: object
+      required: [window, start, end, status, epoch, alert_count, blind_lines, degraded_lines, latency_ms, previous, digest]
+      properties:
+        window: {type: integer, format: int64}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        status: {type: string, enum: [published, deferred]}
+        epoch: {type: integer, format: int64}
+        alert_count: {type: integer, format: int64}
+        blind_lines: {type: integer, format: int64, description: "Lines with fewer verdicts than an alert needs."}
+        degraded_lines: {type: integer, format: int64, description: "Lines that lack a third or more of their verdicts."}
+        latency_ms: {type: integer, format: int64, description: "From the window's close to the commit of its alerts."}
+        previous: {type: string}
+        digest: {type: string}
+    SummaryPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Summary'}}
+        next: {type: string}
+    Window:
+      allOf:
+        - {$ref: '#/components/schemas/Summary'}
+        - {type: object, required: [alerts], properties: {alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}}}
+    Alert:
+      type: object
+      required: [line, e]
+      properties:
+        line: {type: string}
+        e: {type: integer, format: int64, description: "The merged e-value, rounded down."}
+    AlertPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+        next: {type: string}
+    BlindLines:
+      type: object
+      required: [window, all, lines]
+      properties:
+        window: {type: integer, format: int64}
+        all: {type: boolean, description: "The lines are the whole inventory."}
+        lines: {type: array, items: {type: string}}
+    ChainSpan:
+      type: object
+      required: [from, through, windows]
+      properties:
+        from: {type: integer, format: int64}
+        through: {type: integer, format: int64}
+        windows: {type: integer, format: int64}
+        previous: {type: string}
+        digest: {type: string}
+        fold: {type: string, description: "A hash of the summaries walked."}
+        problems: {type: array, items: {type: object, properties: {window: {type: integer, format: int64}, problem: {type: string}}}}
+    Place:
+      type: object
+      description: A part of the topology. A member that is left out stands for any.
+      properties:
+        region: {type: string}
+        node: {type: string}
+        port: {type: string}
+        line: {type: string}
+    Stamp:
+      type: object
+      required: [by, at]
+      properties:
+        by: {type: string}
+        at: {type: string, format: date-time}
+    Note:
+      type: object
+      required: [by, at, text]
+      properties:
+        by: {type: string}
+        at: {type: string, format: date-time}
+        text: {type: string}
+    Incident:
+      type: object
+      required: [id, title, kind, state, severity, level, place, lines, blind_lines, peak_lines, window, opened, updated, flapping, flaps]
+      properties:
+        id: {type: integer, format: int64}
+        title: {type: string}
+        kind: {type: string, enum: [fault, blind, outage]}
+        state: {type: string, enum: [open, recovering, resolved, merged]}
+        severity: {type: string, enum: [warning, critical]}
+        level: {type: string, enum: [line, port, node, region, network]}
+        place: {$ref: '#/components/schemas/Place'}
+        lines: {type: integer, format: int64, description: "Affected now."}
+        blind_lines: {type: integer, format: int64, description: "Those of lines that have no verdict."}
+        peak_lines: {type: integer, format: int64}
+        window: {type: integer, format: int64, description: "The window that opened it."}
+        opened: {type: string, format: date-time}
+        updated: {type: string, format: date-time}
+        ended: {type: string, format: date-time}
+        flapping: {type: boolean}
+        flaps: {type: integer, format: int64}
+        merged_into: {type: integer, format: int64}
+        acknowledged: {$ref: '#/components/schemas/Stamp'}
+        notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
+        silenced_by: {type: integer, format: int64, description: "A silence in force."}
+    IncidentPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Incident'}}
+        next: {type: string}
+    IncidentLine:
+      type: object
+      required: [line, affected]
+      properties:
+        line: {type: string}
+        affected: {type: boolean}
+    IncidentLinePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/IncidentLine'}}
+        next: {type: string}
+    Event:
+      type: object
+      required: [seq, type, at, text]
+      properties:
+        seq: {type: integer, format: int64, description: "From 1, without gaps, the same on every replica."}
+        type: {type: string, enum: [opened, grew, escalated, recovering, relapsed, flapping, resolved, merged, acknowledged, noted, silenced, unsilenced]}
+        at: {type: string, format: date-time}
+        window: {type: integer, format: int64}
+        incident: {type: integer, format: int64}
+        silence: {type: integer, format: int64}
+        lines: {type: integer, format: int64}
+        by: {type: string}
+        severity: {type: string}
+        text: {type: string}
+    EventPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        next: {type: string}
+    EventRun:
+      type: object
+      required: [items, last]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        last: {type: integer, format: int64, description: "The newest seq."}
+    Silence:
+      type: object
+      required: [id, state, place, from, until, reason, created]
+      properties:
+        id: {type: integer, format: int64}
+        state: {type: string, enum: [pending, active, expired, lifted]}
+        place: {$ref: '#/components/schemas/Place'}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        reason: {type: string}
+        created: {$ref: '#/components/schemas/Stamp'}
+        lifted: {$ref: '#/components/schemas/Stamp'}
+    SilencePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Silence'}}
+        next: {type: string}
+    SilenceRequest:
+      type: object
+      description: Give place or everything, and until or seconds. By default it starts now.
+      required: [reason]
+      properties:
+        place: {$ref: '#/components/schemas/Place'}
+        everything: {type: boolean}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        seconds: {type: integer, format: int64}
+        reason: {type: string}
+    Spell:
+      type: object
+      required: [state, from_window, through_window, start, end]
+      properties:
+        state: {type: string, enum: [alert, blind]}
+        from_window: {type: integer, format: int64}
+        through_window: {type: integer, format: int64}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        peak_e: {type: integer, format: int64}
+    History:
+      type: object
+      required: [place, retired, from_window, through_window, items]
+      properties:
+        place: {$ref: '#/components/schemas/Place'}
+        retired: {type: boolean}
+        from_window: {type: integer, format: int64}
+        through_window: {type: integer, format: int64}
+        items: {type: array, items: {$ref: '#/components/schemas/Spell'}}
+        next: {type: string}
+    Testimony:
+      type: object
+      required: [verdict]
+      properties:
+        collector: {type: string, description: "For operators only."}
+        verdict: {type: string, enum: [outlier, normal, no_data, missing, quarantined]}
+        p: {type: number}
+    Evidence:
+      type: object
+      required: [line, window, testimonies]
+      properties:
+        line: {type: string}
+        window: {type: integer, format: int64}
+        testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}}
+    EvidencePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
+        next: {type: string}
+    Suspect:
+      type: object
+      required: [collector, committee, behaviour, stance, score, windows, lines, last_window, committee_suspects, committee_seats, near_half, quarantined]
+      properties:
+        collector: {type: string}
+        committee: {type: integer, format: int64}
+        behaviour: {type: string, enum: [flooding, hiding, withholding]}
+        stance: {type: string, enum: [silent, contradicting]}
+        score: {type: number, description: "The share of recent windows in which it departed."}
+        windows: {type: integer, format: int64}
+        lines: {type: integer, format: int64}
+        last_window: {type: integer, format: int64}
+        committee_suspects: {type: integer, format: int64}
+        committee_seats: {type: integer, format: int64}
+        near_half: {type: boolean}
+        quarantined: {type: boolean}
+    SuspectPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Suspect'}}
+        next: {type: string}
+    Quarantined:
+      type: object
+      required: [collector, by, at]
+      properties:
+        collector: {type: string}
+        by: {type: string}
+        at: {type: string, format: date-time}
+        reason: {type: string}
+    QuarantinedPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Quarantined'}}
+        next: {type: string}
+    QuarantineRequest:
+      type: object
+      required: [collectors]
+      properties:
+        collectors: {type: array, items: {type: string}}
+        reason: {type: string}
+        accept_blind_lines: {type: integer, format: int64}
+    QuarantineResult:
+      type: object
+      required: [quarantined, blind_lines]
+      properties:
+        quarantined: {type: integer, format: int64}
+        blind_lines: {type: integer, format: int64}
+    Status:
+      type: object
+      required: [cluster, self, leader, term, time, window_ms, lag_ms, first_window, last_window, epoch, lines, committees, per_line, collectors, collectors_heard, quarantined, capture_probability, compromised, aggregators]
+      properties:
+        cluster: {type: string}
+        self: {type: integer, format: int64}
+        leader: {type: integer, format: int64, description: "-1 while there is none."}
+        term: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        window_ms: {type: integer, format: int64}
+        lag_ms: {type: integer, format: int64}
+        first_window: {type: integer, format: int64}
+        last_window: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        lines: {type: integer, format: int64}
+        committees: {type: integer, format: int64}
+        per_line: {type: integer, format: int64}
+        collectors: {type: integer, format: int64}
+        collectors_heard: {type: integer, format: int64}
+        quarantined: {type: integer, format: int64}
+        capture_probability: {type: number, description: "The chance that some committee has a lying majority."}
+        compromised: {type: number, description: "The share of liars that it assumes."}
+        aggregators: {type: array, items: {$ref: '#/components/schemas/Aggregator'}}
+        warnings: {type: array, items: {type: string}}
+    Aggregator:
+      type: object
+      required: [index, address, voter, reachable, serving, phase, applied, last_window, links, clock_offset_ms]
+      properties:
+        index: {type: integer, format: int64}
+        address: {type: string}
+        voter: {type: boolean}
+        reachable: {type: boolean}
+        serving: {type: boolean}
+        phase: {type: string}
+        waiting_for: {type: array, items: {type: integer, format: int64}, description: "The voters that its recovery waits for."}
+        applied: {type: integer, format: int64}
+        last_window: {type: integer, format: int64}
+        links: {type: integer, format: int64}
+        clock_offset_ms: {type: integer, format: int64}
+        version: {type: string}
+    Identity:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [reader, operator]}
+    Duty:
+      type: object
+      required: [epoch, cut, lines, aggregators]
+      properties:
+        epoch: {type: integer, format: int64}
+        first_window: {type: integer, format: int64}
+        cut: {type: number, description: "The largest p-value worth reporting."}
+        lines: {type: array, items: {type: string}}
+        aggregators: {type: array, items: {type: string}, description: "Report to the first three that answer."}
+    Assignment:
+      allOf:
+        - {$ref: '#/components/schemas/Duty'}
+        - type: object
+          properties:
+            window_ms: {type: integer, format: int64}
+            lag_ms: {type: integer, format: int64}
+            decided: {type: integer, format: int64}
+            revision: {type: integer, format: int64}
+            next: {$ref: '#/components/schemas/Duty'}
+    Report:
+      type: object
+      description: An assigned line in neither list was tested, and its p was above the cut.
+      required: [epoch, window]
+      properties:
+        epoch: {type: integer, format: int64}
+        window: {type: integer, format: int64}
+        p: {type: object, additionalProperties: {type: number, minimum: 0, maximum: 1}}
+        no_data: {type: array, items: {type: string}}
