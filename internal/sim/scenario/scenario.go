@@ -25,6 +25,10 @@ const (
 	PValues = "p-values" // straight from the world's noise
 )
 
+// BriefWithMetrics is the fewest windows that a fault lasts in synthetic
+// metrics. The collector's test takes shorter blips for noise if they are common.
+const BriefWithMetrics = 3
+
 // A Scenario is also a set of command-line flags.
 type Scenario struct {
 	Seed       uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
@@ -70,6 +74,9 @@ func (s Scenario) World(lines int) (*world.World, error) {
 	config := world.Default(s.Seed, lines)
 	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers
 	config.StormEvery, config.StormShare = s.StormEvery, s.StormShare
+	if s.Source == Metrics {
+		config.Brief = BriefWithMetrics
+	}
 	if s.Faults != -1 {
 		config.Faults = s.Faults
 	}

@@ -56,11 +56,12 @@ func (w *World) Episodes(window int64) []Episode {
 	return slices.DeleteFunc(w.cycle(cycle), func(e Episode) bool { return window < e.Start || window >= e.End })
 }
 
-// cycle draws all the episodes of a cycle. Half of them last one window.
+// cycle draws all the episodes of a cycle.
 func (w *World) cycle(cycle int64) []Episode {
 	spell := w.config.Spell
 	busy := spell - spell/10
-	meanLength := 0.5 + 0.25*float64(busy+1)
+	brief := w.config.Brief
+	meanLength := float64(brief) + float64(busy-brief)/4
 	key := w.key.Named("episodes").At(uint64(cycle))
 	lineWindows := w.config.Faults * float64(spell) * (0.5 + key.Uniform())
 
@@ -72,9 +73,9 @@ func (w *World) cycle(cycle int64) []Episode {
 		groups := (w.config.Lines + scope.lines - 1) / scope.lines
 		rate := lineWindows * scope.share / meanLength / float64(groups*scope.lines)
 		for group, draw := range key.At(uint64(scope.lines)).Sample(groups, rate) {
-			length := 1
+			length := brief
 			if draw.At(0).Below(2) == 0 {
-				length += draw.At(1).Below(busy)
+				length += draw.At(1).Below(busy - brief + 1)
 			}
 			start := cycle*int64(spell) + int64(draw.At(2).Below(busy-length+1))
 			first := group * scope.lines

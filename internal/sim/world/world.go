@@ -51,6 +51,8 @@ type Config struct {
 	// Spell is the length of a cycle, in windows. No fault outlasts its cycle,
 	// and the last tenth of each cycle has none.
 	Spell int
+	// Brief is the length of the shortest faults, in windows. Half of all are that short.
+	Brief int
 	// In each window whose number StormEvery divides, StormShare of all lines
 	// have a clear fault. Zero means no storms.
 	StormEvery int
@@ -68,7 +70,7 @@ type Config struct {
 // of them, more in a small world, and a correlation of 0.9 within each line.
 func Default(seed uint64, lines int) Config {
 	return Config{
-		Seed: seed, Lines: lines, Noise: WithinLine, Rho: 0.9, Spell: 20,
+		Seed: seed, Lines: lines, Noise: WithinLine, Rho: 0.9, Spell: 20, Brief: 1,
 		Faults: max(float64(lines)/1000, min(30, float64(lines)/50)),
 	}
 }
@@ -116,8 +118,8 @@ func (c Config) check() error {
 		return errors.New("a world needs at least one line")
 	case !(c.Faults >= 0 && c.Faults <= float64(c.Lines)):
 		return fmt.Errorf("the number of faults must be from 0 to the %d lines, not %g", c.Lines, c.Faults)
-	case c.Spell < 1 || c.StormEvery < 0:
-		return errors.New("cycles of faults and storms need a positive length")
+	case c.Brief < 1 || c.Spell-c.Spell/10 < c.Brief || c.StormEvery < 0:
+		return errors.New("faults, their cycles and those of storms need positive lengths, and a fault must fit in its cycle")
 	}
 	return nil
 }
