@@ -17,7 +17,7 @@ const (
 
 	// focusShare of the rest goes to windows in which about focusFaults of the
 	// lines are faulty.
-	focusShare  = 0.45
+	focusShare  = 0.5
 	focusFaults = 0.001
 
 	defaultSlack    = 4
@@ -61,7 +61,7 @@ func (p Params) FocusedBands(focus float64) []Band {
 	cut := alpha * min(max(1/lines, 0.02), 0.2)
 	return []Band{
 		NewBand(cut, 0.03*alpha/diluted, rest*(1-focus)),
-		NewBand(0.44*focus*rest*plain, 0.34*focus*rest*plain, rest*focus),
+		NewBand(0.3*focus*rest*plain, 0.1*focus*rest*plain, rest*focus),
 		NewBand(clearShare/(clearPerLine*diluted), 1e-12, clearShare),
 	}
 }

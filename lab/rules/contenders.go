@@ -38,7 +38,8 @@ func contenders(lines int) []contender {
 	closed.Slack, closed.Discount = shipped.Slack, shipped.Discount
 
 	// Dividing all e-values by one uniform draw keeps e-BH's bound, if no liar
-	// knows the draw. The same reports then give different alerts each time.
+	// knows the draw. All-knowing liars do. The same reports would also give
+	// different alerts each time.
 	random := fromParams("focused, randomised e-BH", unclosed(shipped))
 	random.proof = secretDice
 	random.admit = func(ties []evidence.Tie, luck float64) int { return stepUp(lines, alpha/luck)(ties, 0) }
