@@ -23,6 +23,7 @@ type Config struct {
 	ID      uint64
 	// Members are the first members of a new cluster. For a replica with an
 	// empty disk they are the seeds that it asks for the current members.
+	// A joiner lists itself too, so that it can be answered before it is added.
 	Members []Member
 	// TokenPath names the one-use file that lets an empty disk found a
 	// cluster. Open removes it. It is not looked up through FS.
@@ -60,7 +61,7 @@ type Status struct {
 
 var (
 	// ErrNotLeader says that nothing was proposed, because this replica does not lead.
-	ErrNotLeader = errors.New("this replica is not the leader")
+	ErrNotLeader = core.ErrNotLeader
 	// ErrInDoubt says that leadership ended first: the proposal may yet commit, or never.
 	ErrInDoubt = errors.New("leadership was lost before the outcome was known")
 	// ErrRecovering says that the replica has not caught up since it started.

@@ -3,24 +3,94 @@ package ledger
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/ledger/core"
+	"github.com/quorvet/quorvet/internal/ledger/mesh"
 )
 
-// Ledger is one replica of the log.
-type Ledger struct{}
+// Ledger is one member's copy of the log. It is safe for concurrent use.
+type Ledger struct {
+	cfg    Config
+	folder *folder
+	mesh   *mesh.Mesh
+	// replica is replaced when a damaged store is rebuilt.
+	replica  atomic.Pointer[replica]
+	standing atomic.Pointer[standing]
+}
 
-func Open(Config) (*Ledger, error)                                { return nil, errors.ErrUnsupported }
-func Restore(string, io.Reader, RestoreOptions) error             { return errors.ErrUnsupported }
-func (*Ledger) Run(context.Context) error                         { return errors.ErrUnsupported }
-func (*Ledger) Serve(conn net.Conn, from uint64)                  {}
-func (*Ledger) Propose(context.Context, []byte) ([]byte, error)   { return nil, errors.ErrUnsupported }
-func (*Ledger) Barrier(context.Context) error                     { return errors.ErrUnsupported }
-func (*Ledger) Lead(context.Context) (context.Context, error)     { return nil, errors.ErrUnsupported }
-func (*Ledger) Status() Status                                    { return Status{} }
-func (*Ledger) Read(func(Reader) error) error                     { return errors.ErrUnsupported }
-func (*Ledger) Vouch() error                                      { return errors.ErrUnsupported }
-func (*Ledger) AddMember(context.Context, Member) error           { return errors.ErrUnsupported }
-func (*Ledger) RemoveMember(ctx context.Context, id uint64) error { return errors.ErrUnsupported }
-func (*Ledger) Promote(ctx context.Context, id uint64) error      { return errors.ErrUnsupported }
-func (*Ledger) Backup(context.Context, io.Writer) error           { return errors.ErrUnsupported }
+// Run takes part in the cluster until ctx ends, and then returns nil. A leader
+// hands over first, so Dial and Serve should work until Run has returned. It
+// returns an error if the disk cannot be written, or if the machine fails.
+func (l *Ledger) Run(ctx context.Context) error {
+	defer l.folder.lock.Close()
+	defer l.mesh.Close()
+	defer l.publish(Status{Phase: PhaseStopped}, false)
+	for {
+		err := l.replica.Load().run(ctx)
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if err := l.rebuild(err); err != nil {
+			return err
+		}
+	}
+}
+
+// Serve takes a connection that the given member opened with its Dial. It
+// returns when the connection ends, and closes it.
+func (l *Ledger) Serve(conn net.Conn, from uint64) { l.mesh.Serve(conn, from) }
+
+func (l *Ledger) receive(m core.Message) {
+	r := l.replica.Load()
+	r.post(func() { r.node.Receive(m) })
+}
+
+func (l *Ledger) lost(peer uint64, disconnected bool) {
+	r := l.replica.Load()
+	r.post(func() {
+		if disconnected {
+			r.node.Disconnected(peer)
+		} else {
+			r.node.Unreachable(peer)
+		}
+	})
+}
+
+// Propose adds a command of any size to the log, and returns its result once it
+// has been applied here. ErrNotLeader means that it was not added. After any
+// other error it may still take effect. The command must not be changed afterwards.
+func (l *Ledger) Propose(ctx context.Context, command []byte) ([]byte, error) {
+	return l.replica.Load().propose(ctx, func(n *core.Node, id uint64) error { return n.Propose(id, command) })
+}
+
+// Barrier returns once this replica has applied all that was committed before
+// the call. Without a majority it waits until ctx ends.
+func (l *Ledger) Barrier(ctx context.Context) error {
+	r := l.replica.Load()
+	_, err := r.request(ctx, func(reply chan<- outcome) {
+		r.barriers = append(r.barriers, barrier{ctx, r.node.Barrier(), reply})
+	})
+	return err
+}
+
+// Read calls f with a consistent view of the applied state, which must not
+// outlive the call. If the view met a corrupt block, Read returns ErrDamaged
+// whatever f returned.
+func (l *Ledger) Read(f func(Reader) error) error {
+	r := l.replica.Load()
+	if !r.serving.Load() {
+		return ErrRecovering
+	}
+	return r.read(func(v *view) error { return f(v) })
+}
+
+// Vouch takes an operator's word that the voters which answer now hold, between
+// them, all that was ever committed, so that they stop waiting for the others.
+// One call, on any replica that waits, serves them all.
+func (l *Ledger) Vouch() error {
+	r := l.replica.Load()
+	_, err := r.request(context.Background(), func(reply chan<- outcome) { reply <- outcome{err: r.node.Vouch()} })
+	return err
+}

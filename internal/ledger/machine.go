@@ -12,6 +12,7 @@ type Reader interface {
 	// Get returns a key's value, or nil if it has none.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the keys in [from, to) in order, or in reverse, until visit returns false.
+	// A nil to means the end.
 	Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error
 	// Item returns one item of a stream, or nil if there is none.
 	Item(stream Stream, seq uint64) ([]byte, error)

@@ -1,0 +1,159 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// These are in ticks. None of them bears on safety.
+const (
+	heartbeatTicks = 5
+	// electionTicks of silence from the leader start an election.
+	electionTicks = 50
+	// leaseTicks of silence let a follower support another's election.
+	leaseTicks = 45
+	// staggerTicks separate the voters' campaigns, so that votes seldom split.
+	staggerTicks = 5
+	// retryTicks separate pre-votes, which cost nothing and disturb nobody.
+	retryTicks = 15
+	// ballotTicks are allowed for a vote, doubled after each one that fails,
+	// since a slow disk may need longer.
+	ballotTicks  = 30
+	maxDoublings = 4
+	// slowDiskTicks is how far a leader's disk may trail a majority of the others.
+	slowDiskTicks = 30
+)
+
+// election holds a follower's timers. Raft's own are left unticked: they draw
+// on a random source that cannot be seeded, and take no hints.
+type election struct {
+	// leader is the last one heard from, at the tick heardAt.
+	leader  uint64
+	heardAt int
+	// campaignAt is the tick at which to stand.
+	campaignAt int
+	// ballots counts the votes held since there was a leader.
+	ballots int
+
+	// A leader's disk has lacked the committed entry owed since the tick owedAt.
+	owed   uint64
+	owedAt int
+}
+
+func (n *Node) tickElection() {
+	if n.now-n.election.heardAt == leaseTicks {
+		_ = n.raft.ForgetLeader()
+	}
+	if n.now >= n.election.campaignAt {
+		n.campaign()
+	}
+}
+
+func (n *Node) campaign() {
+	n.campaignIn(retryTicks + n.cfg.Rand.IntN(retryTicks))
+	if self, _ := n.log.head.Roster.Member(n.cfg.ID); self.Voter && n.guard == nil {
+		_ = n.raft.Campaign()
+	}
+}
+
+// campaignIn sets the timer, later for each voter that comes before this one.
+func (n *Node) campaignIn(ticks int) {
+	for _, m := range n.log.head.Roster.Members {
+		if m.Voter && m.ID < n.cfg.ID && m.ID != n.election.leader {
+			ticks += staggerTicks
+		}
+	}
+	n.election.campaignAt = n.now + ticks
+}
+
+func (n *Node) awaitBallot() {
+	ticks := ballotTicks << min(n.election.ballots, maxDoublings)
+	n.election.ballots++
+	n.campaignIn(ticks + n.cfg.Rand.IntN(ticks/2))
+}
+
+func (n *Node) roleChanged(role raft.StateType) {
+	switch role {
+	case raft.StateCandidate:
+		n.awaitBallot()
+	case raft.StateLeader:
+		n.election = election{leader: n.cfg.ID}
+	}
+}
+
+// observe sets the timers after Raft has taken a peer's message.
+func (n *Node) observe(m *pb.Message, led bool) {
+	status := n.raft.BasicStatus()
+	current := m.GetTerm() == status.GetTerm()
+	switch {
+	case current && status.Lead == m.GetFrom():
+		n.election = election{leader: m.GetFrom(), heardAt: n.now}
+		n.campaignIn(electionTicks)
+	case current && m.GetType() == pb.MsgVote && status.GetVote() == m.GetFrom():
+		n.awaitBallot()
+	case led && status.RaftState != raft.StateLeader:
+		n.campaign()
+	}
+}
+
+// fence moves to a later term for a recovering replica. A leader that this
+// deposes stands again at once, and the others give it time to.
+func (n *Node) fence(term uint64) {
+	if term <= n.term() {
+		return
+	}
+	led := n.leads()
+	n.raiseTerm(term)
+	n.election.ballots = 0
+	n.campaignIn(retryTicks)
+	if led {
+		n.campaign()
+	}
+}
+
+// Disconnected reports that a peer's connection broke. If it was the leader's,
+// there is no need to sit out the timeout: a pre-vote succeeds only if a
+// majority has lost the leader too.
+func (n *Node) Disconnected(peer uint64) {
+	if status := n.raft.BasicStatus(); status.Lead == peer {
+		_ = n.raft.ForgetLeader()
+		n.campaignIn(2)
+	}
+	n.Unreachable(peer)
+}
+
+// Unreachable reports that messages to a peer may have been lost.
+func (n *Node) Unreachable(peer uint64) { n.raft.ReportUnreachable(peer) }
+
+// watchDisk hands over when a majority commits without the leader's own disk,
+// for a leader applies nothing that it has not stored.
+func (n *Node) watchDisk() {
+	e := &n.election
+	if n.log.last().Index >= e.owed {
+		e.owed, e.owedAt = n.raft.BasicStatus().GetCommit(), n.now
+	} else if n.now-e.owedAt >= slowDiskTicks {
+		e.owedAt = n.now
+		n.HandOver()
+	}
+}
+
+// HandOver asks the voter that is furthest ahead to take the lead. It reports
+// whether this node leads and there is such a voter.
+func (n *Node) HandOver() bool { return n.handOverTo(n.log.head.Roster.Voters()) }
+
+func (n *Node) handOverTo(voters []uint64) bool {
+	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == n.cfg.ID || !n.alive(id) })
+	if !n.leads() || len(voters) == 0 {
+		return false
+	}
+	matches, best := n.matches(), voters[0]
+	for _, id := range voters {
+		if matches[id] > matches[best] || matches[id] == matches[best] && n.heard[id] > n.heard[best] {
+			best = id
+		}
+	}
+	n.raft.TransferLeader(best)
+	return true
+}

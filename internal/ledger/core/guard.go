@@ -1,0 +1,184 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// guard makes a start safe although the disk may be old or empty, as long as
+// only a minority of the voters' disks are so at one time. Such a disk has
+// forgotten terms, votes and acknowledgements, and messages that rest on them
+// may still be on their way. The guard holds three rounds of polls, each until a
+// quorum has answered, and uses no clock:
+//
+//  1. listen: T is the highest term heard.
+//  2. level: the quorum moves to T.
+//  3. fence: the quorum, and this node, move to T+2 and report their logs.
+//
+// A term is only ever created one above a term that a majority holds, by an
+// election, or two above, by a fence. So this node has voted in no term above
+// T+1, and has been in none above T+2: after the fence its term is no lower than
+// it ever was, and it cannot vote twice. No leader that counted on the old disk
+// can commit anything more, and all that such leaders did commit is in the most
+// up-to-date log reported, the floor.
+//
+// The node then follows Raft as usual, but until its own log reaches the floor
+// it does not stand, stays suspect, and votes as if the floor were its log.
+type guard struct {
+	n *Node
+
+	stage stage
+	nonce uint64
+	raise uint64
+	// answers are those to the current round, which began at the tick began.
+	answers map[uint64]Answer
+	began   int
+
+	// roster is the latest that any replica knows to be committed.
+	roster Roster
+	// peers holds each replica's run, as last heard.
+	peers map[uint64]sighting
+	// vouched holds the runs whose disks an operator has vouched for.
+	vouched map[uint64]uint64
+
+	// floor is nil until the fence has been answered.
+	floor *Point
+}
+
+type stage int
+
+const (
+	listen stage = iota
+	level
+	fence
+	// rest is the pause before the fence round is held again. That can lower
+	// the floor, if the only log that reached it has since been lost.
+	rest
+)
+
+type sighting struct {
+	start uint64
+	at    int
+}
+
+const (
+	pollTicks = 5
+	restTicks = 30
+)
+
+func newGuard(n *Node) *guard {
+	g := &guard{n: n, roster: n.log.committedRoster(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
+	g.begin(listen, 0)
+	return g
+}
+
+// admits says whether a message may reach Raft. A nil guard admits all.
+func (g *guard) admits(m *pb.Message) bool {
+	if g == nil {
+		return true
+	}
+	if g.floor == nil || m.GetType() == pb.MsgTimeoutNow {
+		return false
+	}
+	if m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote {
+		return !Point{Term: m.GetLogTerm(), Index: m.GetIndex()}.Before(*g.floor)
+	}
+	return true
+}
+
+func (g *guard) begin(s stage, raise uint64) {
+	g.stage, g.raise, g.began = s, raise, g.n.now
+	g.nonce, g.answers = g.n.nonce(), map[uint64]Answer{}
+	if s != rest {
+		g.poll()
+	}
+}
+
+// poll asks the voters again, even those that have answered: they may have
+// ceased to be suspect. The seeds are asked until this node is known to belong.
+func (g *guard) poll() {
+	targets := append(g.roster.Voters(), g.n.cfg.ID)
+	if g.stage == listen {
+		targets = append(append(targets, g.roster.ids(false)...), g.n.cfg.Seeds...)
+	}
+	slices.Sort(targets)
+	for _, id := range slices.Compact(targets) {
+		g.n.send(Message{To: id, Poll: &Poll{Nonce: g.nonce, Raise: g.raise, Vouch: g.vouched[id]}})
+	}
+}
+
+func (g *guard) tick() {
+	switch age := g.n.now - g.began; {
+	case g.stage == rest && age >= restTicks:
+		g.begin(fence, g.raise)
+	case g.stage != rest && age%pollTicks == 0:
+		g.poll()
+	}
+}
+
+func (g *guard) receive(m Message) {
+	a := *m.Answer
+	if a.Nonce != g.nonce || !g.sameLineage(m) {
+		return
+	}
+	if a.Roster.Index > g.roster.Index {
+		g.roster = a.Roster
+	}
+	known := g.peers[m.From].start == a.Start
+	g.peers[m.From] = sighting{a.Start, g.n.now}
+	if a.Suspect && !known {
+		// Suspects count only if they were all running before the round
+		// began. Otherwise disks that were lost one after another could
+		// make up more than a minority of one round's answers.
+		g.begin(g.stage, g.raise)
+		return
+	}
+	g.answers[m.From] = a
+	if g.quorate() {
+		g.advance()
+	}
+}
+
+// sameLineage says whether an answer counts. An empty node that has not yet
+// joined a lineage starts over with the latest that it hears of.
+func (g *guard) sameLineage(m Message) bool {
+	head := &g.n.log.head
+	if m.Answer.empty() || m.Lineage == head.Lineage {
+		return true
+	}
+	if g.n.log.empty() && g.floor == nil && m.Lineage > head.Lineage {
+		head.Lineage, g.roster = m.Lineage, m.Answer.Roster
+		g.begin(listen, 0)
+	}
+	return false
+}
+
+func (g *guard) advance() {
+	switch g.stage {
+	case listen:
+		var highest uint64
+		for _, a := range g.answers {
+			highest = max(highest, a.Term)
+		}
+		g.begin(level, highest)
+	case level:
+		g.begin(fence, g.raise+2)
+	case fence:
+		if floor := g.tally().last; g.floor == nil || floor.Before(*g.floor) {
+			g.floor = &floor
+		}
+		g.begin(rest, g.raise)
+		g.checkCaughtUp()
+	}
+}
+
+// checkCaughtUp lifts the guard once the durable log has reached the floor.
+func (g *guard) checkCaughtUp() {
+	if n := g.n; g.floor != nil && !n.log.last().Before(*g.floor) {
+		n.guard = nil
+		if n.election.campaignAt < n.now+retryTicks {
+			n.campaignIn(retryTicks)
+		}
+	}
+}

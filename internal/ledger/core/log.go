@@ -1,0 +1,130 @@
+package core
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// storedLog mirrors what the disk holds, so that Raft never waits for a read.
+// It changes only once a write has been reported.
+//
+// It is compacted by generations: when enough has been applied since the mark,
+// all up to the mark is dropped and the mark moves to the end.
+type storedLog struct {
+	*raft.MemoryStorage
+	hard *pb.HardState
+	head Head
+
+	keep                     int
+	mark                     Point
+	entriesSince, bytesSince int
+}
+
+func newStoredLog(stored Stored, keep int) (*storedLog, error) {
+	l := &storedLog{MemoryStorage: raft.NewMemoryStorage(), head: stored.Head, keep: keep, mark: stored.Applied}
+	l.hard = &pb.HardState{
+		Term:   new(stored.Hard.GetTerm()),
+		Vote:   new(stored.Hard.GetVote()),
+		Commit: new(max(stored.Hard.GetCommit(), stored.Applied.Index)),
+	}
+	if stored.Compacted.Index > 0 {
+		must(l.ApplySnapshot(snapshotAt(stored.Compacted, Roster{})))
+	}
+	for i, e := range stored.Entries {
+		if want := stored.Compacted.Index + 1 + uint64(i); e.GetIndex() != want {
+			return nil, fmt.Errorf("the stored log lacks entry %d", want)
+		}
+		l.count(e)
+	}
+	must(l.Append(stored.Entries))
+	if last := l.last().Index; last < l.hard.GetCommit() {
+		return nil, fmt.Errorf("the stored log ends at %d, before committed entry %d", last, l.hard.GetCommit())
+	}
+	return l, nil
+}
+
+// must stops at an error that only a bug in this package can cause.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func snapshotAt(at Point, roster Roster) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: new(at.Term), Index: new(at.Index), ConfState: roster.confState()}}
+}
+
+// InitialState implements raft.Storage.
+func (l *storedLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return l.hard, l.head.Roster.confState(), nil
+}
+
+// Snapshot implements raft.Storage. The state itself is fetched apart from Raft.
+func (l *storedLog) Snapshot() (*pb.Snapshot, error) {
+	return snapshotAt(l.head.Applied, l.head.Roster), nil
+}
+
+func (l *storedLog) empty() bool { return l.head.Applied.Index == 0 }
+
+func (l *storedLog) last() Point {
+	index, err := l.LastIndex()
+	must(err)
+	term, err := l.Term(index)
+	must(err)
+	return Point{Term: term, Index: index}
+}
+
+// committedRoster returns the latest roster that the disk knows to be committed.
+func (l *storedLog) committedRoster() Roster {
+	roster, from, to := l.head.Roster, l.head.Applied.Index+1, l.hard.GetCommit()+1
+	if from >= to {
+		return roster
+	}
+	entries, err := l.Entries(from, to, math.MaxUint64)
+	must(err)
+	for _, e := range entries {
+		if e.GetType() == pb.EntryConfChange {
+			_, roster = decodeChange(e)
+		}
+	}
+	return roster
+}
+
+func (l *storedLog) record(w Write) {
+	if w.Install != nil {
+		must(l.ApplySnapshot(snapshotAt(w.Install.Applied, w.Install.Roster)))
+		l.head, l.mark = *w.Install, w.Install.Applied
+	}
+	must(l.Append(w.Entries))
+	if w.Hard != nil {
+		l.hard = w.Hard
+	}
+	if first, _ := l.FirstIndex(); w.Compact.Index >= first {
+		must(l.Compact(w.Compact.Index))
+	}
+}
+
+func (l *storedLog) count(e *pb.Entry) {
+	l.entriesSince++
+	l.bytesSince += len(e.GetData())
+}
+
+// applied notes a step, and returns the last entry to drop, if it is time.
+func (l *storedLog) applied(s Step) (compact Point) {
+	l.count(s.entry)
+	if s.Partial {
+		return Point{}
+	}
+	l.head.Applied = s.Point
+	if s.Roster != nil {
+		l.head.Roster = *s.Roster
+	}
+	if l.entriesSince >= l.keep || l.bytesSince >= keepBytes {
+		compact, l.mark = l.mark, s.Point
+		l.entriesSince, l.bytesSince = 0, 0
+	}
+	return compact
+}

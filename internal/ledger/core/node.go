@@ -1,0 +1,255 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Config describes a Node. Sizes that are 0 take their defaults.
+type Config struct {
+	ID uint64
+	// Seeds are the replicas to poll until the roster is known.
+	Seeds []uint64
+	// Rand must give a different sequence at each start.
+	Rand   *rand.Rand
+	Logger *slog.Logger
+	// PieceBytes is the size at which a command is split.
+	PieceBytes int
+	// KeepEntries is about how many applied entries stay in the log.
+	KeepEntries int
+}
+
+const (
+	defaultPieceBytes  = 1 << 20
+	defaultKeepEntries = 1024
+	keepBytes          = 16 << 20
+)
+
+// Node is one replica, from one start to the next. It is not safe for concurrent use.
+type Node struct {
+	cfg  Config
+	raft *raft.RawNode
+	log  *storedLog
+	out  Output
+
+	// start tells this run of the replica from every other.
+	start uint64
+	// now counts ticks.
+	now int
+	// heard holds the tick of each peer's latest Raft message.
+	heard map[uint64]int
+
+	// guard is nil once the disk is known to hold all that the replica ever acknowledged.
+	guard    *guard
+	survey   *survey
+	election election
+	barriers barriers
+	pieces   assembler
+
+	// reached is the last entry that Raft knows to be applied.
+	reached Point
+	// installed is the index of the last fetched state that Raft took.
+	installed uint64
+	fetching  bool
+	fetched   *fetched
+	// changeTerm is the term in which a roster was proposed, until one is applied.
+	changeTerm uint64
+}
+
+// New starts a replica on what its disk holds.
+func New(cfg Config, stored Stored) (*Node, error) {
+	if cfg.PieceBytes == 0 {
+		cfg.PieceBytes = defaultPieceBytes
+	}
+	if cfg.KeepEntries == 0 {
+		cfg.KeepEntries = defaultKeepEntries
+	}
+	log, err := newStoredLog(stored, cfg.KeepEntries)
+	if err != nil {
+		return nil, err
+	}
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:                        cfg.ID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   log,
+		Applied:                   stored.Applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(cfg.PieceBytes),
+		MaxCommittedSizePerReady:  16 * uint64(cfg.PieceBytes),
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          16 * uint64(cfg.PieceBytes),
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(cfg.Logger),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft: %w", err)
+	}
+	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}}
+	n.start = n.nonce()
+	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
+	n.Barrier()
+	return n, nil
+}
+
+// nonce returns a random number that is never 0.
+func (n *Node) nonce() uint64 { return n.cfg.Rand.Uint64() | 1 }
+
+// Tick tells the node that TickInterval has passed.
+func (n *Node) Tick() {
+	n.now++
+	if n.guard != nil {
+		n.guard.tick()
+	}
+	if n.survey != nil {
+		n.tickSurvey()
+	}
+	if n.fetched != nil {
+		n.offerFetched()
+	}
+	if n.leads() {
+		n.raft.Tick()
+		n.watchDisk()
+	} else {
+		n.tickElection()
+	}
+}
+
+// Receive takes a message from a peer.
+func (n *Node) Receive(m Message) {
+	switch {
+	case m.Poll != nil:
+		n.receivePoll(m)
+	case m.Answer != nil:
+		if n.guard != nil {
+			n.guard.receive(m)
+		}
+		if n.survey != nil {
+			n.receiveSurvey(m)
+		}
+	case m.Raft != nil && m.Lineage == n.log.head.Lineage && n.guard.admits(m.Raft):
+		n.receiveRaft(m.Raft)
+	}
+}
+
+func (n *Node) receiveRaft(m *pb.Message) {
+	n.heard[m.GetFrom()] = n.now
+	led := n.leads()
+	if m.GetType() == pb.MsgPreVote {
+		// A candidacy thus proves that a majority holds the term before it,
+		// which is what bounds the votes that a lost disk can have cast.
+		n.raiseTerm(m.GetTerm() - 1)
+	}
+	if m.GetType() == pb.MsgSnap && n.needsFetch(m) {
+		n.fetchFrom(m.GetFrom())
+		return
+	}
+	if m.GetType() == pb.MsgReadIndex && !n.mayReadIndex() {
+		return
+	}
+	n.step(m)
+	n.observe(m, led)
+}
+
+// step passes a message to Raft, which refuses only those from replicas that it does not know.
+func (n *Node) step(m *pb.Message) { _ = n.raft.Step(m) }
+
+// raiseTerm moves to a later term, as a follower that has not voted.
+func (n *Node) raiseTerm(term uint64) {
+	if term > n.term() {
+		n.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+	}
+}
+
+func (n *Node) term() uint64 { return n.raft.BasicStatus().GetTerm() }
+
+func (n *Node) leads() bool { return n.raft.BasicStatus().RaftState == raft.StateLeader }
+
+// established says that the node leads, and has applied all that earlier leaders committed.
+func (n *Node) established() bool { return n.leads() && n.reached.Term == n.term() }
+
+func (n *Node) send(m Message) {
+	m.From, m.Lineage = n.cfg.ID, n.log.head.Lineage
+	if m.To == n.cfg.ID {
+		n.Receive(m)
+		return
+	}
+	n.out.Messages = append(n.out.Messages, m)
+}
+
+// Drain returns the work that has arisen since it was last called.
+func (n *Node) Drain() Output {
+	n.askBarrier()
+	n.collect()
+	out := n.out
+	n.out = Output{}
+	return out
+}
+
+// collect turns all that Raft has ready into output.
+func (n *Node) collect() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if ready.SoftState != nil {
+			n.roleChanged(ready.RaftState)
+		}
+		n.barriers.learn(ready.ReadStates)
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.queueWrite(m, ready.MustSync)
+			case raft.LocalApplyThread:
+				n.queueSteps(m.GetEntries()) // Only what a majority has durably committed.
+			default:
+				n.sendRaft(m)
+			}
+		}
+	}
+}
+
+func (n *Node) sendRaft(m *pb.Message) {
+	if m.GetTo() == n.cfg.ID {
+		n.step(m)
+		return
+	}
+	n.send(Message{To: m.GetTo(), Raft: m})
+	if m.GetType() == pb.MsgSnap {
+		// The message is only an offer. Raft repeats it at each heartbeat
+		// until the peer has fetched the state and acknowledged it.
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+// Status summarises the node.
+func (n *Node) Status() Status {
+	basic := n.raft.BasicStatus()
+	status := Status{
+		Leader:  basic.Lead,
+		Term:    basic.GetTerm(),
+		Leading: n.established(),
+		Applied: n.log.head.Applied.Index,
+		Roster:  n.log.head.Roster,
+	}
+	if n.guard != nil {
+		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
+		return status
+	}
+	status.Barrier = n.barriers.passed(n.reached.Index)
+	status.Current = status.Barrier > 0
+	return status
+}
+
+// KnownRoster returns the latest roster that the node has heard of, applied or not.
+func (n *Node) KnownRoster() Roster {
+	if n.guard != nil && n.guard.roster.Index > n.log.head.Roster.Index {
+		return n.guard.roster
+	}
+	return n.log.head.Roster
+}

@@ -1,0 +1,54 @@
+package core
+
+// Poll asks a replica what its disk holds.
+type Poll struct {
+	// Nonce names the round, so that a late answer to another is not counted.
+	Nonce uint64 `json:"nonce"`
+	// Raise is a term that the replica must durably reach before it answers.
+	Raise uint64 `json:"raise,omitempty"`
+	// Vouch passes on an operator's word. It is the Start of the replica that
+	// it is meant for, so that it cannot cover a disk that is swapped later.
+	Vouch uint64 `json:"vouch,omitempty"`
+}
+
+// Answer describes a disk. It tells only of what is durable.
+type Answer struct {
+	Nonce uint64 `json:"nonce"`
+	// Start tells this run of the replica from every other.
+	Start uint64 `json:"start"`
+	Term  uint64 `json:"term"`
+	// Last ends the log. It is zero if the disk is empty.
+	Last Point `json:"last"`
+	// Roster is the latest that the disk knows to be committed.
+	Roster Roster `json:"roster"`
+	// Suspect says that the disk may lack something that it once held.
+	Suspect bool `json:"suspect,omitempty"`
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+func (a Answer) empty() bool { return a.Last.Index == 0 }
+
+// receivePoll queues the answer behind every write so far, its own raise
+// included, so that it covers all that the node has acknowledged in earlier terms.
+func (n *Node) receivePoll(m Message) {
+	if m.Lineage == n.log.head.Lineage || n.log.empty() {
+		n.fence(m.Poll.Raise)
+		if n.guard != nil && n.guard.vouched == nil && m.Poll.Vouch == n.start {
+			_ = n.Vouch()
+		}
+	}
+	n.collect()
+	n.out.Writes = append(n.out.Writes, Write{polls: []Message{m}})
+}
+
+func (n *Node) answer(poll Message) {
+	n.send(Message{To: poll.From, Answer: &Answer{
+		Nonce:   poll.Poll.Nonce,
+		Start:   n.start,
+		Term:    n.log.hard.GetTerm(),
+		Last:    n.log.last(),
+		Roster:  n.log.committedRoster(),
+		Suspect: n.guard != nil,
+		Damaged: n.survey != nil,
+	}})
+}

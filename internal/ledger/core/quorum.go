@@ -1,0 +1,113 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// tally sums up the voters' answers to one round.
+type tally struct {
+	answered, suspect, empty int
+	// last ends the most up-to-date log.
+	last Point
+}
+
+func (g *guard) tally() tally {
+	var t tally
+	for _, id := range g.roster.Voters() {
+		a, ok := g.answers[id]
+		if !ok {
+			continue
+		}
+		t.answered++
+		if a.Suspect {
+			t.suspect++
+		}
+		if a.empty() {
+			t.empty++
+		}
+		if t.last.Before(a.Last) {
+			t.last = a.Last
+		}
+	}
+	return t
+}
+
+// quorate says that a majority of the voters has answered from disks that lack
+// nothing, whichever minority of the suspects are in fact old or empty.
+func (g *guard) quorate() bool {
+	t, majority := g.tally(), g.roster.majority()
+	_, member := g.roster.Member(g.n.cfg.ID)
+	if _, stored := g.answers[g.n.cfg.ID]; !stored || !member || t.last.Index == 0 {
+		return false
+	}
+	// A cluster restored on one disk, and never run, has nothing to lose.
+	restored := g.n.log.head.Lineage > 0 && t.last.Term == FoundingTerm
+	switch {
+	case t.answered >= majority+min(t.suspect, g.roster.minority()) && t.answered-t.empty >= majority:
+		return true
+	case restored && t.answered == len(g.roster.Voters()):
+		return true
+	}
+	return t.answered >= majority && g.heardAllVouched()
+}
+
+func (g *guard) heardAllVouched() bool {
+	for id, start := range g.vouched {
+		if g.answers[id].Start != start {
+			return false
+		}
+	}
+	return g.vouched != nil
+}
+
+// sightingTicks is how long a replica that has answered counts as present.
+const sightingTicks = 200
+
+// present lists the voters that have answered lately.
+func (g *guard) present() []uint64 {
+	return slices.DeleteFunc(g.roster.Voters(), func(id uint64) bool {
+		seen, ok := g.peers[id]
+		return !ok || g.n.now-seen.at > sightingTicks
+	})
+}
+
+// waitingFor lists the voters that have not answered an unfinished round.
+func (g *guard) waitingFor() []uint64 {
+	if g.stage == rest {
+		return nil
+	}
+	voters := g.roster.Voters()
+	if len(voters) == 0 {
+		voters = slices.Clone(g.n.cfg.Seeds)
+	}
+	return slices.DeleteFunc(voters, func(id uint64) bool {
+		_, answered := g.answers[id]
+		return answered
+	})
+}
+
+// Vouch takes an operator's word that the voters which answer now hold, between
+// them, all that was ever committed. It lets them recover without the others,
+// and is passed on to them. It does nothing if this node has recovered.
+func (n *Node) Vouch() error {
+	g := n.guard
+	if g == nil {
+		return nil
+	}
+	if len(g.roster.Members) == 0 {
+		return errors.New("no replica that holds the log has answered, so there is no disk to vouch for")
+	}
+	present := g.present()
+	if len(present) < g.roster.majority() {
+		return fmt.Errorf("only %d of %d voters answer, and the log needs %d: start more of them, with empty disks if need be",
+			len(present), len(g.roster.Voters()), g.roster.majority())
+	}
+	g.vouched = map[uint64]uint64{}
+	for _, id := range present {
+		g.vouched[id] = g.peers[id].start
+	}
+	g.begin(min(g.stage, fence), g.raise)
+	return nil
+}

@@ -1,0 +1,121 @@
+package core
+
+import (
+	"encoding/json"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// queueWrite turns Raft's request to store something into a Write. The
+// responses that it carries, votes and acknowledgements, wait for Written.
+func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
+	w := Write{Entries: m.GetEntries(), Sync: mustSync, responses: m.GetResponses()}
+	if m.GetTerm() != 0 {
+		w.Hard = &pb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+	}
+	if !raft.IsEmptySnap(m.GetSnapshot()) {
+		w.Install, w.Sync = new(Head), true
+		must(json.Unmarshal(m.GetSnapshot().GetData(), w.Install))
+		n.installed, n.pieces = w.Install.Applied.Index, assembler{}
+	}
+	n.out.Writes = append(n.out.Writes, w)
+}
+
+// Written reports that a Write is stored.
+func (n *Node) Written(w Write) {
+	n.log.record(w)
+	if w.Install != nil {
+		n.reached, n.fetching = w.Install.Applied, false
+	}
+	for _, m := range w.responses {
+		n.sendRaft(m)
+	}
+	if n.guard != nil {
+		n.guard.checkCaughtUp()
+	}
+	for _, poll := range w.polls {
+		n.answer(poll)
+	}
+}
+
+func (n *Node) queueSteps(entries []*pb.Entry) {
+	for _, e := range entries {
+		n.out.Steps = append(n.out.Steps, n.pieces.step(e))
+	}
+}
+
+// Applied reports that a Step has been applied.
+func (n *Node) Applied(s Step) {
+	if s.Index > n.installed {
+		n.reached = s.Point
+		if s.Roster != nil {
+			change, _ := decodeChange(s.entry)
+			n.raft.ApplyConfChange(change)
+			n.changeTerm = 0
+		}
+		if compact := n.log.applied(s); compact.Index > 0 {
+			n.out.Writes = append(n.out.Writes, Write{Compact: compact})
+		}
+	}
+	n.step(&pb.Message{
+		Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(n.cfg.ID),
+		Entries: []*pb.Entry{s.entry},
+	})
+}
+
+// needsFetch says that a leader offers a state that is ahead of this node's.
+func (n *Node) needsFetch(offer *pb.Message) bool {
+	status := n.raft.BasicStatus()
+	return offer.GetTerm() >= status.GetTerm() && offer.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit()
+}
+
+func (n *Node) fetchFrom(peer uint64) {
+	if !n.fetching {
+		n.fetching, n.out.FetchFrom = true, peer
+	}
+}
+
+// FetchFailed reports that the fetch came to nothing.
+func (n *Node) FetchFailed() { n.fetching = false }
+
+// fetched is a peer's state that waits to be installed.
+type fetched struct {
+	head     Head
+	peerTerm uint64
+}
+
+// Fetched reports that a peer's state is ready to install. The peer's term must
+// have been read after its state. No other fetch starts until this one has been
+// installed or turned down.
+func (n *Node) Fetched(head Head, peerTerm uint64) {
+	n.fetched = &fetched{head, peerTerm}
+	n.offerFetched()
+}
+
+// offerFetched gives Raft the state as if today's leader had sent it, so that
+// an election does not waste a long transfer. That leader holds all that was
+// committed up to its own term, so acknowledging the state to it is truthful.
+func (n *Node) offerFetched() {
+	status := n.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || status.Lead == raft.None || status.GetTerm() < n.fetched.peerTerm {
+		return
+	}
+	head, before := n.fetched.head, n.installed
+	if head.Lineage == n.log.head.Lineage {
+		snapshot := snapshotAt(head.Applied, head.Roster)
+		snapshot.Data = mustJSON(head)
+		n.step(&pb.Message{
+			Type: pb.MsgSnap.Enum(), From: new(status.Lead), To: new(n.cfg.ID), Term: new(status.GetTerm()),
+			Snapshot: snapshot,
+		})
+		n.collect()
+	}
+	n.fetched, n.fetching = nil, n.installed != before
+}
+
+func mustJSON(v any) []byte {
+	data, err := json.Marshal(v)
+	must(err)
+	return data
+}

@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/ledger/core"
+)
+
+const (
+	handOverLimit = time.Second
+	// reminderInterval separates the warnings of a recovery that is held up.
+	reminderInterval = 5 * time.Second
+)
+
+// loop owns the node until the replica stops.
+func (r *replica) loop(ctx context.Context) {
+	ticks, reminders := time.NewTicker(core.TickInterval), time.NewTicker(reminderInterval)
+	defer ticks.Stop()
+	defer reminders.Stop()
+	asked := ctx.Done()
+	var leaveBy <-chan time.Time
+	r.ledger.mesh.SetMembers(r.peers())
+	for {
+		status := r.flush()
+		if leaveBy != nil && status.Leader != 0 && status.Leader != r.ledger.cfg.ID {
+			r.stop(ErrStopped)
+		}
+		select {
+		case <-r.life.Done():
+			return
+		case <-asked:
+			if asked, leaveBy = nil, time.After(handOverLimit); !r.node.HandOver() {
+				r.stop(ErrStopped)
+			}
+		case <-leaveBy:
+			r.stop(ErrStopped)
+		case <-reminders.C:
+			r.remind()
+		case <-ticks.C:
+			if r.store.damaged.Load() {
+				r.node.Damaged()
+			}
+			r.node.Tick()
+		case event := <-r.events:
+			event()
+			for range len(r.events) {
+				(<-r.events)()
+			}
+		}
+	}
+}
+
+func (r *replica) remind() {
+	switch status := r.ledger.Status(); {
+	case status.Phase == PhaseOutside:
+		r.log.Warn("this replica is not a member of the cluster; it waits to be added")
+	case !status.Serving && len(status.WaitingFor) > 0:
+		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
+			"members", status.WaitingFor)
+	}
+}
+
+// flush publishes the node's status, and then starts the work that it asks for.
+// In that order, the published term is never behind the applied state's.
+func (r *replica) flush() core.Status {
+	out, status := r.node.Drain(), r.node.Status()
+	r.report(status)
+	r.settle(status)
+	r.writes.push(out.Writes)
+	r.steps.push(out.Steps)
+	if roster := r.node.KnownRoster(); roster.Index != r.meshRoster {
+		r.meshRoster = roster.Index
+		r.ledger.mesh.SetMembers(r.peers())
+	}
+	for _, m := range out.Messages {
+		if !r.ledger.mesh.Send(m) {
+			r.node.Unreachable(m.To)
+		}
+	}
+	if out.FetchFrom != 0 {
+		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
+	}
+	if out.Discard {
+		r.stop(ErrDamaged)
+	}
+	return status
+}
+
+// peers returns the members, or the seeds until those are known.
+func (r *replica) peers() []Member {
+	if members := r.node.KnownRoster().Members; len(members) > 0 {
+		return members
+	}
+	return r.ledger.cfg.Members
+}
+
+func (r *replica) report(node core.Status) {
+	roster := r.node.KnownRoster()
+	_, member := roster.Member(r.ledger.cfg.ID)
+	status := Status{
+		Leader: node.Leader, Term: node.Term, Applied: node.Applied,
+		WaitingFor: node.WaitingFor, Members: roster.Members, Damaged: r.store.damaged.Load(),
+	}
+	switch {
+	case !member && len(roster.Members) > 0:
+		status.Phase, status.WaitingFor = PhaseOutside, nil
+	case node.Polling:
+		status.Phase = PhaseRecovering
+	case !node.Current:
+		status.Phase = PhaseCatchingUp
+	default:
+		status.Phase, status.Serving = PhaseServing, true
+	}
+	if was := r.serving.Swap(status.Serving); status.Serving && !was {
+		r.work(func() error { return r.ledger.folder.fs.RemoveAll(r.ledger.folder.path(damagedName)) })
+	}
+	r.ledger.publish(status, node.Leading && status.Serving)
+}
+
+// settle answers the calls whose outcome the status shows.
+func (r *replica) settle(status core.Status) {
+	r.barriers = slices.DeleteFunc(r.barriers, func(b barrier) bool {
+		if b.number <= status.Barrier {
+			b.reply <- outcome{}
+		}
+		return b.number <= status.Barrier || b.ctx.Err() != nil
+	})
+	for id, p := range r.proposals {
+		if p.outcome == nil && (p.term != status.Term || status.Leader != r.ledger.cfg.ID) {
+			p.outcome = &outcome{err: ErrInDoubt}
+		}
+		if p.outcome != nil {
+			p.reply <- *p.outcome
+			delete(r.proposals, id)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+)
+
+// standing is one published Status. It is immutable.
+type standing struct {
+	Status
+	// leadership is nil unless this replica leads, and ends when it ceases to.
+	leadership context.Context
+	resign     context.CancelFunc
+	// superseded is closed when the next standing is published.
+	superseded chan struct{}
+}
+
+// Status says what the replica knows of itself. It does not block.
+func (l *Ledger) Status() Status { return l.standing.Load().Status }
+
+// Lead blocks until this replica leads, and has applied all that earlier leaders
+// committed. The context that it returns ends with that term, or with ctx.
+func (l *Ledger) Lead(ctx context.Context) (context.Context, error) {
+	for ctx.Err() == nil {
+		s := l.standing.Load()
+		if s.Phase == PhaseStopped {
+			return nil, ErrStopped
+		}
+		if s.leadership != nil && s.leadership.Err() == nil {
+			term, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(s.leadership, cancel)
+			context.AfterFunc(term, func() { stop() })
+			return term, nil
+		}
+		select {
+		case <-s.superseded:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// publish makes a status visible. Only the goroutine of Run calls it.
+func (l *Ledger) publish(status Status, leading bool) {
+	old := l.standing.Load()
+	if leading == (old.leadership != nil) && status.equal(old.Status) {
+		return
+	}
+	next := &standing{Status: status, superseded: make(chan struct{})}
+	switch sameTerm := old.leadership != nil && status.Term == old.Term; {
+	case leading && sameTerm:
+		next.leadership, next.resign = old.leadership, old.resign
+	case leading:
+		next.leadership, next.resign = context.WithCancel(context.Background())
+	}
+	l.standing.Store(next)
+	if old.leadership != nil && old.leadership != next.leadership {
+		old.resign()
+	}
+	close(old.superseded)
+	if status.Phase != old.Phase || status.Leader != old.Leader && status.Leader != 0 {
+		l.cfg.Logger.Info("the log's state changed", "phase", status.Phase, "leader", status.Leader, "term", status.Term)
+	}
+}
+
+func (s Status) equal(t Status) bool {
+	return s.Phase == t.Phase && s.Leader == t.Leader && s.Term == t.Term && s.Applied == t.Applied &&
+		s.Damaged == t.Damaged && slices.Equal(s.WaitingFor, t.WaitingFor) && slices.Equal(s.Members, t.Members)
+}

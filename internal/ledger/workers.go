@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/ledger/core"
+)
+
+// write stores all the writes that have queued up, with as few syncs as it can.
+func (r *replica) write(writes []core.Write) error {
+	for len(writes) > 0 {
+		n := slices.IndexFunc(writes, func(w core.Write) bool { return w.Install != nil })
+		var err error
+		switch n {
+		case 0:
+			n, err = 1, r.install(writes[0])
+		case -1:
+			n = len(writes)
+			fallthrough
+		default:
+			err = r.store.writeLog(r.store.db.NewBatch(), writes[:n])
+		}
+		if err != nil {
+			return err
+		}
+		stored := writes[:n]
+		writes = writes[n:]
+		r.post(func() {
+			for _, w := range stored {
+				r.node.Written(w)
+			}
+		})
+	}
+	return nil
+}
+
+func (r *replica) install(w core.Write) error {
+	r.machineMu.Lock()
+	defer r.machineMu.Unlock()
+	if err := r.store.writeLog(r.staged.Swap(nil), []core.Write{w}); err != nil {
+		return err
+	}
+	r.head = *w.Install
+	return r.loadMachine()
+}
+
+func (r *replica) apply(steps []core.Step) error {
+	for _, step := range steps {
+		if r.life.Err() != nil {
+			break
+		}
+		o, err := r.applyStep(step)
+		if err != nil {
+			return fmt.Errorf("apply entry %d: %w", step.Index, err)
+		}
+		r.post(func() { r.applied(step, o) })
+	}
+	return nil
+}
+
+// applyStep does not sync: the entry is durable, and can be applied again.
+func (r *replica) applyStep(step core.Step) (o outcome, err error) {
+	r.machineMu.Lock()
+	defer r.machineMu.Unlock()
+	if step.Partial || step.Index <= r.head.Applied.Index {
+		return outcome{err: ErrInDoubt}, nil
+	}
+	t, machine := r.store.begin(), r.ledger.cfg.Machine
+	if step.Command != nil {
+		o.result, err = machine.Apply(t, bytes.Join(step.Command, nil))
+		if err = t.outcome(err); err != nil {
+			return o, err
+		}
+	}
+	r.head.Applied = step.Point
+	if step.Roster != nil {
+		r.head.Roster = *step.Roster
+	}
+	setJSON(t.batch, headKey, r.head)
+	if err := r.store.commit(t.batch, false); err != nil {
+		return o, err
+	}
+	if step.Command != nil {
+		machine.Publish()
+	}
+	return o, nil
+}
+
+const (
+	firstScrub    = time.Minute
+	scrubInterval = 24 * time.Hour
+	// A scrub reads scrubBytes, and then rests for scrubRest.
+	scrubBytes = 256 << 10
+	scrubRest  = 100 * time.Millisecond
+)
+
+// scrub slowly reads the whole store, over and over, so that a corrupt block of
+// history is found while the peers still have theirs.
+func (r *replica) scrub() error {
+	var from []byte
+	for wait := firstScrub; ; {
+		select {
+		case <-r.life.Done():
+			return nil
+		case <-time.After(wait):
+		}
+		if from, wait = r.store.scrubFrom(from), scrubRest; from == nil {
+			wait = scrubInterval
+		}
+	}
+}
+
+// scrubFrom reads one stretch, and returns where the next begins, or nil after the last.
+func (s *store) scrubFrom(from []byte) (next []byte) {
+	read := 0
+	_, end := span(spaceMeta)
+	// The view notes any damage in the store.
+	_ = (&view{store: s, source: s.db}).scan(from, end, false, func(key, value []byte) bool {
+		if read += len(key) + len(value); read >= scrubBytes {
+			next = append(bytes.Clone(key), 0)
+		}
+		return next == nil
+	})
+	return next
+}
+
+// queue passes work to one consumer, and never blocks the producer. Raft's
+// flow control bounds its length.
+type queue[T any] struct {
+	mu      sync.Mutex
+	pending []T
+	ready   chan struct{}
+}
+
+func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
+
+func (q *queue[T]) push(work []T) {
+	if len(work) == 0 {
+		return
+	}
+	q.mu.Lock()
+	q.pending = append(q.pending, work...)
+	q.mu.Unlock()
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// consume calls do with all that is pending, until ctx ends or do fails.
+func (q *queue[T]) consume(ctx context.Context, do func([]T) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-q.ready:
+		}
+		q.mu.Lock()
+		work := q.pending
+		q.pending = nil
+		q.mu.Unlock()
+		if err := do(work); err != nil {
+			return err
+		}
+	}
+}
