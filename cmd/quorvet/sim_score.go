@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
@@ -15,7 +13,7 @@ import (
 type scoreCommand struct {
 	Dir         string   `arg:"" type:"existingdir" help:"The folder made by init with --lines N, or a copy of it."`
 	Aggregators []string `placeholder:"HOST:PORT" help:"Read from these addresses (default: those in the folder)."`
-	From        int64    `placeholder:"WINDOW" help:"First window to score (default: the next). Latency means nothing for a past one."`
+	From        int64    `placeholder:"WINDOW" help:"First window to score (default: the one after next). Latency means nothing for a past one."`
 
 	Scoring  scoringFlags      `embed:""`
 	Scenario scenario.Scenario `embed:"" group:"Scenario"`
@@ -45,9 +43,14 @@ func (c *scoreCommand) Run(ctx context.Context) error {
 	if len(c.Aggregators) > 0 {
 		access.Addresses = c.Aggregators
 	}
+	if c.From == 0 {
+		if c.From, err = watch.FirstWindow(ctx, access, description.Schedule); err != nil {
+			return err
+		}
+	}
 	watcher, err := watch.New(watch.Config{
 		Client: access, Schedule: description.Schedule, Stage: stage, Readers: c.Scoring.Readers,
-		From: cmp.Or(c.From, watch.NextWindow(description.Schedule, time.Now())), Windows: c.Scoring.Windows, OnWindow: c.Scoring.table(),
+		From: c.From, Windows: c.Scoring.Windows, OnWindow: c.Scoring.table(),
 	})
 	if err != nil {
 		return err

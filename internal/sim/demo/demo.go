@@ -130,7 +130,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(r.Progress, "Console  https://%s/#token=%s\n         (the demo's own authority signs its certificate)\nToken    %[2]s\nFolder   %s\n\n",
+	fmt.Fprintf(r.Progress, "Console  https://%s/#token=%s\n         The link signs you in. Expect a warning: the demo signs its own certificates.\nFolder   %s\n\n",
 		operator.Addresses[0], operator.Token, r.cluster.Dir)
 	return nil
 }
@@ -141,7 +141,10 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	schedule := r.cluster.Schedule
-	first := watch.NextWindow(schedule, time.Now())
+	first, err := watch.FirstWindow(ctx, access, schedule)
+	if err != nil {
+		return nil, err
+	}
 	killer := newKiller(r.cluster, r.Kill, r.KillEvery, r.Scenario.Seed)
 	watcher, err := watch.New(watch.Config{
 		Client: access, Schedule: schedule, Stage: r.stage, Readers: r.Readers, From: first, Windows: r.Windows,

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,14 +9,43 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
+	defaultPatience = 3 * wire.Deadline
+
 	longPoll = 20 * time.Second
 	retry    = 50 * time.Millisecond
 	// lastChance is what a reader gives a window that is overdue when it gets to it.
 	lastChance = time.Second
 )
+
+// FirstWindow returns the window from which to score a fleet that has just become
+// ready. It first lets one window pass unscored, so that the cluster has begun
+// and is done with those that the fleet missed. It fails if the cluster cannot
+// be read at all.
+func FirstWindow(ctx context.Context, access client.Config, schedule wire.Schedule) (int64, error) {
+	reader, err := client.New(access)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	if _, err := reader.Status(ctx); err != nil {
+		return 0, err
+	}
+	for number := schedule.LastClosed(time.Now()) + 1; ; number++ {
+		closed := schedule.Close(number)
+		window, err := await(ctx, reader, number, time.Until(closed)+defaultPatience)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return 0, err
+		}
+		if window != nil || time.Since(closed) >= defaultPatience {
+			const readersConnect = 300 * time.Millisecond
+			return schedule.LastClosed(time.Now().Add(readersConnect)) + 1, nil
+		}
+	}
+}
 
 // A read is what one reader got for one window. Without a window or an error, it was missing.
 type read struct {

@@ -25,7 +25,7 @@ type Config struct {
 	// Stage must have been loaded with its lines.
 	Stage   *scenario.Stage
 	Readers int
-	// From is the first window. Windows is how many follow, or 0 for no end.
+	// From is the first window: see FirstWindow. Windows is how many to score, or 0 for no end.
 	From    int64
 	Windows int
 	// Patience is how long after its close a window counts as missing. The
@@ -51,12 +51,6 @@ type Result struct {
 	Passed    bool     `json:"passed"`
 }
 
-// NextWindow returns the first window for which a fleet that is ready now, and
-// readers that start now, have time to prepare.
-func NextWindow(schedule wire.Schedule, now time.Time) int64 {
-	return schedule.LastClosed(now.Add(max(schedule.Window/2, 500*time.Millisecond))) + 1
-}
-
 // A Watcher is one run of the scorer.
 type Watcher struct {
 	config  Config
@@ -71,7 +65,7 @@ func New(config Config) (*Watcher, error) {
 	if config.Readers < 1 || config.Windows < 0 {
 		return nil, errors.New("scoring needs at least one reader, and a number of windows that is not negative")
 	}
-	config.Patience = cmp.Or(config.Patience, 3*wire.Deadline)
+	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	return &Watcher{
 		config: config, card: score.Card{Deadline: wire.Deadline}, seen: map[int64]fingerprint{},
 		outcome: Result{FirstWindow: config.From, Readers: config.Readers, Captured: config.Stage.Captured(), Conflicts: []string{}},
