@@ -3,9 +3,9 @@
 // all that the node's machine needs:
 //
 //	cluster.json, ca.pem, reader.token, operator.token
-//	private/          ca.key, token.key, placement.key
-//	aggregators/I/    cluster.json, ca.pem, cert.pem, key.pem, token.key, placement.key,
-//	                  and for a founding member create.token and first.epoch
+//	private/          ca.key, token.key
+//	aggregators/I/    cluster.json, ca.pem, cert.pem, key.pem, token.key, and for a founding
+//	                  member create.token and first.epoch, which holds the placement key
 //	collectors/NAME/  cluster.json, ca.pem, cert.pem, key.pem
 package folder
 
@@ -26,13 +26,12 @@ import (
 const (
 	clusterVersion = 1
 
-	clusterFile      = "cluster.json"
-	privateDir       = "private"
-	caKeyFile        = "ca.key"
-	tokenKeyFile     = "token.key"
-	placementKeyFile = "placement.key"
-	createTokenFile  = "create.token"
-	firstEpochFile   = "first.epoch"
+	clusterFile     = "cluster.json"
+	privateDir      = "private"
+	caKeyFile       = "ca.key"
+	tokenKeyFile    = "token.key"
+	createTokenFile = "create.token"
+	firstEpochFile  = "first.epoch"
 )
 
 // Member is one aggregator.

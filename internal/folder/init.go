@@ -54,7 +54,7 @@ func (o Options) cluster() Cluster {
 	return c
 }
 
-func (o Options) firstEpoch(key placement.Key) ([]byte, error) {
+func (o Options) firstEpoch() ([]byte, error) {
 	size, err := o.Sizing()
 	if err != nil {
 		return nil, err
@@ -63,24 +63,26 @@ func (o Options) firstEpoch(key placement.Key) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	key := placement.NewKey()
+	if o.Key != nil {
+		key = *o.Key
+	}
 	epoch, err := placement.NewEpoch(o.Inventory, o.Collectors, rule, key)
 	if err != nil {
 		return nil, err
 	}
+	epoch.Compromised = cmp.Or(o.Compromised, epoch.Compromised)
 	return epoch.MarshalBinary()
 }
 
 // Init creates a cluster's folders and credentials in dir, which must be empty
 // or absent. If it fails, it leaves no files there.
 func Init(dir string, options Options) error {
-	o := &Operator{Cluster: options.cluster(), Dir: dir, TokenKey: identity.NewTokenKey(), PlacementKey: placement.NewKey()}
-	if options.Key != nil {
-		o.PlacementKey = *options.Key
-	}
+	o := &Operator{Cluster: options.cluster(), Dir: dir, TokenKey: identity.NewTokenKey()}
 	if err := o.check(); err != nil {
 		return err
 	}
-	epoch, err := options.firstEpoch(o.PlacementKey)
+	epoch, err := options.firstEpoch()
 	if err != nil {
 		return err
 	}
@@ -122,7 +124,7 @@ func empty(dir string) error {
 // found writes everything. cluster.json comes last, so an interrupted run
 // leaves nothing that passes for an operator's folder.
 func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
-	if err := writeFiles(filepath.Join(o.Dir, privateDir), append(o.keyFiles(), file{caKeyFile, o.authority.Key, secret})...); err != nil {
+	if err := writeFiles(filepath.Join(o.Dir, privateDir), keyFile(o.TokenKey), file{caKeyFile, o.authority.Key, secret}); err != nil {
 		return err
 	}
 	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, epoch, secret}}

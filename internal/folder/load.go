@@ -15,10 +15,9 @@ import (
 // Aggregator is the content of an aggregator's folder.
 type Aggregator struct {
 	Cluster
-	Index        int
-	Credentials  *identity.Credentials
-	TokenKey     identity.TokenKey
-	PlacementKey placement.Key
+	Index       int
+	Credentials *identity.Credentials
+	TokenKey    identity.TokenKey
 	// TokenPath is the one-use token that lets an empty disk found the cluster.
 	// The file is absent once used, and from aggregators that were added later.
 	TokenPath string
@@ -43,7 +42,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 	if _, listed := cluster.Member(a.Index); err != nil || !listed {
 		return nil, fmt.Errorf("%s does not list %v", filepath.Join(dir, clusterFile), credentials.Identity())
 	}
-	a.TokenKey, a.PlacementKey, err = loadKeys(dir)
+	a.TokenKey, err = loadTokenKey(dir)
 	return a, err
 }
 
@@ -125,26 +124,20 @@ func tokenFile(role identity.Role) string { return string(role) + ".token" }
 // A key's file holds keyPrefix, which gives the format's version, and the key in hex.
 const keyPrefix = "qvkey1:"
 
-func encodeKey(key [32]byte) []byte { return []byte(keyPrefix + hex.EncodeToString(key[:]) + "\n") }
+func keyFile(key identity.TokenKey) file {
+	return file{tokenKeyFile, []byte(keyPrefix + hex.EncodeToString(key[:]) + "\n"), secret}
+}
 
-func loadKey(path string) ([32]byte, error) {
+func loadTokenKey(dir string) (identity.TokenKey, error) {
+	path := filepath.Join(dir, tokenKeyFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return [32]byte{}, err
+		return identity.TokenKey{}, err
 	}
 	text, known := strings.CutPrefix(strings.TrimSpace(string(data)), keyPrefix)
 	key, err := hex.DecodeString(text)
-	if !known || err != nil || len(key) != 32 {
-		return [32]byte{}, fmt.Errorf("%s is damaged, or in a format that this build does not know", path)
+	if !known || err != nil || len(key) != len(identity.TokenKey{}) {
+		return identity.TokenKey{}, fmt.Errorf("%s is damaged, or in a format that this build does not know", path)
 	}
-	return [32]byte(key), nil
-}
-
-func loadKeys(dir string) (identity.TokenKey, placement.Key, error) {
-	tokenKey, err := loadKey(filepath.Join(dir, tokenKeyFile))
-	if err != nil {
-		return identity.TokenKey{}, placement.Key{}, err
-	}
-	placementKey, err := loadKey(filepath.Join(dir, placementKeyFile))
-	return tokenKey, placementKey, err
+	return identity.TokenKey(key), nil
 }

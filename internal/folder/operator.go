@@ -14,16 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/placement"
 )
 
 // Operator is the content of the operator's folder, from which nodes' folders are made.
 type Operator struct {
 	Cluster
-	Dir          string
-	TokenKey     identity.TokenKey
-	PlacementKey placement.Key
-	authority    *identity.Authority
+	Dir       string
+	TokenKey  identity.TokenKey
+	authority *identity.Authority
 }
 
 // LoadOperator reads the folder that Init made.
@@ -46,7 +44,7 @@ func LoadOperator(dir string) (*Operator, error) {
 	if o.authority, err = identity.ParseAuthority(ca); err != nil {
 		return nil, err
 	}
-	o.TokenKey, o.PlacementKey, err = loadKeys(private)
+	o.TokenKey, err = loadTokenKey(private)
 	return o, err
 }
 
@@ -76,10 +74,6 @@ func writeFiles(dir string, files ...file) error {
 
 func (o *Operator) publicFiles() []file {
 	return []file{{identity.CAFile, o.authority.Cert, public}, {clusterFile, o.encode(), public}}
-}
-
-func (o *Operator) keyFiles() []file {
-	return []file{{tokenKeyFile, encodeKey(o.TokenKey), secret}, {placementKeyFile, encodeKey(o.PlacementKey), secret}}
 }
 
 // writeNode gives a node a new key and certificate. The certificate is written
@@ -120,5 +114,5 @@ func (o *Operator) writeAggregator(member Member, extra ...file) error {
 		hosts = append(hosts, host)
 	}
 	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
-	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(o.keyFiles(), extra...)...)
+	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, keyFile(o.TokenKey))...)
 }

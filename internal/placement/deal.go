@@ -44,7 +44,11 @@ func NewEpoch(inventory *Inventory, collectors []Collector, rule evidence.Params
 		return nil, err
 	}
 	count := size.Committees
-	e := &Epoch{Number: 1, Inventory: inventory, Collectors: collectors, Rule: rule}
+	collectors = slices.Clone(collectors)
+	for id := range collectors {
+		collectors[id].Succeeds = "" // There is nobody to replace yet.
+	}
+	e := &Epoch{Number: 1, Inventory: inventory, Collectors: collectors, Rule: rule, Compromised: DefaultCompromised, key: key}
 	e.Committees = make([]Committee, count)
 	for c, members := range dealSeats(key.stream("seats", e.Number), collectors, count, rule.PerLine) {
 		e.Committees[c].Members = members

@@ -13,6 +13,7 @@ import (
 // An encoded epoch is epochMagic, a version byte and one zstd frame of:
 //
 //	header  a length, then the Epoch as JSON
+//	key     the placement key
 //	places  a count, then each place's region, node and port, each after its length
 //	names   a count, a byte with each name's length, then all their text
 //	placeOf each line's place, as a signed step from the line before
@@ -32,7 +33,7 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	}
 	v := e.Inventory
 	body := appendText(make([]byte, 0, len(header)+len(v.names.text)+6*v.Len()), string(header))
-	body = binary.AppendUvarint(body, uint64(len(v.places)))
+	body = binary.AppendUvarint(append(body, e.key[:]...), uint64(len(v.places)))
 	for _, place := range v.places {
 		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
 	}
@@ -91,6 +92,7 @@ func decodeEpoch(packed []byte) (*Epoch, error) {
 	if err := json.Unmarshal(d.take(d.count()), e); err != nil {
 		return nil, err
 	}
+	copy(e.key[:], d.take(len(e.key)))
 	v := &Inventory{places: make([]Place, d.count())}
 	for i := range v.places {
 		v.places[i] = Place{Region: d.text(), Node: d.text(), Port: d.text()}

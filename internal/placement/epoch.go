@@ -12,6 +12,14 @@ type Collector struct {
 	Name    string `json:"name"`
 	Host    string `json:"host,omitempty"` // empty: a machine of its own
 	Retired bool   `json:"retired,omitempty"`
+
+	// Leaving says that it retires as soon as its seat can be handed over.
+	Leaving bool `json:"leaving,omitempty"`
+	// Succeeds names the leaving collector whose seat it waits for.
+	Succeeds string `json:"succeeds,omitempty"`
+	// Doubtful says that it may be a liar who gave up a seat in order to draw
+	// another. No draw puts two such collectors in one committee.
+	Doubtful bool `json:"doubtful,omitempty"`
 }
 
 // machine names what an attacker must take over to control c.
@@ -30,6 +38,32 @@ type Committee struct {
 	Members []uint32 `json:"members"`
 	// Lines gives the line id at each position, ascending. It may be empty.
 	Lines []uint32 `json:"-"`
+
+	// Newcomers masks the seats whose members joined in this epoch.
+	Newcomers uint64 `json:"newcomers,omitempty"`
+	// Stale masks the seats that a rotation has yet to draw again.
+	Stale uint64 `json:"stale,omitempty"`
+	// Closed says that it is giving up its lines for good. It keeps its index.
+	Closed bool `json:"closed,omitempty"`
+	// Evacuated says that it was closed because its word cannot be trusted.
+	Evacuated bool `json:"evacuated,omitempty"`
+}
+
+// Change says why an epoch was made, and how the work that it began goes on.
+type Change struct {
+	What string `json:"what,omitempty"`
+	By   string `json:"by,omitempty"`
+	// From and Ready are the windows at which its warm-up starts and ends.
+	From  int64 `json:"from,omitempty"`
+	Ready int64 `json:"ready,omitempty"`
+	// WarmUp is how many windows a collector is given to learn new lines.
+	WarmUp int64 `json:"warm_up,omitempty"`
+	// Batch is how many committees a rotation touches at a time.
+	Batch int `json:"batch,omitempty"`
+	// Forced says that lines and seats move even while lines alert or are blind.
+	Forced bool `json:"forced,omitempty"`
+	// Unfinished says that more steps must follow this epoch.
+	Unfinished bool `json:"unfinished,omitempty"`
 }
 
 // Epoch fixes everything that deciding a window depends on. It must not be
@@ -40,6 +74,17 @@ type Epoch struct {
 	Collectors []Collector     `json:"collectors"`
 	Committees []Committee     `json:"committees"`
 	Rule       evidence.Params `json:"rule"`
+
+	// Compromised is the share of liars that the fleet was sized for.
+	Compromised float64 `json:"compromised"`
+	// Departed counts the collectors that ever left a seat without a successor.
+	Departed int `json:"departed,omitempty"`
+	// Unwitnessed masks, for a line that keeps alerting, the seats whose members
+	// have never seen it healthy.
+	Unwitnessed map[uint32]uint64 `json:"unwitnessed,omitempty"`
+	Change      Change            `json:"change,omitzero"`
+
+	key Key // draws the next change
 
 	seatsOnce sync.Once
 	seats     []slot // by collector

@@ -41,13 +41,15 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	return builder.Build(), nil
 }
 
-// ReadCollectors reads CSV with a collector column and an optional host.
+// ReadCollectors reads CSV with a collector column, an optional host, and an
+// optional replaces, which names the collector whose seat a new one inherits.
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
 	err := eachRow(r, []table.Column{
 		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
 		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
+		{Name: "replaces", Optional: true},
 	}, func(row int, fields []string) error {
 		collector, err := NewCollector(fields[0], fields[1])
 		if err != nil {
@@ -59,7 +61,7 @@ func ReadCollectors(r io.Reader) ([]Collector, error) {
 		if len(collectors) == MaxCollectors {
 			return fmt.Errorf("more than %d collectors", MaxCollectors)
 		}
-		rowOf[collector.Name] = row
+		rowOf[collector.Name], collector.Succeeds = row, fields[2]
 		collectors = append(collectors, collector)
 		return nil
 	})

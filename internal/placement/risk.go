@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -119,6 +120,35 @@ func (f Fleet) captureOfOne(k, need, count int, compromised float64) float64 {
 	chance := Tail(all, shareOf(all, compromised), k, need)
 	if taken := f.Hosts[:shareOf(len(f.Hosts), compromised)]; len(taken) >= need {
 		chance = max(chance, Tail(seatable(f.Hosts, count), seatable(taken, count), k, need))
+	}
+	return chance
+}
+
+// Capture is the chance that liars hold half or more of a committee that has
+// lines. It counts as lies every vacant seat, and as many doubtful members as
+// have ever departed.
+func (e *Epoch) Capture() float64 {
+	committees := map[int]int{} // by the number of seats that count as lies
+	count, returned := 0, 0
+	for _, committee := range e.Committees {
+		if len(committee.Lines) == 0 {
+			continue
+		}
+		lost := 0
+		for _, id := range committee.Members {
+			if member := e.Collectors[id]; member.Retired {
+				lost++
+			} else if member.Doubtful && returned < e.Departed {
+				lost, returned = lost+1, returned+1
+			}
+		}
+		committees[lost]++
+		count++
+	}
+	fleet, k, chance := FleetOf(e.Collectors, e.Rule.Lines), e.Rule.PerLine, 0.0
+	for _, lost := range slices.Sorted(maps.Keys(committees)) {
+		each := fleet.captureOfOne(k-lost, Majority(k)-lost, count, e.Compromised)
+		chance += (1 - chance) * anyOf(committees[lost], each)
 	}
 	return chance
 }

@@ -94,10 +94,14 @@ func (r *Reader) pick(record []string) error {
 	for i, at := range r.header.index {
 		switch {
 		case at >= 0 && at < len(record):
+			r.fields[i] = unguard(record[at])
+			if isASCII(record[at]) {
+				continue
+			}
 			if !utf8.ValidString(record[at]) {
 				return r.Errorf("%s %.60q is not UTF-8; save the file as CSV UTF-8", r.columns[i].Name, record[at])
 			}
-			r.fields[i] = unguard(record[at])
+			r.fields[i] = strings.ReplaceAll(r.fields[i], "\u00a0", " ")
 		case at < 0 || (r.columns[i].Optional && len(record) > 1):
 			r.fields[i] = ""
 		default:
@@ -106,6 +110,15 @@ func (r *Reader) pick(record []string) error {
 		}
 	}
 	return nil
+}
+
+func isASCII(field string) bool {
+	for i := range len(field) {
+		if field[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Reader) explain(err error) error {

@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+)
+
+// Draft is the next epoch in the making. Its methods record what an operator
+// wants, and Step then moves as many seats and lines as is safe at once. What
+// is left is written in the epoch, so that a draft of that epoch carries on.
+type Draft struct {
+	current *Epoch
+	next    *Epoch
+	homes   []uint32 // each line's committee in next
+	moved   bool
+}
+
+// NewDraft starts from the staged epoch, or from the current one if staged is nil.
+func NewDraft(current, staged *Epoch) *Draft {
+	if staged == nil {
+		staged = current
+	}
+	d := &Draft{current: current, next: staged.successor(), homes: staged.homes()}
+	// Force lasts only as long as the work that it was given for.
+	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
+	return d
+}
+
+// successor returns a copy that may be changed, but for its lists of lines.
+func (e *Epoch) successor() *Epoch {
+	next := &Epoch{
+		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
+		Collectors: slices.Clone(e.Collectors), Committees: slices.Clone(e.Committees),
+		Compromised: e.Compromised, Departed: e.Departed, Unwitnessed: maps.Clone(e.Unwitnessed), Change: e.Change,
+	}
+	for c := range next.Committees {
+		next.Committees[c].Members = slices.Clone(next.Committees[c].Members)
+	}
+	return next
+}
+
+// SetInventory replaces the lines with an inventory that was built on the
+// current epoch's. Lines that stay keep their committees.
+func (d *Draft) SetInventory(inventory *Inventory) error {
+	rule, err := evidence.DefaultParams(inventory.Count(), d.next.Rule.PerLine, d.next.Rule.Alpha())
+	if err != nil {
+		return err
+	}
+	homes := slices.Repeat([]uint32{nowhere}, inventory.Len())
+	for id, home := range d.current.homes() {
+		if inventory.active[id] {
+			if homes[id] = d.homes[id]; homes[id] == nowhere {
+				homes[id] = home
+			}
+		}
+	}
+	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
+	return nil
+}
+
+// Rotate starts to draw every seat again under a new key, in batch committees
+// at a time, or a sixteenth of them if batch is 0.
+func (d *Draft) Rotate(key Key, batch int) error {
+	open := d.next.open()
+	switch {
+	case len(open) < 2:
+		return errors.New("a cluster with one committee has no placement to hide")
+	case batch == 0:
+		batch = max(4, len(open)/16)
+	case batch < 2:
+		return errors.New("a rotation mixes at least 2 committees at a time")
+	}
+	d.next.key, d.next.Change.Batch = key, batch
+	for _, c := range open {
+		d.next.Committees[c].Stale = 1<<d.next.Rule.PerLine - 1
+	}
+	return nil
+}
+
+// Evacuate moves all of a committee's lines, whatever it says about them, and
+// retires its members.
+func (d *Draft) Evacuate(c int) error {
+	if c < 0 || c >= len(d.current.Committees) || len(d.current.Committees[c].Lines) == 0 {
+		return fmt.Errorf("there is no committee %d with lines", c)
+	}
+	committee := &d.next.Committees[c]
+	committee.Closed, committee.Evacuated, committee.Stale = true, true, 0
+	for id, collector := range d.next.Collectors {
+		if !collector.Retired && slices.Contains(d.current.Committees[c].Members, uint32(id)) {
+			d.next.Collectors[id].Leaving = true
+		}
+	}
+	return nil
+}
+
+// Force lets the unfinished work go on although lines alert or are blind.
+// Collectors that meet such a line may learn its fault as normal.
+func (d *Draft) Force() { d.next.Change.Forced = true }
+
+// Cancel returns an epoch that, staged in place of the given one (which may be
+// nil), leaves everything where it is and drops all unfinished work.
+func Cancel(current, staged *Epoch) *Epoch {
+	next := current.successor()
+	if staged != nil {
+		next.Number = staged.Number + 1
+	}
+	next.Change = Change{}
+	for id, collector := range next.Collectors {
+		// A successor without a seat to wait for would be a spare that was never meant.
+		next.Collectors[id].Retired = collector.Retired || collector.Succeeds != ""
+		next.Collectors[id].Leaving, next.Collectors[id].Succeeds = false, ""
+	}
+	for c := range next.Committees {
+		committee := &next.Committees[c]
+		committee.Stale, committee.Closed = 0, committee.Closed && len(committee.Lines) == 0
+	}
+	return next
+}
+
+// open returns the committees that take lines.
+func (e *Epoch) open() (open []int) {
+	for c, committee := range e.Committees {
+		if !committee.Closed {
+			open = append(open, c)
+		}
+	}
+	return open
+}

@@ -1,0 +1,201 @@
+package placement
+
+import (
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+)
+
+// Situation is what recent windows and operators have said. Its zero value is
+// a fleet without trouble.
+type Situation struct {
+	Alerting []bool // by line
+	Blind    []bool // by line
+	// Excluded holds the collectors whose reports do not count. Replacing one
+	// loses nothing, and none is given a seat.
+	Excluded map[uint32]bool
+}
+
+func (s Situation) alerting(line uint32) bool { return int(line) < len(s.Alerting) && s.Alerting[line] }
+
+// troubled lines may be faulty, so a collector that met one now could learn
+// its fault as normal.
+func (s Situation) troubled(line uint32) bool {
+	return s.alerting(line) || (int(line) < len(s.Blind) && s.Blind[line])
+}
+
+// SeatsPerStep is the most members of a committee of k that may not have seen
+// an alerting line healthy: half of the minority that a committee can outvote.
+func SeatsPerStep(k int) int { return max(1, (k-1)/4) }
+
+// step is one bounded move towards what a draft wants.
+type step struct {
+	*Epoch
+	Situation
+	random *rand.Rand
+	homes  []uint32
+	loads  []int // by committee
+	// worn masks, by committee, the seats that count against SeatsPerStep.
+	worn []uint64
+	// idle says which committees had no lines before this step.
+	idle    []bool
+	heirOf  map[string]uint32
+	changed bool
+}
+
+// Step returns the next epoch. The draft must not be edited or stepped again.
+func (d *Draft) Step(situation Situation) (*Epoch, error) {
+	e := d.next
+	e.Unwitnessed = d.unwitnessed(situation)
+	s := newStep(e, d.homes, situation)
+	for c, committee := range d.current.Committees {
+		s.idle[c] = len(committee.Lines) == 0
+		s.worn[c] = newcomers(committee, e.Committees[c])
+	}
+	if !e.Change.Forced {
+		for line, seats := range e.Unwitnessed {
+			c, _, _ := d.current.Position(line)
+			s.worn[c] |= seats
+		}
+	}
+	if s.advance(); len(e.open()) == 0 {
+		return nil, errors.New("no committee would be left to take the lines: enrol more collectors first")
+	}
+	for c, committee := range d.current.Committees {
+		e.Committees[c].Newcomers = newcomers(committee, e.Committees[c])
+	}
+	e.setLines(s.homes)
+	e.markUnfinished(situation)
+	d.moved = s.changed
+	return e, e.check()
+}
+
+// Moved reports whether Step changed any seat, or any line's committee.
+func (d *Draft) Moved() bool { return d.moved }
+
+func newStep(e *Epoch, homes []uint32, situation Situation) *step {
+	count := len(e.Committees)
+	s := &step{
+		Epoch: e, Situation: situation, random: e.key.stream("step", e.Number), homes: homes,
+		loads: make([]int, count), worn: make([]uint64, count), idle: make([]bool, count),
+	}
+	if e.Change.Forced {
+		s.Alerting, s.Blind = nil, nil
+	}
+	for _, c := range homes {
+		if c != nowhere {
+			s.loads[c]++
+		}
+	}
+	return s
+}
+
+func (s *step) advance() {
+	s.heirOf = s.heirs()
+	s.retireSpares()
+	if !s.handOver() {
+		s.grow()
+	}
+	s.rotate()
+	s.moveLines()
+}
+
+// unwitnessed carries the masks forward for the lines that still alert.
+func (d *Draft) unwitnessed(situation Situation) map[uint32]uint64 {
+	masks := map[uint32]uint64{}
+	for line, seats := range d.current.Unwitnessed {
+		if situation.alerting(line) && d.current.Inventory.Active(line) {
+			masks[line] = seats
+		}
+	}
+	for _, committee := range d.current.Committees {
+		if committee.Newcomers == 0 {
+			continue
+		}
+		for _, line := range committee.Lines {
+			if situation.alerting(line) {
+				masks[line] |= committee.Newcomers
+			}
+		}
+	}
+	return masks
+}
+
+func newcomers(before, after Committee) (seats uint64) {
+	for seat, id := range after.Members {
+		if !slices.Contains(before.Members, id) {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}
+
+// mayChange reports whether a seat can get a new member in this step.
+func (s *step) mayChange(c, seat int) bool {
+	worn := s.worn[c] | 1<<seat
+	return worn == s.worn[c] || bits.OnesCount64(worn) <= SeatsPerStep(s.Rule.PerLine) ||
+		s.Excluded[s.Committees[c].Members[seat]]
+}
+
+// rehearse returns a step that follows e in a fleet without trouble.
+func (e *Epoch) rehearse(excluded map[uint32]bool) *step {
+	s := newStep(e.successor(), e.homes(), Situation{Excluded: excluded})
+	s.begin()
+	return s
+}
+
+// begin readies a rehearsal for its next step.
+func (s *step) begin() {
+	for c, load := range s.loads {
+		s.idle[c], s.worn[c] = load == 0, 0
+	}
+	s.changed = false
+}
+
+func (e *Epoch) markUnfinished(situation Situation) {
+	s := e.rehearse(situation.Excluded)
+	s.advance()
+	e.Change.Unfinished = s.changed
+}
+
+// Finish returns where the work begun by e ends if no line is in trouble, and
+// the number of further steps. It fails if some collector could never leave.
+func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
+	s, steps := e.rehearse(excluded), 0
+	for s.advance(); s.changed; s.advance() {
+		s.begin()
+		steps++
+	}
+	if slices.ContainsFunc(s.Collectors, func(c Collector) bool { return c.Leaving }) {
+		return nil, 0, errors.New("too few collectors would be left to fill a committee: enrol others first, and say which ones they replace")
+	}
+	s.setLines(s.homes)
+	return s.Epoch, steps, nil
+}
+
+// HoldBack returns staged, or else an epoch to stage in its place in which the
+// lines that were in trouble during its warm-up stay where they are.
+func HoldBack(current, staged *Epoch, during Situation) *Epoch {
+	if staged.Change.Forced {
+		return staged
+	}
+	homes, held := staged.homes(), false
+	for c, committee := range current.Committees {
+		if staged.Committees[c].Evacuated {
+			continue
+		}
+		for _, line := range committee.Lines {
+			if homes[line] != uint32(c) && homes[line] != nowhere && during.troubled(line) {
+				homes[line], held = uint32(c), true
+			}
+		}
+	}
+	if !held {
+		return staged
+	}
+	next := staged.successor()
+	next.setLines(homes)
+	next.markUnfinished(during)
+	return next
+}
