@@ -1,0 +1,48 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOneWrongClockNeverMovesTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, voters := range []int{3, 5} {
+			for answering := 1; answering <= voters; answering++ {
+				for wrong := range answering {
+					for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+						c := New()
+						for voter := range answering {
+							wall := Wall()
+							if voter == wrong {
+								wall = wall.Add(skew)
+							}
+							if c.Observe(uint64(voter), wall, time.Now(), voters); !c.Now().Equal(Wall()) {
+								t.Fatalf("%d of %d voters, clock %d off by %v: the time moved", answering, voters, wrong, skew)
+							}
+						}
+						if c.Known() != (answering >= 3) {
+							t.Fatalf("%d of %d voters: known is %v", answering, voters, c.Known())
+						}
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestTheMajorityOverrulesThisMachineAndTimeGoesOnWithoutIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New()
+		c.Observe(1, Wall(), time.Now(), 3)
+		c.Observe(2, Wall().Add(-time.Hour), time.Now(), 3)
+		c.Observe(3, Wall().Add(-time.Hour), time.Now(), 3)
+		time.Sleep(time.Minute)
+		c.Observe(1, Wall(), time.Now(), 3)
+		c.Borrow(Wall(), time.Now())
+		if got := Wall().Sub(c.Now()); got != time.Hour {
+			t.Fatalf("the cluster is %v behind this machine, want an hour", got)
+		}
+	})
+}

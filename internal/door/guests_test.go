@@ -1,0 +1,77 @@
+package door
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+func visitor(g *guests, host byte) *conn {
+	socket, _ := net.Pipe()
+	return &conn{Conn: socket, guests: g, debtor: debtor{source: netip.AddrFrom4([4]byte{127, 0, 0, host})}}
+}
+
+func TestOneAddressCannotCrowdOutOthers(t *testing.T) {
+	g := newGuests(time.Second)
+	reader := visitor(g, 1)
+	g.arrive(reader)
+	g.trust(reader)
+	for range MaxStrangers {
+		g.arrive(visitor(g, 1))
+	}
+	if g.arrive(visitor(g, 1)) || !g.arrive(visitor(g, 2)) || g.crowd != MaxStrangers {
+		t.Fatalf("a full house must turn away only the crowd's address; it has %d strangers", g.crowd)
+	}
+	if _, open := g.open[reader]; !open {
+		t.Fatal("a trusted connection was closed")
+	}
+	if g.closeAll(); g.crowd+len(g.open)+len(g.strangers) != 0 {
+		t.Fatal("something was left")
+	}
+}
+
+func TestACollectorHoldsFewConnectionsAndCannotLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuests(10 * time.Second)
+		connect := func(name string) bool {
+			c := visitor(g, 1)
+			admitted := g.arrive(c) && g.identify(c, identity.Identity{Role: identity.Collector, Name: name})
+			if !admitted {
+				c.Close()
+			}
+			return admitted
+		}
+		admitted := 0
+		for connect("liar") {
+			admitted++
+		}
+		if admitted != ConnectBurst || len(g.open) != MaxPerCollector || !connect("honest") {
+			t.Fatalf("%d admitted, %d open", admitted, len(g.open))
+		}
+		if time.Sleep(2 * time.Second); !connect("liar") {
+			t.Fatal("the limit did not ease")
+		}
+	})
+}
+
+func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuests(time.Second)
+		noisy, other := visitor(g, 1).debtor, visitor(g, 2).debtor
+		for range 10 * credit {
+			g.settle(noisy, false)
+			g.settle(other, false)
+			g.settle(other, true)
+		}
+		if g.inCredit(noisy) || !g.inCredit(other) {
+			t.Fatal("only the noisy address should be out of credit")
+		}
+		if time.Sleep(2 * credit * creditEvery); !g.inCredit(noisy) {
+			t.Fatal("credit did not return")
+		}
+	})
+}

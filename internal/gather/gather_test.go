@@ -1,0 +1,134 @@
+package gather
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// The times in these tests are synctest's, so they are exact.
+
+func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
+	synctest.Test(t, func(t *testing.T) { play(t, newRig(t)) })
+}
+
+func TestPromptReportsNeedNoGraceEvenWithTwoShardsStalled(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.stalled.Store(uint64(2), time.Now())
+		r.stalled.Store(uint64(3), time.Now())
+		r.prompt(0)
+		if set, took := r.gather(); took > 50*time.Millisecond || set.Reports != seats*committees || len(set.Blind) > 0 {
+			t.Fatalf("%+v after %v", set, took)
+		}
+	})
+}
+
+func TestAMinorityCannotHoldAWindowPastTheGrace(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1)
+		for seat := range need {
+			r.send(0, seat, 0, r.owners(0))
+		}
+		r.send(0, need, 0, r.owners(0)[:1], 0, 1, 2) // One liar floods one owner, and two say nothing.
+		if set, took := r.gather(); took > Grace+2*tick || len(set.Alerts) > 0 {
+			t.Fatalf("%+v after %v", set, took)
+		}
+	})
+}
+
+// Liars answer first, last or never, and tell shards different things. Honest
+// reports come at any time up to the cutoff, each to any shards, of which two stall.
+func TestNoScheduleHidesAClearFault(t *testing.T) {
+	for seed := range uint64(60) {
+		scenario(t, func(t *testing.T, r *rig) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			others := random.Perm(4)
+			sound := []uint64{leader, uint64(others[0] + 2), uint64(others[1] + 2)}
+			frail := []uint64{uint64(others[2] + 2), uint64(others[3] + 2)}
+			spread := []time.Duration{100 * time.Millisecond, 3 * time.Second, wire.Cutoff}[seed%3]
+			when := func() time.Duration { return min(spread, time.Duration(random.Int64N(int64(spread)*9/8))) }
+			for _, id := range frail {
+				r.stalled.Store(id, r.closed().Add(when()))
+			}
+			var want []uint32
+			for committee := range committees {
+				fault := uint32(random.IntN(20))
+				want = append(want, r.term.Committees[committee].Lines[fault])
+				for i, seat := range random.Perm(seats) {
+					if i < need {
+						r.send(committee, seat, when(), frail[:random.IntN(3)], fault)
+						r.send(committee, seat, when(), sound[random.IntN(3):][:1], fault)
+						continue
+					}
+					for _, id := range slices.Concat(sound, frail) {
+						if random.IntN(3) > 0 {
+							r.send(committee, seat, when()*time.Duration(random.IntN(2)), []uint64{id}, []uint32{30, 31}[:random.IntN(3)]...)
+						}
+					}
+				}
+			}
+			set, took := r.gather()
+			if len(set.Alerts) != len(want) || slices.ContainsFunc(want, func(line uint32) bool { return !set.Has(line) }) {
+				t.Fatalf("seed %d: got %v after %v, want %v", seed, set.Alerts, took, want)
+			}
+		})
+	}
+}
+
+func TestADarkCommitteeIsBlindAndSoonNotAwaited(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		var waits []time.Duration
+		for range 4 {
+			r.prompt(1)
+			set, took := r.gather()
+			if !slices.Equal(set.Blind, r.term.Committees[0].Lines) || set.Degraded != len(set.Blind) {
+				t.Fatalf("got %+v", set)
+			}
+			waits = append(waits, took)
+		}
+		if waits[0] < wire.Cutoff || waits[0] > wire.Cutoff+linger || waits[3] > Grace+2*tick {
+			t.Fatalf("waited %v", waits)
+		}
+
+		// One window with a sign of life, and it is awaited again.
+		r.prompt(0)
+		r.gather()
+		r.prompt(1)
+		for seat := range need {
+			r.send(0, seat, 9*time.Second, r.owners(0), 5)
+		}
+		if set, _ := r.gather(); len(set.Alerts) != 1 {
+			t.Fatalf("got %+v", set)
+		}
+	})
+}
+
+func TestQuarantinedReportsAreMissingAndNotAwaited(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.replica.Must(t, &state.Quarantine{Collectors: r.term.Committees[0].Members[:need]})
+		r.prompt(1)
+		for seat := range seats {
+			r.send(0, seat, 0, r.owners(0), 3)
+		}
+		if set, took := r.gather(); len(set.Alerts) > 0 || !slices.Equal(set.Blind, r.term.Committees[0].Lines) || took > Grace+2*tick {
+			t.Fatalf("%+v after %v", set, took)
+		}
+	})
+}
+
+func TestANewLeaderWaitsAsLongAsTheDeadlineAllows(t *testing.T) {
+	closed := time.Unix(1000, 0)
+	for elected, want := range map[time.Duration]time.Duration{
+		-time.Hour: wire.Cutoff, time.Second: 11 * time.Second, 9 * time.Second: 12500 * time.Millisecond,
+		13 * time.Second: 13*time.Second + dwell, time.Minute: time.Minute + wire.Cutoff,
+	} {
+		if got := LimitsFor(closed, closed.Add(elected), closed.Add(max(0, elected))).Cutoff.Sub(closed); got != want {
+			t.Errorf("elected at %v: cutoff at %v, want %v", elected, got, want)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/door"
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	seats      = 7
+	need       = 4
+	committees = 6
+	leader     = 1
+)
+
+// rig is five shards on an in-memory network, inside a synctest bubble.
+type rig struct {
+	t        *testing.T
+	replica  *statetest.Replica
+	term     *state.Term
+	shards   map[uint64]*shard.Shard
+	gatherer *Gatherer
+	window   int64
+	// stalled has the moment from which a shard answers nothing.
+	stalled sync.Map
+}
+
+func newRig(t *testing.T) *rig {
+	epoch, err := placement.Synthetic(600, seats*committees, seats, placement.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	r := &rig{t: t, window: schedule.At(time.Now()), shards: map[uint64]*shard.Shard{}}
+	r.replica = statetest.New(t, schedule, epoch, r.window)
+	r.term = r.replica.Head().Current
+	listeners := map[uint64]*door.Listener{}
+	dial := func(_ context.Context, id uint64) (net.Conn, error) {
+		if listeners[id] == nil {
+			return nil, errors.New("no such shard")
+		}
+		near, far := net.Pipe()
+		listeners[id].Admit(far, identity.Identity{})
+		return near, nil
+	}
+	for id := uint64(1); id <= 5; id++ {
+		mesh := peer.NewMesh(id, dial)
+		r.shards[id], listeners[id] = shard.New(r.replica.Head, time.Now), door.NewListener()
+		r.shards[id].Serve(mesh)
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if from, ok := r.stalled.Load(id); ok && !time.Now().Before(from.(time.Time)) {
+				time.Sleep(2 * orderTimeout)
+			}
+			mesh.ServeHTTP(w, request)
+		})}
+		go server.Serve(listeners[id]) //nolint:errcheck // It ends by Close.
+		t.Cleanup(func() {
+			time.Sleep(time.Minute)
+			mesh.Close()
+			server.Close()
+		})
+		if id == leader {
+			r.gatherer = &Gatherer{Mesh: mesh, Own: r.shards[id], Clock: clock.New(), Roster: NewRoster(schedule), Since: time.Now()}
+		}
+	}
+	return r
+}
+
+func (r *rig) closed() time.Time { return r.replica.Head().Schedule.Close(r.window) }
+
+func (r *rig) owners(committee int) []uint64 { return r.replica.Head().Owners(committee)[:wire.Owners] }
+
+// send delivers a seat's report, with p = 0 at the given positions, some time after the close.
+func (r *rig) send(committee, seat int, after time.Duration, to []uint64, strong ...uint32) {
+	report := evidence.Report{Lines: strong}
+	for range strong {
+		report.P = append(report.P, evidence.Strong)
+	}
+	key := shard.Key{Window: r.window, Epoch: 1}
+	time.AfterFunc(time.Until(r.closed().Add(after)), func() {
+		for _, id := range to {
+			r.shards[id].Take(r.term.Committees[committee].Members[seat], key, wire.AppendFindings(nil, &report))
+		}
+	})
+}
+
+// prompt has every seat of the committees from first on report nothing at once.
+func (r *rig) prompt(first int) {
+	for committee := first; committee < committees; committee++ {
+		for seat := range seats {
+			r.send(committee, seat, 10*time.Millisecond, r.owners(committee))
+		}
+	}
+}
+
+// gather returns the window's set and how long after the close it came, and moves to the next window to close.
+func (r *rig) gather() (*Set, time.Duration) {
+	time.Sleep(time.Until(r.closed()))
+	set, err := r.gatherer.Gather(r.t.Context(), r.replica.Head(), r.window)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	took := time.Since(r.closed())
+	r.window = r.replica.Head().Schedule.At(time.Now())
+	return set, took
+}
