@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/intake"
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/peer"
@@ -43,6 +44,7 @@ type Server struct {
 	mesh    *peer.Mesh
 	shard   *shard.Shard
 	intake  *intake.Intake
+	roster  *gather.Roster
 	metrics *metrics
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
@@ -100,6 +102,7 @@ func open(config Config) (*Server, error) {
 	}
 	s.mesh = peer.NewMesh(s.id, s.dialPeer)
 	s.shard = shard.New(s.store.Head, s.clock.Now)
+	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
 	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report})
 

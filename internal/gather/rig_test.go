@@ -94,7 +94,7 @@ func (r *rig) send(committee, seat int, after time.Duration, to []uint64, strong
 	key := shard.Key{Window: r.window, Epoch: 1}
 	time.AfterFunc(time.Until(r.closed().Add(after)), func() {
 		for _, id := range to {
-			r.shards[id].Take(r.term.Committees[committee].Members[seat], key, wire.AppendFindings(nil, &report))
+			_ = r.shards[id].Take(r.term.Committees[committee].Members[seat], key, wire.AppendFindings(nil, &report))
 		}
 	})
 }

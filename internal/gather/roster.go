@@ -8,22 +8,22 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// Roster is one leader's knowledge of which collectors are alive. One that no
+// Roster is a leader's knowledge of which collectors are alive. One that no
 // aggregator has heard from for a while is gone, and is not awaited: otherwise
-// one dark committee would hold every window to the cutoff. A new leader starts
-// by awaiting all. It is safe for concurrent use.
+// one dark committee would hold every window to the cutoff. A leader that did not
+// gather the last window starts by awaiting all. It is safe for concurrent use.
 type Roster struct {
-	goneAfter time.Duration
+	goneAfter, staleAfter time.Duration
 
 	mu sync.Mutex
 	// heardMS is indexed by collector id. One that has just been seated counts as heard.
 	heardMS []int64
-	epoch   uint64
+	usedAt  time.Time
 }
 
 // NewRoster returns a roster on which a collector is gone after three silent windows, or 20 s if that is longer.
 func NewRoster(schedule wire.Schedule) *Roster {
-	return &Roster{goneAfter: max(3*schedule.Window, 20*time.Second)}
+	return &Roster{goneAfter: max(3*schedule.Window, 20*time.Second), staleAfter: schedule.Window + wire.LinkTimeout}
 }
 
 // Awaited takes the seats that some shard has heard from lately, if any, and
@@ -32,10 +32,11 @@ func (r *Roster) Awaited(term *state.Term, heard []uint64, now time.Time) []uint
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nowMS, limit := now.UnixMilli(), now.Add(-r.goneAfter).UnixMilli()
-	if term.Number > r.epoch {
-		r.epoch = term.Number
-		r.heardMS = append(r.heardMS, make([]int64, len(term.Collectors)-len(r.heardMS))...)
+	if now.Sub(r.usedAt) > r.staleAfter {
+		clear(r.heardMS)
 	}
+	r.usedAt = now
+	r.heardMS = append(r.heardMS, make([]int64, max(0, len(term.Collectors)-len(r.heardMS)))...)
 	awaited := make([]uint64, len(term.Committees))
 	alive := 0
 	for c, committee := range term.Committees {

@@ -201,7 +201,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 			}
 		}
 	}
-	if r.refusalOf(report(0), report(1), wire.Frame(99, nil)); r.said(window).Verdict != wire.NoData {
+	if _ = r.refusalOf(report(0), report(1), wire.Frame(99, nil)); r.said(window).Verdict != wire.NoData {
 		t.Errorf("got %+v, want the first report", r.said(window))
 	}
 }
