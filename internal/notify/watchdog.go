@@ -35,8 +35,8 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 		case <-ticks:
 		}
 		if window := latest(ctx); window > last {
-			if next := time.Now().Add(patience); next.After(overdue) || last != 0 && window >= n.Schedule.LastClosed(n.Now()) {
-				overdue = next
+			if next := time.Now().Add(patience); next.After(overdue) || window >= n.Schedule.LastClosed(n.Now()) {
+				overdue = next // A window that is not the latest leaves the startup time alone.
 			}
 			last = window
 			offer(nil)

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+type dayCommand struct {
+	Windows int         `default:"8640" help:"Windows of 10 s."`
+	Rho     []float64   `default:"0,0.5,0.9,1" help:"Correlations between a line's honest collectors."`
+	Noise   world.Noise `default:"line" help:"'port' makes the lines of a port err together too."`
+	Hold    int64       `default:"1" help:"Windows for which the noise stays the same."`
+}
+
+func (c *dayCommand) Run(f *fleet) error {
+	if c.Windows <= 2*calm || c.Hold < 1 || f.Lines < offWindows {
+		return fmt.Errorf("a day needs over %d windows, a hold of 1 or more, and %d lines", 2*calm, offWindows)
+	}
+	for n, rho := range c.Rho {
+		seed := f.Seed*100 + uint64(n)
+		config := world.Default(seed, f.Lines)
+		config.Noise, config.Rho = c.Noise, rho
+		w, err := world.New(config)
+		if err != nil {
+			return err
+		}
+		d := day{fleet: f, world: w, story: newStory(seed, f.Lines, c.Windows), hold: c.Hold}
+		fmt.Printf("\nrho %g, noise %s, seed %d: %d windows, %d causes, %d lines always broken\n",
+			rho, c.Noise, seed, c.Windows, len(d.story.causes), len(d.story.broken))
+		if err := d.run(c.Windows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type day struct {
+	*fleet
+	world *world.World
+	story *story
+	hold  int64
+}
+
+func (d *day) run(windows int) error {
+	judges := newJudges(d.story, d.epoch)
+	batch := make([]*wire.Record, 4*runtime.GOMAXPROCS(0))
+	for first := 0; first < windows; first += len(batch) {
+		batch = batch[:min(len(batch), windows-first)]
+		var deciding sync.WaitGroup
+		for i := range batch {
+			deciding.Go(func() { batch[i] = d.decide(int64(first + i)) })
+		}
+		deciding.Wait()
+		if err := judges.see(batch); err != nil {
+			return err
+		}
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	judges.print(table)
+	return table.Flush()
+}
+
+// decide runs one window through the rule. The liars do both of the things
+// that hurt: they back every normal line, and hide every fault.
+func (d *day) decide(window int64) *wire.Record {
+	truth := d.world.WindowWith(window/d.hold, d.rule.Cut(), d.story.faults(window))
+	gang := liar.Gang{Attack: liar.Invert}
+	var candidates []evidence.Candidate
+	reports := make([]*evidence.Report, d.PerLine)
+	for _, committee := range d.epoch.Committees {
+		view, lie := truth.Committee(committee.Lines), (*evidence.Report)(nil)
+		for seat, id := range committee.Members {
+			if !d.liars.Has(id) {
+				reports[seat] = view.Honest(id)
+				continue
+			}
+			if lie == nil {
+				lie = gang.Play(view, id).Report
+			}
+			reports[seat] = lie
+		}
+		for _, c := range d.rule.Merge(len(committee.Lines), reports).Candidates {
+			candidates = append(candidates, evidence.Candidate{Line: committee.Lines[c.Line], E: c.E})
+		}
+	}
+	// A minority cannot give sight to a line without samples.
+	record := &wire.Record{Summary: wire.Summary{Window: window, Status: wire.Published}, Blind: d.story.dark(window)}
+	candidates = slices.DeleteFunc(candidates, func(c evidence.Candidate) bool {
+		_, dark := slices.BinarySearch(record.Blind, c.Line)
+		return dark
+	})
+	for _, c := range d.rule.Rank(candidates) {
+		record.Alerts = append(record.Alerts, wire.Alert{Line: c.Line, E: wire.StrengthOf(c.E.Float())})
+	}
+	return record
+}

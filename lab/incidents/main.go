@@ -1,0 +1,68 @@
+// Command incidents measures incident tracking over a simulated day, and the
+// naming of suspects, with the cluster's own code on simulated reports.
+//
+//	go run ./lab/incidents            # everything, at full size
+//	go run ./lab/incidents day --rho 1 --windows 1000
+package main
+
+import (
+	"os"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+)
+
+type options struct {
+	Seed       uint64  `default:"1"`
+	Lines      int     `default:"2000000"`
+	Collectors int     `default:"12000"`
+	PerLine    int     `default:"21"`
+	Liars      float64 `default:"0.1"`
+}
+
+type commands struct {
+	options
+	All      allCommand      `cmd:"" default:"withargs" help:"Run both experiments."`
+	Day      dayCommand      `cmd:"" help:"Count true and false incidents over a day, for each policy."`
+	Suspects suspectsCommand `cmd:"" help:"Count the liars and the honest collectors that are named."`
+}
+
+type allCommand struct {
+	Day      dayCommand      `embed:""`
+	Suspects suspectsCommand `embed:""`
+}
+
+func (c *allCommand) Run(f *fleet) error {
+	if err := c.Day.Run(f); err != nil {
+		return err
+	}
+	return c.Suspects.Run(f)
+}
+
+// fleet is the network and its collectors.
+type fleet struct {
+	options
+	epoch *placement.Epoch
+	rule  *evidence.Rule
+	liars liar.Set
+}
+
+func newFleet(o options) (*fleet, error) {
+	epoch, err := placement.Synthetic(o.Lines, o.Collectors, o.PerLine, placement.Key{})
+	if err != nil {
+		return nil, err
+	}
+	rule, err := evidence.NewRule(epoch.Rule)
+	return &fleet{o, epoch, rule, liar.Random(o.Seed, o.Collectors, o.Liars)}, err
+}
+
+func main() {
+	var c commands
+	parsed := kong.Parse(&c, kong.Writers(os.Stdout, os.Stderr))
+	f, err := newFleet(c.options)
+	parsed.FatalIfErrorf(err)
+	parsed.FatalIfErrorf(parsed.Run(f))
+}
