@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/notify"
 )
 
 type serveCommands struct {
@@ -17,10 +18,11 @@ type serveCommands struct {
 }
 
 type aggregatorCommand struct {
-	Folder       string   `arg:"" type:"existingdir" help:"The aggregator's folder, as init made it."`
-	Listen       string   `placeholder:"ADDRESS" help:"Where to listen. The default is the address given to init."`
-	Data         string   `placeholder:"PATH" type:"path" help:"Where to keep the log. The default is data/ in the folder."`
-	Alertmanager []string `placeholder:"URL" env:"QUORVET_ALERTMANAGER" help:"Send incidents to this Alertmanager. Name every peer, and the same on every aggregator."`
+	Folder       string          `arg:"" type:"existingdir" help:"The aggregator's folder, as init made it."`
+	Listen       string          `placeholder:"ADDRESS" help:"Where to listen. The default is the address given to init."`
+	Data         string          `placeholder:"PATH" type:"path" help:"Where to keep the log. The default is data/ in the folder."`
+	Alertmanager []notify.Target `placeholder:"URL" env:"QUORVET_ALERTMANAGER" help:"Send incidents to this Alertmanager. Name every peer, and the same on every aggregator."`
+	PageLines    uint            `placeholder:"N" default:"10" help:"An incident of this many lines is critical (default: ${default}). Give every aggregator the same."`
 }
 
 func (aggregatorCommand) Help() string {
@@ -41,7 +43,7 @@ func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	config := aggregator.Config{
 		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), Listener: listener,
-		Alertmanagers: c.Alertmanager, Logger: logger,
+		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), Logger: logger,
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		config.Version = info.Main.Version

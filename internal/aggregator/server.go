@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/intake"
 	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/notify"
 	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
@@ -27,8 +28,10 @@ type Config struct {
 	Data string
 	// Listener is the one socket for collectors, readers and peers. Run closes it.
 	Listener net.Listener
-	// Alertmanagers are the base URLs of every Alertmanager peer.
-	Alertmanagers []string
+	// Alertmanagers lists every Alertmanager peer.
+	Alertmanagers []notify.Target
+	// PageLines is the size at which an incident is critical, or 0 for the default.
+	PageLines int
 	// Version names this build in the cluster's status.
 	Version string
 	Logger  *slog.Logger

@@ -52,6 +52,7 @@ type scene struct {
 	t       testing.TB
 	epoch   *placement.Epoch
 	tracker *incident.Tracker
+	clear   wire.Strength // the least that a clear fault has
 	window  int64
 	saved   []incident.Saved // by id, from 1
 	events  map[incident.ID][]incident.EventType
@@ -64,6 +65,11 @@ func newScene(t testing.TB, lines int) *scene {
 		t: t, epoch: epochOf(t, placement.SyntheticInventory(lines)), window: 1000,
 		tracker: incident.NewTracker(incident.DefaultPolicy(), schedule), events: map[incident.ID][]incident.EventType{},
 	}
+	rule, err := evidence.NewRule(s.epoch.Rule)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.clear = wire.StrengthOf(rule.Clear().Float())
 	s.play(10, seen{})
 	return s
 }
@@ -74,16 +80,12 @@ func (s *scene) record(w seen) *wire.Record {
 	if w.deferred {
 		record.Status, record.AllBlind = wire.Deferred, len(w.clear) == 0
 	}
-	rule, err := evidence.NewRule(s.epoch.Rule)
-	if err != nil {
-		s.t.Fatal(err)
-	}
 	alerts := map[uint32]wire.Strength{}
 	for _, line := range w.weak {
 		alerts[line] = wire.StrengthOf(float64(s.epoch.Rule.Lines))
 	}
 	for _, line := range w.clear {
-		alerts[line] = wire.StrengthOf(rule.Clear().Float())
+		alerts[line] = s.clear
 	}
 	record.Blind = slices.Compact(slices.Sorted(slices.Values(w.blind)))
 	for _, line := range record.Blind {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +16,7 @@ import (
 
 // Notifier sends one aggregator's alerts to every Alertmanager.
 type Notifier struct {
-	// URLs come from ParseURL.
-	URLs []*url.URL
+	Targets []Target
 	// Cluster is the cluster's id, and Console this aggregator's own URL.
 	Cluster, Console string
 	Schedule         wire.Schedule
@@ -29,16 +27,16 @@ type Notifier struct {
 	Logger    *slog.Logger
 }
 
-// connect starts a receiver for each URL, which runs until ctx ends.
+// connect starts a receiver for each target, which runs until ctx ends.
 func (n *Notifier) connect(ctx context.Context) (offer func([]alert), wait func()) {
 	client := &http.Client{
 		Transport:     n.Transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	var running sync.WaitGroup
-	receivers := make([]*receiver, len(n.URLs))
-	for i, u := range n.URLs {
-		receivers[i] = &receiver{url: u, client: client, logger: n.Logger, latest: make(chan []alert, 1)}
+	receivers := make([]*receiver, len(n.Targets))
+	for i, target := range n.Targets {
+		receivers[i] = &receiver{Target: target, client: client, logger: n.Logger, latest: make(chan []alert, 1)}
 		running.Go(func() { receivers[i].run(ctx) })
 	}
 	return func(alerts []alert) {

@@ -21,20 +21,24 @@ const (
 	retry          = time.Second
 )
 
-// ParseURL returns the address to which alerts are posted, given an Alertmanager's.
-func ParseURL(raw string) (*url.URL, error) {
-	u, err := url.Parse(raw)
+// Target is the address to which one Alertmanager's alerts are posted.
+type Target struct{ url *url.URL }
+
+// UnmarshalText takes an Alertmanager's URL, which may hold a user and password.
+func (t *Target) UnmarshalText(text []byte) error {
+	u, err := url.Parse(string(text))
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, errors.New("an Alertmanager's address must be a URL such as http://alerts.example:9093")
+		return errors.New("an Alertmanager's address must be a URL such as http://alerts.example:9093")
 	}
 	const path = "/api/v2/alerts"
 	u.Path, u.RawPath = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), path)+path, ""
-	return u, nil
+	t.url = u
+	return nil
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
-	url    *url.URL
+	Target
 	client *http.Client
 	logger *slog.Logger
 	latest chan []alert // holds at most the newest offer

@@ -39,7 +39,8 @@ type judged struct {
 	seats  [][behaviours]departure
 }
 
-// NewScorer returns a Scorer for a committee whose collectors are named by seat.
+// NewScorer returns a Scorer for a committee whose collectors are named by
+// seat. A vacant seat has no name.
 func NewScorer(committee int, names []string) *Scorer {
 	return &Scorer{committee: committee, names: names}
 }
@@ -47,10 +48,14 @@ func NewScorer(committee int, names []string) *Scorer {
 // Observe takes a decided window's reports by seat, nil where one is missing.
 // They must be well formed for so many lines. Windows come in order, each once.
 func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
-	s.windows = slices.DeleteFunc(s.windows, func(j judged) bool { return j.window <= window-Span })
+	s.expire(window)
 	if seats := departures(lines, reports, rule); seats != nil {
 		s.windows = append(s.windows, judged{window, seats})
 	}
+}
+
+func (s *Scorer) expire(now int64) {
+	s.windows = slices.DeleteFunc(s.windows, func(j judged) bool { return j.window <= now-Span })
 }
 
 // Opinion is what one aggregator makes of one committee.
@@ -64,8 +69,8 @@ type Opinion struct {
 // Opinion returns the findings on the windows observed so far.
 func (s *Scorer) Opinion() Opinion {
 	opinion := Opinion{Committee: s.committee, Seasoned: len(s.windows) >= silentWindows}
-	for seat := range s.names {
-		if finding, named := s.find(seat); named {
+	for seat, name := range s.names {
+		if finding, named := s.find(seat); named && name != "" {
 			opinion.Findings = append(opinion.Findings, finding)
 		}
 	}

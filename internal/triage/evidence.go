@@ -1,21 +1,27 @@
 package triage
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/state"
 )
 
 const (
-	fetchers      = 8
-	fetchAttempts = 4
-	fetchTimeout  = 3 * time.Second
+	fetchers = 8
+	attempts = 4
+	retry    = 500 * time.Millisecond
 )
+
+var errNoTestimony = errors.New("no aggregator has the reports")
 
 // keepEvidence copies the opening evidence of incidents from their owners'
 // memory to the log. It follows their opening, so a slow owner delays no page.
@@ -28,8 +34,8 @@ func (r *Runner) keepEvidence(ctx context.Context, incidents []incident.Incident
 		}
 		group.Go(func() error {
 			err := r.tryKeep(ctx, &i, false)
-			for attempt := 2; err != nil && attempt <= fetchAttempts && pause(ctx, retry<<attempt); attempt++ {
-				err = r.tryKeep(ctx, &i, attempt == fetchAttempts)
+			for attempt := 2; err != nil && attempt <= attempts && clock.Sleep(ctx, retry) == nil; attempt++ {
+				err = r.tryKeep(ctx, &i, attempt == attempts)
 			}
 			if err != nil && ctx.Err() == nil {
 				r.Logger.Warn("an incident's opening evidence could not be kept", "incident", i.ID, "error", err)
@@ -46,22 +52,19 @@ func (r *Runner) tryKeep(ctx context.Context, i *incident.Incident, partial bool
 	if kept, err := r.Store.OpeningEvidence(i.ID); err != nil || kept != nil {
 		return err
 	}
-	lines := make([]state.LineEvidence, len(i.Sample))
-	fetchCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	var group errgroup.Group
+	lines, failures := make([]state.LineEvidence, len(i.Sample)), make([]error, len(i.Sample))
+	var fetches sync.WaitGroup
 	for n, line := range i.Sample {
-		group.Go(func() (err error) {
+		fetches.Go(func() {
 			lines[n].Line = line.ID
-			lines[n].Testimonies, err = r.Cluster.Evidence(fetchCtx, i.Window, line.ID)
-			return err
+			lines[n].Testimonies, failures[n] = r.Evidence(ctx, i.Window, line.ID)
 		})
 	}
-	err := group.Wait()
+	fetches.Wait()
 	lines = slices.DeleteFunc(lines, func(l state.LineEvidence) bool { return len(l.Testimonies) == 0 })
-	if err != nil && (!partial || len(lines) == 0) {
-		return err
+	if len(lines) == 0 || len(lines) < len(i.Sample) && !partial {
+		return cmp.Or(append(failures, errNoTestimony)...)
 	}
-	_, err = r.Cluster.Submit(ctx, &state.KeepEvidence{Incident: i.ID, Lines: lines})
+	_, err := r.Commit(ctx, &state.KeepEvidence{Incident: i.ID, Lines: lines})
 	return err
 }

@@ -1,0 +1,50 @@
+package suspect
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+// Docket holds a Scorer for each committee that an aggregator hears. The zero
+// value is ready, and it is safe for concurrent use.
+type Docket struct {
+	mu      sync.Mutex
+	scorers map[int]*Scorer
+}
+
+// Observe is Scorer.Observe for any committee. A committee whose members have
+// changed starts afresh.
+func (d *Docket) Observe(window int64, epoch *placement.Epoch, committee int, reports []*evidence.Report, rule *evidence.Rule) {
+	names := make([]string, len(reports))
+	for seat, id := range epoch.Committees[committee].Members {
+		if collector := epoch.Collectors[id]; !collector.Retired {
+			names[seat] = collector.Name
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.scorers == nil {
+		d.scorers = map[int]*Scorer{}
+	}
+	if s := d.scorers[committee]; s == nil || !slices.Equal(s.names, names) {
+		d.scorers[committee] = NewScorer(committee, names)
+	}
+	d.scorers[committee].Observe(window, len(epoch.Committees[committee].Lines), reports, rule)
+}
+
+// Opinions returns an opinion of each committee heard in the Span up to a window.
+func (d *Docket) Opinions(last int64) (opinions []Opinion) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for committee, s := range d.scorers {
+		if s.expire(last); len(s.windows) == 0 {
+			delete(d.scorers, committee)
+			continue
+		}
+		opinions = append(opinions, s.Opinion())
+	}
+	return opinions
+}
