@@ -16,7 +16,10 @@ type Outcome uint8
 const (
 	// Taken samples count in their window.
 	Taken Outcome = iota
-	// Late samples belong to a window that has closed.
+	// Delayed samples missed their window by under MaxDelay. They count in the
+	// oldest open one, if they are newer than all that their series has tested.
+	Delayed
+	// Late samples missed their window by more, and are dropped.
 	Late
 	// Early samples are over five minutes, and over 16 windows, past the last closed window.
 	Early
@@ -26,19 +29,24 @@ const (
 	Full
 )
 
-func (o Outcome) String() string { return [...]string{"taken", "late", "early", "invalid", "full"}[o] }
+func (o Outcome) String() string {
+	return [...]string{"taken", "delayed", "late", "early", "invalid", "full"}[o]
+}
 
 const (
 	// MaxWaiting bounds the samples that wait for their windows to close, at 16 bytes each.
 	MaxWaiting = 1 << 25
-	maxValue   = 1e30
+	// MaxDelay is how long before the oldest open window a sample may be and still count in it.
+	MaxDelay = time.Minute
+	// MaxValue is the largest size of a sample.
+	MaxValue   = 1e30
 	maxBatches = 1 << 13
 	// maxSeconds keeps times, and differences between them, within int64 nanoseconds.
-	maxSeconds = math.MaxInt64/int64(time.Second) - 1
+	maxSeconds = math.MaxInt64/int64(time.Second) - 366*86400
 	unopened   = math.MinInt64
 )
 
-// A sample's offset is from its window's start, in units of 2^shift nanoseconds.
+// A sample's offset is from its batch's origin, in units of 2^shift nanoseconds.
 type sample struct {
 	line, offset uint32
 	value        float64
@@ -47,6 +55,7 @@ type sample struct {
 // A batch is one open window's samples, by metric, as they arrived.
 type batch struct {
 	window, start int64
+	origin        int64 // MaxDelay before start, in units of 2^shift nanoseconds
 	samples       [][]sample
 }
 
@@ -65,7 +74,7 @@ type buffer struct {
 func newBuffer(window time.Duration) buffer {
 	return buffer{
 		length: int64(window),
-		shift:  uint(max(0, bits.Len64(uint64(window))-32)),
+		shift:  uint(max(0, bits.Len64(uint64(window+MaxDelay))-31)),
 		ahead:  max(16, int64(5*time.Minute/window)),
 		closed: unopened,
 		open:   map[int64]*batch{},
@@ -81,19 +90,23 @@ func (b *buffer) add(line uint32, metric MetricID, t time.Time, v float64) Outco
 	case b.waiting >= MaxWaiting:
 		return Full
 	}
-	at := t.UnixNano()
+	at, outcome := t.UnixNano(), Taken
 	if b.latest == nil || uint64(at-b.latest.start) >= uint64(b.length) {
-		if outcome := b.turnTo(at / b.length); outcome != Taken {
-			return outcome
+		window := at / b.length
+		if window <= b.closed && at >= (b.closed+1)*b.length-int64(MaxDelay) {
+			window, outcome = b.closed+1, Delayed
+		}
+		if refusal := b.turnTo(window); refusal != Taken {
+			return refusal
 		}
 	}
 	to := b.latest
 	for int(metric) >= len(to.samples) {
 		to.samples = append(to.samples, nil)
 	}
-	to.samples[metric] = append(to.samples[metric], sample{line, uint32((at - to.start) >> b.shift), v})
+	to.samples[metric] = append(to.samples[metric], sample{line, uint32(at>>b.shift - to.origin), v})
 	b.waiting++
-	return Taken
+	return outcome
 }
 
 // turnTo makes a window's batch the latest, opening it if need be.
@@ -112,6 +125,7 @@ func (b *buffer) turnTo(window int64) Outcome {
 			to = &batch{}
 		}
 		to.window, to.start = window, window*b.length
+		to.origin = (to.start - int64(MaxDelay)) >> b.shift
 		b.open[window] = to
 	}
 	b.latest = to

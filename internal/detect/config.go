@@ -2,9 +2,11 @@ package detect
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -42,7 +44,8 @@ type MetricConfig struct {
 
 // Config describes the metrics. The zero value tests every metric in both directions.
 type Config struct {
-	Version int                     `yaml:"version"`
+	Version int `yaml:"version"`
+	// Metrics is keyed by name, or by a pattern as in path.Match. The longest pattern that matches applies.
 	Metrics map[string]MetricConfig `yaml:"metrics"`
 	// Others applies to each metric that Metrics does not name.
 	Others MetricConfig `yaml:"others"`
@@ -75,7 +78,8 @@ func (c Config) check() error {
 		return errors.New("accept_after is negative")
 	}
 	for name, metric := range c.Metrics {
-		if err := metric.check(); err != nil {
+		_, badPattern := path.Match(name, "")
+		if err := cmp.Or(metric.check(), badPattern); err != nil {
 			return fmt.Errorf("metric %q: %w", name, err)
 		}
 	}
@@ -99,10 +103,19 @@ func (m MetricConfig) check() error {
 	return nil
 }
 
-// of returns the settings for a metric, and whether the config names it.
+// of returns the settings for a metric, and whether the config names it exactly.
 func (c Config) of(name string) (MetricConfig, bool) {
 	if m, ok := c.Metrics[name]; ok {
 		return m, true
+	}
+	best := ""
+	for pattern := range c.Metrics {
+		if ok, _ := path.Match(pattern, name); ok && (len(pattern) > len(best) || len(pattern) == len(best) && pattern < best) {
+			best = pattern
+		}
+	}
+	if best != "" {
+		return c.Metrics[best], false
 	}
 	return c.Others, false
 }

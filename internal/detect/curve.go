@@ -5,6 +5,9 @@ import "math"
 // leastShape is the lightest tail that is ever assumed. It puts 1e-12 at 9 sigmas, not 7.
 const leastShape = 0.03
 
+// shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.
+const shapePenalty = 6
+
 // energy is a scale on which a Gaussian score is very nearly exponential, with
 // mean gaussianSpread, and a Student's t score very nearly Pareto. One
 // generalised Pareto curve on this scale therefore covers both. On the scores
@@ -36,19 +39,19 @@ func (c curve) chance(bin int) float64 {
 
 func middleOf(bin int) float64 { return (edgeOf(bin) + edgeOf(bin+1)) / 2 }
 
-// fitCurves returns curves of which the highest is the tail. The main one is
-// fitted to the top of the scores. Others are added where still higher scores
-// are heavier than it says, as when rare bursts sit on top of mild noise.
+// fitCurves returns the pieces of a tail, each of which holds until the next starts.
+//
+// The first is fitted to the top of the scores. If the top quarter of those
+// contradicts it, as when rare bursts sit on top of mild noise, a new piece is
+// fitted to them, and so on up.
 func fitCurves(h *histogram, above *[bins]float64, total float64) []curve {
-	top := max(min(total/2, 2000), math.Pow(total, 0.6))
-	from := startOfTop(above, top)
-	// Two units of log-likelihood are two standard errors. A small pool gets less, or it would hear nothing.
-	main := fitCurve(h, from, above[from], total, min(2, 0.5+above[from]/400))
-	curves := []curve{{0, 0.4, leastShape, gaussianSpread}, main, anchored(startOfTop(above, 0.9), above, total)}
-	for top = min(top, above[from]) / 4; top >= 4; top /= 4 {
-		if from = startOfTop(above, top); main.understates(h, from, above[from]) {
-			curves = append(curves, fitCurve(h, from, above[from], total, 0.25))
+	var curves []curve
+	for top := max(min(total/2, 2000), math.Pow(total, 0.6)); top >= 4; {
+		from := startOfTop(above, top)
+		if len(curves) == 0 || curves[len(curves)-1].contradicted(h, from, above[from], total) {
+			curves = append(curves, fitCurve(h, from, above[from], total))
 		}
+		top = min(top, above[from]) / 4
 	}
 	return curves
 }
@@ -72,20 +75,26 @@ func leastSpread(from int, share float64) float64 {
 	return energy(edgeOf(from)) / max(1, -math.Log(2*share))
 }
 
-// understates reports whether the count scores from a bin on go further than c expects, by three standard errors.
-func (c curve) understates(h *histogram, from int, count float64) bool {
+// contradicted reports whether the count scores from a bin on are more, or go
+// further or less far, than c expects, by three standard errors.
+func (c curve) contradicted(h *histogram, from int, count, total float64) bool {
+	if from == c.from {
+		return false
+	}
 	sum, start := 0.0, c.hazard(edgeOf(from))
 	for bin := from; bin < bins; bin++ {
 		if h.Counts[bin] > 0 {
 			sum += h.Counts[bin] * (c.hazard(middleOf(bin)) - start)
 		}
 	}
-	return sum > count+3*math.Sqrt(count)
+	// The sum is gamma distributed, and its cube root nearly normal.
+	further := 3 * math.Sqrt(count) * (math.Cbrt(sum/count) - 1 + 1/(9*count))
+	more := 2 * (math.Sqrt(count) - math.Sqrt(total*c.chance(from)))
+	return math.Abs(further) > 3 || more > 3
 }
 
-// fitCurve returns the heaviest curve whose log-likelihood, for the count scores
-// from a bin on, is within doubt of the best.
-func fitCurve(h *histogram, from int, count, total, doubt float64) curve {
+// fitCurve returns the heaviest curve that the count scores from a bin on make plausible.
+func fitCurve(h *histogram, from int, count, total float64) curve {
 	c := curve{from: from, share: count / total}
 	var weights, excesses []float64
 	for bin := from; bin < bins; bin++ {
@@ -103,12 +112,13 @@ func fitCurve(h *histogram, from int, count, total, doubt float64) curve {
 	}
 	likelihood := func(logRatio float64) float64 {
 		shape := shapeAt(logRatio)
-		return count * (logRatio - math.Log(shape) - shape)
+		return count*(logRatio-math.Log(shape)-shape) - shapePenalty*shape
 	}
 	const most = 8
 	least := crossing(-48, most, func(x float64) bool { return shapeAt(x) >= leastShape })
 	best := crossing(least, most, func(x float64) bool { return likelihood(x+0.01) < likelihood(x) })
-	enough := likelihood(best) - doubt
+	// Two units of log-likelihood are two standard errors. A small pool gets less, or it would hear nothing.
+	enough := likelihood(best) - min(2, 0.5+count/400)
 	heaviest := crossing(best, most, func(x float64) bool { return likelihood(x) < enough })
 	c.shape = max(shapeAt(heaviest), leastShape)
 	c.spread = max(c.shape/math.Exp(heaviest), leastSpread(from, c.share))

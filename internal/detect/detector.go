@@ -14,6 +14,7 @@ package detect
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -87,6 +88,7 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 		return 0, false
 	}
 	id := MetricID(len(d.metrics))
+	name = strings.Clone(name)
 	d.metrics = append(d.metrics, &metric{Name: name, Config: config})
 	d.ids[name] = id
 	return id, true
@@ -100,7 +102,7 @@ func (d *Detector) Ignores(name string) bool {
 
 // Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.
 func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
-	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= maxValue) {
+	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue) {
 		return Invalid
 	}
 	return d.buffer.add(uint32(line), metric, t, v)
@@ -142,7 +144,7 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 		return
 	}
 	m.begin(len(d.lines))
-	at := moment{start: b.start, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+	at := moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
 		m.Series[line].step(m, group, at, &d.scratch)
 	}
@@ -152,7 +154,7 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 func (d *Detector) gather(end int64) {
 	for _, m := range d.metrics {
 		for line := range m.Series {
-			if s := &m.Series[line]; s.stands(end, d.buffer.length) {
+			if s := &m.Series[line]; s.P > 0 && end <= s.Until && end > s.LastTime {
 				d.p[line] = min(d.p[line], float64(s.P))
 				d.tests[line]++
 			}

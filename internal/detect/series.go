@@ -8,12 +8,12 @@ import (
 
 // A moment is the window being closed.
 type moment struct {
-	start, length int64
-	shift         uint
-	acceptAfter   time.Duration
+	start, length, origin int64
+	shift                 uint
+	acceptAfter           time.Duration
 }
 
-func (at moment) timeOf(s sample) int64 { return at.start + int64(s.offset)<<at.shift }
+func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }
 
 // A series is one metric of one line.
 type series struct {
@@ -21,6 +21,7 @@ type series struct {
 	LastTime  int64    // of the last sample, in Unix nanoseconds; 0 before the first
 	LastValue float64
 	HeldSince int64
+	Until     int64   // the last verdict stands in windows that end by then
 	Interval  float32 // usual time between samples, in nanoseconds
 	Samples   float32 // usual number of values in a window that has any
 	Zeros     float32 // share of healthy values that are exactly 0
@@ -42,18 +43,16 @@ type reading struct {
 	step           float64 // smallest nonzero difference between values; +Inf if there is none
 }
 
-// stands reports whether the last verdict covers the window that ends at end.
-// A line that is polled less often than once a window keeps its verdict until
-// the next poll is overdue by half. Repeating a valid p-value leaves it valid.
-func (s *series) stands(end, length int64) bool {
-	silence := end - s.LastTime
-	return s.P > 0 && silence > 0 && (silence <= length || float32(silence) <= 1.5*s.Interval)
-}
-
 // step tests one window's samples, which are in time order, and then learns from them.
 func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
-	if s.LastTime >= at.start { // The baseline was saved by a clock that ran ahead.
+	if s.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		s.LastTime = 0
+	}
+	for len(samples) > 0 && s.LastTime != 0 && at.timeOf(samples[0]) <= s.LastTime {
+		samples = samples[1:]
+	}
+	if len(samples) == 0 {
+		return
 	}
 	s.classify(m, samples)
 	r := s.read(samples, at, buffers)
@@ -142,6 +141,9 @@ func ordered(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
 
 // noteTiming learns the polling interval, and loosens the baseline after a
 // silence, in which the line may have drifted.
+//
+// A line that is polled, or delivered, less often than once a window keeps its
+// verdict until the next is overdue by half. Repeating a p-value leaves it valid.
 func (s *series) noteTiming(samples []sample, at moment) {
 	last := samples[len(samples)-1]
 	if s.LastTime != 0 {
@@ -155,6 +157,11 @@ func (s *series) noteTiming(samples []sample, at moment) {
 		}
 		s.Interval += (min(interval, 2*s.Interval) - s.Interval) / 4
 	}
+	period := int64(s.Interval)
+	if at.timeOf(samples[0]) < at.start {
+		period = max(period, min(at.timeOf(last)-s.LastTime, int64(MaxDelay)))
+	}
+	s.Until = max(at.start+at.length, max(at.timeOf(last), at.start)+period+period/2)
 	s.LastTime, s.LastValue = at.timeOf(last), last.value
 }
 

@@ -86,14 +86,15 @@ func (t *tail) refresh(windows float64) bool {
 	above := steadied.atLeast()
 	total := windows + priorWindows
 	curves := fitCurves(&steadied, &above, total)
+	gaussian, last := curve{0, 0.4, leastShape, gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
 	chance := 1.0
 	for bin := range bins {
 		if bin > 0 && chance > leastChance {
-			next := max(seen[bin]/(windows+1), above[bin]/total, leastChance)
-			for _, c := range curves {
-				next = max(next, c.chance(bin))
+			for len(curves) > 1 && curves[1].from <= bin {
+				curves = curves[1:]
 			}
-			chance = min(chance, next)
+			counted := max(seen[bin]/(windows+1), above[bin]/total)
+			chance = min(chance, max(counted, curves[0].chance(bin), gaussian.chance(bin), last.chance(bin), leastChance))
 		}
 		t.table.chance[bin] = float32(chance)
 		if chance*total >= 0.1 {

@@ -49,7 +49,7 @@ func (w *view) peaks() (one, two float32) {
 	if one < 1 || len(w.values) < 2 {
 		return one, 0
 	}
-	pair := -maxValue
+	pair := -MaxValue
 	for i, v := range w.values[1:] {
 		pair = max(pair, min(w.sign*v, w.sign*w.values[i]))
 	}
