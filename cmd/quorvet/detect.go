@@ -58,19 +58,3 @@ func (c *detectCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	return err
 }
-
-// readTestConfig reads a metrics config. No path means the defaults.
-func readTestConfig(path string) (detect.Config, error) {
-	if path == "" {
-		return detect.Config{}, nil
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return detect.Config{}, err
-	}
-	config, err := detect.ParseConfig(data)
-	if err != nil {
-		return detect.Config{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return config, nil
-}

@@ -56,6 +56,25 @@ func fitCurves(h *histogram, above *[bins]float64, total float64) []curve {
 	return curves
 }
 
+// ceilings returns power laws that the tail lies under, from Hill's estimate on
+// the very top scores, taken three standard errors high. A fit that straddles two
+// kinds of noise takes the gap between them for a very heavy tail; these undo that.
+func ceilings(h *histogram, above *[bins]float64, total float64) []curve {
+	var curves []curve
+	for _, top := range []float64{6, 12, 24, 48, 96} {
+		from := startOfTop(above, top)
+		count, start, sum := above[from], energy(edgeOf(from)), 0.0
+		for bin := from; bin < bins; bin++ {
+			if h.Counts[bin] > 0 {
+				sum += h.Counts[bin] * math.Log(energy(middleOf(bin))/start)
+			}
+		}
+		shape := max(sum/count/math.Pow(1-1/(9*count)-1/math.Sqrt(count), 3), 0.1)
+		curves = append(curves, curve{from, count / total, shape, shape * start})
+	}
+	return curves
+}
+
 // startOfTop returns the highest bin, after the first, with count scores in or above it.
 func startOfTop(above *[bins]float64, count float64) int {
 	bin := 1

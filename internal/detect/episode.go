@@ -20,6 +20,10 @@ type lesson struct {
 	Valid      bool
 }
 
+func (l lesson) over(divisor float32) lesson {
+	return lesson{l.Score / divisor, l.Peak / divisor, l.Pair / divisor, l.Valid}
+}
+
 // An episode is a run of windows in which a track is far from its baseline.
 //
 // The pools must learn from noise, or they would call it a fault every time.
@@ -80,7 +84,7 @@ func (t *track) teach(f *finding, s *series, now float32) {
 		f.pools.learn(t.Pending)
 		t.Record = max(t.Record*recordFade, t.Pending.roughness(s))
 	}
-	t.Pending = f.lesson
+	t.Pending = f.over(float32(math.Sqrt(float64(s.youth()))))
 	t.Pending.Valid = f.Valid && e.Length <= longest && !ended.Surprising
 	if ended.Length == 0 {
 		return

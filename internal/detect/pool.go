@@ -62,7 +62,7 @@ func (p *pool) advance() {
 // are common. So the chance is never taken to be less than that of one value so
 // high, followed by as many more as this window has.
 func (p *pool) sustained(z, youth float32, w *view, sparse bool) float64 {
-	chance := p.Scores.chance(z / youth)
+	chance := min(p.Scores.chance(z/youth), p.Peaks.chance(z/youth))
 	if chance > 0.01 {
 		return chance
 	}
@@ -78,8 +78,7 @@ func (p *pool) sustained(z, youth float32, w *view, sparse bool) float64 {
 // level that it sustained, its single value if it is sparse, and the length of
 // its episode. The last catches a lasting fault among large but passing noise.
 func (p *pool) test(f *finding, w *view, s *series, length uint16) float64 {
-	// A young line's scale may be too small by chance.
-	youth := 1 + 24*(1/float32(s.Age)-1.0/memory)
+	youth := s.youth()
 	now := f.Score
 	chance := p.sustained(f.Score, youth, w, s.sparse()) / 0.9
 	if s.sparse() {

@@ -185,6 +185,9 @@ func (s *series) forget() {
 	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
 }
 
+// youth divides a young series' scores, since its scale may be too small by chance.
+func (s *series) youth() float32 { return 1 + 24*(1/float32(s.Age)-1.0/memory) }
+
 // mostlyZero marks counts of rare events, such as errors and lost probes.
 func (s *series) mostlyZero() bool { return s.Zeros > 0.75 }
 

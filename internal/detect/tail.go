@@ -85,7 +85,7 @@ func (t *tail) refresh(windows float64) bool {
 	}
 	above := steadied.atLeast()
 	total := windows + priorWindows
-	curves := fitCurves(&steadied, &above, total)
+	curves, caps := fitCurves(&steadied, &above, total), ceilings(&steadied, &above, total)
 	gaussian, last := curve{0, 0.4, leastShape, gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
 	chance := 1.0
 	for bin := range bins {
@@ -94,7 +94,13 @@ func (t *tail) refresh(windows float64) bool {
 				curves = curves[1:]
 			}
 			counted := max(seen[bin]/(windows+1), above[bin]/total)
-			chance = min(chance, max(counted, curves[0].chance(bin), gaussian.chance(bin), last.chance(bin), leastChance))
+			fitted := curves[0].chance(bin)
+			for _, c := range caps {
+				if c.from <= bin {
+					fitted = min(fitted, c.chance(bin))
+				}
+			}
+			chance = min(chance, max(counted, fitted, gaussian.chance(bin), last.chance(bin), leastChance))
 		}
 		t.table.chance[bin] = float32(chance)
 		if chance*total >= 0.1 {
@@ -105,12 +111,12 @@ func (t *tail) refresh(windows float64) bool {
 }
 
 // fitStickiness compares how often two values in a row reached each score with
-// how often one did. Where few did, it keeps the ratio of the last bin with enough.
+// how often one did. Above the last pair, or the last dozen values, the ratio stays.
 func (t *tail) fitStickiness(pairs *histogram) {
 	one, two := t.Seen.atLeast(), pairs.atLeast()
 	sticky := 0.5
 	for bin := range bins {
-		if one[bin] >= 12 {
+		if one[bin] >= 12 && two[max(bin-1, 0)] > 0 || bin == 0 && one[0] >= 12 {
 			sticky = min(1, (two[bin]+math.Sqrt(two[bin])+0.5)/one[bin])
 		}
 		t.table.sticky[bin] = float32(sticky)
