@@ -1,0 +1,10 @@
+package api
+
+// Routes maps each "METHOD path" to its tag in openapi.yaml.
+func Routes() map[string]string {
+	tags := map[string]string{}
+	for _, r := range new(server).routes() {
+		tags[r.method+" "+r.path] = map[access]string{operators: "operator", readers: "reader", anyone: "public"}[r.access]
+	}
+	return tags
+}

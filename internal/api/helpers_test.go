@@ -1,0 +1,100 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func all[T any](t *testing.T, items iter.Seq2[T, error]) (list []T) {
+	t.Helper()
+	for item, err := range items {
+		list = append(list, must(item, err)(t))
+	}
+	return list
+}
+
+func same[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("%s:\n got %+v\nwant %+v", what, got, want)
+	}
+}
+
+func fails(t *testing.T, what string, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Errorf("%s: got error %v, want %v", what, err, want)
+	}
+}
+
+// caller is an ordinary HTTPS client of one replica, as curl would be.
+type caller struct {
+	t       *testing.T
+	address string
+	header  http.Header
+	tls     *tls.Config
+}
+
+func newCaller(t *testing.T, c *apitest.Cluster, replica int, role identity.Role) caller {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(must(folder.LoadClient(c.Dir, identity.Reader))(t).CA)
+	return caller{t, c.Replicas[replica].Address, http.Header{"Authorization": {"Bearer " + c.Token(role)}}, &tls.Config{RootCAs: roots}}
+}
+
+func (c caller) with(header, value string) caller {
+	c.header = c.header.Clone()
+	c.header.Set(header, value)
+	return c
+}
+
+func (c caller) open(method, path, body string) *http.Response {
+	c.t.Helper()
+	request := must(http.NewRequestWithContext(c.t.Context(), method, "https://"+c.address+path, strings.NewReader(body)))(c.t)
+	request.Header = c.header
+	transport := &http.Transport{TLSClientConfig: c.tls, DisableCompression: true, ForceAttemptHTTP2: true}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return must(transport.RoundTrip(request))(c.t) //nolint:bodyclose // The caller does.
+}
+
+func (c caller) do(method, path, body string) (int, string) {
+	c.t.Helper()
+	response := c.open(method, path, body)
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body))(c.t))
+}
+
+// expect sends a request, checks the status, and returns the body.
+func (c caller) expect(code int, method, path, body string) string {
+	c.t.Helper()
+	got, text := c.do(method, path, body)
+	if got != code {
+		c.t.Errorf("%s %s %.80s: got %d %.200s, want %d", method, path, body, got, text, code)
+	}
+	return text
+}
+
+func (c caller) get(code int, path string) string {
+	c.t.Helper()
+	return c.expect(code, http.MethodGet, path, "")
+}
