@@ -22,6 +22,7 @@ type demoCommand struct {
 	Fleet    fleetFlags        `embed:"" group:"Load and failures"`
 
 	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two" help:"Kill the leader, or two aggregators, between a window's close and its commit; then restart them."`
+	Hang            bool      `group:"Load and failures" help:"Freeze them instead, so that their connections stay open and silent, as after a power cut."`
 	KillEvery       int       `group:"Load and failures" default:"5" help:"Windows from one kill to the next."`
 	AggregatorCores int       `group:"Load and failures" placeholder:"N" help:"Limit each aggregator to N cores (GOMAXPROCS)."`
 	Pin             bool      `group:"Load and failures" help:"Also give each aggregator CPUs of its own (Linux, with taskset)."`
@@ -46,7 +47,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	result, err := demo.Run(ctx, demo.Config{
 		Scenario: c.Scenario, Lines: c.Lines, Collectors: c.Collectors, Aggregators: c.Aggregators, PerLine: c.PerLine,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers,
-		Kill: c.Kill, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
+		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
 		AggregatorCores: c.AggregatorCores, Pin: c.Pin, CollectorsAProcess: c.Fleet.PerProcess,
 		Progress: c.Scoring.narration(), OnWindow: c.Scoring.table(),

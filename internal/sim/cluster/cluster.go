@@ -96,6 +96,7 @@ func (c *Cluster) initialise() (err error) {
 	if err := folder.Init(c.Dir, options); err != nil {
 		return err
 	}
+	c.config.Options = folder.Options{} // The inventory can be large.
 	if c.Cluster, err = folder.LoadCluster(c.Dir); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	KillEvery, ReconnectEvery           int
 	Binary, Dir, LogDir                 string
 	AggregatorCores, CollectorsAProcess int
-	Pin                                 bool
+	Pin, Hang                           bool
 
 	// Progress is told what is starting, and where the console is.
 	Progress io.Writer
@@ -145,7 +145,7 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	killer := newKiller(r.cluster, r.Kill, r.KillEvery, r.Scenario.Seed)
+	killer := newKiller(r.cluster, r.Config)
 	watcher, err := watch.New(watch.Config{
 		Client: access, Schedule: schedule, Stage: r.stage, Readers: r.Readers, From: first, Windows: r.Windows,
 		OnWindow: func(row score.Row) {

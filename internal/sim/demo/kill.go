@@ -38,6 +38,7 @@ type Failovers struct {
 type killer struct {
 	cluster *cluster.Cluster
 	kill    Kill
+	hang    bool
 	every   int64
 	key     chance.Key
 
@@ -48,8 +49,11 @@ type killer struct {
 	rows map[int64]score.Row
 }
 
-func newKiller(c *cluster.Cluster, kill Kill, every int, seed uint64) *killer {
-	return &killer{cluster: c, kill: kill, every: int64(every), key: chance.Key(seed).Named("kill"), rows: map[int64]score.Row{}}
+func newKiller(c *cluster.Cluster, config Config) *killer {
+	return &killer{
+		cluster: c, kill: config.Kill, hang: config.Hang, every: int64(config.KillEvery),
+		key: chance.Key(config.Scenario.Seed).Named("kill"), rows: map[int64]score.Row{},
+	}
 }
 
 func (k *killer) observe(row score.Row) {
@@ -118,8 +122,10 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 		k.cluster.Aggregator(index).Pause() // At once: Kill first reads what the process has used.
 	}
 	struck := time.Since(closed)
-	for _, index := range victims {
-		k.cluster.Aggregator(index).Kill()
+	if !k.hang {
+		for _, index := range victims {
+			k.cluster.Aggregator(index).Kill()
+		}
 	}
 
 	_ = pace.Until(ctx, func() bool { return k.scored(window) }) // They are started again either way.
@@ -130,7 +136,7 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 		}
 	}
 	for _, index := range victims {
-		if err := k.cluster.Start(index); err != nil {
+		if err := k.cluster.Restart(index); err != nil {
 			return err
 		}
 	}

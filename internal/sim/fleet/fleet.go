@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,11 +69,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) 
 		group.Go(func() error { return m.run(groupCtx) })
 	}
 	group.Go(func() error {
-		if err := pace.Until(groupCtx, f.all(f.connected)); err != nil {
+		if err := f.await(groupCtx, "connect", f.connected); err != nil {
 			return err
 		}
 		group.Go(func() error { return f.play(groupCtx) })
-		if err := pace.Until(groupCtx, f.all(func(m *member) bool { return !f.tests(m) || m.warm.Load() })); err != nil {
+		if err := f.await(groupCtx, "warm up", f.warmed); err != nil {
 			return err
 		}
 		ready()
@@ -108,19 +109,20 @@ func load(config Config, logger *slog.Logger) (*fleet, error) {
 		return nil, err
 	}
 	return f, inParallel(len(ids), func(i int) (err error) {
-		f.members[i], err = f.enlist(ids[i])
+		f.members[i], err = f.enlist(ids[i], i == 0)
 		return err
 	})
 }
 
-func (f *fleet) enlist(id uint32) (*member, error) {
+// enlist prepares a member. One that logs is enough: thousands would all tell of the same outage.
+func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	m := &member{id: id, name: f.stage.Epoch.Collectors[id].Name, lies: f.stage.Lying.Has(id)}
 	own, err := folder.LoadCollector(folder.CollectorDir(f.Dir, m.name))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
 	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses(), Dial: f.dialer.dial}
-	if len(f.members) == 1 || id%100 == 0 { // Thousands would all log the same outage.
+	if logs {
 		link.Logger = f.logger.With("collector", m.name)
 	}
 	if f.tests(m) {
@@ -141,9 +143,18 @@ func (f *fleet) connected(m *member) bool {
 	return m.uplink.Assignment() != nil && m.uplink.Linked() >= f.owners
 }
 
-// all returns a test of whether something is true of every member.
-func (f *fleet) all(holds func(*member) bool) func() bool {
-	return func() bool { return !slices.ContainsFunc(f.members, func(m *member) bool { return !holds(m) }) }
+func (f *fleet) warmed(m *member) bool { return !f.tests(m) || m.warm.Load() }
+
+// await waits until each member has been seen to have done something.
+func (f *fleet) await(ctx context.Context, what string, done func(*member) bool) error {
+	waiting, logged := slices.Clone(f.members), time.Now()
+	return pace.Until(ctx, func() bool {
+		if waiting = slices.DeleteFunc(waiting, done); len(waiting) > 0 && time.Since(logged) > 15*time.Second {
+			logged = time.Now()
+			f.logger.Info("waiting for collectors to "+what, "collectors", len(waiting), "first", waiting[0].name)
+		}
+		return len(waiting) == 0
+	})
 }
 
 // inParallel calls do for each number under n, on every core.
