@@ -1,3 +1,54 @@
 package main
 
-type backtestCommands struct{}
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/quorvet/quorvet/internal/backtest"
+	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+type backtestCommands struct {
+	Backtest backtestCommand `cmd:"" help:"Show the incidents and pages that recorded metrics would have raised."`
+}
+
+type backtestCommand struct {
+	samples
+	Lines     *os.File `placeholder:"FILE" help:"The inventory, as for init. Without it, lines are not grouped by port, node and region."`
+	PerLine   int      `placeholder:"K" default:"21" help:"Collectors for each line (default: ${default})."`
+	PageLines uint     `placeholder:"N" default:"10" help:"An incident of this many lines pages (default: ${default})."`
+	formatFlags
+}
+
+func (backtestCommand) Help() string {
+	return `Runs the collector's test, the alert rule and the incident tracker of a cluster, as if all of a line's collectors had seen these samples. Choose a window no shorter than the time between a line's samples.
+
+Examples:
+
+	quorvet backtest week.csv.gz --lines inventory.csv
+	quorvet backtest polls.csv --window 5m --page-lines 24 --json`
+}
+
+func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
+	options := backtest.Options{Window: c.Window, PerLine: c.PerLine, Policy: incident.DefaultPolicy()}
+	options.Policy.PageLines = int(c.PageLines)
+	if c.Lines != nil {
+		defer c.Lines.Close()
+		if options.Inventory, err = placement.ReadInventory(c.Lines, nil); err != nil {
+			return fmt.Errorf("%s: %w", c.Lines.Name(), err)
+		}
+	}
+	recording, progress, err := c.read(ctx, logger)
+	if err != nil {
+		return err
+	}
+	options.Progress = progress
+	result, err := backtest.Run(ctx, recording, options)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File.Name(), err)
+	}
+	return result.Print(os.Stdout, c.format())
+}

@@ -90,6 +90,9 @@ type Note struct {
 	Text string `json:"text"`
 }
 
+// Paging reports whether the incident is one to wake someone for.
+func (i *Incident) Paging() bool { return i.State.Live() && i.Severity == Critical }
+
 // Title describes the incident in a few words.
 func (i *Incident) Title() string {
 	what := "faulty"

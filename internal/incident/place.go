@@ -114,6 +114,9 @@ func (t *Tracker) continues(c *cluster, host *tracked) bool {
 		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
 		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host))
 	}
+	if t.policy.GatherFitful && s == network && c.site.tier == tierLine && first.alerts.fitful() {
+		return host.State.Live() && host.Kind == Fault
+	}
 	_, former := slices.BinarySearch(host.ever, first.line)
 	return host.State.Live() && former && (s.tier == tierPort || first.alerts>>recent != 0)
 }

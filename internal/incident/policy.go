@@ -16,10 +16,15 @@ type Policy struct {
 	FalsePerDay float64
 	// Persist is in how many of six windows weaker evidence must alert.
 	Persist int
+	// GatherFitful adds a lone line that comes and goes to the summary of
+	// scattered faults, if there is one. Otherwise it gets its own incident.
+	GatherFitful bool
 }
 
 // DefaultPolicy returns the policy that docs/incidents.md measures.
-func DefaultPolicy() Policy { return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4} }
+func DefaultPolicy() Policy {
+	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, GatherFitful: true}
+}
 
 // Durations, in windows.
 const (

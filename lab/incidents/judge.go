@@ -18,15 +18,19 @@ import (
 type judges []*judge
 
 func newJudges(s *story, epoch *placement.Epoch) (all judges) {
-	for _, persist := range []int{incident.DefaultPolicy().Persist, 1, 2, 3, 5} {
+	add := func(name string, vary func(*incident.Policy)) {
 		policy := incident.DefaultPolicy()
-		policy.Persist = persist
+		vary(&policy)
 		all = append(all, &judge{
-			name: fmt.Sprintf("%d of 6", persist), story: s, epoch: epoch, outcomes: make([]outcome, len(s.causes)),
-			tracker: incident.NewTracker(policy, wire.Schedule{Window: 10 * time.Second}),
+			name: name, story: s, epoch: epoch, outcomes: make([]outcome, len(s.causes)),
+			paging: map[incident.ID]bool{}, tracker: incident.NewTracker(policy, wire.Schedule{Window: 10 * time.Second}),
 		})
 	}
-	all[0].name += " (shipped)"
+	add("shipped", func(*incident.Policy) {})
+	for _, persist := range []int{1, 2, 3, 5} {
+		add(fmt.Sprintf("%d of 6", persist), func(p *incident.Policy) { p.Persist = persist })
+	}
+	add("fitful apart", func(p *incident.Policy) { p.GatherFitful = false })
 	return all
 }
 
@@ -53,9 +57,12 @@ type judge struct {
 
 	outcomes []outcome // by cause
 
-	opened, untrue, chronic, pages, untruePages, events, windows, commits int
-	untrueIDs                                                             []incident.ID
-	busy                                                                  time.Duration
+	paging    map[incident.ID]bool
+	untrueIDs []incident.ID
+
+	opened, chronic, pages, untruePages int
+	events, windows, commits            int
+	busy                                time.Duration
 }
 
 // outcome is what became of one cause.
@@ -126,10 +133,11 @@ func (j *judge) count(change incident.Change, window int64) {
 		if !caused && broken {
 			j.chronic++
 		} else if !caused {
-			j.untrue, j.untrueIDs = j.untrue+1, append(j.untrueIDs, i.ID)
+			j.untrueIDs = append(j.untrueIDs, i.ID)
 		}
 	}
-	if i.Severity == incident.Critical && (opens || slices.Contains(change.Events, incident.EventEscalated)) {
+	paged := j.paging[i.ID]
+	if j.paging[i.ID] = i.Paging(); i.Paging() && !paged {
 		j.pages++
 		if slices.Contains(j.untrueIDs, i.ID) {
 			j.untruePages++
@@ -174,7 +182,7 @@ func (all judges) print(w io.Writer) {
 				split++
 			}
 		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\n", j.name, j.opened, j.untrue, j.chronic, j.pages, j.untruePages,
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\n", j.name, j.opened, len(j.untrueIDs), j.chronic, j.pages, j.untruePages,
 			clear, steady, fitful, cuts, split, j.events, j.commits, (j.busy / time.Duration(j.windows)).Round(10*time.Microsecond))
 	}
 }
