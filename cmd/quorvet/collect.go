@@ -22,6 +22,7 @@ import (
 
 type collectCommands struct {
 	Collector collectorCommand `cmd:"" help:"Run one collector."`
+	Accept    acceptCommand    `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
 }
 
 type collectorCommand struct {

@@ -383,6 +383,26 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/accept:
+    post:
+      operationId: accept
+      tags: [operator]
+      summary: Make a lasting, harmless change in some lines their new normal.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lines]
+              properties:
+                lines: {type: array, maxItems: 20000, items: {type: string}}
+                reason: {type: string}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/openapi.yaml:
     get:
       operationId: openAPI

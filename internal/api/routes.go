@@ -73,6 +73,7 @@ func (s *server) routes() []route {
 		{get, "/v1/status", readers, running, s.status},
 		{get, "/v1/me", readers, running, me},
 		{post, "/v1/vouch", operators, running, s.vouch},
+		{post, "/v1/accept", operators, fresh, s.accept},
 		{get, "/v1/openapi.yaml", anyone, running, openAPI},
 	}, s.adminRoutes())
 }

@@ -49,6 +49,7 @@ type Collector struct {
 	sources      sources
 	skew         time.Duration              // the cluster's clock less this machine's, in whole seconds
 	metrics      map[string]detect.MetricID // spares the detector a string for each sample
+	accepted     int64                      // the serial of the last acceptance acted on
 	stats        stats
 	saveFailures uint64
 }

@@ -18,10 +18,10 @@ import (
 
 // The files of a collector's data folder.
 const (
-	baselinesFile   = "baselines"
-	linesFile       = "lines.txt"
-	aggregatorsFile = "aggregators.json"
-	addressFile     = "address"
+	baselinesFile = "baselines"
+	linesFile     = "lines.txt"
+	memoFile      = "memo.json"
+	addressFile   = "address"
 )
 
 // saveInterval is the most learning that a crash loses.
@@ -63,22 +63,16 @@ func (d disk) write(name string, data []byte) error {
 	return os.Rename(file.Name(), d.path(name))
 }
 
-// knownAggregators outlives the list in the collector's folder, all of which may be replaced in time.
-type knownAggregators struct {
-	Version   int      `json:"version"`
-	Addresses []string `json:"addresses"`
+// A memo is what a collector remembers of its cluster.
+type memo struct {
+	Version int `json:"version"`
+	// Aggregators outlives the list in the collector's folder, all of which may be replaced in time.
+	Aggregators []string `json:"aggregators"`
+	// Accepted is the serial of the last acceptance that the saved baselines reflect.
+	Accepted int64 `json:"accepted"`
 }
 
-const knownAggregatorsVersion = 1
-
-// publish writes the lines for pollers, and the aggregators for the next start.
-func (d disk) publish(r roster) error {
-	if d == "" {
-		return nil
-	}
-	known, err := json.Marshal(knownAggregators{knownAggregatorsVersion, r.assignment.Aggregators})
-	return errors.Join(err, d.write(aggregatorsFile, known), d.write(linesFile, r.text()))
-}
+const memoVersion = 1
 
 // text lists the roster's lines, one to a row.
 func (r roster) text() []byte {
@@ -100,13 +94,14 @@ func (c *Collector) restore(config *uplink.Config) error {
 		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
 	}
 
-	var known knownAggregators
-	if data, err := c.disk.read(aggregatorsFile); data == nil {
+	var known memo
+	if data, err := c.disk.read(memoFile); data == nil {
 		return err
-	} else if json.Unmarshal(data, &known) != nil || known.Version != knownAggregatorsVersion {
-		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", c.disk.path(aggregatorsFile))
+	} else if json.Unmarshal(data, &known) != nil || known.Version != memoVersion {
+		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", c.disk.path(memoFile))
 	}
-	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Addresses))))
+	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
+	c.accepted = known.Accepted
 	return nil
 }
 
@@ -134,9 +129,18 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 func (c *Collector) save() error {
 	c.mu.Lock()
 	baselines, err := c.detector.MarshalBinary()
+	known := memo{memoVersion, c.roster.assignment.Aggregators, c.accepted}
 	c.mu.Unlock()
-	if err == nil {
-		err = c.disk.write(baselinesFile, baselines)
+	if err != nil {
+		return err
 	}
-	return err
+	// In this order, a crash between the two repeats an acceptance and never loses one.
+	if err := c.disk.write(baselinesFile, baselines); err != nil {
+		return err
+	}
+	text, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	return c.disk.write(memoFile, text)
 }

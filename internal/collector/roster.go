@@ -50,11 +50,27 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.sources = sources{}
 	}
 	c.roster = r
+	c.accept(a.Accepted)
 	c.mu.Unlock()
 
 	c.logger.Info("assigned", "epoch", a.Epoch, "lines", len(a.Lines), "coming_lines", len(r.lines)-len(a.Lines))
-	if err := c.disk.publish(r); err != nil {
-		c.logger.Error("cannot write the assignment to the data folder", "error", err)
+	if err := c.disk.write(linesFile, r.text()); err != nil {
+		c.logger.Error("cannot write the list of lines", "error", err)
 	}
 	return nil
+}
+
+// accept acts on the acceptances that are new to this collector. The caller holds the lock.
+func (c *Collector) accept(acceptances []wire.Acceptance) {
+	for _, a := range acceptances {
+		if a.Serial <= c.accepted {
+			continue
+		}
+		c.accepted = a.Serial
+		for _, name := range a.Lines {
+			if line, ok := c.roster.index[name]; ok {
+				c.detector.Accept(line)
+			}
+		}
+	}
 }

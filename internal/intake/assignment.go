@@ -27,6 +27,7 @@ func (c caller) duty(term *state.Term) *wire.Duty {
 		for _, line := range term.Committees[committee].Lines {
 			duty.Lines = append(duty.Lines, term.Inventory.Name(line))
 		}
+		duty.Accepted = c.head.Acceptances(term.Committees[committee].Lines)
 	}
 	for _, id := range c.head.Owners(max(0, committee)) {
 		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))

@@ -32,6 +32,8 @@ type Setup struct {
 	// Quarantined is keyed by collector id, and Revoked by role and name.
 	Quarantined map[uint32]Mark `json:"quarantined,omitempty"`
 	Revoked     map[string]Mark `json:"revoked,omitempty"`
+	// Accepted holds the recent acceptances, oldest first.
+	Accepted []Acceptance `json:"accepted,omitempty"`
 	// Retention is how many windows are kept. 0 keeps all.
 	Retention int64 `json:"retention,omitempty"`
 	// Lost lists the windows that a restore skipped.

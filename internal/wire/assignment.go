@@ -23,6 +23,8 @@ type Duty struct {
 	Lines []string `json:"lines"`
 	// Aggregators lists every aggregator's address, in order of preference.
 	Aggregators []string `json:"aggregators"`
+	// Accepted holds the recent acceptances of these lines, oldest first.
+	Accepted []Acceptance `json:"accepted,omitempty"`
 }
 
 // Assignment is the answer to GET /v1/assignment, and the body of a KindAssignment frame.

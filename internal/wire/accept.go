@@ -1,0 +1,9 @@
+package wire
+
+// Acceptance is an operator's word that some lines have changed for good and
+// harmlessly, so that their collectors should learn them afresh.
+type Acceptance struct {
+	// Serial grows with each acceptance. A collector acts on each once.
+	Serial int64    `json:"serial"`
+	Lines  []string `json:"lines"`
+}
