@@ -41,7 +41,7 @@ func (c *Collector) metricsHandler() http.Handler {
 	gauge("outlier_lines", "Lines at or under the cut in the last report.", func() float64 { return float64(c.stats.outliers) })
 	gauge("no_data_lines", "Lines without a verdict in the last report.", func() float64 { return float64(c.stats.noData) })
 	gauge("test_seconds", "Time taken to test the last window.", func() float64 { return c.stats.testTime.Seconds() })
-	gauge("links", "Open links to aggregators.", func() float64 { return float64(c.uplink.Linked()) })
+	gauge("aggregator_links", "Open links to aggregators.", func() float64 { return float64(c.uplink.Linked()) })
 	gauge("pending_reports", "Reports whose windows are not known to be decided.", func() float64 { return float64(c.uplink.Pending()) })
 	gauge("clock_skew_seconds", "The cluster's clock less this machine's.", func() float64 { return measureSkew(c.uplink.Now()).Seconds() })
 	if expiring, ok := c.config.Uplink.Credentials.(interface{ Expires() time.Time }); ok {

@@ -12,6 +12,7 @@ type outcome int
 
 const (
 	taken outcome = iota
+	delayed
 	late
 	early
 	unassigned
@@ -27,7 +28,8 @@ const (
 // outcomes holds each outcome's label in the metrics, and its explanation in the log.
 var outcomes = [outcomeCount]struct{ name, why string }{
 	taken:      {"taken", ""},
-	late:       {"late", "their window had closed: flush the feed more often, check its clock and precision, or give the cluster a longer lag"},
+	delayed:    {"delayed", "their window had closed, so they counted in the next: a lag that covers the feed's batching would put them in their own"},
+	late:       {"late", "their window had closed over a minute before: check the feed's clock, precision and backlog"},
 	early:      {"early", "they are stamped minutes into the future: check the feed's clock and precision"},
 	unassigned: {"unassigned", "their line is not one of this collector's: poll those that /lines or /targets lists"},
 	unnamed:    {"unnamed", "no label says which line or metric they belong to: see --line-label and --metric-label"},
@@ -37,6 +39,9 @@ var outcomes = [outcomeCount]struct{ name, why string }{
 	excess:     {"too_many_metrics", "the collector already tests as many metrics as it will: name those that matter in --config, and ignore the rest"},
 	overflow:   {"overflow", "too many samples already wait for their windows to close"},
 }
+
+// harmless outcomes are explained once, and not as warnings.
+func (o outcome) harmless() bool { return o == delayed || o == ignored }
 
 // explainEvery spaces out the log's lines about one outcome.
 const explainEvery = time.Minute
@@ -55,7 +60,7 @@ func (t *tally) add(o outcome, n uint64) (unexplained uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.total[o] += n
-	if o == taken || t.explained[o] > 0 && (o == ignored || time.Since(t.explainedAt[o]) < explainEvery) {
+	if o == taken || t.explained[o] > 0 && (o.harmless() || time.Since(t.explainedAt[o]) < explainEvery) {
 		return 0
 	}
 	unexplained = t.total[o] - t.explained[o]
@@ -69,16 +74,16 @@ func (t *tally) of(o outcome) uint64 {
 	return t.total[o]
 }
 
-// account counts n samples, and now and then explains in the log why they were not used.
+// account counts n samples, and now and then explains in the log what became of them.
 func (c *Collector) account(o outcome, n uint64, example func() string) {
 	count := c.tally.add(o, n)
 	if count == 0 {
 		return
 	}
 	level := slog.LevelWarn
-	if o == ignored {
+	if o.harmless() {
 		level = slog.LevelInfo
 	}
-	c.logger.Log(context.Background(), level, "samples not used",
+	c.logger.Log(context.Background(), level, "samples not taken as sent",
 		"outcome", outcomes[o].name, "count", count, "why", outcomes[o].why, "example", example())
 }

@@ -36,7 +36,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool) {
 }
 
 var detectorOutcomes = [...]outcome{
-	detect.Taken: taken, detect.Late: late, detect.Early: early, detect.Invalid: malformed, detect.Full: overflow,
+	detect.Taken: taken, detect.Delayed: delayed, detect.Late: late, detect.Early: early, detect.Invalid: malformed, detect.Full: overflow,
 }
 
 func (c *Collector) observe(s *feed.Sample, t, now time.Time) outcome {

@@ -1,0 +1,16 @@
+# A Prometheus beside a collector: it asks the collector which lines to poll,
+# polls each through an exporter, and writes the samples back.
+scrape_configs:
+  - job_name: lines
+    scrape_interval: 2s
+    http_sd_configs:
+      - url: http://127.0.0.1:9480/targets
+    metrics_path: /probe
+    relabel_configs:
+      - source_labels: [__address__]
+        target_label: __param_target
+      - target_label: __address__
+        replacement: 127.0.0.1:9115 # the exporter
+
+remote_write:
+  - url: http://127.0.0.1:9480/api/v1/write

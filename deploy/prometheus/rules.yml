@@ -1,0 +1,102 @@
+# Alerts on Quorvet's own health. Faults on lines come from Quorvet itself.
+# The rules assume one cluster for each Prometheus.
+groups:
+  - name: quorvet-cluster
+    rules:
+      - alert: QuorvetNotDeciding
+        expr: min(quorvet_undecided_seconds and quorvet_serving == 1) > 15 or absent(quorvet_serving == 1) and on () count(up{job="quorvet-aggregator"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No windows are being decided, so no line can alert.
+          description: Run quorvet status. A majority of the voters must be up and in touch.
+      - alert: QuorvetWindowsDeferred
+        expr: sum(increase(quorvet_windows_total{status="deferred"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Windows have missed their 15 s deadline in the last 10 minutes.
+      - alert: QuorvetSlowWindows
+        expr: histogram_quantile(0.9, sum by (le) (rate(quorvet_publish_seconds_bucket[10m]))) > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A tenth of the windows take over 5 s to publish.
+          description: Reports are arriving late, or an aggregator is overloaded.
+      - alert: QuorvetLinesBlind
+        expr: max(quorvet_blind_lines / quorvet_lines) > 0.01
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of the lines have too few verdicts to alert.'
+      - alert: QuorvetLinesDegraded
+        expr: max(quorvet_degraded_lines / quorvet_lines) > 0.05
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of the lines lack a third or more of their verdicts.'
+      - alert: QuorvetLeaderUnstable
+        expr: max(changes(quorvet_term[15m])) > 8
+        labels: {severity: warning}
+        annotations:
+          summary: The aggregators keep electing new leaders.
+
+  - name: quorvet-aggregator
+    rules:
+      - alert: QuorvetAggregatorDown
+        expr: up{job="quorvet-aggregator"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} does not answer.'
+      - alert: QuorvetAggregatorRecovering
+        expr: quorvet_serving == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} is still recovering.'
+          description: quorvet status says which aggregators it is waiting for.
+      - alert: QuorvetDiskDamaged
+        expr: max_over_time(quorvet_disk_damaged[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} found a corrupt block. Check its disk.'
+      - alert: QuorvetClockWrong
+        expr: abs(quorvet_clock_offset_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster's."
+      - alert: QuorvetCertificateExpiring
+        expr: (quorvet_certificate_expiry_timestamp_seconds or quorvet_collector_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} expires within 30 days.'
+
+  - name: quorvet-collector
+    rules:
+      - alert: QuorvetCollectorCutOff
+        expr: up{job="quorvet-collector"} == 0 or quorvet_collector_aggregator_links == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} is down, or reaches no aggregator.'
+      - alert: QuorvetCollectorStarved
+        expr: quorvet_collector_no_data_lines / quorvet_collector_lines > 0.5
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has no verdict on most of its lines. Check its feed.'
+      - alert: QuorvetCollectorLosingSamples
+        expr: >
+          sum without (outcome) (rate(quorvet_collector_samples_total{outcome!~"taken|delayed|ignored"}[10m]))
+          / sum without (outcome) (rate(quorvet_collector_samples_total[10m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} cannot use some of its samples. Its log says why.'
+      - alert: QuorvetCollectorCannotSave
+        expr: increase(quorvet_collector_save_failures_total[10m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} cannot save its baselines.'

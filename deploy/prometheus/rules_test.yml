@@ -1,0 +1,90 @@
+# promtool test rules rules_test.yml
+rule_files: [rules.yml]
+tests:
+  - name: all is well
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_serving{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_undecided_seconds{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_windows_total{instance="a",job="quorvet-aggregator",status="deferred"}', values: '3x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="5"}', values: '0+6x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="10"}', values: '0+6x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="+Inf"}', values: '0+6x40'}
+      - {series: 'quorvet_lines{instance="a",job="quorvet-aggregator"}', values: '1000x40'}
+      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
+      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
+      - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '4x40'}
+      - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '0.01x40'}
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e7x40'}
+      - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '3x40'}
+      - {series: 'quorvet_collector_lines{instance="c",job="quorvet-collector"}', values: '100x40'}
+      - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '1x40'}
+      - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="taken"}', values: '0+100x40'}
+      - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="delayed"}', values: '0+50x40'}
+      - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+  - name: all is wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_serving{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_undecided_seconds{instance="a",job="quorvet-aggregator"}', values: '60x40'}
+      - {series: 'quorvet_windows_total{instance="a",job="quorvet-aggregator",status="deferred"}', values: '0+1x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="5"}', values: '0+3x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="10"}', values: '0+6x40'}
+      - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="+Inf"}', values: '0+6x40'}
+      - {series: 'quorvet_lines{instance="a",job="quorvet-aggregator"}', values: '1000x40'}
+      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '20x40'}
+      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '90x40'}
+      - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '0+1x40'}
+      - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x5 1 0x34'}
+      - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '-5x40'}
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e5x40'}
+      - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '0x40'}
+      - {series: 'quorvet_collector_lines{instance="c",job="quorvet-collector"}', values: '100x40'}
+      - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '90x40'}
+      - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="taken"}', values: '0+100x40'}
+      - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="late"}', values: '0+50x40'}
+      - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0+1x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="QuorvetNotDeciding"}', value: 1}
+          - {labels: '{alertname="QuorvetWindowsDeferred"}', value: 1}
+          - {labels: '{alertname="QuorvetSlowWindows"}', value: 1}
+          - {labels: '{alertname="QuorvetLinesBlind"}', value: 1}
+          - {labels: '{alertname="QuorvetLinesDegraded"}', value: 1}
+          - {labels: '{alertname="QuorvetLeaderUnstable"}', value: 1}
+          - {labels: '{alertname="QuorvetDiskDamaged"}', value: 1}
+          - {labels: '{alertname="QuorvetClockWrong"}', value: 1}
+          - {labels: '{alertname="QuorvetCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="QuorvetCollectorCutOff"}', value: 1}
+          - {labels: '{alertname="QuorvetCollectorStarved"}', value: 1}
+          - {labels: '{alertname="QuorvetCollectorLosingSamples"}', value: 1}
+          - {labels: '{alertname="QuorvetCollectorCannotSave"}', value: 1}
+  - name: nothing serves
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_serving{instance="b",job="quorvet-aggregator"}', values: '0x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="QuorvetNotDeciding"}', value: 1}
+          - {labels: '{alertname="QuorvetAggregatorDown"}', value: 1}
+          - {labels: '{alertname="QuorvetAggregatorRecovering"}', value: 1}
+  - name: only a collector is scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="c",job="quorvet-collector"}', values: '1x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []

@@ -1,0 +1,235 @@
+//go:build integration
+
+package collector_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	influx "github.com/influxdata/influxdb-client-go/v2"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/collector"
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/feed"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/uplink"
+)
+
+// The feeders keep their own batching. Windows and polls are sped up, unless -window=10s.
+var window = flag.Duration("window", 500*time.Millisecond, "the cluster's window")
+
+const (
+	lines      = 40
+	collectors = 3
+	faulty     = "line-7"
+)
+
+// A site is a real aggregator and collectors, and the lines that feeders poll for them.
+type site struct {
+	t         *testing.T
+	operator  *client.Client
+	ca        []byte
+	addresses []string // the collectors'
+	broken    atomic.Bool
+	running   sync.WaitGroup
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (s *site) run(serve func(context.Context) error) {
+	s.running.Go(func() {
+		if err := serve(s.t.Context()); s.t.Context().Err() == nil {
+			s.t.Errorf("stopped early: %v", err)
+		}
+	})
+}
+
+func newSite(t *testing.T, lag time.Duration) *site {
+	dir, listener := filepath.Join(t.TempDir(), "fleet"), must(net.Listen("tcp", "127.0.0.1:0"))
+	s := &site{t: t}
+	t.Cleanup(s.running.Wait)
+	err := folder.Init(dir, folder.Options{
+		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
+		Aggregators: []string{listener.Addr().String()}, Window: *window, Lag: lag, PerLine: collectors,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	home := must(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
+	s.run(func(ctx context.Context) error {
+		return aggregator.Run(ctx, aggregator.Config{Folder: home, Data: filepath.Join(dir, "data"), Listener: listener, Logger: logger})
+	})
+	for i := range collectors {
+		self := must(folder.LoadCollector(folder.CollectorDir(dir, fmt.Sprint("collector-", i))))
+		c := must(collector.New(collector.Config{
+			Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: logger}, Window: *window,
+		}))
+		feeds := collector.Feeds{Naming: feed.DefaultNaming()}
+		listener := must(c.Listen("127.0.0.1:0", feeds))
+		s.addresses = append(s.addresses, listener.Addr().String())
+		s.run(c.Run)
+		s.run(func(ctx context.Context) error { return c.Serve(ctx, listener, feeds) })
+		for !c.Ready() && !t.Failed() {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	access := must(folder.LoadClient(dir, identity.Operator))
+	s.operator = must(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token}))
+	s.ca = access.CA
+	t.Cleanup(s.operator.Close)
+	return s
+}
+
+func (s *site) snr(line string) float64 {
+	if line == faulty && s.broken.Load() {
+		return 3 + 0.3*rand.NormFloat64()
+	}
+	return 30 + 0.3*rand.NormFloat64()
+}
+
+// await waits for so many windows in a row that have no blind line and exactly these alerts.
+func (s *site) await(windows int, limit time.Duration, alerts ...string) {
+	s.t.Helper()
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(s.t.Context(), limit)
+	defer cancel()
+	var last *client.Window
+	run := 0
+	for w, err := range s.operator.Follow(ctx, client.FromLatest) {
+		if err != nil {
+			break
+		}
+		last = w
+		if run++; w.BlindLines > 0 || !slices.EqualFunc(w.Alerts, alerts, func(a client.Alert, line string) bool { return a.Line == line }) {
+			run = 0
+		}
+		if run == 1 {
+			s.t.Logf("alerts %v and no blind line after %v", alerts, time.Since(began).Round(time.Second/10))
+		}
+		if run == windows {
+			return
+		}
+	}
+	s.t.Fatalf("no %d windows in a row with alerts %v within %v; the last: %+v", windows, alerts, limit, last)
+}
+
+// drill waits for the lines to warm up, breaks one, and expects it alone to alert in every window.
+func (s *site) drill(poll time.Duration) (warmUp time.Duration) {
+	warmUp = 2*detect.WarmUp*max(poll, *window) + time.Minute
+	s.await(20, warmUp)
+	s.broken.Store(true)
+	s.await(20, warmUp, faulty)
+	return warmUp
+}
+
+// feedInflux polls with the official client. Each collector's poller has its own phase.
+func (s *site) feedInflux(poll time.Duration, options *influx.Options) {
+	for i, address := range s.addresses {
+		s.run(func(ctx context.Context) error {
+			sender := influx.NewClientWithOptions("http://"+address, "any", options)
+			defer sender.Close()
+			writer := sender.WriteAPI("org", "bucket")
+			time.Sleep(poll * time.Duration(i) / collectors)
+			for tick := time.Tick(poll); ctx.Err() == nil; <-tick {
+				for n := range lines {
+					line := fmt.Sprint("line-", n)
+					fields := map[string]any{"snr": s.snr(line), "errors": 0, "state": "showtime"}
+					writer.WritePoint(influx.NewPoint("dsl", map[string]string{"line": line}, fields, time.Now()))
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// feedPrometheus runs a Prometheus for each collector, with the shipped configuration.
+func (s *site) feedPrometheus(poll time.Duration) {
+	exporter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "dsl_snr %v\ndsl_errors_total 12\n", s.snr(r.FormValue("target")))
+	}))
+	s.t.Cleanup(exporter.Close)
+	shipped := string(must(os.ReadFile(deploy + "prometheus/feed.yml")))
+	for _, address := range s.addresses {
+		dir := s.t.TempDir()
+		config := strings.NewReplacer("127.0.0.1:9480", address, "127.0.0.1:9115", exporter.Listener.Addr().String(),
+			"interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
+		if err := os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600); err != nil {
+			s.t.Fatal(err)
+		}
+		s.run(func(ctx context.Context) error {
+			prometheus := exec.CommandContext(ctx, "prometheus", "--config.file=prometheus.yml",
+				"--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=warn")
+			prometheus.Dir, prometheus.Stderr = dir, s.t.Output()
+			return prometheus.Run()
+		})
+	}
+	s.t.Cleanup(s.running.Wait) // Before the folders go.
+}
+
+func TestRealFeeders(t *testing.T) {
+	telegraf := func() *influx.Options { // It gzips, and flushes once a default window.
+		return influx.DefaultOptions().SetUseGZip(true).SetFlushInterval(uint(window.Milliseconds()))
+	}
+	for name, c := range map[string]struct {
+		poll, lag time.Duration
+		influx    *influx.Options // nil for Prometheus
+	}{
+		"Prometheus":             {poll: *window / 5},
+		"Prometheus with lag":    {poll: *window / 5, lag: 7 * time.Second},
+		"Prometheus, rare polls": {poll: 6 * *window},
+		"Influx client with lag": {poll: *window / 10, lag: 2 * time.Second, influx: influx.DefaultOptions()},
+		"Telegraf's way":         {poll: *window, influx: telegraf()},
+		"Telegraf's way, rare":   {poll: 6 * *window, influx: telegraf()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, c.lag)
+			if c.influx != nil {
+				s.feedInflux(c.poll, c.influx)
+			} else {
+				s.feedPrometheus(c.poll)
+			}
+			s.drill(c.poll)
+		})
+	}
+
+	t.Run("an accepted change stops alerting", func(t *testing.T) {
+		t.Parallel()
+		s := newSite(t, 2*time.Second)
+		s.feedInflux(*window/10, influx.DefaultOptions())
+		warmUp := s.drill(*window)
+		if err := s.operator.Accept(t.Context(), client.Acceptance{Lines: []string{faulty, "misspelt"}}); err == nil {
+			t.Error("an unknown line was accepted")
+		}
+		s.await(10, warmUp, faulty)
+		if err := s.operator.Accept(t.Context(), client.Acceptance{Lines: []string{faulty}}); err != nil {
+			t.Fatal(err)
+		}
+		s.await(20, warmUp)
+	})
+}
