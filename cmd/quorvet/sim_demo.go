@@ -11,7 +11,7 @@ import (
 
 type demoCommand struct {
 	Lines       int           `default:"20000" help:"Lines to watch."`
-	Collectors  int           `default:"60" help:"Collectors in the fleet."`
+	Collectors  int           `default:"30" help:"Collectors in the fleet."`
 	Aggregators int           `default:"5" help:"Aggregator processes."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line (default: the smallest safe number)."`
 	Window      time.Duration `default:"1s" help:"Length of a window."`

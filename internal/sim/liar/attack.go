@@ -83,12 +83,30 @@ type Gang struct {
 	Cutoff time.Duration
 	// Oracle is needed only by AllKnowing.
 	Oracle *Oracle
+
+	roles map[uint32]Attack
+}
+
+// Cast returns the gang with the roles of Mixed dealt evenly among liars, so
+// that even a few of them flood, hide and withhold. Otherwise each draws its own.
+func (g Gang) Cast(liars Set) Gang {
+	roles := mixture()
+	g.roles = map[uint32]Attack{}
+	for id, lies := range liars {
+		if lies {
+			g.roles[uint32(id)] = roles[len(g.roles)%len(roles)]
+		}
+	}
+	return g
 }
 
 // Role returns the attack that one liar makes, which is never Mixed.
 func (g Gang) Role(collector uint32) Attack {
 	if g.Attack != Mixed {
 		return g.Attack
+	}
+	if role, ok := g.roles[collector]; ok {
+		return role
 	}
 	roles := mixture()
 	return roles[g.key("role").At(uint64(collector)).Below(len(roles))]

@@ -112,7 +112,7 @@ func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
 	}
 	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w}
 	stage.Lying = stage.takeOver()
-	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}
+	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}.Cast(stage.Lying)
 	if withLines {
 		stage.Gang.Oracle = &liar.Oracle{Rule: rule, Liars: stage.Lying, Members: stage.Members()}
 		for _, committee := range epoch.Committees {

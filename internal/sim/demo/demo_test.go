@@ -1,0 +1,66 @@
+package demo_test
+
+import (
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/sim/cluster"
+	"github.com/quorvet/quorvet/internal/sim/demo"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+)
+
+// small returns a run of real processes that a busy 2-core machine can carry.
+func small(binary string) demo.Config {
+	s := scenario.Default()
+	s.Takeover, s.Faults = "minority", 60
+	return demo.Config{
+		Scenario: s, Lines: 2000, Collectors: 15, PerLine: 5, Aggregators: 5, Window: 250 * time.Millisecond,
+		Windows: 24, Readers: 3, KillEvery: 4, Binary: binary, Progress: io.Discard,
+	}
+}
+
+func TestEndToEnd(t *testing.T) {
+	binary, err := cluster.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	scratch := t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	t.Cleanup(func() {
+		if left, _ := os.ReadDir(scratch); len(left) > 0 {
+			t.Errorf("left behind: %v", left)
+		}
+	})
+
+	t.Run("metrics, with the largest minority lying", func(t *testing.T) {
+		config := small(binary)
+		config.Scenario.Faults = 20
+		result := run(t, config)
+		if !result.Passed || result.ClearFaults == 0 || result.Compared != 5*config.Windows {
+			t.Errorf("%+v", result)
+		}
+	})
+
+	t.Run("p-values, with the leader killed", func(t *testing.T) {
+		config := small(binary)
+		config.Scenario.Source, config.Kill, config.CollectorsAProcess = scenario.PValues, demo.KillLeader, 8
+		result := run(t, config)
+		if !result.Passed || result.ClearFaults == 0 || result.ClearRecall < 1 || result.Kills == 0 || result.Elections == 0 {
+			t.Errorf("%+v", result)
+		}
+	})
+}
+
+func run(t *testing.T, config demo.Config) *demo.Result {
+	t.Helper()
+	result, err := demo.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Windows != config.Windows {
+		t.Errorf("scored %d windows of %d", result.Windows, config.Windows)
+	}
+	return result
+}
