@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,7 +35,7 @@ Examples:
 
 func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
 	options := backtest.Options{Window: c.Window, PerLine: c.PerLine, Policy: incident.DefaultPolicy()}
-	options.Policy.PageLines = int(c.PageLines)
+	options.Policy.PageLines = cmp.Or(int(c.PageLines), options.Policy.PageLines)
 	if c.Lines != nil {
 		defer c.Lines.Close()
 		if options.Inventory, err = placement.ReadInventory(c.Lines, nil); err != nil {

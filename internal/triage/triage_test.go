@@ -1,0 +1,180 @@
+package triage_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/triage"
+	"github.com/quorvet/quorvet/internal/triage/triagetest"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+var port = triagetest.Lines(48, 48, 1)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// story plays faults, flaps and an outage, calling between before each window.
+func story(c *triagetest.Cluster, between func()) []incident.Event {
+	random := rand.New(rand.NewPCG(3, 4))
+	choices := [][]uint32{nil, nil, {7}, port, triagetest.Lines(0, 960, 1), triagetest.Lines(1000, 70, 101), {5000, 9000}}
+	for scene := range 40 {
+		faulty := choices[random.IntN(len(choices))]
+		if scene == 20 {
+			time.Sleep(10 * time.Minute)
+		}
+		for range 1 + random.IntN(25) {
+			between()
+			c.Play(1, faulty...)
+		}
+	}
+	c.Lead()
+	return must(c.Events(0, 10_000))
+}
+
+func TestFailoversChangeNoEvent(t *testing.T) {
+	var want []incident.Event
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		c.Lead()
+		if want = story(c, func() {}); len(want) < 30 {
+			t.Fatalf("the story has only %d events", len(want))
+		}
+	})
+	for name, disturb := range map[string]func(*triagetest.Cluster, *rand.Rand) func(){
+		"leaders come and go": func(c *triagetest.Cluster, random *rand.Rand) func() {
+			stop := func() {}
+			return func() {
+				if random.IntN(4) == 0 {
+					if stop(); random.IntN(2) == 0 {
+						stop = c.Lead()
+					}
+				}
+			}
+		},
+		"two believe that they lead": func(c *triagetest.Cluster, _ *rand.Rand) func() {
+			c.Lead()
+			c.Lead()
+			return func() {}
+		},
+		"outcomes are in doubt": func(c *triagetest.Cluster, random *rand.Rand) func() {
+			sure := c.Runner.Commit
+			c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
+				if _, tracks := command.(*state.Track); !tracks || random.IntN(2) == 0 {
+					return sure(ctx, command)
+				}
+				if random.IntN(2) == 0 {
+					must(sure(ctx, command))
+				}
+				return nil, errors.New("in doubt")
+			}
+			c.Lead()
+			c.Runner.Commit = sure
+			return func() {}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := triagetest.New(t)
+			if got := story(c, disturb(c, rand.New(rand.NewPCG(5, 6)))); !reflect.DeepEqual(got, want) {
+				t.Errorf("%s: got %d events, want the same %d as without a failure", name, len(got), len(want))
+			}
+		})
+	}
+}
+
+func TestARestartForgetsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		stop := c.Lead()
+		c.Play(2, port[:20]...)
+		stamp := incident.Stamp{By: "ada", At: time.Now()}
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: stamp}, &state.AddNote{Incident: 1, Note: incident.Note{Stamp: stamp, Text: "on it"}})
+		stop()
+
+		c.Replica = c.Restarted(t)
+		c.Runner.Store = c.Store
+		c.Lead()
+		c.Play(2, port...)
+		all := must(c.Current(time.Time{}))
+		if len(all) != 1 || all[0].Lines != 48 || all[0].Acknowledged.By != "ada" || len(all[0].Notes) != 1 {
+			t.Errorf("%+v", all)
+		}
+	})
+}
+
+func TestANewLeaderKeepsTheEvidenceThatTheLastDidNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		working := c.Runner.Evidence
+		c.Runner.Evidence = func(ctx context.Context, _ int64, _ uint32) ([]wire.Testimony, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		stop := c.Lead()
+		c.Play(1, port...)
+		if must(c.Incident(1, time.Now())).Lines != 48 || must(c.OpeningEvidence(1)) != nil {
+			t.Fatal("the incident should be open, though its evidence is stuck")
+		}
+		stop()
+		c.Runner.Evidence = working
+		c.Lead()
+		if kept := must(c.OpeningEvidence(1)); len(kept) != 8 || kept[0].Testimonies[0].Collector != kept[0].Line {
+			t.Errorf("%+v", kept)
+		}
+	})
+}
+
+func TestSteadyWindowsStoreNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		commits, commit := 0, c.Runner.Commit
+		c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
+			if track, ok := command.(*state.Track); ok && len(track.Changes) > 0 {
+				commits++
+			}
+			return commit(ctx, command)
+		}
+		c.Lead()
+		c.Play(300, port...)
+		if through := must(c.Tracking()).Through; commits != 1 || c.Head().Last-through >= 30 {
+			t.Errorf("%d commits had changes, and the last was %d windows ago", commits, c.Head().Last-through)
+		}
+	})
+}
+
+func TestHistoryOutlivesTheWindowsAndThenExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		c.Must(t, &state.Retain{Windows: 100})
+		c.Lead()
+		c.Play(1, port...)
+		c.Play(20)
+		skip := func(d time.Duration) {
+			time.Sleep(d)
+			c.Must(t, &state.Lose{Through: triagetest.Schedule.LastClosed(time.Now())})
+			c.Play(31, 9000)
+		}
+		skip(36 * 24 * time.Hour)
+		if len(must(c.OpeningEvidence(1))) == 0 || len(must(c.IncidentEvents(1))) != 3 {
+			t.Error("the evidence or the history did not last 35 days")
+		}
+		skip(triage.Retention + time.Hour)
+		if _, err := c.Incident(1, time.Now()); !errors.Is(err, state.ErrNoIncident) || must(c.OpeningEvidence(1)) != nil {
+			t.Errorf("the resolved incident is still there: %v", err)
+		}
+		if len(must(c.Events(0, 10))) != 0 || len(must(c.IncidentEvents(2))) != 1 {
+			t.Error("old events should leave the stream, and stay with an incident that is live")
+		}
+	})
+}

@@ -1,0 +1,88 @@
+// Package triagetest plays windows to an in-memory cluster that tracks
+// incidents. Use it within a testing/synctest bubble.
+package triagetest
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
+	"github.com/quorvet/quorvet/internal/triage"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Schedule is every Cluster's.
+var Schedule = wire.Schedule{Window: 10 * time.Second}
+
+// Cluster is a replica of ten synthetic nodes' lines, and a runner for it.
+type Cluster struct {
+	*statetest.Replica
+	Runner triage.Runner
+	t      *testing.T
+}
+
+// New returns a cluster whose first window is the present one, and that has no leader yet.
+func New(t *testing.T) *Cluster {
+	epoch, err := placement.Synthetic(9600, 3, 3, placement.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{Replica: statetest.New(t, Schedule, epoch, Schedule.At(time.Now())), t: t}
+	c.Runner = triage.Runner{
+		Store: c.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
+		Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
+		Evidence: func(_ context.Context, _ int64, line uint32) ([]wire.Testimony, error) {
+			return []wire.Testimony{{Collector: line, Verdict: wire.Outlier}}, nil
+		},
+	}
+	return c
+}
+
+// Go runs work until stop is called or the test ends.
+func (c *Cluster) Go(work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	go work(ctx)
+	synctest.Wait()
+	return func() {
+		cancel()
+		synctest.Wait()
+	}
+}
+
+// Lead runs a copy of the runner, again after each failure, as an aggregator does.
+func (c *Cluster) Lead() (stop func()) {
+	runner := c.Runner
+	return c.Go(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			_ = runner.Run(ctx) // The tests look at what was committed.
+		}
+	})
+}
+
+// Play decides the next windows as they close, with clear faults on some lines.
+func (c *Cluster) Play(windows int, faulty ...uint32) {
+	var alerts []wire.Alert
+	for _, line := range faulty {
+		alerts = append(alerts, wire.Alert{Line: line, E: wire.StrengthOf(1e10)})
+	}
+	for range windows {
+		window := c.Head().Last + 1
+		time.Sleep(time.Until(Schedule.Close(window)))
+		c.Must(c.t, state.NewDecide(window, 1, alerts, nil, 0), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
+		synctest.Wait()
+	}
+}
+
+// Lines returns count line ids from first, a step apart.
+func Lines(first, count, step int) (lines []uint32) {
+	for n := range count {
+		lines = append(lines, uint32(first+n*step))
+	}
+	return lines
+}
