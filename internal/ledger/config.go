@@ -42,6 +42,7 @@ const (
 	PhaseCatchingUp = "catching-up" // fetching what the others have committed
 	PhaseServing    = "serving"
 	PhaseOutside    = "not-a-member" // not added yet, or removed
+	PhaseSuperseded = "superseded"   // from before the cluster was restored
 	PhaseStopped    = "stopped"
 )
 

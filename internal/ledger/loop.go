@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// reminderInterval separates the warnings of a recovery that is held up.
 	reminderInterval = 5 * time.Second
 )
+
+var errDiscarded = fmt.Errorf("%w, or was founded anew beside a restored cluster", ErrDamaged)
 
 // loop owns the node until the replica stops.
 func (r *replica) loop(ctx context.Context) {
@@ -56,6 +59,8 @@ func (r *replica) remind() {
 	switch status := r.ledger.Status(); {
 	case status.Phase == PhaseOutside:
 		r.log.Warn("this replica is not a member of the cluster; it waits to be added")
+	case status.Phase == PhaseSuperseded:
+		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
 	case !status.Serving && len(status.WaitingFor) > 0:
 		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
 			"members", status.WaitingFor)
@@ -83,7 +88,7 @@ func (r *replica) flush() core.Status {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
 	}
 	if out.Discard {
-		r.stop(ErrDamaged)
+		r.stop(errDiscarded)
 	}
 	return status
 }
@@ -104,6 +109,8 @@ func (r *replica) report(node core.Status) {
 		WaitingFor: node.WaitingFor, Members: roster.Members, Damaged: r.store.damaged.Load(),
 	}
 	switch {
+	case node.Superseded:
+		status.Phase, status.WaitingFor = PhaseSuperseded, nil
 	case !member && len(roster.Members) > 0:
 		status.Phase, status.WaitingFor = PhaseOutside, nil
 	case node.Polling:

@@ -53,7 +53,10 @@ func (s *store) writeLog(b *pebble.Batch, writes []core.Write) error {
 			setJSON(b, compactedKey, w.Compact)
 		}
 	}
-	return s.commit(b, sync)
+	if b.Empty() {
+		return b.Close()
+	}
+	return s.commit(b, sync) // Votes and acknowledgements wait for this sync.
 }
 
 func (s *store) appendEntries(b *pebble.Batch, entries []*pb.Entry) {

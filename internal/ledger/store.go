@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +18,7 @@ import (
 // The first byte of a Pebble key says what it holds.
 const (
 	spaceBounds = 'b' // + stream: the range of its items that can be read
+	spaceChain  = 'c' // + number: see linkKey
 	spaceItems  = 'i' // + stream + seq
 	spaceKeys   = 'k' // + the machine's key
 	spaceLog    = 'l' // + index: a Raft entry
@@ -55,6 +57,9 @@ type store struct {
 	log *slog.Logger
 	// damaged is set once a corrupt block has been met.
 	damaged atomic.Bool
+	// order is held from numbering a batch until its place is fixed, and guards nextLink.
+	order    sync.Mutex
+	nextLink uint64
 	// lastIndex is that of the stored log. Only the writer of the log uses it.
 	lastIndex uint64
 }
@@ -76,13 +81,21 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
-	err := s.fs.await(func() (err error) {
-		if s.db, err = pebble.Open(f.path(name), options); err != nil && !environmental(err) {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		return err
-	})
-	return s, err
+	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
+}
+
+func (s *store) open(dir string, options *pebble.Options) error {
+	err := checkManifest(s.fs, dir)
+	if err == nil {
+		s.db, err = pebble.Open(dir, options)
+	}
+	if err != nil {
+		return s.classify(err)
+	}
+	if err = s.checkChain(); err != nil {
+		_ = s.db.Close()
+	}
+	return err
 }
 
 // environmental says that an error comes from the machine, and not from what
@@ -104,9 +117,20 @@ func (s *store) classify(err error) error {
 }
 
 // commit stores a batch. Every write of the ledger passes through here.
-func (s *store) commit(b *pebble.Batch, sync bool) error {
+func (s *store) commit(b *pebble.Batch, durably bool) error {
 	defer b.Close()
-	return b.Commit(&pebble.WriteOptions{Sync: sync})
+	s.order.Lock()
+	s.link(b)
+	if !durably {
+		defer s.order.Unlock()
+		return b.Commit(pebble.NoSync)
+	}
+	err := s.db.ApplyNoSyncWait(b, pebble.Sync)
+	s.order.Unlock()
+	if err != nil {
+		return err
+	}
+	return b.SyncWait()
 }
 
 func (s *store) close() error { return s.fs.await(s.db.Close) }

@@ -22,8 +22,11 @@ const (
 	// since a slow disk may need longer.
 	ballotTicks  = 30
 	maxDoublings = 4
-	// slowDiskTicks is how far a leader's disk may trail a majority of the others.
-	slowDiskTicks = 30
+	// slowDiskTicks is how far a leader's disk may trail a majority of the
+	// others. A large command is allowed more for each of its first pieces.
+	slowDiskTicks  = 25
+	slowPieceTicks = 5
+	maxSlowPieces  = 15
 )
 
 // election holds a follower's timers. Raft's own are left unticked: they draw
@@ -130,10 +133,10 @@ func (n *Node) Unreachable(peer uint64) { n.raft.ReportUnreachable(peer) }
 // watchDisk hands over when a majority commits without the leader's own disk,
 // for a leader applies nothing that it has not stored.
 func (n *Node) watchDisk() {
-	e := &n.election
-	if n.log.last().Index >= e.owed {
+	e, stored := &n.election, n.log.last().Index
+	if stored >= e.owed {
 		e.owed, e.owedAt = n.raft.BasicStatus().GetCommit(), n.now
-	} else if n.now-e.owedAt >= slowDiskTicks {
+	} else if n.now-e.owedAt >= slowDiskTicks+slowPieceTicks*int(min(e.owed-stored, maxSlowPieces)) {
 		e.owedAt = n.now
 		n.HandOver()
 	}

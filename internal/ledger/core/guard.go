@@ -42,6 +42,9 @@ type guard struct {
 	// vouched holds the runs whose disks an operator has vouched for.
 	vouched map[uint64]uint64
 
+	// supersededAt is the tick at which a later lineage last answered.
+	supersededAt *int
+
 	// floor is nil until the fence has been answered.
 	floor *Point
 }
@@ -147,11 +150,24 @@ func (g *guard) sameLineage(m Message) bool {
 	if m.Answer.empty() || m.Lineage == head.Lineage {
 		return true
 	}
-	if g.n.log.empty() && g.floor == nil && m.Lineage > head.Lineage {
+	if m.Lineage < head.Lineage || g.floor != nil {
+		return false
+	}
+	switch {
+	case g.n.log.empty():
 		head.Lineage, g.roster = m.Lineage, m.Answer.Roster
 		g.begin(listen, 0)
+	case head.Lineage == 0 && g.n.log.last().Term == FoundingTerm:
+		g.n.out.Discard = true // It was founded by a token, and holds nothing.
+	default:
+		g.supersededAt = new(g.n.now)
 	}
 	return false
+}
+
+// superseded says that a replica of a later lineage has answered lately.
+func (g *guard) superseded() bool {
+	return g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
 }
 
 func (g *guard) advance() {

@@ -239,6 +239,7 @@ func (n *Node) Status() Status {
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
+		status.Superseded = n.guard.superseded()
 		return status
 	}
 	status.Barrier = n.barriers.passed(n.reached.Index)

@@ -99,6 +99,9 @@ func (n *Node) Vouch() error {
 	if len(g.roster.Members) == 0 {
 		return errors.New("no replica that holds the log has answered, so there is no disk to vouch for")
 	}
+	if g.superseded() {
+		return errors.New("the cluster has been restored from a backup since this disk was written: empty its data folder")
+	}
 	present := g.present()
 	if len(present) < g.roster.majority() {
 		return fmt.Errorf("only %d of %d voters answer, and the log needs %d: start more of them, with empty disks if need be",

@@ -29,6 +29,8 @@ type host struct {
 
 	// owed holds, for each barrier, the last index applied anywhere when it was asked for.
 	owed map[uint64]uint64
+	// fenceOwed is the world's, as of this start.
+	fenceOwed uint64
 	// highestTerm and votes outlive the disk.
 	highestTerm uint64
 	votes       map[uint64]uint64
@@ -49,6 +51,7 @@ func (h *host) start() {
 	if h.w.flaw == noGuard {
 		node.guard = nil
 	}
+	h.fenceOwed = h.w.fenceOwed
 	h.node, h.owed = node, map[uint64]uint64{1: h.w.lastApplied}
 }
 
@@ -95,6 +98,7 @@ func (h *host) write() {
 	h.writes = h.writes[1:]
 	h.disk.put(h.disk.current().write(w, h.ready), w.Sync && h.w.flaw != noSync)
 	h.highestTerm = max(h.highestTerm, w.Hard.GetTerm())
+	h.w.fenceOwed = max(h.w.fenceOwed, h.highestTerm)
 	if w.Install != nil {
 		h.w.seen.installs++
 		h.w.checkState(h)
@@ -139,6 +143,7 @@ func (h *host) drain() {
 	if h.node.guard == nil && h.w.flaw != noGuard {
 		h.forgetful = false
 	}
+	h.w.checkFence(h)
 	h.w.checkStatus(h)
 	promised := false
 	for _, m := range out.Messages {

@@ -48,6 +48,8 @@ type record struct {
 	commands    map[uint64][]byte
 	lastApplied uint64
 	roster      Roster
+	// fenceOwed is the lowest term that is below none that exists, and above every candidacy.
+	fenceOwed uint64
 	// fewestVoters is the size of the smallest roster ever proposed or used.
 	fewestVoters int
 	seen         coverage
@@ -184,6 +186,17 @@ func (w *world) checkState(h *host) {
 	w.states[now.Applied.Index] = now.state
 }
 
+// checkFence holds the claim on which the guard rests. It fails long before
+// the coincidences that would turn a breach into a wrong answer.
+func (w *world) checkFence(h *host) {
+	if term := h.node.term(); w.flaw == noFlaw && h.fenceOwed > 0 && (h.node.guard == nil || h.node.guard.floor != nil) {
+		if term < h.fenceOwed {
+			w.failf("host %d passes the guard in term %d, below %d", h.id, term, h.fenceOwed)
+		}
+		h.fenceOwed = 0
+	}
+}
+
 // checkStatus holds that barriers are linearizable. The first is the one that
 // a node must pass before it serves.
 func (w *world) checkStatus(h *host) {
@@ -214,6 +227,8 @@ func (w *world) checkMessage(h *host, m Message) {
 			w.failf("term %d has two leaders", term)
 		}
 		w.leaders[term] = h.node.start
+	case kind == pb.MsgVote:
+		w.fenceOwed = max(w.fenceOwed, term+1)
 	case kind == pb.MsgVoteResp && !m.Raft.GetReject():
 		if earlier, voted := h.votes[term]; voted && earlier != m.To {
 			w.failf("host %d votes twice in term %d", h.id, term)

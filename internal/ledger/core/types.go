@@ -102,7 +102,8 @@ type Output struct {
 	// FetchFrom, if not 0, is a peer whose applied state must be fetched and
 	// held ready for an Install. The driver then calls Fetched or FetchFailed.
 	FetchFrom uint64
-	// Discard says that the peers can rebuild this replica's damaged disk.
+	// Discard says that the peers can rebuild this replica, and that its disk
+	// is damaged or of no use.
 	Discard bool
 }
 
@@ -113,6 +114,8 @@ type Status struct {
 	Leading bool
 	// Polling says that the recovery guard still keeps the node out of Raft.
 	Polling bool
+	// Superseded says that the cluster has been restored without this disk.
+	Superseded bool
 	// Current says that the node has applied all that was committed before it started.
 	Current    bool
 	WaitingFor []uint64

@@ -1,0 +1,151 @@
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// scripted is voter 1 of five, on a disk that stores at once. The test plays its peers.
+// These cases are too rare for random schedules; lab/recovery shows why each rule is needed.
+type scripted struct {
+	*Node
+	t    *testing.T
+	sent []Message
+	poll Poll
+}
+
+func newScripted(t *testing.T) *scripted {
+	var members []Member
+	for id := range uint64(5) {
+		members = append(members, Member{ID: id + 1, Voter: true})
+	}
+	cfg := Config{ID: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
+	node, err := New(cfg, foundingImage(members).Stored)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &scripted{Node: node, t: t}
+	s.settle()
+	return s
+}
+
+func (s *scripted) settle() {
+	for more := true; more; {
+		out := s.Drain()
+		for _, m := range out.Messages {
+			if s.sent = append(s.sent, m); m.Poll != nil {
+				s.poll = *m.Poll
+			}
+		}
+		for _, w := range out.Writes {
+			s.Written(w)
+		}
+		more = len(out.Writes) > 0
+	}
+}
+
+// answer has some peers answer the poll that is open now.
+func (s *scripted) answer(a Answer, peers ...uint64) {
+	a.Nonce, a.Term = s.poll.Nonce, max(a.Term, s.poll.Raise)
+	for _, peer := range peers {
+		s.Receive(Message{From: peer, Answer: &a})
+		s.settle()
+	}
+}
+
+func (s *scripted) expectRaise(want uint64) {
+	s.t.Helper()
+	if s.poll.Raise != want {
+		s.t.Fatalf("the open poll asks for term %d, not %d", s.poll.Raise, want)
+	}
+}
+
+// grants asks for a vote or a pre-vote.
+func (s *scripted) grants(kind pb.MessageType, term uint64, last Point) bool {
+	s.sent = nil
+	s.Receive(Message{From: 2, Raft: &pb.Message{
+		Type: kind.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(term), LogTerm: new(last.Term), Index: new(last.Index),
+	}})
+	s.settle()
+	return len(s.sent) == 1 && !s.sent[0].Raft.GetReject()
+}
+
+var peerLog = Point{Term: 7, Index: 40}
+
+func (s *scripted) recover() {
+	for range 3 {
+		s.answer(Answer{Start: 1, Term: 7, Last: peerLog}, 2, 3, 4)
+	}
+}
+
+func TestGuardLevelsBeforeItFences(t *testing.T) {
+	s, peer := newScripted(t), Answer{Start: 1, Term: 7, Last: peerLog}
+	s.answer(peer, 2, 3)
+	s.expectRaise(0) // A bare majority is not enough, since this node is in it.
+	s.answer(Answer{Start: 1, Term: 11, Last: peerLog}, 4)
+	s.expectRaise(11)
+	s.answer(peer, 2, 3, 5)
+	s.expectRaise(13)
+	if s.grants(pb.MsgVote, 14, peerLog) {
+		t.Fatal("it voted before the fence was answered")
+	}
+}
+
+func TestGuardIgnoresAnswersToEarlierPolls(t *testing.T) {
+	s := newScripted(t)
+	for _, peer := range []uint64{2, 3, 4, 5} {
+		s.Receive(Message{From: peer, Answer: &Answer{Nonce: s.poll.Nonce + 2, Start: 1, Term: 7, Last: peerLog}})
+	}
+	s.settle()
+	s.expectRaise(0)
+}
+
+func TestGuardCountsOnlySuspectsThatRanBeforeTheRound(t *testing.T) {
+	s, peer := newScripted(t), Answer{Start: 1, Term: 7, Last: peerLog}
+	suspect := Answer{Start: 5, Term: 7, Last: peerLog, Suspect: true}
+	s.answer(peer, 2, 3, 4)
+	s.answer(peer, 2, 3)
+	s.answer(suspect, 4)
+	s.answer(suspect, 4)
+	s.answer(peer, 5)
+	s.expectRaise(7) // 2 and 3 answered before 4 was known to have restarted.
+	s.answer(peer, 2)
+	s.expectRaise(7) // Two suspects call for all five.
+	s.answer(peer, 3)
+	s.expectRaise(9)
+}
+
+func TestNodeBehindTheFloorVotesAsIfItHeldIt(t *testing.T) {
+	s := newScripted(t)
+	s.recover()
+	if s.grants(pb.MsgVote, 10, Point{Term: 7, Index: 39}) || !s.grants(pb.MsgVote, 10, peerLog) {
+		t.Fatal("its vote did not follow the floor")
+	}
+}
+
+func TestPreVoteIsGrantedFromTheTermBeforeIt(t *testing.T) {
+	s := newScripted(t)
+	s.recover()
+	if !s.grants(pb.MsgPreVote, 20, peerLog) || s.log.hard.GetTerm() != 19 {
+		t.Fatalf("the stored term is %d", s.log.hard.GetTerm())
+	}
+}
+
+func TestAnswerNamesARosterThatIsCommittedButNotApplied(t *testing.T) {
+	s := newScripted(t)
+	s.recover()
+	change := &pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(5)), Context: mustJSON(s.log.head.Roster.Members[:4])}
+	kind, data, _ := pb.MarshalConfChange(change)
+	s.Receive(Message{From: 2, Raft: &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(2)), Term: new(uint64(10)), LogTerm: new(uint64(1)), Index: new(uint64(1)), Commit: new(uint64(2)),
+		Entries: []*pb.Entry{{Term: new(uint64(10)), Index: new(uint64(2)), Type: kind.Enum(), Data: data}},
+	}})
+	s.Receive(Message{From: 3, Poll: &Poll{Nonce: 1}})
+	s.settle()
+	if roster := s.sent[len(s.sent)-1].Answer.Roster; len(roster.Members) != 4 {
+		t.Fatalf("it answered with %+v", roster)
+	}
+}
