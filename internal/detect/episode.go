@@ -3,14 +3,13 @@ package detect
 import "math"
 
 const (
-	// An episode starts at farScore, or at any score that its pool had no reason
-	// to expect. It ends under calmScore.
-	farScore  = 8
-	calmScore = 4
-	// brief is the most windows that an episode lasts and is still taken for noise.
+	// An episode starts at farScore, and ends under calmScore.
+	farScore  = 6
+	calmScore = 3
+	// brief is the most windows that an episode lasts and is taken for noise whatever its shape.
 	brief = 2
 	// longest is the most windows of one episode that a pool learns from.
-	longest = 8
+	longest = 32
 )
 
 // A lesson is what one window can teach a pool.
@@ -20,88 +19,107 @@ type lesson struct {
 	Valid      bool
 }
 
-func (l lesson) over(divisor float32) lesson {
-	return lesson{l.Score / divisor, l.Peak / divisor, l.Pair / divisor, l.Valid}
+func (l lesson) times(factor float32) lesson {
+	return lesson{l.Score * factor, l.Peak * factor, l.Pair * factor, l.Valid}
+}
+
+// own returns the score of the window by itself.
+func (l lesson) own(s *series) float32 {
+	if s.sparse() {
+		return l.Peak
+	}
+	return l.Score
 }
 
 // An episode is a run of windows in which a track is far from its baseline.
 //
 // The pools must learn from noise, or they would call it a fault every time.
-// They must not learn from faults, or they would go deaf. The only difference
-// is that noise passes, so a surprising episode is judged when it ends.
+// They must not learn from faults, or each would hide the next, larger one. So
+// an episode teaches nothing until it ends, and then only if it behaved like
+// noise: it was brief, or it died away. A fault stays until it is over.
 type episode struct {
-	Worst      lesson
-	Last       float64 // the level in the previous window
-	Jumps      float32 // the sum of the sudden moves since the baseline
-	Depth      float32 // the most that Jumps has been
-	Length     uint16
-	Surprising bool
-	Alerted    bool
+	Origin  float64 // the baseline's level at the start
+	Worst   lesson  // the most that each score reached
+	Least   float32 // the least of the windows' own scores
+	Rise    float32 // the last window's level, above Origin
+	Before  float32 // the same for the window before
+	Height  float32 // the most that Rise has been
+	Jumps   float32 // Rise, counting sudden moves only
+	Length  uint16
+	Alerted bool
 }
 
-// recovered reports whether the level has just jumped most of the way back. The
-// line may have drifted during a long fault, and then it comes back to somewhere
-// other than the frozen baseline.
-func (e *episode) recovered(level, scale float64) bool {
-	move := float32(level - e.Last)
-	return e.Length > levelMemory && move < -farScore*float32(scale) && e.Jumps+move < e.Depth/5
-}
-
-func (e *episode) extend(f *finding, t *track, held bool) {
+func (e *episode) extend(f *finding, t *track, s *series) {
 	if e.Length == 0 {
-		e.Last = t.Level
+		e.Origin, e.Least = t.Level, f.own(s)
 	}
-	if move := f.level - e.Last; e.Length == 0 || math.Abs(move) > calmScore*f.scale {
-		e.Jumps += float32(move)
+	rise := float32(f.level - e.Origin)
+	if move := rise - e.Rise; e.Length == 0 || math.Abs(float64(move)) > farScore*f.scale {
+		e.Jumps += move
 	}
-	e.Last, e.Depth = f.level, max(e.Depth, e.Jumps)
+	e.Before, e.Rise, e.Height = e.Rise, rise, max(e.Height, rise)
+	e.Least = min(e.Least, f.own(s))
 	e.Length = min(e.Length, math.MaxUint16-2) + 1
-	e.Alerted = e.Alerted || held
-	if f.Peak > e.Worst.Peak {
-		e.Worst = f.lesson
-	}
+	e.Alerted = e.Alerted || s.Held
+	e.Worst = lesson{max(e.Worst.Score, f.Score), max(e.Worst.Peak, f.Peak), max(e.Worst.Pair, f.Pair), e.Worst.Valid || f.Valid}
 }
 
-// teach passes a finding on to the pools, where now is the window's own score.
-// A lesson waits for one window, and the windows on either side of a surprise
-// teach nothing, since they hold the edges of what may be a fault.
-func (t *track) teach(f *finding, s *series, now float32) {
+// recovered reports whether a level jumps most of the way back. The line may
+// have drifted during a long fault, and then it comes back to somewhere other
+// than the frozen baseline.
+func (e *episode) recovered(level float64, scale float32) bool {
+	move := float32(level-e.Origin) - e.Rise
+	return e.Length > levelMemory && move < -farScore*scale && e.Jumps+move < e.Jumps/5
+}
+
+// noise reports whether an episode that has ended should teach the pools. One
+// that alerted should not, unless it was a spike that a sparse series cannot outvote.
+func (e *episode) noise(s *series) bool {
+	if e.Length <= brief {
+		return !e.Alerted || s.sparse()
+	}
+	return !e.Alerted && max(e.Rise, e.Before) < e.Height/2
+}
+
+// teach passes a finding on to the pools. A lesson waits for one window, and the
+// windows on either side of an episode teach nothing, since they hold its edges.
+func (t *track) teach(f *finding, s *series) {
 	e := &t.Episode
-	surprising := now >= calmScore && (s.Held || f.pools.surprised(f.p))
-	ended := *e
-	if surprising || now >= farScore || e.Length > 0 && now >= calmScore {
-		e.extend(f, t, s.Held)
-		e.Surprising = e.Surprising || surprising
-		ended = episode{}
-	} else if e.Length > 0 {
-		*e = episode{}
-	}
-	if e.Surprising || s.Held {
+	switch now := f.own(s); {
+	case now >= farScore || now >= calmScore && (e.Length > 0 || s.Held):
+		e.extend(f, t, s)
 		t.Pending.Valid = false
-		return
-	}
-	if t.Pending.Valid {
-		f.pools.learn(t.Pending)
-		t.Record = max(t.Record*recordFade, t.Pending.roughness(s))
-	}
-	t.Pending = f.over(float32(math.Sqrt(float64(s.youth()))))
-	t.Pending.Valid = f.Valid && e.Length <= longest && !ended.Surprising
-	if ended.Length == 0 {
-		return
-	}
-	if !ended.Alerted || ended.Length <= brief {
-		f.pools.learnLength(ended.Length)
-	}
-	if ended.Surprising && ended.Length <= brief && ended.Worst.Valid {
-		f.pools.learnSurprise(ended.Worst, s.sparse())
-		t.Record = max(t.Record, ended.Worst.roughness(s))
+	case e.Length > 0:
+		t.conclude(f.pools, s)
+	case s.Held: // The other side is alerting.
+		t.Pending.Valid = false
+	default:
+		if t.Pending.Valid {
+			f.pools.learn(t.Pending)
+			t.Record = max(t.Record*recordFade, t.Pending.own(s))
+		}
+		t.Pending = f.times(s.discount())
 	}
 }
 
-// roughness is the window's own score, which decides the line's class.
-func (l lesson) roughness(s *series) float32 {
-	if s.sparse() {
-		return min(l.Peak, 2*roughScore)
+// conclude ends the episode. Noise is taught as a steady fall from its worst window to its least.
+func (t *track) conclude(pools poolSet, s *series) {
+	e := t.Episode
+	t.Episode = episode{}
+	if !e.Worst.Valid || !pools.admit() {
+		return
 	}
-	return min(l.Score, 2*roughScore)
+	if !e.Alerted {
+		pools.learnLength(e.Length)
+	}
+	if !e.noise(s) {
+		return
+	}
+	t.Record = farScore
+	windows := min(e.Length, longest)
+	fall := float32(math.Pow(float64(e.Least/e.Worst.own(s)), 1/float64(max(windows-1, 1))))
+	for l := e.Worst.times(s.discount()); windows > 0; windows-- {
+		pools.learn(l)
+		l = l.times(fall)
+	}
 }

@@ -27,7 +27,7 @@ func (s *series) classify(m *metric, samples []sample) {
 func (s *series) countMoves(m *metric, samples []sample) {
 	last := s.LastValue
 	if s.LastTime == 0 {
-		last = samples[0].value
+		last, s.FirstValue = samples[0].value, samples[0].value
 	}
 	for _, one := range samples {
 		moves := s.Rises + s.Falls
@@ -61,7 +61,7 @@ func (s *series) become(counter bool) {
 		s.forget()
 		return
 	}
-	level := s.LastValue
+	level := s.FirstValue
 	if counter {
 		level = 0
 	}

@@ -1,11 +1,14 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// span is how many windows of a sparse series are taken together.
 	span = 4
-	// A line is rough while its record score is over roughScore. A record halves in about 2,000 windows.
+	// A line is rough while its record score is over roughScore. A record fades by a quarter in about 900 windows.
 	roughScore = 4.5
 	recordFade = 1 - 1.0/3000
 	// settled is the age at which a line's record says whether it is calm.
@@ -37,13 +40,13 @@ type pool struct {
 	Pairs                  histogram
 	Windows                uint32
 
-	surprises int // learned in this window
+	ended int // episodes admitted in this window
 }
 
 // advance starts a window. The tails change only here, so the order in which
 // lines are tested does not matter to them.
 func (p *pool) advance() {
-	p.surprises = 0
+	p.ended = 0
 	if p.Windows++; p.Windows%halfLife == 0 {
 		for _, h := range []*histogram{&p.Scores.Seen, &p.Peaks.Seen, &p.Lengths.Seen, &p.Pairs} {
 			h.halve()
@@ -75,18 +78,21 @@ func (p *pool) sustained(z, youth float32, w *view, sparse bool) float64 {
 }
 
 // test joins up to three views of a window by a weighted Bonferroni bound: the
-// level that it sustained, its single value if it is sparse, and the length of
-// its episode. The last catches a lasting fault among large but passing noise.
-func (p *pool) test(f *finding, w *view, s *series, length uint16) float64 {
+// level that it sustained, its single value if it is sparse, and how long it has
+// been high. The last catches a lasting fault among large but passing noise.
+func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 	youth := s.youth()
-	now := f.Score
-	chance := p.sustained(f.Score, youth, w, s.sparse()) / 0.9
+	chance, single := p.sustained(f.Score, youth, w, s.sparse())/0.9, &p.Scores
 	if s.sparse() {
-		now = f.Peak
+		single = &p.Peaks
 		chance = min(chance*9, p.Peaks.chance(f.Peak/youth)/0.8)
 	}
-	if now/youth >= farScore && length > brief {
-		chance = min(chance, p.Lengths.chance(lengthScore(length))/0.1)
+	if length := t.Episode.Length; f.own(s)/youth >= farScore && length >= brief {
+		first := p.Lengths.chance(lengthScore(1))
+		lasting := p.Lengths.chance(lengthScore(length+1)) / first
+		// The first window may be a partial one, so it counts towards the length only.
+		least := min(f.own(s), slices.Min(t.Recent[:min(int(length)-1, seeds)]))
+		chance = min(chance, min(first, single.chance(least/youth))*lasting/0.1)
 	}
 	return min(chance, 1)
 }
@@ -120,22 +126,29 @@ func (m *metric) poolsFor(side side, s *series, t *track) poolSet {
 	return set
 }
 
-func (ps *poolSet) test(f *finding, w *view, s *series, length uint16) float64 {
+func (ps *poolSet) test(f *finding, w *view, s *series, t *track) float64 {
 	switch {
 	case f.Score < 1 && (f.Peak < 1 || !s.sparse()):
 		return 1
 	case ps.class == nil || ps.class.Scores.fitted < usable:
-		return ps.all.test(f, w, s, length)
+		return ps.all.test(f, w, s, t)
 	case ps.class.Scores.fitted >= ample:
-		return ps.class.test(f, w, s, length)
+		return ps.class.test(f, w, s, t)
 	case ps.rough:
-		return max(ps.all.test(f, w, s, length), ps.class.test(f, w, s, length))
+		return max(ps.all.test(f, w, s, t), ps.class.test(f, w, s, t))
 	}
-	return min(ps.all.test(f, w, s, length), ps.class.test(f, w, s, length))
+	return min(ps.all.test(f, w, s, t), ps.class.test(f, w, s, t))
 }
 
-// surprised reports whether a p-value is beyond what the pools' history should hold.
-func (ps *poolSet) surprised(p float64) bool { return p*(ps.all.Scores.fitted+usable) < 0.1 }
+// admit reports whether an episode that has just ended may teach. Many at once
+// have one cause, and a storm must not leave the pools deaf.
+func (ps *poolSet) admit() bool {
+	if p := ps.all; float64(p.ended) > 4+4*p.Lengths.Seen.Total/float64(min(p.Windows, halfLife)+1) {
+		return false
+	}
+	ps.all.ended++
+	return true
+}
 
 func (ps *poolSet) each(do func(*pool)) {
 	do(ps.all)
@@ -155,23 +168,4 @@ func (ps *poolSet) learn(l lesson) {
 
 func (ps *poolSet) learnLength(length uint16) {
 	ps.each(func(p *pool) { p.Lengths.add(binOf(lengthScore(length))) })
-}
-
-// learnSurprise teaches a brief episode that the pools did not expect. A single
-// spike counts at its full size. A full window counts as no more than the edge
-// of the expected, and a storm of them as a few, so that brief faults cost little
-// while noise that keeps coming back pushes the edge out to cover it.
-func (ps *poolSet) learnSurprise(l lesson, sparse bool) {
-	ps.each(func(p *pool) {
-		if p.surprises++; p.surprises > 4 {
-			return
-		}
-		if !sparse {
-			edge := 1.25 * p.Scores.edge()
-			l.Score, l.Peak, l.Pair = min(l.Score, edge), min(l.Peak, edge), min(l.Pair, edge)
-		}
-		p.Scores.add(binOf(l.Score))
-		p.Peaks.add(binOf(l.Peak))
-		p.Pairs.add(binOf(l.Pair))
-	})
 }

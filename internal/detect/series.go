@@ -17,21 +17,22 @@ func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) <
 
 // A series is one metric of one line.
 type series struct {
-	Tracks    [2]track // by side
-	LastTime  int64    // of the last sample, in Unix nanoseconds; 0 before the first
-	LastValue float64
-	HeldSince int64
-	Until     int64   // the last verdict stands in windows that end by then
-	Interval  float32 // usual time between samples, in nanoseconds
-	Samples   float32 // usual number of values in a window that has any
-	Zeros     float32 // share of healthy values that are exactly 0
-	Quantum   float32 // smallest healthy step between values; 0 if there was none
-	Slack     float32 // doubt about the baseline after a silence, in scales
-	P         float32 // the last verdict; 0 is none
-	Age       uint16  // windows learned from, up to memory
-	Rises     uint8
-	Falls     uint8
-	Counter   bool
+	Tracks     [2]track // by side
+	LastTime   int64    // of the last sample, in Unix nanoseconds; 0 before the first
+	LastValue  float64
+	FirstValue float64
+	HeldSince  int64
+	Until      int64   // the last verdict stands in windows that end by then
+	Interval   float32 // usual time between samples, in nanoseconds
+	Samples    float32 // usual number of values in a window that has any
+	Zeros      float32 // share of healthy values that are exactly 0
+	Quantum    float32 // smallest healthy step between values; 0 if there was none
+	Slack      float32 // doubt about the baseline after a silence, in scales
+	P          float32 // the last verdict; 0 is none
+	Age        uint16  // windows learned from, up to memory
+	Rises      uint8
+	Falls      uint8
+	Counter    bool
 	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
 	Held bool
 }
@@ -187,6 +188,9 @@ func (s *series) forget() {
 
 // youth divides a young series' scores, since its scale may be too small by chance.
 func (s *series) youth() float32 { return 1 + 24*(1/float32(s.Age)-1.0/memory) }
+
+// discount multiplies what a young series teaches, so that the pools do not take its errors for a heavy tail.
+func (s *series) discount() float32 { return 1 / float32(math.Sqrt(float64(s.youth()))) }
 
 // mostlyZero marks counts of rare events, such as errors and lost probes.
 func (s *series) mostlyZero() bool { return s.Zeros > 0.75 }

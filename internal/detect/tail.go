@@ -24,7 +24,6 @@ type table struct {
 	chance [bins]float32
 	// sticky is the chance that a value at or above a bin is followed by another.
 	sticky [bins]float32
-	edge   int // the first bin in which a tenth of a score was expected
 }
 
 // blank is the table of a pool that has seen nothing.
@@ -50,9 +49,6 @@ func (t *tail) add(bin int) {
 }
 
 func (t *tail) chance(z float32) float64 { return float64(t.current().chance[binOf(z)]) }
-
-// edge returns the least score that would be a surprise.
-func (t *tail) edge() float32 { return float32(edgeOf(t.current().edge)) }
 
 // run returns the chance that count of n values reach z, if each follows the
 // one before as often as pairs have followed single values.
@@ -103,9 +99,6 @@ func (t *tail) refresh(windows float64) bool {
 			chance = min(chance, max(counted, fitted, gaussian.chance(bin), last.chance(bin), leastChance))
 		}
 		t.table.chance[bin] = float32(chance)
-		if chance*total >= 0.1 {
-			t.table.edge = min(bin+1, bins-1)
-		}
 	}
 	return true
 }

@@ -78,7 +78,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	if s.Age < seeds {
 		return
 	}
-	if s.Held && t.Episode.recovered(f.level, float64(t.Scale)) {
+	if s.Held && t.Episode.recovered(f.level, t.Scale) {
 		s.shift(side, f.level-t.Level)
 		w.level = t.Level
 	}
@@ -103,7 +103,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 		f.Peak, f.Pair = w.peaks()
 	}
 	f.Valid = n >= s.Samples/2 && s.Slack < 0.5
-	f.p = f.pools.test(f, &w, s, t.Episode.Length+1)
+	f.p = f.pools.test(f, &w, s, t)
 }
 
 func (t *track) farFromZero(s *series) bool {
@@ -133,9 +133,9 @@ func (t *track) learn(f *finding, s *series) {
 	copy(t.Recent[1:], t.Recent[:])
 	t.Recent[0] = now
 	if s.Age >= WarmUp/2 {
-		t.teach(f, s, now)
+		t.teach(f, s)
 	}
-	if now > -farScore*1.5 {
+	if now > -2*farScore {
 		t.Better = 0
 	} else if t.Better < patience && s.Age >= WarmUp {
 		t.Better++
