@@ -1,0 +1,152 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/telemetry"
+)
+
+const (
+	committeeLines = 3500
+	seats          = 21
+	// spell is how many windows a fault lasts.
+	spell = 10
+)
+
+type nightCommand struct {
+	Lines   int     `default:"2000000"`
+	Windows int     `default:"200"`
+	Faults  int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
+	Liars   float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
+	Seed    uint64  `default:"1"`
+}
+
+// A night is one run's truth and results.
+type night struct {
+	*nightCommand
+	rule   *evidence.Rule
+	source telemetry.Source
+	faults []map[uint32]telemetry.Fault // by spell
+
+	mu         sync.Mutex
+	candidates [][]evidence.Candidate // by window
+	healthy    tally
+}
+
+// Run tests each line once, since its honest collectors all see the same samples,
+// and gives the merge a copy for each of them. That is the worst case for false alerts.
+func (c *nightCommand) Run() error {
+	params, err := evidence.DefaultParams(c.Lines, seats, 0.05)
+	if err != nil {
+		return err
+	}
+	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength}}
+	if n.rule, err = evidence.NewRule(params); err != nil {
+		return err
+	}
+	n.candidates = make([][]evidence.Candidate, c.Windows)
+	n.plant()
+	inParallel((c.Lines+committeeLines-1)/committeeLines, n.runCommittee)
+	n.print()
+	return nil
+}
+
+func (n *night) plant() {
+	random := rand.New(rand.NewPCG(n.Seed, 1))
+	for window := 0; window < n.Windows; window += spell {
+		faults := map[uint32]telemetry.Fault{}
+		for len(faults) < min(n.Faults, n.Lines) {
+			fault := telemetry.Fault{Kind: telemetry.Fade, Size: 2 * math.Pow(20, random.Float64()), Since: firstWindow + int64(window)}
+			if len(faults)%2 == 0 {
+				fault.Kind = telemetry.Obvious[random.IntN(len(telemetry.Obvious))]
+			}
+			faults[random.Uint32N(uint32(n.Lines))] = fault
+		}
+		n.faults = append(n.faults, faults)
+	}
+}
+
+// warmed returns a collector's test for count lines from first, just warmed up.
+func warmed(source telemetry.Source, first, count int) (*detect.Detector, []uint32) {
+	d, lines := detect.New(telemetry.Config(), source.Window), make([]uint32, count)
+	for i := range lines {
+		lines[i] = uint32(first + d.AddLine(fmt.Sprint(first+i)))
+	}
+	source.Warm(d, lines, firstWindow)
+	return d, lines
+}
+
+func (n *night) runCommittee(committee int) {
+	first := committee * committeeLines
+	d, lines := warmed(n.source, first, min(committeeLines, n.Lines-first))
+	random := rand.New(rand.NewPCG(n.Seed, uint64(2+committee)))
+	var honest, lying evidence.Report
+	reports := make([]*evidence.Report, seats)
+	for seat := range reports {
+		if reports[seat] = &honest; random.Float64() < n.Liars {
+			reports[seat] = &lying
+		}
+	}
+	var healthy tally
+	for window := range n.Windows {
+		faults := n.faults[window/spell]
+		n.source.Feed(d, lines, firstWindow+int64(window), func(line uint32) telemetry.Fault { return faults[line] })
+		honest, lying = evidence.Report{}, evidence.Report{Lines: lying.Lines[:0], P: lying.P[:0]}
+		for position, p := range d.Close(firstWindow + int64(window)) {
+			n.report(&honest, position, p)
+			if _, faulty := faults[lines[position]]; !faulty {
+				healthy.add(p, 1)
+				n.report(&lying, position, 0)
+			}
+		}
+		view := n.rule.Merge(len(lines), reports)
+		n.mu.Lock()
+		for _, c := range view.Candidates {
+			n.candidates[window] = append(n.candidates[window], evidence.Candidate{Line: lines[c.Line], E: c.E})
+		}
+		n.mu.Unlock()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.healthy.merge(healthy)
+}
+
+func (n *night) report(to *evidence.Report, position int, p float64) {
+	if parsed, err := evidence.ParseP(p); err != nil {
+		to.NoData = append(to.NoData, uint32(position))
+	} else if parsed >= n.rule.Cut() {
+		to.Lines, to.P = append(to.Lines, uint32(position)), append(to.P, parsed)
+	}
+}
+
+func (n *night) print() {
+	var noisy, falseAlerts, obvious, obviousFound, fades int
+	fdp := 0.0
+	for window, candidates := range n.candidates {
+		faults, alerts, wrong := n.faults[window/spell], n.rule.Rank(candidates), 0
+		for _, alert := range alerts {
+			switch kind := faults[alert.Line].Kind; {
+			case kind == telemetry.Healthy:
+				wrong++
+			case kind == telemetry.Fade:
+				fades++
+			case window%spell == 0:
+				obviousFound++
+			}
+		}
+		if window%spell == 0 {
+			obvious += (len(faults) + 1) / 2
+		}
+		noisy, falseAlerts, fdp = noisy+min(wrong, 1), falseAlerts+wrong, fdp+float64(wrong)/float64(max(1, len(alerts)))
+	}
+	header("lines", "windows", "faults", "liars", "windows with a false alert", "false alerts", "mean FDP", "obvious faults found at once", "fade-windows found")
+	fmt.Printf("| %d | %d | %d | %.0f%% | %d | %d | %.2f%% | %d of %d | %d of %d |\n\n", n.Lines, n.Windows, n.Faults, 100*n.Liars,
+		noisy, falseAlerts, 100*fdp/float64(n.Windows), obviousFound, obvious, fades, n.Faults/2*n.Windows)
+	thresholdHeader("healthy line-windows")
+	fmt.Printf("| %.2g | %s |\n", n.healthy.verdicts, n.healthy.ratios())
+}
