@@ -198,8 +198,8 @@ func TestEvacuationIgnoresWhatTheCommitteeSays(t *testing.T) {
 	flood := alerting(e, e.Committees[1].Lines...)
 	after := HoldBack(e, must(settle(e, flood, func(d *Draft) error { return d.Evacuate(1) }))[1], flood)
 	d := Compare(e, after)
-	if !slices.Equal(d.LinesMoved, e.Committees[1].Lines) || !slices.Equal(d.Retired, slices.Sorted(slices.Values(e.Committees[1].Members))) {
-		t.Errorf("moved %d lines and retired %v", len(d.LinesMoved), d.Retired)
+	if !slices.Equal(d.LinesEvacuated, e.Committees[1].Lines) || !slices.Equal(d.Retired, slices.Sorted(slices.Values(e.Committees[1].Members))) {
+		t.Errorf("moved %d lines and retired %v", len(d.LinesEvacuated), d.Retired)
 	}
 	_, err := settle(must(Synthetic(10, 7, 7, Key{})), Situation{}, func(d *Draft) error { return d.Evacuate(0) })
 	wantError(t, err, "no committee would be left")

@@ -1,13 +1,18 @@
 package placement
 
-import "math/bits"
+import (
+"math/bits"
+"slices"
+)
 
 // Difference is what changes between two epochs, by line and collector id.
 type Difference struct {
 	LinesAdded, LinesRetired []uint32
 	LinesMoved               []uint32 // to another committee
+	LinesEvacuated []uint32 // likewise, but from one that is not worth waiting with
 	LinesRewired             []uint32 // to another place in the topology
 	Enrolled, Retired        []uint32
+	Rehosted int // collectors whose host changes
 	Seats                    int // that get a new member, in committees that have lines
 }
 
@@ -23,7 +28,9 @@ func Compare(before, after *Epoch) (d Difference) {
 		case home == nowhere:
 			d.LinesRetired = append(d.LinesRetired, line)
 		default:
-			if home != was[id] {
+			if home != was[id] && after.Committees[was[id]].Evacuated {
+				d.LinesEvacuated = append(d.LinesEvacuated, line)
+			} else if home != was[id] {
 				d.LinesMoved = append(d.LinesMoved, line)
 			}
 			if before.Inventory.placeOf[id] != after.Inventory.placeOf[id] {
@@ -36,6 +43,8 @@ func Compare(before, after *Epoch) (d Difference) {
 			d.Enrolled = append(d.Enrolled, uint32(id))
 		} else if collector.Retired && !before.Collectors[id].Retired {
 			d.Retired = append(d.Retired, uint32(id))
+		} else if collector.Host != before.Collectors[id].Host {
+			d.Rehosted++
 		}
 	}
 	for c, committee := range before.Committees {
@@ -48,3 +57,27 @@ func Compare(before, after *Epoch) (d Difference) {
 
 // NeedsWarmUp reports whether some collector gets lines that it has not watched.
 func (d Difference) NeedsWarmUp() bool { return len(d.LinesAdded)+len(d.LinesMoved)+d.Seats > 0 }
+
+// Empty reports whether nothing changes.
+func (d Difference) Empty() bool {
+	return !d.NeedsWarmUp() && len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Rehosted == 0
+}
+
+// Holding returns the troubled lines of the current epoch that keep the work
+// begun by next from going on.
+func Holding(current, next *Epoch, situation Situation) (lines []uint32) {
+	if next.Change.Forced {
+		return nil
+	}
+	unwitnessed := current.unwitnessed(situation)
+	for c, committee := range current.Committees {
+		wanted := next.Committees[c]
+		seatsWait := wanted.Stale != 0 || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
+		for _, line := range committee.Lines {
+			if (seatsWait && unwitnessed[line] != 0) || (wanted.Closed && !wanted.Evacuated && situation.troubled(line)) {
+				lines = append(lines, line)
+			}
+		}
+	}
+	return lines
+}

@@ -53,8 +53,7 @@ type Committee struct {
 type Change struct {
 	What string `json:"what,omitempty"`
 	By   string `json:"by,omitempty"`
-	// From and Ready are the windows at which its warm-up starts and ends.
-	From  int64 `json:"from,omitempty"`
+	// Ready is the first window after its warm-up.
 	Ready int64 `json:"ready,omitempty"`
 	// WarmUp is how many windows a collector is given to learn new lines.
 	WarmUp int64 `json:"warm_up,omitempty"`

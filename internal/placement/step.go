@@ -47,7 +47,7 @@ type step struct {
 // Step returns the next epoch. The draft must not be edited or stepped again.
 func (d *Draft) Step(situation Situation) (*Epoch, error) {
 	e := d.next
-	e.Unwitnessed = d.unwitnessed(situation)
+	e.Unwitnessed = d.current.unwitnessed(situation)
 	s := newStep(e, d.homes, situation)
 	for c, committee := range d.current.Committees {
 		s.idle[c] = len(committee.Lines) == 0
@@ -102,14 +102,14 @@ func (s *step) advance() {
 }
 
 // unwitnessed carries the masks forward for the lines that still alert.
-func (d *Draft) unwitnessed(situation Situation) map[uint32]uint64 {
+func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {
 	masks := map[uint32]uint64{}
-	for line, seats := range d.current.Unwitnessed {
-		if situation.alerting(line) && d.current.Inventory.Active(line) {
+	for line, seats := range e.Unwitnessed {
+		if situation.alerting(line) && e.Inventory.Active(line) {
 			masks[line] = seats
 		}
 	}
-	for _, committee := range d.current.Committees {
+	for _, committee := range e.Committees {
 		if committee.Newcomers == 0 {
 			continue
 		}

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// ChangeRequest asks for a change to the lines, the collectors or their
+// placement. Its parts may be combined, except for Cancel.
+type ChangeRequest struct {
+	// Lines and Collectors are whole inventories as CSV, plain or gzipped.
+	// Whatever they leave out is retired.
+	Lines      []byte `json:"lines,omitempty"`
+	Collectors []byte `json:"collectors,omitempty"`
+	// Enrol and Remove edit the list of collectors instead.
+	Enrol  []Enrolment `json:"enrol,omitempty"`
+	Remove []string    `json:"remove,omitempty"`
+	// Rotate draws every seat again under a new key, in Batch committees at a time.
+	Rotate bool `json:"rotate,omitempty"`
+	Batch  int  `json:"batch,omitempty"`
+	// Evacuate quarantines these committees' members and moves their lines.
+	Evacuate []int `json:"evacuate,omitempty"`
+	// Force goes ahead although lines alert or are blind, or collectors are not ready.
+	Force bool `json:"force,omitempty"`
+	// Cancel drops whatever has not yet taken effect.
+	Cancel bool `json:"cancel,omitempty"`
+
+	// WarmUpMS is the least time that collectors get to learn new lines.
+	WarmUpMS int64 `json:"warm_up_ms,omitempty"`
+	DryRun   bool  `json:"dry_run,omitempty"`
+	// AcceptRisks goes ahead with a change whose plan lists risks.
+	AcceptRisks bool `json:"accept_risks,omitempty"`
+}
+
+// Enrolment is a new collector. It inherits the seat of the one that it Replaces, if any.
+type Enrolment struct {
+	Name     string `json:"name"`
+	Host     string `json:"host,omitempty"`
+	Replaces string `json:"replaces,omitempty"`
+}
+
+// Names is a count of things, with the names of the first hundred.
+type Names struct {
+	Count int      `json:"count"`
+	First []string `json:"first,omitempty"`
+}
+
+// ChangePlan is what a change does by its last step, with any earlier change
+// that is still under way, if no line is held back.
+type ChangePlan struct {
+	// Epoch is the one that was staged, or 0 if nothing was.
+	Epoch uint64 `json:"epoch"`
+	// Steps is how many epochs the change takes, each with a warm-up of WarmUpMS at most.
+	Steps    int   `json:"steps"`
+	WarmUpMS int64 `json:"warm_up_ms"`
+
+	LinesAdded   Names `json:"lines_added"`
+	LinesRetired Names `json:"lines_retired"`
+	// LinesMoved go to another committee, and LinesRewired to another place in the topology.
+	LinesMoved   Names `json:"lines_moved"`
+	LinesRewired Names `json:"lines_rewired"`
+	// Enrolled lists in full the collectors that this request adds.
+	Enrolled []string `json:"enrolled,omitempty"`
+	Retired  Names    `json:"retired"`
+	// Skipped are listed collectors that have retired. A name is never enrolled twice.
+	Skipped Names `json:"skipped"`
+	Seats   int   `json:"seats_changed"`
+
+	Committees         int      `json:"committees"`
+	Spares             int      `json:"spares"`
+	CaptureProbability float64  `json:"capture_probability"`
+	Risks              []string `json:"risks,omitempty"`
+}
+
+// ChangeProgress says how far the changes under way have come.
+type ChangeProgress struct {
+	// Epoch is the current one. Done says that no other is to follow.
+	Epoch uint64 `json:"epoch"`
+	Done  bool   `json:"done"`
+	What  string `json:"what,omitempty"`
+	By    string `json:"by,omitempty"`
+	// Staged is the epoch that is warming up, until ReadyAt at least.
+	// FirstWindow is set once its start is committed.
+	Staged      uint64    `json:"staged,omitempty"`
+	ReadyAt     time.Time `json:"ready_at,omitzero"`
+	FirstWindow int64     `json:"first_window,omitempty"`
+	// WaitingFor are collectors that cannot take their seats yet: they are
+	// not running, or get no samples. ColdLines lack verdicts in their new committees.
+	WaitingFor Names `json:"waiting_for"`
+	ColdLines  Names `json:"cold_lines"`
+	// What remains to be done after the current epoch.
+	Leaving     Names `json:"leaving"`
+	StaleSeats  int   `json:"stale_seats"`
+	LinesToMove Names `json:"lines_to_move"`
+	// Holding are the alerting or blind lines for whose sake it waits.
+	Holding Names `json:"holding"`
+}
+
+// Committee is one committee of the current epoch. Only operators may see it.
+type Committee struct {
+	Index   int      `json:"committee"`
+	Lines   int      `json:"lines"`
+	Members []Member `json:"members"`
+}
+
+// Member is a collector in a seat.
+type Member struct {
+	Name string `json:"name"`
+	Host string `json:"host,omitempty"`
+	// State is "seated", "doubtful", "leaving", "quarantined" or "revoked".
+	State string `json:"state"`
+}
+
+// Revocation ends, for good, the credentials of one collector, reader or operator.
+type Revocation struct {
+	Role   string `json:"role"`
+	Name   string `json:"name"`
+	Reason string `json:"reason,omitempty"`
+	// AcceptBlindLines is how many lines may be left with too few collectors to alert.
+	AcceptBlindLines int `json:"accept_blind_lines,omitempty"`
+}
+
+// Membership is one step in changing the aggregators. Each is safe to repeat.
+type Membership struct {
+	// Action is "add" (as a non-voter, at Address), "promote" or "remove".
+	Action  string `json:"action"`
+	Index   int    `json:"index"`
+	Address string `json:"address,omitempty"`
+}
+
+// Retention is how many windows are kept. 0 keeps all.
+type Retention struct {
+	Windows int64 `json:"windows"`
+}
+
+// adminPatience allows for a large inventory, or a step that must first take effect.
+const adminPatience = 5 * time.Minute
+
+func postSlowly[T any](ctx context.Context, c *Client, path string, change any) (T, error) {
+	body, err := json.Marshal(change)
+	if err == nil {
+		body, err = c.write(ctx, request{method: http.MethodPost, path: path, body: body, wait: adminPatience})
+	}
+	return decode[T](body, err)
+}
+
+// Change plans a change and, unless it is a dry run, starts it. One with risks
+// that were not accepted fails with ErrConflict.
+func (c *Client) Change(ctx context.Context, change ChangeRequest) (ChangePlan, error) {
+	return postSlowly[ChangePlan](ctx, c, "/v1/changes", change)
+}
+
+// Progress says how far the changes under way have come.
+func (c *Client) Progress(ctx context.Context) (ChangeProgress, error) {
+	return decode[ChangeProgress](c.read(ctx, "/v1/changes", adminPatience))
+}
+
+// Committees yields the committees that have lines.
+func (c *Client) Committees(ctx context.Context) iter.Seq2[Committee, error] {
+	return list[Committee](ctx, c, "/v1/committees", nil)
+}
+
+// Revoke refuses an identity from now on.
+func (c *Client) Revoke(ctx context.Context, revocation Revocation) error {
+	_, err := post[struct{}](ctx, c, "/v1/revocations", revocation)
+	return err
+}
+
+// ChangeMembers adds, promotes or removes an aggregator. A promotion waits for it to catch up.
+func (c *Client) ChangeMembers(ctx context.Context, step Membership) error {
+	_, err := postSlowly[struct{}](ctx, c, "/v1/aggregators", step)
+	return err
+}
+
+// Retention returns how many windows are kept.
+func (c *Client) Retention(ctx context.Context) (Retention, error) {
+	return get[Retention](ctx, c, "/v1/retention")
+}
+
+// Retain sets how many windows are kept. Older ones are gone for good.
+func (c *Client) Retain(ctx context.Context, retention Retention) error {
+	_, err := post[Retention](ctx, c, "/v1/retention", retention)
+	return err
+}
+
+// Backup copies the cluster's whole state to w while it runs. With stale, an
+// aggregator that has lost its majority gives what it has.
+func (c *Client) Backup(ctx context.Context, w io.Writer, stale bool) (int64, error) {
+	path := "/v1/backup"
+	if stale {
+		path += "?stale=true"
+	}
+	answer, err := c.race(ctx, request{method: http.MethodGet, path: path})
+	if err != nil {
+		return 0, err
+	}
+	defer answer.Close()
+	return io.Copy(w, answer)
+}

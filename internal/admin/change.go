@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// Invalid says what is wrong with a request. Nothing was changed.
+type Invalid struct{ error }
+
+// Change plans what an operator asks for, on top of any change that is staged,
+// and stages its first step. A state.Refusal says why it may not be done now.
+func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
+	select {
+	case o.turn <- struct{}{}:
+		defer func() { <-o.turn }()
+	case <-ctx.Done():
+		return client.ChangePlan{}, ctx.Err()
+	}
+	for {
+		// An epoch whose start is committed cannot be amended, and is only a few windows away.
+		head, err := o.await(ctx, func(h *state.Head) bool { return h.Next == nil || h.Next.First == 0 })
+		if err != nil {
+			return client.ChangePlan{}, err
+		}
+		plan, err := o.attempt(ctx, head, request, mark)
+		if _, refused := errors.AsType[state.Refusal](err); !refused || o.store.Head().Tenures == head.Tenures {
+			return plan, err
+		}
+	}
+}
+
+func (o *Office) attempt(ctx context.Context, head *state.Head, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
+	situation, err := o.situation(head)
+	if err != nil {
+		return client.ChangePlan{}, err
+	}
+	next, plan, err := propose(head, request, situation)
+	switch {
+	case err != nil:
+		return plan, Invalid{err}
+	case request.DryRun || next == nil:
+		return plan, nil
+	case len(plan.Risks) > 0 && !request.AcceptRisks:
+		return plan, state.Refusal(strings.Join(plan.Risks, "; "))
+	}
+	next.Change.By = mark.By
+	if err := o.stage(ctx, head, next); err != nil {
+		return plan, err
+	}
+	plan.Epoch = next.Number
+	for _, c := range request.Evacuate {
+		mark.Reason = fmt.Sprintf("committee %d was evacuated", c)
+		if _, err := o.cluster.Submit(ctx, &state.Quarantine{Collectors: head.Current.Committees[c].Members, Mark: mark}); err != nil {
+			return plan, fmt.Errorf("the move is staged, but quarantining committee %d failed: %w", c, err)
+		}
+	}
+	return plan, nil
+}
+
+// propose returns the first step of a change, or nil if it would change nothing.
+func propose(head *state.Head, request client.ChangeRequest, situation placement.Situation) (*placement.Epoch, client.ChangePlan, error) {
+	current, what := head.Current.Epoch, describe(request)
+	var next *placement.Epoch
+	var skipped []string
+	switch {
+	case what == "":
+		return nil, client.ChangePlan{}, errors.New("the request asks for no change")
+	case request.Cancel && what != "cancel":
+		return nil, client.ChangePlan{}, errors.New("cancel cannot be combined with another change")
+	case request.WarmUpMS < 0:
+		return nil, client.ChangePlan{}, errors.New("a warm-up cannot be negative")
+	case request.Cancel:
+		next = placement.Cancel(current, staged(head))
+	default:
+		draft := placement.NewDraft(current, staged(head))
+		var err error
+		if skipped, err = edit(draft, current, request); err == nil {
+			next, err = draft.Step(situation)
+		}
+		if err != nil {
+			return nil, client.ChangePlan{}, err
+		}
+	}
+
+	busy, window := head.Next != nil || current.Change.Unfinished, head.Schedule.Window.Milliseconds()
+	if !busy || !request.Force {
+		next.Change.What = what
+	}
+	if request.WarmUpMS > 0 {
+		next.Change.WarmUp = (request.WarmUpMS-1)/window + 1
+	} else if !busy || next.Change.WarmUp == 0 {
+		next.Change.WarmUp = DefaultWarmUp
+	}
+	plan, err := foresee(head, next, situation)
+	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window
+	if !busy && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
+		next, plan.Steps = nil, 0
+	}
+	return next, plan, err
+}
+
+func describe(r client.ChangeRequest) string {
+	var parts []string
+	for _, part := range []struct {
+		name  string
+		asked bool
+	}{
+		{"lines", r.Lines != nil}, {"collectors", r.Collectors != nil || len(r.Enrol)+len(r.Remove) > 0},
+		{"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
+	} {
+		if part.asked {
+			parts = append(parts, part.name)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// edit writes a request into a draft, and returns the listed collectors that it skipped.
+func edit(draft *placement.Draft, current *placement.Epoch, request client.ChangeRequest) (skipped []string, err error) {
+	if request.Lines != nil {
+		inventory, err := placement.ReadInventory(bytes.NewReader(request.Lines), current.Inventory)
+		if err != nil {
+			return nil, fmt.Errorf("lines: %w", err)
+		}
+		if err := draft.SetInventory(inventory); err != nil {
+			return nil, err
+		}
+	}
+	if skipped, err = editCollectors(draft, request); err != nil {
+		return nil, err
+	}
+	if request.Rotate {
+		err = draft.Rotate(placement.NewKey(), request.Batch)
+	}
+	for _, c := range request.Evacuate {
+		err = errors.Join(err, draft.Evacuate(c))
+	}
+	if request.Force {
+		draft.Force()
+	}
+	return skipped, err
+}
+
+func editCollectors(draft *placement.Draft, request client.ChangeRequest) (skipped []string, err error) {
+	edits := len(request.Enrol)+len(request.Remove) > 0
+	switch {
+	case request.Collectors != nil && edits:
+		return nil, errors.New("give either the whole list of collectors, or some to enrol and remove")
+	case request.Collectors != nil:
+		list, err := placement.ReadCollectors(bytes.NewReader(request.Collectors))
+		if err != nil {
+			return nil, fmt.Errorf("collectors: %w", err)
+		}
+		return draft.SetCollectors(list)
+	case !edits:
+		return nil, nil
+	}
+	list, err := editedRoster(draft.Roster(), request)
+	if err == nil {
+		skipped, err = draft.SetCollectors(list)
+	}
+	if len(skipped) > 0 {
+		return nil, fmt.Errorf("the name %q has been used, and cannot be enrolled again", skipped[0])
+	}
+	return nil, err
+}
+
+func editedRoster(roster []placement.Collector, request client.ChangeRequest) ([]placement.Collector, error) {
+	stays := make(map[string]bool, len(roster))
+	for _, c := range roster {
+		stays[c.Name] = true
+	}
+	for _, name := range request.Remove {
+		if _, enrolled := stays[name]; !enrolled {
+			return nil, fmt.Errorf("collector %.200q is not enrolled, or is already leaving", name)
+		}
+		stays[name] = false
+	}
+	for _, e := range request.Enrol {
+		c, err := placement.NewCollector(e.Name, e.Host)
+		if err != nil {
+			return nil, err
+		}
+		if _, enrolled := stays[c.Name]; enrolled {
+			return nil, fmt.Errorf("collector %q is already enrolled", c.Name)
+		}
+		if c.Succeeds = e.Replaces; c.Succeeds != "" {
+			stays[c.Succeeds] = false
+		}
+		roster, stays[c.Name] = append(roster, c), true
+	}
+	return slices.DeleteFunc(roster, func(c placement.Collector) bool { return !stays[c.Name] }), nil
+}

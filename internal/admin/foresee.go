@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// massRetirement is the share of lines whose retirement suggests a file that was cut short.
+const massRetirement = 0.1
+
+// foresee says where a change ends whose first step is next.
+func foresee(head *state.Head, next *placement.Epoch, situation placement.Situation) (client.ChangePlan, error) {
+	end, steps, err := next.Finish(situation.Excluded)
+	if err != nil {
+		return client.ChangePlan{}, err
+	}
+	d, line := placement.Compare(head.Current.Epoch, end), end.Inventory.Name
+	plan := client.ChangePlan{
+		Steps:      1 + steps,
+		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
+		LinesMoved: names(slices.Concat(d.LinesMoved, d.LinesEvacuated), line), LinesRewired: names(d.LinesRewired, line),
+		Retired: collectorNames(end, d.Retired), Seats: d.Seats,
+		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
+	}
+	for _, committee := range end.Committees {
+		if len(committee.Lines) > 0 {
+			plan.Committees++
+			plan.Spares -= len(committee.Members)
+		}
+	}
+	before := latest(head)
+	for _, c := range end.Collectors[min(len(before.Collectors), len(end.Collectors)):] {
+		plan.Enrolled = append(plan.Enrolled, c.Name)
+	}
+	plan.Risks = risks(before, end)
+	return plan, nil
+}
+
+// risks lists what an operator must accept, beyond what was accepted for the epoch before.
+func risks(before, end *placement.Epoch) (risks []string) {
+	retired := 0
+	for id := range uint32(min(before.Inventory.Len(), end.Inventory.Len())) {
+		if before.Inventory.Active(id) && !end.Inventory.Active(id) {
+			retired++
+		}
+	}
+	if all := before.Inventory.Count(); retired > 1 && float64(retired) > massRetirement*float64(all) {
+		risks = append(risks, fmt.Sprintf("it retires %d of %d lines", retired, all))
+	}
+	was, will := staying(before), staying(end)
+	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
+		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
+	}
+	old, _ := was.Size(before.Rule.PerLine, before.Compromised) // A fleet that is in use has a size.
+	if size, err := will.Size(end.Rule.PerLine, end.Compromised); err == nil && size.Capture > max(placement.SafeCapture, 1.05*old.Capture) {
+		risks = append(risks, fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture))
+	}
+	return risks
+}
+
+func staying(e *placement.Epoch) placement.Fleet {
+	return placement.FleetOf(slices.DeleteFunc(slices.Clone(e.Collectors), func(c placement.Collector) bool { return c.Leaving }), e.Rule.Lines)
+}

@@ -1,0 +1,151 @@
+// Package admin changes a running cluster's lines, collectors and placement.
+//
+// A change is staged as the next epoch, so that collectors warm up on their new
+// lines while the current one decides the windows. The leader then holds back
+// what is not safe to move, commits the epoch's first window, and stages
+// further steps until nothing is left. All that it needs is in the log, so a
+// new leader carries on.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+const (
+	// DefaultWarmUp, in windows, is twice what the collector's test needs for a first verdict.
+	DefaultWarmUp = 40
+	// patience is how many warm-ups a step waits in all for lines that are polled seldom.
+	patience = 4
+	// recent is for how many windows an alert or a blind spell keeps a line where it is.
+	recent = 40
+)
+
+// Cluster is what an Office needs of the aggregator that it runs in.
+type Cluster interface {
+	Submit(ctx context.Context, command state.Command) ([]byte, error)
+	Now() time.Time
+	// Readiness gathers from all aggregators what collectors say of the staged epoch.
+	Readiness(ctx context.Context, epoch uint64) []Readiness
+}
+
+// Office is safe for concurrent use.
+type Office struct {
+	store   *state.Store
+	cluster Cluster
+	logger  *slog.Logger
+	// turn lets one change be planned at a time, since each holds a copy of the inventory.
+	turn chan struct{}
+}
+
+// New returns an office.
+func New(store *state.Store, cluster Cluster, logger *slog.Logger) *Office {
+	return &Office{store: store, cluster: cluster, logger: logger, turn: make(chan struct{}, 1)}
+}
+
+// situation reads which lines were in trouble lately.
+func (o *Office) situation(head *state.Head) (placement.Situation, error) {
+	lines := head.Current.Inventory.Len()
+	s := placement.Situation{Alerting: make([]bool, lines), Blind: make([]bool, lines), Excluded: excluded(head)}
+	for window := head.Last - recent + 1; window <= head.Last; window++ {
+		if head.Absent(window) != nil {
+			continue
+		}
+		record, err := o.store.Record(window)
+		if err != nil {
+			return s, err
+		}
+		for _, alert := range record.Alerts {
+			s.Alerting[alert.Line] = true
+		}
+		for _, line := range record.Blind {
+			s.Blind[line] = true
+		}
+		for line := 0; record.AllBlind && line < lines; line++ {
+			s.Blind[line] = true
+		}
+	}
+	return s, nil
+}
+
+// excluded returns the collectors that are quarantined or revoked.
+func excluded(head *state.Head) map[uint32]bool {
+	ids := map[uint32]bool{}
+	for id, collector := range latest(head).Collectors {
+		_, quarantined := head.Quarantined[uint32(id)]
+		if quarantined || head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+			ids[uint32(id)] = true
+		}
+	}
+	return ids
+}
+
+// staged returns the epoch that follows the current one, or nil.
+func staged(head *state.Head) *placement.Epoch {
+	if head.Next == nil {
+		return nil
+	}
+	return head.Next.Epoch
+}
+
+// latest returns the staged epoch, or else the current one.
+func latest(head *state.Head) *placement.Epoch {
+	if head.Next == nil {
+		return head.Current.Epoch
+	}
+	return head.Next.Epoch
+}
+
+// stage announces an epoch, and starts its warm-up if it needs one.
+func (o *Office) stage(ctx context.Context, head *state.Head, next *placement.Epoch) error {
+	next.Change.Ready = head.Schedule.At(o.cluster.Now())
+	if placement.Compare(head.Current.Epoch, next).NeedsWarmUp() {
+		next.Change.Ready += 1 + next.Change.WarmUp
+	}
+	return o.submit(ctx, head, next)
+}
+
+func (o *Office) submit(ctx context.Context, head *state.Head, next *placement.Epoch) error {
+	encoded, err := next.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	if _, err := o.cluster.Submit(ctx, &state.Stage{Epoch: encoded, After: head.Current.Number}); err != nil {
+		return err
+	}
+	o.logger.Info("epoch staged", "epoch", next.Number, "change", next.Change.What, "by", next.Change.By, "ready", next.Change.Ready)
+	return nil
+}
+
+// await returns the first head that satisfies a condition.
+func (o *Office) await(ctx context.Context, holds func(*state.Head) bool) (*state.Head, error) {
+	for {
+		head, changed := o.store.Watch()
+		if holds(head) {
+			return head, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func names[T any](items []T, name func(T) string) client.Names {
+	list := client.Names{Count: len(items)}
+	for _, item := range items[:min(len(items), 100)] {
+		list.First = append(list.First, name(item))
+	}
+	return list
+}
+
+func collectorNames(e *placement.Epoch, ids []uint32) client.Names {
+	return names(ids, func(id uint32) string { return e.Collectors[id].Name })
+}

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+// Progress says how far the changes under way have come, and what they wait for.
+func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
+	head := o.store.Head()
+	current, next := head.Current.Epoch, latest(head)
+	p := client.ChangeProgress{
+		Epoch: current.Number, Done: head.Next == nil && !current.Change.Unfinished,
+		What: next.Change.What, By: next.Change.By,
+	}
+	if p.Done {
+		return p, nil
+	}
+	situation, err := o.situation(head)
+	if err != nil {
+		return p, err
+	}
+	if head.Next != nil {
+		p.Staged, p.ReadyAt, p.FirstWindow = next.Number, head.Schedule.Start(next.Change.Ready), head.Next.First
+	}
+	if head.Next != nil && head.Next.First == 0 {
+		r := reviewStaged(head, situation, o.cluster.Readiness(ctx, next.Number))
+		p.WaitingFor, p.ColdLines = collectorNames(next, r.awaited), names(r.cold, next.Inventory.Name)
+	}
+	end, _, err := next.Finish(situation.Excluded)
+	if err != nil {
+		end = next // Collectors were excluded since it was planned; what is known to remain is still shown.
+	}
+	d := placement.Compare(current, end)
+	p.Leaving, p.LinesToMove = collectorNames(end, d.Retired), names(slices.Concat(d.LinesMoved, d.LinesEvacuated), end.Inventory.Name)
+	for _, committee := range next.Committees {
+		p.StaleSeats += bits.OnesCount64(committee.Stale)
+	}
+	p.Holding = names(placement.Holding(current, next, situation), current.Inventory.Name)
+	return p, nil
+}

@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+const (
+	// lookEvery is how many windows pass between looks at a change that has to wait.
+	lookEvery = 4
+	// An epoch starts at least this far ahead, so that every collector hears of it in time.
+	noticeWindows = 3
+	noticeTime    = 10 * time.Second
+)
+
+// Run carries changes through until ctx ends or a command fails. It is the
+// leader's duty, and acts just after a window is decided, out of the next one's way.
+func (o *Office) Run(ctx context.Context) error {
+	var looked int64
+	for {
+		head, err := o.await(ctx, func(h *state.Head) bool {
+			if h.Last < looked+lookEvery || h.Pending {
+				return false
+			}
+			if h.Next == nil {
+				return h.Current.Change.Unfinished
+			}
+			return h.Next.First == 0 && h.Last+2 >= h.Next.Change.Ready
+		})
+		if err != nil {
+			return err
+		}
+		situation, err := o.situation(head)
+		if err != nil {
+			return err
+		}
+		if looked = head.Last; head.Next == nil {
+			err = o.carryOn(ctx, head, situation)
+		} else {
+			err = o.activate(ctx, head, situation)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// carryOn stages the next step of unfinished work, if any is safe now.
+func (o *Office) carryOn(ctx context.Context, head *state.Head, situation placement.Situation) error {
+	draft := placement.NewDraft(head.Current.Epoch, nil)
+	next, err := draft.Step(situation)
+	if err != nil || (!draft.Moved() && next.Change.Unfinished) {
+		return err
+	}
+	return o.stage(ctx, head, next)
+}
+
+// activate commits the staged epoch's first window, once its collectors are
+// ready, and without the lines that are not safe to move.
+func (o *Office) activate(ctx context.Context, head *state.Head, situation placement.Situation) error {
+	next := head.Next.Epoch
+	if !next.Change.Forced {
+		r := reviewStaged(head, situation, o.cluster.Readiness(ctx, next.Number))
+		if r.mustWait(head) {
+			return nil
+		}
+		for _, line := range r.cold {
+			if int(line) < len(situation.Blind) {
+				situation.Blind[line] = true
+			}
+		}
+	}
+	if held := placement.HoldBack(head.Current.Epoch, next, situation); held != next {
+		if err := o.submit(ctx, head, held); err != nil {
+			return err
+		}
+		next = held
+	}
+	now := o.cluster.Now()
+	first := max(head.Schedule.LastClosed(now)+noticeWindows, head.Schedule.LastClosed(now.Add(noticeTime))+1)
+	if _, err := o.cluster.Submit(ctx, &state.Activate{Epoch: next.Number, First: first}); err != nil {
+		return err
+	}
+	o.logger.Info("epoch activated", "epoch", next.Number, "first_window", first)
+	return nil
+}
+
+// mustWait reports whether the staged epoch would do better later. Lines that
+// stay cold are given up on in the end, but a seat is never handed to a
+// collector that is not ready, unless a committee is being evacuated.
+func (r review) mustWait(head *state.Head) bool {
+	change, evacuating := head.Next.Change, false
+	for c, committee := range head.Current.Committees {
+		evacuating = evacuating || (head.Next.Committees[c].Evacuated && len(committee.Lines) > 0)
+	}
+	patient := head.Last < change.Ready+(patience-1)*change.WarmUp
+	return (patient || !evacuating) && len(r.awaited) > 0 || patient && 50*len(r.cold) > r.coming
+}
