@@ -54,7 +54,7 @@ type Names struct {
 type ChangePlan struct {
 	// Epoch is the one that was staged, or 0 if nothing was.
 	Epoch uint64 `json:"epoch"`
-	// Steps is how many epochs the change takes, each with a warm-up of WarmUpMS at most.
+	// Steps is how many epochs the change takes, and WarmUpMS the least warm-up of one that needs it.
 	Steps    int   `json:"steps"`
 	WarmUpMS int64 `json:"warm_up_ms"`
 

@@ -1,3 +1,59 @@
 package main
 
-type adminCommands struct{}
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+type adminCommands struct {
+	Changing changingCommands `embed:"" group:"Change a running cluster, with an operator's token"`
+}
+
+type changingCommands struct {
+	Apply   applyCommand   `cmd:"" help:"Apply a new inventory of lines or collectors."`
+	Changes changesCommand `cmd:"" help:"Show, await, force or cancel the changes under way."`
+	Admin   adminCommand   `cmd:"" help:"Manage collectors, committees, aggregators, credentials and retention."`
+	Backup  backupCommand  `cmd:"" help:"Save the cluster's whole state to a file while it runs."`
+	Restore restoreCommand `cmd:"" help:"Fill a stopped aggregator's data folder from a backup."`
+}
+
+type adminCommand struct {
+	Enrol   enrolCommand   `cmd:"" group:"Collectors" aliases:"enroll" help:"Add a collector, and make its folder."`
+	Replace replaceCommand `cmd:"" group:"Collectors" help:"Give a collector's seat to a new one, and make its folder."`
+	Remove  removeCommand  `cmd:"" group:"Collectors" help:"Retire a collector once another has warmed up in its seat."`
+	Revoke  revokeCommand  `cmd:"" group:"Collectors" help:"Refuse a collector's certificates at once, for good."`
+
+	Committees committeesCommand `cmd:"" group:"Committees" help:"List who sits on each committee."`
+	Rotate     rotateCommand     `cmd:"" group:"Committees" help:"Draw every seat again under a new placement key."`
+	Evacuate   evacuateCommand   `cmd:"" group:"Committees" help:"Move a captured committee's lines, and retire its members."`
+
+	AddAggregator     addAggregatorCommand     `cmd:"" group:"Aggregators" help:"Add an aggregator that does not vote, and make its folder."`
+	Promote           promoteCommand           `cmd:"" group:"Aggregators" help:"Make an aggregator a voter once it has caught up."`
+	RemoveAggregator  removeAggregatorCommand  `cmd:"" group:"Aggregators" help:"Remove an aggregator, and revoke its certificate."`
+	ReplaceAggregator replaceAggregatorCommand `cmd:"" group:"Aggregators" help:"Add an aggregator, wait for it, and remove another."`
+
+	Renew       renewCommand       `cmd:"" group:"Credentials and history" help:"Write new certificates into nodes' folders."`
+	Token       tokenCommand       `cmd:"" group:"Credentials and history" help:"Issue a named token."`
+	RevokeToken revokeTokenCommand `cmd:"" group:"Credentials and history" help:"Refuse a named token, for good."`
+	Retain      retainCommand      `cmd:"" group:"Credentials and history" help:"Set how long windows are kept."`
+}
+
+// home returns the operator's folder, for a command that makes credentials.
+func (f clusterFlags) home() (*folder.Operator, error) {
+	if f.Dir == "" {
+		return nil, errors.New("this needs the folder that init made: name it, or set QUORVET_DIR")
+	}
+	return folder.LoadOperator(f.Dir)
+}
+
+// connectAtHome returns both the operator's folder and a client.
+func (f clusterFlags) connectAtHome(logger *slog.Logger) (*folder.Operator, *client.Client, error) {
+	home, homeErr := f.home()
+	cluster, err := f.connect(identity.Operator, logger)
+	return home, cluster, cmp.Or(homeErr, err)
+}

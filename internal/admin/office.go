@@ -21,8 +21,8 @@ import (
 const (
 	// DefaultWarmUp, in windows, is twice what the collector's test needs for a first verdict.
 	DefaultWarmUp = 40
-	// patience is how many warm-ups a step waits in all for lines that are polled seldom.
-	patience = 4
+	// Patience is how many warm-ups a step waits in all for lines that are polled seldom.
+	Patience = 4
 	// recent is for how many windows an alert or a blind spell keeps a line where it is.
 	recent = 40
 )

@@ -96,6 +96,6 @@ func (r review) mustWait(head *state.Head) bool {
 	for c, committee := range head.Current.Committees {
 		evacuating = evacuating || (head.Next.Committees[c].Evacuated && len(committee.Lines) > 0)
 	}
-	patient := head.Last < change.Ready+(patience-1)*change.WarmUp
+	patient := head.Last < change.Ready+(Patience-1)*change.WarmUp
 	return (patient || !evacuating) && len(r.awaited) > 0 || patient && 50*len(r.cold) > r.coming
 }

@@ -1,3 +1,154 @@
 package aggregator
 
-func (s *Server) wireAdmin() {}
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/admin"
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+const (
+	readinessCall peer.Method[uint64, []admin.Readiness]   = "readiness"
+	membersCall   peer.Method[memberChange, memberOutcome] = "members"
+)
+
+type memberChange struct {
+	Step client.Membership
+	Mark state.Mark
+}
+
+type memberOutcome struct {
+	// Again says that leadership moved. Every step is safe to repeat.
+	Again   bool
+	Refusal string
+}
+
+// administration implements api.Admin.
+type administration struct {
+	*admin.Office
+	server     *Server
+	rehearsals admin.Rehearsals
+}
+
+func (s *Server) wireAdmin() {
+	s.admin.Office, s.admin.server = admin.New(s.store, s, s.Logger), s
+	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run})
+	readinessCall.Serve(s.mesh, func(_ context.Context, epoch uint64) ([]admin.Readiness, error) {
+		head := s.store.Head()
+		if head.Current == nil {
+			return nil, nil
+		}
+		return s.admin.rehearsals.List(head, s.shard.Heard(head.Current), epoch), nil
+	})
+	membersCall.Serve(s.mesh, func(ctx context.Context, change memberChange) (memberOutcome, error) {
+		switch err := s.changeMembers(ctx, change); {
+		case err == nil || ctx.Err() != nil:
+			return memberOutcome{}, err
+		case errors.Is(err, ledger.ErrNotLeader) || errors.Is(err, ledger.ErrInDoubt) || errors.Is(err, ledger.ErrStopped):
+			return memberOutcome{Again: true}, nil
+		default:
+			return memberOutcome{Refusal: err.Error()}, nil
+		}
+	})
+}
+
+// Readiness implements admin.Cluster.
+func (s *Server) Readiness(ctx context.Context, epoch uint64) (all []admin.Readiness) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for _, answer := range readinessCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), epoch) {
+		all = append(all, answer.Reply...)
+	}
+	return all
+}
+
+// Backup implements api.Admin.
+func (a *administration) Backup(ctx context.Context, w io.Writer) error {
+	return a.server.ledger.Backup(ctx, w)
+}
+
+// ChangeMembers implements api.Admin, from any node.
+func (a *administration) ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error {
+	for s := a.server; ; {
+		if leader := s.ledger.Status().Leader; leader != 0 {
+			outcome, err := membersCall.Call(ctx, s.mesh, leader, memberChange{step, mark})
+			if outcome.Refusal != "" {
+				return state.Refusal(outcome.Refusal)
+			} else if !outcome.Again {
+				return err
+			}
+		}
+		if err := clock.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// changeMembers runs on the leader. A removed aggregator's certificate is
+// revoked, so its index is never used again.
+func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
+	step, members := change.Step, s.ledger.Status().Members
+	id, who := uint64(step.Index)+1, identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(step.Index)}
+	switch step.Action {
+	case "add":
+		if err := folder.CheckAddress(step.Address); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(members, func(m ledger.Member) bool { return (m.ID == id) != (m.Address == step.Address) }); i >= 0 {
+			return fmt.Errorf("aggregator %d is already at %s", members[i].ID-1, members[i].Address)
+		}
+		if s.store.Head().IsRevoked(who) {
+			return fmt.Errorf("aggregator %d was removed, and its index cannot be used again", step.Index)
+		}
+		return s.ledger.AddMember(ctx, ledger.Member{ID: id, Address: step.Address})
+	case "promote":
+		if !slices.ContainsFunc(members, func(m ledger.Member) bool { return m.ID == id }) {
+			return fmt.Errorf("there is no aggregator %d", step.Index)
+		}
+		return s.ledger.Promote(ctx, id)
+	default:
+		if err := s.ledger.RemoveMember(ctx, id); err != nil {
+			return fmt.Errorf("aggregator %d cannot be removed: %w", step.Index, err)
+		}
+		_, err := s.commit(ctx, &state.Revoke{Role: who.Role, Name: who.Name, Mark: change.Mark})
+		return err
+	}
+}
+
+// Restore fills an aggregator's empty data folder from a backup, and returns
+// the state that it holds. Doing so on every aggregator gives the same result.
+// With ownMembers, the aggregators are those of the folder, not the backup's.
+func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
+	store := state.NewStore(nil) // Only its head is read.
+	options := ledger.RestoreOptions{Cluster: home.ID, Machine: store, Commands: func(ledger.Reader) ([][]byte, error) {
+		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
+			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
+		}
+		command, err := state.Encode(&state.Restore{})
+		return [][]byte{command}, err
+	}}
+	if ownMembers {
+		options.Members = ledgerMembers(home)
+	}
+	err := ledger.Restore(data, backup, options)
+	return store.Head(), err
+}
+
+func ledgerMembers(home *folder.Aggregator) (members []ledger.Member) {
+	for _, m := range home.Aggregators {
+		members = append(members, ledger.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
+	}
+	return members
+}

@@ -54,6 +54,8 @@ func (s *Server) found(ctx context.Context) error {
 	for {
 		var step state.Command
 		switch head := s.store.Head(); {
+		case head.Restored:
+			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second))}
 		case head.Current != nil:
 			return nil
 		case head.Cluster == "":

@@ -89,7 +89,7 @@ func (s *Server) publicHandler() http.Handler {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Tokens: s.Folder.TokenKey, Logger: s.Logger}))
+	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s.Folder.TokenKey, Logger: s.Logger}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
 			if _, err := s.Folder.TokenKey.Verify(token); err == nil {

@@ -49,6 +49,7 @@ type Server struct {
 	intake  *intake.Intake
 	roster  *gather.Roster
 	metrics *metrics
+	admin   administration
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
 
@@ -90,13 +91,9 @@ func Run(ctx context.Context, config Config) error {
 func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New()}
 	s.store = state.NewStore(func(read func(ledger.Reader) error) error { return s.ledger.Read(read) })
-	var members []ledger.Member
-	for _, m := range s.Folder.Aggregators {
-		members = append(members, ledger.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
-	}
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{
-		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: members, TokenPath: s.Folder.TokenPath,
+		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		Machine: s.store, Logger: s.Logger,
 		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
@@ -107,7 +104,7 @@ func open(config Config) (*Server, error) {
 	s.shard = shard.New(s.store.Head, s.clock.Now)
 	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
-	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report})
+	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Rehearsals: &s.admin.rehearsals})
 
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)
@@ -120,7 +117,7 @@ func open(config Config) (*Server, error) {
 }
 
 // Serving implements api.Cluster.
-func (s *Server) Serving() bool { return s.ledger.Status().Serving }
+func (s *Server) Serving() bool { return s.ledger.Status().Serving && !s.store.Head().Restored }
 
 // Barrier implements api.Cluster.
 func (s *Server) Barrier(ctx context.Context) error { return s.ledger.Barrier(ctx) }

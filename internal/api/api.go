@@ -46,6 +46,7 @@ type Cluster interface {
 type Config struct {
 	Store   *state.Store
 	Cluster Cluster
+	Admin   Admin
 	Tokens  identity.TokenKey
 	Logger  *slog.Logger
 }

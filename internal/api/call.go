@@ -112,11 +112,13 @@ func (c *call) wait() time.Duration {
 }
 
 // decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
-func (c *call) decode(change any) {
-	_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(changeTimeout))
-	text, err := io.ReadAll(http.MaxBytesReader(c.writer, c.Body, maxChangeBytes))
+func (c *call) decode(change any) { c.decodeUpTo(change, maxChangeBytes, changeTimeout) }
+
+func (c *call) decodeUpTo(change any, limit int64, timeout time.Duration) {
+	_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(timeout))
+	text, err := io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		c.invalid = refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", maxChangeBytes)
+		c.invalid = refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 		return
 	}
 	if err == nil {

@@ -353,6 +353,97 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/QuarantineResult'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/changes:
+    get:
+      operationId: progress
+      tags: [operator]
+      summary: How far the changes under way have come.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChangeProgress'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: change
+      tags: [operator]
+      summary: Plan a change to lines, collectors or placement, and start it unless it is a dry run.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ChangeRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChangePlan'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/committees:
+    get:
+      operationId: committees
+      tags: [operator]
+      summary: Who sits on each committee that has lines.
+      parameters: [{$ref: '#/components/parameters/limit'}, {$ref: '#/components/parameters/cursor'}]
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committees'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/revocations:
+    post:
+      operationId: revoke
+      tags: [operator]
+      summary: Refuse a collector's certificates, or a named token, for good.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Revocation'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/aggregators:
+    post:
+      operationId: changeMembers
+      tags: [operator]
+      summary: Add, promote or remove an aggregator. Safe to repeat.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Membership'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/retention:
+    get:
+      operationId: retention
+      tags: [operator]
+      summary: How many windows are kept.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: retain
+      tags: [operator]
+      summary: Set how many windows are kept. Older ones are gone for good.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/backup:
+    get:
+      operationId: backup
+      tags: [operator]
+      summary: The cluster's whole state. With ?stale=true it needs no majority.
+      responses:
+        '200':
+          description: OK
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/status:
     get:
       operationId: status
@@ -804,3 +895,104 @@ components:
         window: {type: integer, format: int64}
         p: {type: object, additionalProperties: {type: number, minimum: 0, maximum: 1}}
         no_data: {type: array, items: {type: string}}
+    Names:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer, format: int64}
+        first: {type: array, items: {type: string}, description: "The first hundred."}
+    ChangeRequest:
+      type: object
+      properties:
+        lines: {type: string, format: byte, description: "CSV of every line, plain or gzipped. What it leaves out is retired."}
+        collectors: {type: string, format: byte, description: "CSV of every collector, likewise."}
+        enrol:
+          type: array
+          items: {type: object, required: [name], properties: {name: {type: string}, host: {type: string}, replaces: {type: string}}}
+        remove: {type: array, items: {type: string}}
+        rotate: {type: boolean}
+        batch: {type: integer, description: "How many committees each step of a rotation touches."}
+        evacuate: {type: array, items: {type: integer}}
+        force: {type: boolean, description: "Do not wait for collectors, or for lines that alert or are blind."}
+        cancel: {type: boolean}
+        warm_up_ms: {type: integer, format: int64}
+        dry_run: {type: boolean}
+        accept_risks: {type: boolean}
+    ChangePlan:
+      type: object
+      required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, retired, skipped, seats_changed, committees, spares, capture_probability]
+      properties:
+        epoch: {type: integer, format: int64, description: "The staged epoch, or 0 if nothing was changed."}
+        steps: {type: integer, format: int64}
+        warm_up_ms: {type: integer, format: int64}
+        lines_added: {$ref: '#/components/schemas/Names'}
+        lines_retired: {$ref: '#/components/schemas/Names'}
+        lines_moved: {$ref: '#/components/schemas/Names'}
+        lines_rewired: {$ref: '#/components/schemas/Names'}
+        enrolled: {type: array, items: {type: string}}
+        retired: {$ref: '#/components/schemas/Names'}
+        skipped: {$ref: '#/components/schemas/Names'}
+        seats_changed: {type: integer, format: int64}
+        committees: {type: integer, format: int64}
+        spares: {type: integer, format: int64}
+        capture_probability: {type: number}
+        risks: {type: array, items: {type: string}}
+    ChangeProgress:
+      type: object
+      required: [epoch, done]
+      properties:
+        epoch: {type: integer, format: int64}
+        done: {type: boolean}
+        what: {type: string}
+        by: {type: string}
+        staged: {type: integer, format: int64}
+        ready_at: {type: string, format: date-time}
+        first_window: {type: integer, format: int64}
+        waiting_for: {$ref: '#/components/schemas/Names'}
+        cold_lines: {$ref: '#/components/schemas/Names'}
+        leaving: {$ref: '#/components/schemas/Names'}
+        stale_seats: {type: integer, format: int64}
+        lines_to_move: {$ref: '#/components/schemas/Names'}
+        holding: {$ref: '#/components/schemas/Names'}
+    Committees:
+      type: object
+      required: [items]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [committee, lines, members]
+            properties:
+              committee: {type: integer, format: int64}
+              lines: {type: integer, format: int64}
+              members:
+                type: array
+                items:
+                  type: object
+                  required: [name, state]
+                  properties:
+                    name: {type: string}
+                    host: {type: string}
+                    state: {type: string, enum: [seated, doubtful, leaving, quarantined, revoked]}
+        next: {type: string}
+    Revocation:
+      type: object
+      required: [role, name]
+      properties:
+        role: {type: string, enum: [collector, reader, operator]}
+        name: {type: string}
+        reason: {type: string}
+        accept_blind_lines: {type: integer, format: int64}
+    Membership:
+      type: object
+      required: [action, index]
+      properties:
+        action: {type: string, enum: [add, promote, remove]}
+        index: {type: integer, format: int64}
+        address: {type: string}
+    Retention:
+      type: object
+      required: [windows]
+      properties:
+        windows: {type: integer, format: int64, description: "0 keeps all."}

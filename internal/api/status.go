@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/admin"
 	"github.com/quorvet/quorvet/internal/state"
 )
 
@@ -26,20 +26,17 @@ func describe(status *client.Status, head *state.Head) {
 		status.FirstWindow, status.LastWindow = nextHeld(head, 0), head.Latest
 	}
 	status.Epoch, status.Lines = epoch.Number, epoch.Inventory.Count()
-	status.Committees, status.PerLine = len(epoch.Committees), epoch.Rule.PerLine
-	status.Collectors, status.Quarantined = 0, len(head.Quarantined)
+	status.PerLine, status.Quarantined = epoch.Rule.PerLine, len(head.Quarantined)
+	status.Committees, status.Collectors = 0, 0
 	for _, committee := range epoch.Committees {
-		for _, id := range committee.Members {
-			if !epoch.Collectors[id].Retired {
-				status.Collectors++
-			}
+		if len(committee.Lines) > 0 {
+			status.Committees++
+			status.Collectors += len(committee.Members)
 		}
 	}
-	status.Compromised = placement.DefaultCompromised
-	if size, err := placement.FleetOf(epoch.Collectors, status.Lines).Size(status.PerLine, status.Compromised); err == nil {
-		status.CaptureProbability = size.Capture
-	} else {
-		status.CaptureProbability = 1 // Too few collectors are left to fill one committee.
+	status.Compromised, status.CaptureProbability = epoch.Compromised, epoch.Capture()
+	if head.Next != nil && head.Last > head.Next.Change.Ready+admin.Patience*head.Next.Change.WarmUp+10 && head.Next.First == 0 {
+		status.Warnings = append(status.Warnings, "A change is waiting for collectors that are not ready: see quorvet changes.")
 	}
 }
 

@@ -27,6 +27,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 		c.config.Poll(window, c.roster.lines, c.detector)
 	}
 	values := c.detector.Close(window)
+	c.rehearse(window, values)
 	duty := c.roster.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {
 		c.stats = stats{reports: c.stats.reports}

@@ -77,6 +77,7 @@ func (in *Intake) getAssignment(w http.ResponseWriter, _ *http.Request, c caller
 	if refusal := c.pay(largest); refusal != nil {
 		return refusal
 	}
+	in.seen(c)
 	assignment := c.assignment()
 	assignment.Decided = c.head.Last
 	reply(w, http.StatusOK, assignment)

@@ -35,6 +35,8 @@ type Config struct {
 	Ready func() bool
 	// Answered is told the HTTP status of each report, whichever way it came.
 	Answered func(code int)
+	// Rehearsals may be nil.
+	Rehearsals Rehearsals
 }
 
 // Intake is safe for concurrent use.

@@ -73,9 +73,13 @@ func (l *link) serveFrame(limit int) (int, error) {
 	switch kind {
 	case wire.KindReport:
 		err = l.take(c, body)
+	case wire.KindRehearsal:
+		err = l.rehearse(c, body)
 	case wire.KindPing:
 		l.Shard.Hear(c.id)
+		l.seen(c)
 	case wire.KindFetch:
+		l.seen(c)
 		var frame []byte
 		if frame, err = l.assignments.frame(c); err == nil {
 			l.send(frame)

@@ -1,18 +1,18 @@
 package placement
 
 import (
-"math/bits"
-"slices"
+	"math/bits"
+	"slices"
 )
 
 // Difference is what changes between two epochs, by line and collector id.
 type Difference struct {
 	LinesAdded, LinesRetired []uint32
 	LinesMoved               []uint32 // to another committee
-	LinesEvacuated []uint32 // likewise, but from one that is not worth waiting with
+	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
 	LinesRewired             []uint32 // to another place in the topology
 	Enrolled, Retired        []uint32
-	Rehosted int // collectors whose host changes
+	Rehosted                 int // collectors whose host changes
 	Seats                    int // that get a new member, in committees that have lines
 }
 

@@ -38,6 +38,8 @@ type Setup struct {
 	Retention int64 `json:"retention,omitempty"`
 	// Lost lists the windows that a restore skipped.
 	Lost []Span `json:"lost,omitempty"`
+	// Restored is set from a Restore until its Resume.
+	Restored bool `json:"restored,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
 	Tenures [2]Tenure `json:"tenures"`
 }

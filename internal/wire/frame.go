@@ -43,6 +43,9 @@ const (
 	KindReport Kind = 1
 	KindFetch  Kind = 2
 	KindPing   Kind = 3
+	// KindRehearsal is a Report for an epoch that is announced and not yet
+	// scheduled. It lists the lines that have no verdict, and is answered as a ping is.
+	KindRehearsal Kind = 4
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17

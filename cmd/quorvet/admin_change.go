@@ -1,0 +1,247 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+// changeFlags are shared by the commands that stage an epoch. Embed them last.
+type changeFlags struct {
+	Cluster     clusterFlags  `embed:""`
+	DryRun      bool          `help:"Say what would move, and change nothing."`
+	Wait        bool          `help:"Return only when the change has taken effect."`
+	WarmUp      time.Duration `placeholder:"DURATION" help:"The least time for collectors to learn new lines. The default is 40 windows."`
+	AcceptRisks bool          `help:"Go ahead despite the risks that a dry run lists."`
+	JSON        bool          `help:"Print the plan as JSON."`
+}
+
+// submit sends a change, prints its plan, and makes the folders of its new collectors.
+func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request client.ChangeRequest) error {
+	home, homeErr := f.Cluster.home()
+	if homeErr != nil && !f.DryRun && (request.Collectors != nil || request.Enrol != nil) {
+		return homeErr
+	}
+	cluster, err := f.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	request.DryRun, request.AcceptRisks, request.WarmUpMS = f.DryRun, f.AcceptRisks, f.WarmUp.Milliseconds()
+	plan, err := cluster.Change(ctx, request)
+	if errors.Is(err, client.ErrConflict) {
+		return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead)", err)
+	} else if err != nil {
+		return err
+	}
+	if f.JSON {
+		err = display.Object(os.Stdout, plan)
+	} else {
+		display.ChangePlan(os.Stdout, plan)
+	}
+	if err != nil || plan.Epoch == 0 {
+		return err
+	}
+	if len(plan.Enrolled) > 0 {
+		if err := home.WriteCollectors(plan.Enrolled); err != nil {
+			return fmt.Errorf("the change is staged, but a folder was not made (`quorvet admin renew --collector NAME` makes it): %w", err)
+		}
+		fmt.Fprintf(os.Stderr, "Start each new collector now, with its feed: quorvet collector %s\n", folder.CollectorDir(home.Dir, plan.Enrolled[0]))
+	}
+	if !f.Wait {
+		return nil
+	}
+	return awaitChanges(ctx, cluster)
+}
+
+// awaitChanges tells standard error whenever the progress reads differently.
+func awaitChanges(ctx context.Context, cluster *client.Client) error {
+	for shown := ""; ; {
+		began := time.Now()
+		progress, err := cluster.Progress(ctx)
+		if err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		var text bytes.Buffer
+		if display.ChangeProgress(&text, progress); err == nil && text.String() != shown {
+			shown = text.String()
+			fmt.Fprint(os.Stderr, "\n", shown)
+		}
+		if progress.Done {
+			return nil
+		}
+		// On a large fleet an answer is costly, so ask less often.
+		if err := clock.Sleep(ctx, max(time.Second, 20*time.Since(began))); err != nil {
+			return errors.New("stopped waiting; the change goes on")
+		}
+	}
+}
+
+type applyCommand struct {
+	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node and port."`
+	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
+	Change     changeFlags `embed:""`
+}
+
+func (applyCommand) Help() string {
+	return `Each file is the whole list: what it leaves out is retired. A new collector takes the seat
+of the one named in its replaces column, or else of one that leaves the same host.
+
+Examples:
+
+	quorvet apply fleet --lines lines.csv --dry-run
+	quorvet apply fleet --lines lines.csv --collectors collectors.csv --wait`
+}
+
+func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.Lines == "" && c.Collectors == "" {
+		return errors.New("give --lines, --collectors or both")
+	}
+	lines, linesErr := readZipped(c.Lines)
+	collectors, err := readZipped(c.Collectors)
+	if err := errors.Join(linesErr, err); err != nil {
+		return err
+	}
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors})
+}
+
+// readZipped returns a file's content gzipped once, or nil if path is empty.
+func readZipped(path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil || bytes.HasPrefix(text, []byte("\x1f\x8b")) {
+		return text, err
+	}
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	_, err = io.Copy(zipper, bytes.NewReader(text))
+	err = errors.Join(err, zipper.Close())
+	return zipped.Bytes(), err
+}
+
+type changesCommand struct {
+	Cluster clusterFlags `embed:""`
+	Wait    bool         `help:"Return only when all have taken effect."`
+	Force   bool         `xor:"act" help:"Stop waiting for collectors and for troubled lines. A fault on such a line may be learnt as normal."`
+	Cancel  bool         `xor:"act" help:"Drop whatever has not yet taken effect."`
+	JSON    bool         `help:"Print JSON."`
+}
+
+func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.Force || c.Cancel {
+		flags := changeFlags{Cluster: c.Cluster, Wait: c.Wait, JSON: c.JSON}
+		return flags.submit(ctx, logger, client.ChangeRequest{Force: c.Force, Cancel: c.Cancel})
+	}
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err == nil && c.Wait {
+		err = awaitChanges(ctx, cluster)
+	}
+	if err != nil {
+		return err
+	}
+	progress, err := cluster.Progress(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return display.Object(os.Stdout, progress)
+	case !c.Wait:
+		display.ChangeProgress(os.Stdout, progress)
+	}
+	return nil
+}
+
+type enrolCommand struct {
+	Name   string      `arg:"" help:"The new collector's name. A name is never used twice."`
+	Host   string      `help:"Its machine, if that runs other collectors too."`
+	Change changeFlags `embed:""`
+}
+
+func (c enrolCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Enrol: []client.Enrolment{{Name: c.Name, Host: c.Host}}})
+}
+
+type replaceCommand struct {
+	Old    string      `arg:"" help:"The collector that leaves. It counts until the new one is warm."`
+	New    string      `arg:"" help:"The new collector's name. A name is never used twice."`
+	Host   string      `help:"The new one's machine, if that runs other collectors too."`
+	Change changeFlags `embed:""`
+}
+
+func (replaceCommand) Help() string {
+	return `Example:
+
+	quorvet admin replace edge-7 edge-7b fleet --host rack-3`
+}
+
+func (c replaceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Enrol: []client.Enrolment{{Name: c.New, Host: c.Host, Replaces: c.Old}}})
+}
+
+type removeCommand struct {
+	Name   string      `arg:"" help:"The collector. If another is to follow it, use replace."`
+	Change changeFlags `embed:""`
+}
+
+func (c removeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Remove: []string{c.Name}})
+}
+
+type rotateCommand struct {
+	Batch  int         `placeholder:"N" help:"How many committees each step touches. The default is a sixteenth, and at least 4."`
+	Change changeFlags `embed:""`
+}
+
+func (rotateCommand) Help() string {
+	return `Rotate only after the committees have leaked: each rotation draws the risk of capture anew.
+Collectors' lines change, so their feeds must follow their assignments.`
+}
+
+func (c rotateCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Rotate: true, Batch: c.Batch})
+}
+
+type evacuateCommand struct {
+	Committee int         `arg:"" help:"The committee's number, as suspects and admin committees show it."`
+	Change    changeFlags `embed:""`
+}
+
+func (evacuateCommand) Help() string {
+	return `Its members are quarantined at once, so its lines read as blind until their new committees
+have learnt them. A fault that is already on one of those lines may be learnt as normal.
+
+Example:
+
+	quorvet admin evacuate 17 fleet --wait`
+}
+
+func (c evacuateCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Evacuate: []int{c.Committee}})
+}
+
+type committeesCommand struct {
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c committeesCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return display.Committees.Print(os.Stdout, c.Output.format(), cluster.Committees(ctx))
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+type revokeCommand struct {
+	Name    string       `arg:"" help:"The collector. Its seat stays empty until you replace or remove it."`
+	Cluster clusterFlags `embed:""`
+	Reason  string       `help:"Why, for the record."`
+	Yes     bool         `short:"y" help:"Go ahead even if lines would be left blind."`
+}
+
+func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	request := client.Revocation{Role: string(identity.Collector), Name: c.Name, Reason: c.Reason}
+	err = cluster.Revoke(ctx, request)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.BlindLines > 0 {
+		if !c.Yes {
+			if err := confirm(ctx, refusal.Message+". Revoke it anyway?"); err != nil {
+				return err
+			}
+		}
+		request.AcceptBlindLines = refusal.BlindLines
+		err = cluster.Revoke(ctx, request)
+	}
+	if err == nil {
+		fmt.Printf("Revoked collector %s. Fill its seat with `quorvet admin replace`.\n", c.Name)
+	}
+	return err
+}
+
+type renewCommand struct {
+	Dir        string   `arg:"" env:"QUORVET_DIR" help:"The folder that init made."`
+	Collector  []string `placeholder:"NAME" help:"Renew these collectors."`
+	Aggregator []int    `placeholder:"INDEX" help:"Renew these aggregators."`
+	All        bool     `help:"Renew every aggregator, and every collector that has a folder in DIR."`
+}
+
+func (renewCommand) Help() string {
+	return `Copy each node's new key.pem and cert.pem to its machine. A running node uses them for its
+next connection, with no restart. The old certificate stays valid until it expires.
+
+Example:
+
+	quorvet admin renew fleet --aggregator 0,1 --collector edge-7`
+}
+
+func (c renewCommand) Run() error {
+	home, err := folder.LoadOperator(c.Dir)
+	if err != nil {
+		return err
+	}
+	var members []folder.Member
+	for _, index := range c.Aggregator {
+		member, ok := home.Member(index)
+		if !ok {
+			return fmt.Errorf("there is no aggregator %d", index)
+		}
+		members = append(members, member)
+	}
+	for _, name := range c.Collector {
+		if _, err := placement.NewCollector(name, ""); err != nil {
+			return err
+		}
+	}
+	if c.All {
+		members = home.Aggregators
+		c.Collector, err = home.CollectorNames()
+	} else if len(members)+len(c.Collector) == 0 {
+		err = errors.New("give --all, --aggregator or --collector")
+	}
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		err = errors.Join(err, home.WriteAggregator(member))
+	}
+	if err := errors.Join(err, home.WriteCollectors(c.Collector)); err != nil {
+		return err
+	}
+	fmt.Printf("Renewed %d certificates, for %.0f days. Copy key.pem and cert.pem to each node.\n",
+		len(members)+len(c.Collector), identity.DefaultValidity.Hours()/24)
+	return nil
+}
+
+type tokenCommand struct {
+	Name string `arg:"" help:"Who it is for. The log records this name, and it is never used twice."`
+	Dir  string `arg:"" env:"QUORVET_DIR" help:"The folder that init made."`
+	Role string `enum:"reader,operator" default:"reader" help:"reader or operator."`
+}
+
+func (tokenCommand) Help() string {
+	return `Example:
+
+	quorvet admin token ana fleet --role operator > ana.token`
+}
+
+func (c tokenCommand) Run() error {
+	home, err := folder.LoadOperator(c.Dir)
+	if err != nil {
+		return err
+	}
+	token, err := home.IssueToken(identity.Identity{Role: identity.Role(c.Role), Name: c.Name})
+	if err == nil {
+		fmt.Println(token)
+	}
+	return err
+}
+
+type revokeTokenCommand struct {
+	Name    string       `arg:"" help:"The token's name. Those that init made are named reader and operator."`
+	Cluster clusterFlags `embed:""`
+	Reason  string       `help:"Why, for the record."`
+}
+
+func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	home, cluster, err := c.Cluster.connectAtHome(logger)
+	if err != nil {
+		return err
+	}
+	holder, err := home.TokenHolder(c.Name)
+	if err != nil {
+		return err
+	}
+	if err := cluster.Revoke(ctx, client.Revocation{Role: string(holder.Role), Name: holder.Name, Reason: c.Reason}); err != nil {
+		return err
+	}
+	fmt.Printf("Revoked the token of %v.\n", holder)
+	return nil
+}

@@ -1,0 +1,215 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/folder"
+)
+
+// roster changes the aggregators, and keeps the operator's folder in step.
+type roster struct {
+	home    *folder.Operator
+	cluster *client.Client
+}
+
+// withRoster runs a change on the cluster's present members, then says who they are.
+func withRoster(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(roster) error) error {
+	home, cluster, err := flags.connectAtHome(logger)
+	if err != nil {
+		return err
+	}
+	r := roster{home, cluster}
+	status, err := r.leaderStatus(ctx)
+	if err != nil {
+		return err
+	}
+	home.Aggregators = nil
+	for _, a := range status.Aggregators {
+		home.Aggregators = append(home.Aggregators, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter})
+	}
+	if err := change(r); err != nil {
+		return err
+	}
+	voters := len(slices.DeleteFunc(slices.Clone(home.Aggregators), func(m folder.Member) bool { return !m.Voter }))
+	fmt.Printf("The cluster has %d aggregators, of which %d vote. It survives the loss of %d.\n", len(home.Aggregators), voters, (voters-1)/2)
+	return nil
+}
+
+// leaderStatus avoids the view of an aggregator that was removed or is cut off.
+func (r roster) leaderStatus(ctx context.Context) (client.Status, error) {
+	failure := errors.New("no aggregator knows of a leader")
+	for _, address := range r.cluster.Addresses() {
+		status, err := r.cluster.Pin(address).Status(ctx)
+		if self, _ := status.Aggregator(status.Self); err == nil && self.Serving && status.Leader != client.NoLeader {
+			return status, nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return client.Status{}, failure
+}
+
+func (r roster) member(index int) (folder.Member, error) {
+	member, ok := r.home.Member(index)
+	if !ok {
+		return member, fmt.Errorf("there is no aggregator %d", index)
+	}
+	return member, nil
+}
+
+// add may be repeated for an address that it has already added.
+func (r roster) add(ctx context.Context, address string) (folder.Member, error) {
+	members := r.home.Aggregators
+	at := slices.IndexFunc(members, func(m folder.Member) bool { return m.Address == address })
+	if at < 0 {
+		at, members = len(members), append(members, folder.Member{Index: r.home.NextIndex(), Address: address})
+	}
+	member := members[at]
+	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: member.Index, Address: address}); err != nil {
+		return member, err
+	}
+	if err := errors.Join(r.home.SetAggregators(members), r.home.WriteAggregator(member)); err != nil {
+		return member, err
+	}
+	fmt.Printf("Added aggregator %d. Start it at %s: quorvet aggregator %s\n", member.Index, address, folder.AggregatorDir(r.home.Dir, member.Index))
+	return member, nil
+}
+
+// await returns once an aggregator has caught up.
+func (r roster) await(ctx context.Context, member folder.Member) error {
+	fmt.Fprintf(os.Stderr, "Waiting for aggregator %d to start and catch up.\n", member.Index)
+	for {
+		status, _ := r.leaderStatus(ctx) // An outage is waited out as well.
+		if row, _ := status.Aggregator(member.Index); row.Serving {
+			return nil
+		}
+		if clock.Sleep(ctx, 500*time.Millisecond) != nil {
+			return errors.New("stopped waiting; run the same command to go on")
+		}
+	}
+}
+
+func (r roster) promote(ctx context.Context, member folder.Member) error {
+	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "promote", Index: member.Index}); err != nil {
+		return err
+	}
+	r.home.Aggregators[slices.Index(r.home.Aggregators, member)].Voter = true
+	return r.home.SetAggregators(r.home.Aggregators)
+}
+
+func (r roster) remove(ctx context.Context, member folder.Member) error {
+	rest := slices.DeleteFunc(slices.Clone(r.home.Aggregators), func(m folder.Member) bool { return m.Index == member.Index })
+	if len(rest) == 0 {
+		return errors.New("the last aggregator cannot be removed")
+	}
+	// The one that leaves could not say how its own removal ended.
+	var err error
+	for _, other := range rest {
+		if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, client.Membership{Action: "remove", Index: member.Index}); !errors.Is(err, client.ErrUnavailable) {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets.\n", member.Index)
+	return r.home.SetAggregators(rest)
+}
+
+type addAggregatorCommand struct {
+	Address string       `arg:"" help:"Where the others will dial it, as HOST:PORT."`
+	Cluster clusterFlags `embed:""`
+}
+
+func (addAggregatorCommand) Help() string {
+	return `It takes a share of the collectors and serves reads. To make it a voter, promote it.
+
+Example:
+
+	quorvet admin add-aggregator agg5.example.net:7400 fleet`
+}
+
+func (c addAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+		_, err := r.add(ctx, c.Address)
+		return err
+	})
+}
+
+type promoteCommand struct {
+	Index   int          `arg:"" help:"The aggregator."`
+	Cluster clusterFlags `embed:""`
+}
+
+func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+		member, err := r.member(c.Index)
+		if err == nil {
+			err = r.await(ctx, member)
+		}
+		if err != nil {
+			return err
+		}
+		return r.promote(ctx, member)
+	})
+}
+
+type removeAggregatorCommand struct {
+	Index   int          `arg:"" help:"The aggregator. It may be running or dead."`
+	Cluster clusterFlags `embed:""`
+}
+
+func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+		member, err := r.member(c.Index)
+		if err != nil {
+			return err
+		}
+		return r.remove(ctx, member)
+	})
+}
+
+type replaceAggregatorCommand struct {
+	Index   int          `arg:"" help:"The aggregator that leaves. It may be running or dead."`
+	Address string       `arg:"" help:"Where the new one will be dialled, as HOST:PORT."`
+	Cluster clusterFlags `embed:""`
+}
+
+func (replaceAggregatorCommand) Help() string {
+	return `It makes the new folder, waits for you to start it, gives it the old one's vote, and removes
+the old one. For a new disk at the same address, just start the old folder with empty data.
+
+Example:
+
+	quorvet admin replace-aggregator 2 agg5.example.net:7400 fleet`
+}
+
+func (c replaceAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+		old, err := r.member(c.Index)
+		if err != nil {
+			return err
+		}
+		if old.Address == c.Address {
+			return errors.New("that is its present address: start its folder there with empty data, and it catches up by itself")
+		}
+		member, err := r.add(ctx, c.Address)
+		if err == nil {
+			err = r.await(ctx, member)
+		}
+		if err == nil && old.Voter {
+			err = r.promote(ctx, member)
+		}
+		if err != nil {
+			return err
+		}
+		return r.remove(ctx, old)
+	})
+}

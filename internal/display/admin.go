@@ -1,0 +1,86 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+)
+
+// some writes a row with a count and the first few names, or nothing for none.
+func some(w io.Writer, label string, names client.Names) {
+	if names.Count == 0 {
+		return
+	}
+	shown := strings.Join(names.First[:min(len(names.First), 5)], ", ")
+	if names.Count > 5 {
+		shown += ", ..."
+	}
+	fmt.Fprintf(w, "%-20s %d (%s)\n", label, names.Count, Plain(shown))
+}
+
+// ChangePlan prints what a change does.
+func ChangePlan(w io.Writer, p client.ChangePlan) {
+	some(w, "lines added", p.LinesAdded)
+	some(w, "lines retired", p.LinesRetired)
+	some(w, "lines rewired", p.LinesRewired)
+	if some(w, "lines moved", p.LinesMoved); p.LinesMoved.Count == 0 {
+		fmt.Fprintf(w, "%-20s 0\n", "lines moved")
+	}
+	some(w, "collectors enrolled", client.Names{Count: len(p.Enrolled), First: p.Enrolled})
+	some(w, "collectors retired", p.Retired)
+	some(w, "skipped as retired", p.Skipped)
+	fmt.Fprintf(w, "%-20s %d\n", "seats changed", p.Seats)
+	fmt.Fprintf(w, "%-20s %s, %s, %.2g%% chance of capture\n", "result", count(p.Committees, "committee"), count(p.Spares, "spare"), 100*p.CaptureProbability)
+	for _, risk := range p.Risks {
+		fmt.Fprintf(w, "%-20s %s\n", "risk", risk)
+	}
+	warmUp := time.Duration(p.WarmUpMS) * time.Millisecond
+	switch {
+	case p.Steps == 0:
+		fmt.Fprintln(w, "Nothing would change.")
+	case p.Epoch == 0:
+		fmt.Fprintf(w, "Nothing was changed. It would take %s; one that gives collectors new lines has a warm-up of %v.\n", count(p.Steps, "step"), warmUp)
+	default:
+		fmt.Fprintf(w, "Staged as epoch %d. It takes %s; one that gives collectors new lines has a warm-up of %v.\n", p.Epoch, count(p.Steps, "step"), warmUp)
+	}
+}
+
+// ChangeProgress prints how far changes have come.
+func ChangeProgress(w io.Writer, p client.ChangeProgress) {
+	if p.Done {
+		fmt.Fprintf(w, "Epoch %d is in effect, and no change is under way.\n", p.Epoch)
+		return
+	}
+	fmt.Fprintf(w, "%-20s %s, by %s, in epoch %d\n", "under way", p.What, Plain(p.By), p.Epoch)
+	switch {
+	case p.FirstWindow != 0:
+		fmt.Fprintf(w, "%-20s epoch %d starts at window %d\n", "next", p.Staged, p.FirstWindow)
+	case p.Staged != 0:
+		fmt.Fprintf(w, "%-20s epoch %d warms up until %s at least\n", "next", p.Staged, when(p.ReadyAt))
+	}
+	some(w, "collectors not ready", p.WaitingFor)
+	some(w, "lines not warm", p.ColdLines)
+	some(w, "lines to move", p.LinesToMove)
+	some(w, "collectors to leave", p.Leaving)
+	if p.StaleSeats > 0 {
+		fmt.Fprintf(w, "%-20s %d\n", "seats to draw", p.StaleSeats)
+	}
+	some(w, "held up by lines", p.Holding)
+}
+
+// Committees is the table of who sits where.
+var Committees = Table[client.Committee]{
+	Columns: []string{"committee", "lines", "members"},
+	Row: func(c client.Committee) []string {
+		members := make([]string, len(c.Members))
+		for i, m := range c.Members {
+			if members[i] = m.Name; m.State != "seated" {
+				members[i] += " (" + m.State + ")"
+			}
+		}
+		return []string{number(c.Index), number(c.Lines), strings.Join(members, ", ")}
+	},
+}
