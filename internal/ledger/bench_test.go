@@ -1,3 +1,5 @@
+//go:build unix
+
 package ledger
 
 import (
@@ -10,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,4 +194,21 @@ func folderBytes(dir string) (size int64) {
 		return nil
 	})
 	return size
+}
+
+// BenchmarkIdle measures the processor time that five voters take to do nothing.
+func BenchmarkIdle(b *testing.B) {
+	c := onDisk(b, 5)
+	c.startAll()
+	c.agree()
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before := used()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric((used()-before).Seconds()*1000/float64(b.N), "core-ms/s")
 }

@@ -19,10 +19,10 @@ var errDiscarded = fmt.Errorf("%w, or was founded anew beside a restored cluster
 
 // loop owns the node until the replica stops.
 func (r *replica) loop(ctx context.Context) {
-	ticks, reminders := time.NewTicker(core.TickInterval), time.NewTicker(reminderInterval)
-	defer ticks.Stop()
+	alarm, reminders := time.NewTimer(0), time.NewTicker(reminderInterval)
+	defer alarm.Stop()
 	defer reminders.Stop()
-	asked := ctx.Done()
+	asked, ticked := ctx.Done(), time.Now()
 	var leaveBy <-chan time.Time
 	r.ledger.mesh.SetMembers(r.peers())
 	for {
@@ -30,6 +30,8 @@ func (r *replica) loop(ctx context.Context) {
 		if leaveBy != nil && status.Leader != 0 && status.Leader != r.ledger.cfg.ID {
 			r.stop(ErrStopped)
 		}
+		idle := r.node.Idle()
+		alarm.Reset(time.Until(ticked.Add(time.Duration(idle) * core.TickInterval)))
 		select {
 		case <-r.life.Done():
 			return
@@ -41,18 +43,30 @@ func (r *replica) loop(ctx context.Context) {
 			r.stop(ErrStopped)
 		case <-reminders.C:
 			r.remind()
-		case <-ticks.C:
-			if r.store.damaged.Load() {
-				r.node.Damaged()
-			}
-			r.node.Tick()
+		case <-alarm.C:
+			ticked = r.tick(ticked, idle)
 		case event := <-r.events:
+			ticked = r.tick(ticked, idle)
 			event()
 			for range len(r.events) {
 				(<-r.events)()
 			}
 		}
 	}
+}
+
+// tick delivers the ticks that are due since the last, and returns the time of
+// the latest. Any beyond the limit passed while this process was not running,
+// and say nothing about its peers, so they are dropped.
+func (r *replica) tick(last time.Time, limit int) time.Time {
+	if r.store.damaged.Load() {
+		r.node.Damaged()
+	}
+	due := time.Since(last) / core.TickInterval
+	for range min(int(due), limit) {
+		r.node.Tick()
+	}
+	return last.Add(due * core.TickInterval)
 }
 
 func (r *replica) remind() {

@@ -51,8 +51,8 @@ func (r *replica) install(w core.Write) error {
 
 func (r *replica) apply(steps []core.Step) error {
 	for _, step := range steps {
-		if r.life.Err() != nil {
-			break
+		if err := context.Cause(r.life); err != nil {
+			return err
 		}
 		o, err := r.applyStep(step)
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 
 // These are in ticks. None of them bears on safety.
 const (
-	heartbeatTicks = 5
+	heartbeatTicks = 10
 	// electionTicks of silence from the leader start an election.
 	electionTicks = 50
 	// leaseTicks of silence let a follower support another's election.
@@ -32,7 +32,8 @@ const (
 // election holds a follower's timers. Raft's own are left unticked: they draw
 // on a random source that cannot be seeded, and take no hints.
 type election struct {
-	// leader is the last one heard from, at the tick heardAt.
+	// leader is the last one heard from, at the tick heardAt. On a leader, that
+	// is the tick of its election.
 	leader  uint64
 	heardAt int
 	// campaignAt is the tick at which to stand.
@@ -82,7 +83,7 @@ func (n *Node) roleChanged(role raft.StateType) {
 	case raft.StateCandidate:
 		n.awaitBallot()
 	case raft.StateLeader:
-		n.election = election{leader: n.cfg.ID}
+		n.election = election{leader: n.cfg.ID, heardAt: n.now}
 	}
 }
 

@@ -120,5 +120,5 @@ func (n *Node) matches() map[uint64]uint64 {
 // alive says, on a leader, that a member has been answering.
 func (n *Node) alive(id uint64) bool {
 	at, ok := n.heard[id]
-	return id == n.cfg.ID || ok && n.now-at <= 4*heartbeatTicks
+	return id == n.cfg.ID || ok && n.now-at <= 3*heartbeatTicks
 }

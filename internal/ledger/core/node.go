@@ -122,6 +122,24 @@ func (n *Node) Tick() {
 	}
 }
 
+// Idle returns the number of the next tick, counted from 1, at which the node
+// may act of its own accord. A driver can sleep until then, if it delivers the
+// ticks that are due before any other input.
+func (n *Node) Idle() int {
+	e := n.election
+	switch {
+	case n.guard != nil || n.survey != nil || n.fetched != nil || n.barriers.answered < n.barriers.issued:
+		return 1
+	case n.leads() && n.log.last().Index < e.owed:
+		return 1
+	case n.leads():
+		return heartbeatTicks - (n.now-e.heardAt)%heartbeatTicks
+	case n.now < e.heardAt+leaseTicks:
+		return max(1, min(e.campaignAt, e.heardAt+leaseTicks)-n.now)
+	}
+	return max(1, e.campaignAt-n.now)
+}
+
 // Receive takes a message from a peer.
 func (n *Node) Receive(m Message) {
 	switch {

@@ -79,7 +79,14 @@ func (h *host) tick() {
 	if !h.awake() {
 		return
 	}
+	idle := h.node.Idle()
+	if h.node.raft.HasReady() {
+		idle = 0 // A fault has given it work.
+	}
 	h.node.Tick()
+	if idle > 1 && h.node.raft.HasReady() {
+		h.w.failf("host %d acts while it is idle", h.id)
+	}
 	h.drain()
 	// Each kind of work goes at its own pace, so that they meet in every order.
 	for h.node != nil && h.w.now >= h.diskAt && len(h.writes) > 0 && h.w.chance(0.85) {

@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// TickInterval is how often a driver calls Tick.
+// TickInterval is the time that one call of Tick stands for.
 const TickInterval = 10 * time.Millisecond
 
 // Point names a log entry, or the log that ends with it.

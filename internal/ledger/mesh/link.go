@@ -12,11 +12,8 @@ import (
 
 const (
 	queueLength = 512
-	// The receiver of a connection sends a byte back every pulseInterval, and
-	// the sender redials after silenceLimit without one. TCP alone would take
-	// minutes to notice a dead machine, and as long to use a healed network.
-	pulseInterval = 250 * time.Millisecond
-	silenceLimit  = 1500 * time.Millisecond
+	// writeLimit bounds the sending of one message, on the slowest network.
+	writeLimit = 20 * time.Second
 
 	minRedial = 20 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
@@ -85,9 +82,10 @@ func (l *link) write(conn net.Conn) error {
 	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { abort(conn) })
-	l.mesh.running.Go(func() { cancel(awaitSilence(conn)) })
+	watched := &sendingConn{Conn: conn}
+	l.mesh.running.Go(func() { cancel(watched.awaitSilence()) })
 
-	w := bufio.NewWriterSize(conn, 16<<10)
+	w := bufio.NewWriterSize(watched, 16<<10)
 	var body []byte
 	for {
 		select {
@@ -112,29 +110,4 @@ func (l *link) write(conn net.Conn) error {
 func abort(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now())
 	_ = conn.Close()
-}
-
-func awaitSilence(conn net.Conn) error {
-	var pulses [64]byte
-	for {
-		_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
-		if _, err := conn.Read(pulses[:]); err != nil {
-			return err
-		}
-	}
-}
-
-// pulse shows the sender that its connection is alive, until it is not.
-func pulse(ctx context.Context, conn net.Conn) {
-	defer abort(conn)
-	for {
-		if _, err := conn.Write([]byte{0}); err != nil {
-			return
-		}
-		select {
-		case <-time.After(pulseInterval):
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -183,7 +183,6 @@ func (m *Mesh) Serve(conn net.Conn, from uint64) {
 		m.cfg.Transfer(conn)
 		return
 	}
-	m.running.Go(func() { pulse(m.ctx, conn) })
 	m.cfg.Logger.Debug("a peer's connection ended", "peer", from, "error", m.read(conn, from))
 }
 
@@ -202,7 +201,7 @@ func (m *Mesh) greeted(peer uint64, address string) {
 }
 
 func (m *Mesh) read(conn net.Conn, from uint64) error {
-	r := bufio.NewReader(conn)
+	r := bufio.NewReader(&receivingConn{Conn: conn})
 	var body []byte
 	for {
 		var err error
