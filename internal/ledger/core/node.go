@@ -123,8 +123,9 @@ func (n *Node) Tick() {
 }
 
 // Idle returns the number of the next tick, counted from 1, at which the node
-// may act of its own accord. A driver can sleep until then, if it delivers the
-// ticks that are due before any other input.
+// may have something to send. A driver can sleep until then, if it delivers the
+// ticks that are due before any other input. A leader that has lost its
+// majority then steps down up to one heartbeat late.
 func (n *Node) Idle() int {
 	e := n.election
 	switch {

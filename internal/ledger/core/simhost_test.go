@@ -83,8 +83,9 @@ func (h *host) tick() {
 	if h.node.raft.HasReady() {
 		idle = 0 // A fault has given it work.
 	}
+	led := h.node.leads()
 	h.node.Tick()
-	if idle > 1 && h.node.raft.HasReady() {
+	if idle > 1 && h.node.raft.HasReady() && led == h.node.leads() {
 		h.w.failf("host %d acts while it is idle", h.id)
 	}
 	h.drain()
