@@ -49,7 +49,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
-		AggregatorCores: c.AggregatorCores, Pin: c.Pin, CollectorsAProcess: c.Fleet.PerProcess,
+		AggregatorCores: c.AggregatorCores, Pin: c.Pin, PerProcess: c.Fleet.PerProcess,
 		Progress: c.Scoring.narration(), OnWindow: c.Scoring.table(),
 	})
 	if err != nil {

@@ -3,12 +3,10 @@
 package demo
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,25 +24,6 @@ import (
 
 // startLimit bounds the start of the cluster and the fleet, at any size.
 const startLimit = 10 * time.Minute
-
-// Config describes a run. The demo command's help explains each field.
-type Config struct {
-	Scenario                            scenario.Scenario
-	Lines, Collectors, Aggregators      int
-	PerLine                             int
-	Window                              time.Duration
-	Windows, Readers                    int
-	Kill                                Kill
-	KillEvery, ReconnectEvery           int
-	Binary, Dir, LogDir                 string
-	AggregatorCores, CollectorsAProcess int
-	Pin, Hang                           bool
-
-	// Progress is told what is starting, and where the console is.
-	Progress io.Writer
-	// OnWindow is called with each window's score. It may be nil.
-	OnWindow func(score.Row)
-}
 
 type run struct {
 	Config
@@ -76,23 +55,6 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	return result, err
 }
 
-func (c Config) check() error {
-	switch {
-	case c.Lines < 1 || c.Lines > placement.MaxLines:
-		return fmt.Errorf("the number of lines must be from 1 to %d", placement.MaxLines)
-	case c.Collectors < placement.MinPerLine || c.Collectors > 1_000_000:
-		return fmt.Errorf("the number of collectors must be from %d to 1000000", placement.MinPerLine)
-	case c.Readers < 1 || c.KillEvery < 1:
-		return errors.New("the number of readers, and of windows between kills, must be at least 1")
-	case min(c.Windows, c.ReconnectEvery, c.AggregatorCores) < 0:
-		return errors.New("a number of windows or of cores cannot be negative")
-	case c.Kill == KillTwo && c.Aggregators < folder.MaxVoters:
-		return fmt.Errorf("only a cluster of %d or more aggregators survives the loss of two", folder.MaxVoters)
-	}
-	_, err := c.Scenario.World(c.Lines)
-	return err
-}
-
 func (r *run) create() (err error) {
 	key := placement.Key(sha256.Sum256(fmt.Append(nil, "demo ", r.Scenario.Seed)))
 	r.cluster, err = cluster.Create(cluster.Config{
@@ -116,6 +78,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	}
 	fmt.Fprintf(r.Progress, "Starting %d aggregators and %d collectors for %d lines, %d collectors a line. %d collectors lie (%s).\n",
 		len(r.cluster.Aggregators), r.Collectors, r.Lines, r.stage.Epoch.Rule.PerLine, r.stage.Lying.Count(), r.Scenario.Attack)
+	r.warnOfOverload()
 	if _, err := r.cluster.Ready(ctx); err != nil {
 		return err
 	}
@@ -123,7 +86,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
 		ReconnectEvery: r.ReconnectEvery, LogDir: r.LogDir,
 	}
-	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, cmp.Or(r.CollectorsAProcess, fleet.MaxPerProcess)); err != nil {
+	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, r.PerProcess); err != nil {
 		return err
 	}
 	operator, err := r.cluster.Access(identity.Operator)
@@ -133,6 +96,15 @@ func (r *run) start(ctx context.Context) (err error) {
 	fmt.Fprintf(r.Progress, "Console  https://%s/#token=%s\n         The link signs you in. Expect a warning: the demo signs its own certificates.\nFolder   %s\n\n",
 		operator.Addresses[0], operator.Token, r.cluster.Dir)
 	return nil
+}
+
+// warnOfOverload speaks up if the collectors' tests alone would fill this machine.
+func (r *run) warnOfOverload() {
+	const perTest = time.Microsecond // one line, one collector, one window
+	cores := float64(r.Lines*r.stage.Epoch.Rule.PerLine) * float64(perTest) / float64(r.Window)
+	if r.Scenario.Source == scenario.Metrics && cores > 0.75*float64(runtime.NumCPU()) {
+		fmt.Fprintf(r.Progress, "The collectors' tests need about %.0f cores. Try --source p-values, or a longer --window.\n", cores)
+	}
 }
 
 func (r *run) measure(ctx context.Context) (*Result, error) {

@@ -17,7 +17,7 @@ func small(binary string) demo.Config {
 	s.Takeover, s.Faults = "minority", 60
 	return demo.Config{
 		Scenario: s, Lines: 2000, Collectors: 15, PerLine: 5, Aggregators: 5, Window: 250 * time.Millisecond,
-		Windows: 24, Readers: 3, KillEvery: 4, Binary: binary, Progress: io.Discard,
+		Windows: 24, Readers: 3, KillEvery: 4, PerProcess: 100, Binary: binary, Progress: io.Discard,
 	}
 }
 
@@ -45,7 +45,7 @@ func TestEndToEnd(t *testing.T) {
 
 	t.Run("p-values, with the leader killed", func(t *testing.T) {
 		config := small(binary)
-		config.Scenario.Source, config.Kill, config.CollectorsAProcess = scenario.PValues, demo.KillLeader, 8
+		config.Scenario.Source, config.Kill, config.PerProcess = scenario.PValues, demo.KillLeader, 8
 		result := run(t, config)
 		if !result.Passed || result.ClearFaults == 0 || result.ClearRecall < 1 || result.Kills == 0 || result.Elections == 0 {
 			t.Errorf("%+v", result)

@@ -36,7 +36,7 @@ func (f *fleet) play(ctx context.Context) error {
 		if err := f.prepare(number, benches); err != nil {
 			return err
 		}
-		if late := f.now().Sub(f.schedule.Close(number)); late > f.schedule.Window/2 {
+		if late := f.now().Sub(f.schedule.Close(number)); late > 100*time.Millisecond {
 			f.logger.Warn("the fleet prepared a window late, which counts against the cluster", "window", number, "late", late)
 		}
 	}

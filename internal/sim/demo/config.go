@@ -1,0 +1,84 @@
+package demo
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/fleet"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const maxCollectors = 1_000_000
+
+// Config describes a run. The demo command's help explains each field.
+type Config struct {
+	Scenario scenario.Scenario
+
+	// The cluster. Binary is the quorvet program.
+	Binary, Dir                             string
+	Lines, Collectors, Aggregators, PerLine int
+	Window                                  time.Duration
+	AggregatorCores                         int
+	Pin                                     bool
+
+	// The fleet.
+	PerProcess, ReconnectEvery int
+	LogDir                     string
+
+	// The failures.
+	Kill      Kill
+	KillEvery int
+	Hang      bool
+
+	// The scoring. OnWindow is called with each window's score, and may be nil.
+	Windows, Readers int
+	OnWindow         func(score.Row)
+
+	// Progress is told what is starting, and where the console is.
+	Progress io.Writer
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Lines < 1 || c.Lines > placement.MaxLines:
+		return fmt.Errorf("the number of lines must be from 1 to %d", placement.MaxLines)
+	case c.Collectors < placement.MinPerLine || c.Collectors > maxCollectors:
+		return fmt.Errorf("the number of collectors must be from %d to %d", placement.MinPerLine, maxCollectors)
+	case c.PerProcess < 1 || c.PerProcess > fleet.MaxPerProcess:
+		return fmt.Errorf("a process hosts from 1 to %d collectors", fleet.MaxPerProcess)
+	case c.Window <= 0:
+		return errors.New("a window needs a length, such as 200ms or 10s")
+	case min(c.Aggregators, c.Readers, c.KillEvery) < 1:
+		return errors.New("the numbers of aggregators, of readers and of windows between kills must be at least 1")
+	case min(c.Windows, c.ReconnectEvery, c.AggregatorCores, c.PerLine) < 0:
+		return errors.New("a number of windows, cores or collectors cannot be negative")
+	case c.Kill == KillTwo && c.Aggregators < folder.MaxVoters, c.Kill == KillLeader && c.Aggregators < 3:
+		return errors.New("a cluster needs 3 aggregators to survive the loss of one, and 5 to survive that of two")
+	}
+	if _, err := c.Scenario.World(c.Lines); err != nil {
+		return err
+	}
+	return c.checkOpenFiles()
+}
+
+// checkOpenFiles refuses a fleet that could never connect.
+func (c Config) checkOpenFiles() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	const others = 100
+	busiest := max(c.Collectors/c.Aggregators, min(c.Collectors, c.PerProcess))
+	if need := min(wire.Owners, c.Aggregators)*busiest + others; uint64(need) > limit.Max {
+		return fmt.Errorf("a process would need about %d open files, and the limit is %d: raise it (ulimit -Hn), "+
+			"or use more --aggregators and a smaller --per-process", need, limit.Max)
+	}
+	return nil
+}
