@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -97,7 +98,7 @@ func (m *manager) expect(t *testing.T, firing []string, pages ...string) {
 func newNotifier(t *testing.T, c *triagetest.Cluster, hosts ...string) (*notify.Notifier, network) {
 	managers := network{}
 	n := &notify.Notifier{
-		Cluster: "test", Schedule: triagetest.Schedule, Store: c.Store, Now: time.Now,
+		Cluster: "test", Schedule: triagetest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause,
 		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
 	}
 	for i, host := range hosts {

@@ -21,6 +21,9 @@ type Notifier struct {
 	Cluster, Console string
 	Schedule         wire.Schedule
 	Store            *state.Store
+	// Barrier returns once a majority has been heard from. By then a leader that
+	// was deposed knows it, and the context of its Lead has ended.
+	Barrier func(context.Context) error
 	// Now is the cluster's time.
 	Now       func() time.Time
 	Transport http.RoundTripper // nil for the default
@@ -28,7 +31,7 @@ type Notifier struct {
 }
 
 // connect starts a receiver for each target, which runs until ctx ends.
-func (n *Notifier) connect(ctx context.Context) (offer func([]alert), wait func()) {
+func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) (offer func([]alert), wait func()) {
 	client := &http.Client{
 		Transport:     n.Transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -36,7 +39,7 @@ func (n *Notifier) connect(ctx context.Context) (offer func([]alert), wait func(
 	var running sync.WaitGroup
 	receivers := make([]*receiver, len(n.Targets))
 	for i, target := range n.Targets {
-		receivers[i] = &receiver{Target: target, client: client, logger: n.Logger, latest: make(chan []alert, 1)}
+		receivers[i] = &receiver{Target: target, client: client, confirm: confirm, logger: n.Logger, latest: make(chan []alert, 1)}
 		running.Go(func() { receivers[i].run(ctx) })
 	}
 	return func(alerts []alert) {
@@ -49,7 +52,7 @@ func (n *Notifier) connect(ctx context.Context) (offer func([]alert), wait func(
 // Lead sends the incidents, as they change and again at intervals, until ctx
 // ends. Only the leader runs it: a replica that is behind would revive old ones.
 func (n *Notifier) Lead(ctx context.Context) {
-	offer, wait := n.connect(ctx)
+	offer, wait := n.connect(ctx, n.Barrier)
 	defer wait()
 	due := time.NewTimer(0)
 	defer due.Stop()

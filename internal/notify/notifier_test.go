@@ -2,6 +2,7 @@ package notify_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -81,6 +82,18 @@ func TestAFailoverNeitherLosesNorDoublesAPage(t *testing.T) {
 		c.Go(n.Lead)
 		const second = "QuorvetFault warning 2"
 		managers["a"].expect(t, []string{critical, second}, critical, second)
+	})
+}
+
+func TestALeaderThatCannotReachAMajoritySendsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		n.Barrier = func(context.Context) error { return errors.New("no majority") }
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(5, port...)
+		managers["a"].expect(t, nil)
 	})
 }
 

@@ -41,7 +41,9 @@ type receiver struct {
 	Target
 	client *http.Client
 	logger *slog.Logger
-	latest chan []alert // holds at most the newest offer
+	// confirm, if set, fails or ends its context once the offers are out of date.
+	confirm func(context.Context) error
+	latest  chan []alert // holds at most the newest offer
 }
 
 // offer replaces whatever the receiver has yet to be told. It never blocks,
@@ -82,6 +84,11 @@ func (r *receiver) run(ctx context.Context) {
 
 func (r *receiver) deliver(ctx context.Context, alerts []alert) error {
 	for batch := range slices.Chunk(alerts, batchSize) {
+		if r.confirm != nil {
+			if err := r.confirm(ctx); err != nil {
+				return err
+			}
+		}
 		if err := r.post(ctx, batch); err != nil {
 			return err
 		}

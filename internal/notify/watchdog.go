@@ -10,8 +10,9 @@ import (
 
 const (
 	look = time.Second
-	// slack covers the labelling of a window that was decided at its deadline.
-	slack = 2 * time.Second
+	// strikes is how many looks in a row must find a window overdue. A process
+	// that wakes from a freeze needs a moment to reach its peers.
+	strikes = 3
 	// startup is the time that a new process gets to find its cluster.
 	startup = 30 * time.Second
 	// The watchdog's alert ends by itself, unless a leader takes it over.
@@ -23,11 +24,12 @@ const (
 // latest returns the newest decided window that this aggregator can learn of.
 // It is timed by the monotonic clock, as the cluster's time needs a majority.
 func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64) {
-	offer, wait := n.connect(ctx)
+	offer, wait := n.connect(ctx, nil)
 	defer wait()
-	patience := n.Schedule.Window + wire.Deadline + slack
+	patience := n.Schedule.Window + wire.Deadline
 	last, overdue := int64(0), time.Now().Add(patience+startup)
 	var sent time.Time
+	missed := 0
 	for ticks := time.Tick(look); ; {
 		select {
 		case <-ctx.Done():
@@ -41,7 +43,10 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 			last = window
 			offer(nil)
 		}
-		if time.Now().After(overdue) && time.Since(sent) >= resend {
+		if missed++; time.Now().Before(overdue) {
+			missed = 0
+		}
+		if missed >= strikes && time.Since(sent) >= resend {
 			sent = time.Now()
 			offer([]alert{n.outage(last, time.Since(overdue))})
 		}

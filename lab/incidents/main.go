@@ -25,9 +25,10 @@ type options struct {
 
 type commands struct {
 	options
-	All      allCommand      `cmd:"" default:"withargs" help:"Run both experiments."`
+	All      allCommand      `cmd:"" default:"withargs" help:"Run day and suspects."`
 	Day      dayCommand      `cmd:"" help:"Count true and false incidents over a day, for each policy."`
 	Suspects suspectsCommand `cmd:"" help:"Count the liars and the honest collectors that are named."`
+	Live     liveCommand     `cmd:"" help:"Time incidents, and count suspects, on a real local cluster."`
 }
 
 type allCommand struct {
