@@ -5,8 +5,10 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -23,7 +25,7 @@ const (
 
 // lab is the command line.
 type lab struct {
-	Experiments []string `arg:"" optional:"" enum:"attacks,price,frontier,replay" default:"attacks,price,frontier,replay" help:"Any of: ${enum}. Default: all."`
+	Experiments []string `arg:"" optional:"" enum:"attacks,price,frontier,replay" help:"Any of: ${enum}. Default: all."`
 	Out         string   `default:"lab/rules/results" help:"The folder for tables and plots."`
 	Seed        uint64   `default:"1" help:"Every rule meets the same windows, which follow from this seed."`
 	Batches     int      `default:"20" help:"Independent batches of 50 windows in each cell."`
@@ -49,6 +51,9 @@ func (l *lab) Run() error {
 		return err
 	}
 	run := map[string]func() error{"attacks": l.attacks, "price": l.price, "frontier": l.frontier, "replay": l.replay}
+	if len(l.Experiments) == 0 {
+		l.Experiments = slices.Sorted(maps.Keys(run))
+	}
 	for _, name := range l.Experiments {
 		start := time.Now()
 		if err := run[name](); err != nil {

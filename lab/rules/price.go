@@ -136,7 +136,7 @@ type tradeOff struct {
 
 // frontier moves more and more of the calibrator's mass to the target cell.
 func (l *lab) frontier() error {
-	focuses := []float64{0, 0.15, 0.3, 0.45, 0.6, 0.75, 0.9, 1}
+	focuses := []float64{0, 0.15, 0.3, 0.4, 0.5, 0.6, 0.75, 0.9, 1}
 	all := []contender{fromParams(startName, startingParams(fullLines))}
 	for _, focus := range focuses {
 		params := defaultParams(fullLines)
