@@ -22,6 +22,10 @@ const (
 
 	defaultSlack    = 4
 	defaultDiscount = 2
+
+	// Focus and slack pay only in large alert sets. An inventory of under
+	// largeLines gets less of both, in proportion.
+	largeLines = 20_000
 )
 
 // DefaultParams returns the recommended rule for an inventory of lines, each
@@ -30,15 +34,16 @@ func DefaultParams(lines, perLine int, alpha float64) (Params, error) {
 	if !(alpha >= 1e-6 && alpha < 1) {
 		return Params{}, fmt.Errorf("alpha is %v: it must be at least 0.000001 and under 1", alpha)
 	}
+	large := min(float64(max(lines, 0))/largeLines, 1)
 	params := Params{
 		Version:  paramsVersion,
 		Lines:    lines,
 		PerLine:  perLine,
 		AlphaPPB: uint32(math.Round(alpha * billion)),
-		Slack:    defaultSlack,
+		Slack:    uint32(defaultSlack * large),
 		Discount: defaultDiscount,
 	}
-	params.Bands = params.FocusedBands(focusShare)
+	params.Bands = params.FocusedBands(focusShare * large)
 	return params, params.validate()
 }
 
@@ -59,8 +64,11 @@ func (p Params) FocusedBands(focus float64) []Band {
 	plain := alpha * max(focusFaults, 1/lines)
 	// A tiny inventory can afford to report weaker p-values, and can use them.
 	cut := alpha * min(max(1/lines, 0.02), 0.2)
+	// The even band stops growing about where one e-value in Need alerts alone.
+	even := rest * (1 - focus)
+	floor := even * alpha / diluted / (3 + math.Log(cut*diluted/alpha))
 	return []Band{
-		NewBand(cut, 0.03*alpha/diluted, rest*(1-focus)),
+		NewBand(cut, floor, even),
 		NewBand(0.3*focus*rest*plain, 0.1*focus*rest*plain, rest*focus),
 		NewBand(clearShare/(clearPerLine*diluted), 1e-12, clearShare),
 	}

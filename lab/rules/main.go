@@ -27,7 +27,7 @@ const (
 type lab struct {
 	Experiments []string `arg:"" optional:"" enum:"attacks,price,frontier,replay" help:"Any of: ${enum}. Default: all."`
 	Out         string   `default:"lab/rules/results" help:"The folder for tables and plots."`
-	Seed        uint64   `default:"1" help:"Every rule meets the same windows, which follow from this seed."`
+	Seed        uint64   `default:"2" help:"Every rule meets the same windows, which follow from this seed."`
 	Batches     int      `default:"20" help:"Independent batches of 50 windows in each cell."`
 	Replays     int      `default:"200" help:"Windows in each cell of the replay."`
 	PValues     string   `name:"p-values" type:"existingdir" help:"A folder of published p-values with expected.json: check BH and BY against it first."`

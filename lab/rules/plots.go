@@ -24,12 +24,14 @@ type curve struct {
 func newPlot(title, x, y string) *plot.Plot {
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, x, y
-	p.Legend.Top, p.Legend.Left = true, true
+	p.Legend.Top, p.Legend.Left, p.Legend.Padding = true, true, 2
 	p.Add(plotter.NewGrid())
 	return p
 }
 
-func logX(p *plot.Plot) { p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1} }
+func logX(p *plot.Plot, digits int) {
+	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: digits}
+}
 
 func (l *lab) save(name string, p *plot.Plot, curves ...curve) error {
 	for _, c := range curves {
@@ -64,7 +66,7 @@ func (l *lab) plotWorst(all []contender, worsts []float64) error {
 
 func (l *lab) plotPrices(changes []change) error {
 	p := newPlot("The price of distrust at 2,000,000 lines", "faults in the window", "extra sigmas for 80% recall")
-	logX(p)
+	logX(p, 6)
 	p.Y.Min, p.Y.Max = 0, 1.4
 	var curves []curve
 	for i, rho := range rhos {
@@ -83,7 +85,7 @@ func (l *lab) plotPrices(changes []change) error {
 
 func (l *lab) plotShapes() error {
 	p := newPlot("Where each calibrator spends its mass", "p", "p × e(p)")
-	logX(p)
+	logX(p, 6)
 	var curves []curve
 	for i, params := range []evidence.Params{startingParams(fullLines), defaultParams(fullLines)} {
 		rule, err := evidence.NewRule(params)

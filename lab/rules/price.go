@@ -94,7 +94,8 @@ func (l *lab) price() error {
 	}
 	full := l.against(cellsOf(fullLines, manySizes))
 	others := l.against(slices.Concat(
-		cellsOf(200, []int{1, 5, 50}), cellsOf(20_000, []int{1, 5, 20, 200, 2000}), cellsOf(20_000_000, []int{1, 200, 20_000}),
+		cellsOf(200, []int{1, 5, 50}), cellsOf(5000, []int{1, 5, 50, 500}),
+		cellsOf(20_000, []int{1, 5, 20, 200, 2000}), cellsOf(20_000_000, []int{1, 200, 20_000}),
 	))
 	sections = append(sections,
 		section{"The default against the starting rule, at every size", changeRows(full)},
