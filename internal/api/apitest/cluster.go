@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ type Cluster struct {
 	t       testing.TB
 	tracker *incident.Tracker
 	tracked int64
+	stall   atomic.Int64
 
 	mu       sync.Mutex
 	log      [][]byte
@@ -122,8 +124,13 @@ func (c *Cluster) Token(role identity.Role) string {
 // Head is the state with all that is committed.
 func (c *Cluster) Head() *state.Head { return c.primary.store.Head() }
 
-// Now is a second after the end of the last window.
-func (c *Cluster) Now() time.Time { return c.Head().Schedule.End(c.Head().Last).Add(time.Second) }
+// Now is a second after the end of the last window, and any Stall.
+func (c *Cluster) Now() time.Time {
+	return c.Head().Schedule.End(c.Head().Last).Add(time.Second + time.Duration(c.stall.Load()))
+}
+
+// Stall sets how much time has passed without a window.
+func (c *Cluster) Stall(d time.Duration) { c.stall.Store(int64(d)) }
 
 // Commit appends commands to the log. None may be refused.
 func (c *Cluster) Commit(commands ...state.Command) {

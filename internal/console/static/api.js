@@ -1,0 +1,109 @@
+// @ts-check
+// Calls to the aggregator that served the page.
+
+/** A window must be published within this long of its close. */
+export const deadlineMS = 15000;
+
+const tokenKey = "quorvet-token";
+const timeoutMS = 8000;
+
+/** The token lasts as long as the tab. It is no cookie, so no other site can make the browser send it. */
+export const session = {
+  token: () => sessionStorage.getItem(tokenKey),
+  /** @param {string} token */
+  begin: (token) => sessionStorage.setItem(tokenKey, token.trim()),
+  end: () => sessionStorage.removeItem(tokenKey),
+};
+
+/** A Refusal is an answer that is not 2xx. */
+export class Refusal extends Error {
+  /**
+   * @param {number} code
+   * @param {{error: string, blind_lines?: number}} body
+   */
+  constructor(code, body) {
+    super(body.error);
+    this.code = code;
+    this.blindLines = body.blind_lines ?? 0;
+  }
+}
+
+/**
+ * @param {unknown} error
+ * @param {number[]} codes
+ * @returns {error is Refusal}
+ */
+export function refused(error, ...codes) {
+  return error instanceof Refusal && codes.includes(error.code);
+}
+
+/** @param {Query} query */
+export function encode(query) {
+  const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== "");
+  return given.length ? "?" + new URLSearchParams(given.map(([name, value]) => [name, String(value)])) : "";
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ * @returns {Promise<any>}
+ */
+async function call(path, options) {
+  const patience = new AbortController();
+  setTimeout(() => patience.abort(), timeoutMS);
+  const response = await fetch("v1/" + path, {
+    headers: { Authorization: "Bearer " + session.token() },
+    signal: patience.signal,
+    ...options,
+  });
+  const body = await response.json();
+  if (!response.ok) throw new Refusal(response.status, body);
+  return body;
+}
+
+/** While behind is set, reads accept what this aggregator has, though it cannot confirm that it is current. */
+export const replica = { behind: false };
+
+/**
+ * @param {string} path
+ * @param {Query} query
+ */
+export function get(path, query = {}) {
+  return call(path + encode({ stale: replica.behind || undefined, ...query }), {});
+}
+
+/**
+ * Reads something that may be as large as a storm, without the usual time limit.
+ * @param {string} path
+ */
+export function getLarge(path) {
+  return call(path, { signal: null });
+}
+
+/**
+ * Reads every page of a list.
+ * @param {string} path
+ * @param {Query} query
+ * @returns {Promise<any[]>}
+ */
+export async function getAll(path, query = {}) {
+  const items = [];
+  let cursor;
+  do {
+    /** @type {Page<unknown>} */
+    const page = await get(path, { ...query, limit: 10000, cursor });
+    items.push(...page.items);
+    cursor = page.next;
+  } while (cursor);
+  return items;
+}
+
+/**
+ * @param {string} path
+ * @param {object} change
+ */
+export function post(path, change = {}) {
+  return call(path, { method: "POST", body: JSON.stringify(change) }).catch((error) => {
+    throw error instanceof Refusal ? error : new Error("no answer came, so the change may or may not have been made");
+  });
+}

@@ -1,0 +1,124 @@
+// @ts-check
+// Signing in, choosing the view, and keeping it current.
+import { get, Refusal, refused, replica, session } from "./api.js";
+import { clusterView } from "./cluster.js";
+import { draw, find, h } from "./dom.js";
+import { sentence } from "./format.js";
+import { heard, missed, notAnswering, showFreshness } from "./freshness.js";
+import { incidentsView, incidentView } from "./incidents.js";
+import { onKey } from "./keys.js";
+import { lineView } from "./line.js";
+import { silencesView } from "./silences.js";
+import { suspectsView } from "./suspects.js";
+import { address, card, form, labelled, quiet } from "./widgets.js";
+import { windowsView, windowView } from "./windows.js";
+
+const refreshMS = 2000;
+/** Why the last session ended, kept across the reload that ends it. */
+const farewellKey = "quorvet-signed-out";
+const sections = { incidents: "Incidents", windows: "Windows", line: "Lines", silences: "Silences", suspects: "Suspects", cluster: "Cluster" };
+
+/** @type {Map<string, (context: Context) => View>} */
+const views = new Map(Object.entries({
+  incidents: incidentsView, incident: incidentView, windows: windowsView, window: windowView,
+  line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView,
+}));
+
+/** @type {{view: View, failure: HTMLElement} | undefined} */
+let current;
+let timer = 0, running = false, again = false;
+
+/** Refreshes the view now, or as soon as the refresh that is running ends. */
+async function refresh() {
+  again = running;
+  if (running || !current) return;
+  clearTimeout(timer);
+  running = true;
+  await load(current);
+  running = false;
+  timer = setTimeout(refresh, again ? 0 : refreshMS);
+}
+
+/** Asks for something that only a replica in touch with a majority can answer. */
+async function isBehind() {
+  try {
+    await get("windows", { limit: 1, stale: false });
+    return false;
+  } catch (error) {
+    if (!refused(error, 503)) throw error;
+    return true;
+  }
+}
+
+/** @param {NonNullable<typeof current>} shown */
+async function load({ view, failure }) {
+  /** @type {Status | undefined} */
+  let status;
+  try {
+    [status, replica.behind] = await Promise.all([get("status"), isBehind()]);
+    await view.refresh(/** @type {Status} */ (status));
+    draw(failure);
+  } catch (error) {
+    if (refused(error, 401)) return signOut(sentence(error));
+    if (!refused(error, 400, 403, 404, 410)) return missed(error instanceof Refusal ? sentence(error) : notAnswering);
+    draw(failure, sentence(error));
+  }
+  view.element.hidden = failure.hasChildNodes();
+  if (status) heard(status);
+}
+
+/** @param {Me} me */
+function route(me) {
+  const [place, query] = location.hash.slice(2).split("?");
+  const name = views.has(place) ? place : "incidents";
+  const view = (views.get(name) ?? incidentsView)({ me, params: new URLSearchParams(query), refresh });
+  current = { view, failure: h("p", { class: "card empty", role: "status" }) };
+  document.title = `${view.title} · Quorvet`;
+  draw(find("nav"), Object.entries(sections).map(([section, label]) =>
+    h("a", { href: address(section), "aria-current": section.startsWith(name) && "page" }, label)));
+  find("main").replaceChildren(current.failure, view.element);
+  find("main").focus({ preventScroll: true });
+  scrollTo(0, 0);
+  refresh();
+}
+
+/** @param {string} [reason] */
+function signOut(reason) {
+  session.end();
+  sessionStorage.setItem(farewellKey, reason ?? "");
+  location.reload();
+}
+
+/** @param {string} token */
+async function signIn(token) {
+  if (!/^[!-~]+$/.test(token.trim())) throw new Error("that is not a token");
+  session.begin(token);
+  /** @type {Me} */
+  const me = await get("me");
+  draw(find("#who"), me.name, me.name !== me.role && quiet(me.role), h("button", { onclick: () => signOut() }, "Sign out"));
+  addEventListener("hashchange", () => (linkedToken() ? location.reload() : route(me)));
+  addEventListener("keydown", onKey);
+  document.body.classList.add("signed-in");
+  route(me);
+  setInterval(showFreshness, 1000);
+}
+
+/** @param {string} reason */
+function askForToken(reason) {
+  session.end();
+  const input = h("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
+  const entry = form("stack", ({ token }) => signIn(token), h("h1", {}, "Sign in"),
+    h("p", {}, quiet("Paste a reader's or an operator's token. It carries your name, and is kept until this tab closes.")),
+    labelled("Token", input), h("button", { class: "primary" }, "Sign in"));
+  draw(/** @type {Element} */ (entry.lastChild), reason);
+  find("main").replaceChildren(h("div", { class: "sign-in" }, card("", entry)));
+  input.focus();
+}
+
+/** A link may carry a token after the "#", which browsers do not send. */
+const linkedToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
+
+const token = linkedToken() ?? session.token();
+if (linkedToken()) history.replaceState(null, "", address("incidents"));
+if (token) signIn(token).catch((error) => askForToken(sentence(error)));
+else askForToken(sessionStorage.getItem(farewellKey) ?? "");

@@ -1,0 +1,53 @@
+// @ts-check
+// Says whether what is on the page can be trusted to be current.
+import { deadlineMS, replica } from "./api.js";
+import { consoleOf } from "./cluster.js";
+import { draw, find, h } from "./dom.js";
+import { clock, duration } from "./format.js";
+import { tag } from "./widgets.js";
+
+/** An aggregator that has said nothing for this long counts as unreachable. */
+const silenceMS = 7000;
+
+export const notAnswering = "This aggregator is not answering.";
+
+/** @type {Status | undefined} */
+let status;
+let heardAt = Date.now();
+let trouble = "";
+
+/** @param {Status} latest the status that came with a refresh that succeeded */
+export function heard(latest) {
+  [status, heardAt, trouble] = [latest, Date.now(), ""];
+  showFreshness();
+}
+
+/** @param {string} reason */
+export function missed(reason) {
+  trouble = reason;
+  showFreshness();
+}
+
+/** @returns {Child} why the page is stale, if it is */
+function staleness() {
+  if (trouble || Date.now() - heardAt > silenceMS) {
+    return [trouble || notAnswering, status && ` What you see is from ${clock(status.time)}.`, others()];
+  }
+  if (replica.behind) return ["This aggregator cannot reach a majority, so newer windows and incidents may be missing.", others()];
+  if (!status?.last_window) return undefined;
+  const lastClose = (status.last_window + 1) * status.window_ms + status.lag_ms, age = Date.parse(status.time) - lastClose;
+  return age > status.window_ms + deadlineMS && `No window has been published since ${clock(lastClose)}, ${duration(age)} ago. Faults since then are not shown.`;
+}
+
+function others() {
+  const rest = status?.aggregators.filter((a) => a.index !== status?.self) ?? [];
+  return rest.length > 0 && [" Try another: ", rest.map((a) => [consoleOf(a), " "])];
+}
+
+export function showFreshness() {
+  const reason = staleness();
+  document.body.classList.toggle("stale", Boolean(reason));
+  draw(find("#pulse"), reason ? tag("stale", "bad") : status && tag("live", "good"));
+  draw(find("#stale"), reason && h("p", {}, h("strong", {}, "Stale. "), reason),
+    status?.warnings?.map((warning) => h("p", { class: "warning" }, h("strong", {}, "Warning: "), warning)));
+}

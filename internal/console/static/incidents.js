@@ -1,0 +1,130 @@
+// @ts-check
+// The list of incidents, and one incident.
+import { get, getAll, post } from "./api.js";
+import { saveCSV } from "./csv.js";
+import { draw, h } from "./dom.js";
+import { between, count, moment, path } from "./format.js";
+import { evidenceStrip } from "./line.js";
+import { overview } from "./timeline.js";
+import { address, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
+
+/** @param {Incident} i */
+const severityTag = (i) => tag(i.severity, i.ended ? "plain" : i.severity === "critical" ? "bad" : "warn");
+
+/** @param {Incident} i */
+const marks = (i) => [
+  i.state !== "open" && tag(i.state, i.state === "merged" ? "plain" : "good"),
+  i.blind_lines > 0 && tag("no data", "blind"),
+  i.flapping && tag("flapping", "warn"),
+  Boolean(i.silenced_by) && tag("silenced"),
+];
+
+/**
+ * @param {Incident[]} incidents
+ * @param {string} now
+ * @param {string} empty
+ */
+export const incidentTable = (incidents, now, empty) => table(incidents, {
+  "Severity": severityTag,
+  "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i)],
+  "Place:wide": (i) => i.place.line && quiet(path({ ...i.place, line: "" })),
+  "Lines:number:wide": (i) => count(i.lines),
+  "Taken by:wide": (i) => i.acknowledged?.by ?? quiet("–"),
+  "Opened:wide": (i) => when(i.opened),
+  "For:number": (i) => between(i.opened, i.ended ?? now),
+}, empty);
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function incidentsView(context) {
+  let now = "";
+  /** @type {Incident[]} live critical incidents, which stay above the newer warnings */
+  let pinned = [];
+  const top = overview();
+  const list = pagedList(context, "incidents", 50, (/** @type {Incident[]} */ items) =>
+    incidentTable([...pinned, ...items.filter((i) => !pinned.some((p) => p.id === i.id))], now, "No incident matches."));
+  const query = () => ({ ...narrow.values(), state: narrow.values().state.replace("all", "") });
+  const save = async () => saveCSV("incidents.csv", /** @type {Incident[]} */ (await getAll("incidents", query())), {
+    id: (i) => i.id, opened: (i) => i.opened, ended: (i) => i.ended, severity: (i) => i.severity, state: (i) => i.state,
+    peak_lines: (i) => i.peak_lines, acknowledged: (i) => i.acknowledged?.by, place: (i) => path(i.place), title: (i) => i.title,
+  });
+  /** @type {ReturnType<typeof filters>} */
+  const narrow = filters(context,
+    searchBox("Search a line, place, note or id"),
+    select("state", { live: "Live", resolved: "Resolved", all: "All" }),
+    select("severity", { "": "Severity", critical: "Critical", warning: "Warning" }),
+    select("kind", { "": "Kind", fault: "Faults", blind: "No data", outage: "Cluster outages" }),
+    button("Export CSV", save, { class: "wide" }));
+  return {
+    title: "Incidents",
+    element: h("div", { class: "list-first" }, top.element, card("", narrow.element, list.element)),
+    async refresh(status) {
+      const { state, severity } = narrow.values();
+      now = status.time;
+      pinned = state === "live" && !severity ? (await get("incidents", { ...query(), severity: "critical", limit: 20 })).items : [];
+      await Promise.all([top.refresh(status), list.refresh(query())]);
+    },
+  };
+}
+
+/**
+ * @param {Context} context
+ * @param {Incident} i
+ * @param {string} now
+ */
+function heading(context, i, now) {
+  const acknowledge = () => post(`incidents/${i.id}/acknowledge`).then(context.refresh);
+  return [
+    h("div", { class: "heading" },
+      h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title),
+        h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
+          i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
+      context.me.role === "operator" && h("div", { class: "actions" },
+        !i.acknowledged && button("Acknowledge", acknowledge, { class: "primary" }),
+        i.kind !== "outage" && h("a", { class: "button", href: address("silences", { ...i.place }) }, "Silence…"))),
+    h("div", { class: "figures" },
+      figure("Lines affected", count(i.lines), `${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
+      figure(i.ended ? "Lasted" : "Open for", between(i.opened, i.ended ?? now), link("window", { number: i.window }, `since ${moment(i.opened)}`)),
+      figure("Taken by", i.acknowledged?.by ?? "no one", i.acknowledged && moment(i.acknowledged.at)),
+      figure("Relapses", count(i.flaps), i.flapping && "flapping")),
+  ];
+}
+
+/** @param {IncidentEvent[]} events */
+const eventTable = (events) => table(events, {
+  "When": (e) => when(e.at),
+  "What:main": (e) => [tag(e.type), e.by && h("strong", {}, e.by, " "), h("span", { class: "prose" }, e.text)],
+}, "Nothing is kept.");
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function incidentView(context) {
+  const id = Number(context.params.get("id")), base = `incidents/${id}`;
+  const head = h("div", { class: "stack" });
+  const events = pagedList(context, `${base}/events`, 15, eventTable);
+  const lines = pagedList(context, `${base}/lines`, 15, (/** @type {IncidentLine[]} */ items) => table(items, {
+    "Line:main": (l) => link("line", { search: l.line }, l.line),
+    "Now": (l) => (l.affected ? tag("affected", "bad") : tag("no longer")),
+  }, "It concerns no line."));
+  const evidence = pagedList(context, `${base}/evidence`, 15, (/** @type {Evidence[]} */ items) => table(items, {
+    "Line": (e) => link("line", { search: e.line, window: e.window }, e.line),
+    "What its collectors said:main": evidenceStrip,
+  }, "No evidence is kept."));
+  const note = context.me.role === "operator" && form("controls", (values) => post(`${base}/notes`, values).then(context.refresh),
+    h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" }),
+    h("button", {}, "Add"));
+  return {
+    title: `Incident ${id}`,
+    element: h("div", {}, head, h("div", { class: "columns" },
+      h("div", { class: "stack" }, card("History", note, events.element), card("Evidence as it opened", evidence.element)),
+      card("Lines", lines.element))),
+    async refresh(status) {
+      const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(), evidence.refresh()]);
+      draw(head, heading(context, incident, status.time));
+    },
+  };
+}

@@ -1,0 +1,100 @@
+// @ts-check
+// One line's history and evidence.
+import { get, refused } from "./api.js";
+import { draw, h, svg } from "./dom.js";
+import { between, magnitude, moment, path, sentence } from "./format.js";
+import { incidentTable } from "./incidents.js";
+import { card, filters, link, quiet, searchBox, select, table, tag } from "./widgets.js";
+
+/** @type {Record<string, string>} */
+const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", missing: "no report", quarantined: "quarantined" };
+
+/**
+ * One square for each collector, and the same in words.
+ * @param {Evidence} evidence
+ */
+export function evidenceStrip({ testimonies }) {
+  const tally = Object.entries(verdicts)
+    .map(([verdict, word]) => ({ word, n: testimonies.filter((t) => t.verdict === verdict).length }))
+    .filter(({ n }) => n > 0);
+  return h("div", { class: "strip" },
+    h("span", { "aria-hidden": "true" }, testimonies.map((t) => h("i", { class: t.verdict, title: t.collector }))),
+    quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ")));
+}
+
+/**
+ * @param {string} line
+ * @param {string | undefined} window
+ */
+async function evidenceCard(line, window) {
+  /** @type {Evidence} */
+  let evidence;
+  try {
+    evidence = await get("evidence", { line, window });
+  } catch (error) {
+    if (!refused(error, 404, 410, 503)) throw error;
+    return card("Evidence", h("p", { class: "empty" }, sentence(error)));
+  }
+  return card(window ? `Evidence in window ${window}` : "Evidence in the latest window", evidenceStrip(evidence), table(evidence.testimonies, {
+    "Collector:main": (t) => t.collector ?? quiet("shown to operators"),
+    "Said": (t) => tag(verdicts[t.verdict], t.verdict === "outlier" ? "bad" : "plain"),
+    "p:number": (t) => t.p !== undefined && magnitude(t.p),
+  }, ""));
+}
+
+/**
+ * @param {LineHistory} past
+ * @param {Status} status
+ */
+function historyCard(past, status) {
+  const span = Math.max(1, past.through_window - past.from_window + 1);
+  const start = moment(past.from_window * status.window_ms);
+  return card("History",
+    h("div", { class: "band" },
+      svg("svg", { viewBox: "0 0 1000 1", preserveAspectRatio: "none", "aria-hidden": "true" }, past.items.map((s) => {
+        const width = Math.max(3, (1000 * (s.through_window - s.from_window + 1)) / span);
+        return svg("rect", { class: s.state, x: Math.min(1000 - width, (1000 * (s.from_window - past.from_window)) / span), width, height: 1 });
+      })),
+      h("div", { class: "axis quiet" }, h("span", {}, start), h("span", {}, moment((past.through_window + 1) * status.window_ms)))),
+    table(past.items, {
+      "Was": (s) => (s.state === "alert" ? tag("alerting", "bad") : tag("blind", "blind")),
+      "From:main": (s) => link("line", { search: past.place.line, window: s.from_window }, moment(s.start)),
+      "For:number": (s) => between(s.start, s.end),
+      "Peak e-value:number:wide": (s) => s.peak_e !== undefined && magnitude(s.peak_e),
+    }, `Neither alerting nor blind since ${start}.`),
+    past.next && h("div", { class: "pager" }, link("line", { search: past.place.line, cursor: past.next }, "Earlier")));
+}
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function lineView(context) {
+  const narrow = filters(context, searchBox("A line's full name"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
+  const body = h("div", { class: "stack" });
+  /** @param {string} text */
+  const notice = (text) => draw(body, card("", h("p", { class: "empty" }, text)));
+
+  /** @param {Status} status */
+  async function refresh(status) {
+    const { search: line, span } = narrow.values();
+    if (!line) return notice("Type a line's name to see when it alerted, and what its collectors said.");
+    const cursor = context.params.get("cursor") ?? undefined;
+    const end = cursor ? Number(cursor) * status.window_ms : Date.parse(status.time);
+    /** @type {LineHistory} */
+    let past;
+    try {
+      past = await get("history", { line, cursor, from: new Date(end - parseInt(span) * 3600000).toISOString(), limit: 30 });
+    } catch (error) {
+      if (!refused(error, 404)) throw error;
+      return notice(sentence(error));
+    }
+    const [evidence, incidents] = await Promise.all([
+      evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
+    draw(body,
+      h("div", {}, h("h1", {}, line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
+      h("div", { class: "columns" }, historyCard(past, status), evidence),
+      card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
+  }
+  return { title: "Lines", element: h("div", {}, card("", narrow.element), body), refresh };
+}

@@ -1,0 +1,50 @@
+// @ts-check
+import { post } from "./api.js";
+import { h } from "./dom.js";
+import { path } from "./format.js";
+import { ask, button, card, form, labelled, pagedList, quiet, select, table, tag, when } from "./widgets.js";
+
+/** @param {Context} context */
+function silenceForm(context) {
+  /** @param {Record<string, string>} values */
+  async function add({ seconds, from, reason, ...place }) {
+    const everything = !path(place);
+    if (everything && !(await ask("No place is named. Keep every incident on the network from paging?", "Silence everything"))) {
+      throw new Error("nothing was silenced");
+    }
+    await post("silences", { place, everything, seconds: Number(seconds), from: from ? `${from}:00Z` : undefined, reason });
+    context.refresh();
+  }
+  return form("fields", add,
+    ["Region", "Node", "Port", "Line"].map((label) => {
+      const name = label.toLowerCase();
+      return labelled(label, h("input", { name, value: context.params.get(name) ?? "", placeholder: "any" }));
+    }),
+    labelled("Starts (UTC), if not now", h("input", { name: "from", type: "datetime-local" })),
+    labelled("Lasts", select("seconds", { 3600: "1 hour", 14400: "4 hours", 28800: "8 hours", 86400: "1 day", 604800: "1 week" })),
+    labelled("Reason", h("input", { name: "reason", required: true })),
+    h("button", { class: "primary" }, "Silence"));
+}
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function silencesView(context) {
+  const operator = context.me.role === "operator";
+  const list = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, {
+    "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
+    "Place:main": (s) => [h("div", {}, path(s.place) || "The whole network"), quiet(`${s.reason} (${s.created.by})`)],
+    "From:wide": (s) => when(s.from),
+    "Until": (s) => when(s.until),
+    "": (s) => operator && ["active", "pending"].includes(s.state) &&
+      button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` }),
+  }, "No silences."));
+  return {
+    title: "Silences",
+    element: h("div", {},
+      h("div", {}, h("h1", {}, "Silences"), h("p", {}, quiet("Incidents within a silenced place do not page. They are still recorded."))),
+      operator && card("", silenceForm(context)), card("", list.element)),
+    refresh: () => list.refresh({ all: true }),
+  };
+}

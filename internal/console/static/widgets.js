@@ -1,0 +1,197 @@
+// @ts-check
+// The parts that views share.
+import { encode, get } from "./api.js";
+import { draw, h } from "./dom.js";
+import { moment, sentence } from "./format.js";
+
+/**
+ * @param {string} view
+ * @param {Query} query
+ */
+export const address = (view, query = {}) => `#/${view}${encode(query)}`;
+
+/**
+ * @param {string} view
+ * @param {Query} query
+ * @param {Child} text
+ */
+export const link = (view, query, text) => h("a", { href: address(view, query) }, text);
+
+/**
+ * @param {string} text
+ * @param {"bad" | "warn" | "good" | "blind" | "plain"} tone
+ */
+export const tag = (text, tone = "plain") => h("span", { class: `tag ${tone}` }, text);
+
+/** @param {Child[]} children */
+export const quiet = (...children) => h("span", { class: "quiet" }, children);
+
+/** @param {string} time which may wrap only between its date and its clock */
+export const when = (time) => quiet(moment(time).split(" ").map((part) => [h("span", { class: "whole" }, part), " "]));
+
+/**
+ * @param {string} title
+ * @param {Child[]} children
+ */
+export const card = (title, ...children) => h("section", { class: "card" }, title && h("h2", {}, title), children);
+
+/**
+ * @param {string} name
+ * @param {Child} value
+ * @param {Child} note
+ * @param {string | false} [tone]
+ */
+export const figure = (name, value, note, tone) =>
+  h("div", { class: `figure ${tone || ""}` }, h("span", {}, name), h("strong", {}, value), quiet(note));
+
+/**
+ * A column's name may end in ":number", which aligns it, or ":wide", which hides it on a phone.
+ * @template T
+ * @param {T[]} items
+ * @param {Record<string, (item: T) => Child>} columns
+ * @param {string} empty
+ */
+export function table(items, columns, empty) {
+  if (!items.length) return h("p", { class: "empty" }, empty);
+  const heads = Object.keys(columns).map((key) => key.split(":"));
+  const classes = heads.map((head) => head.slice(1).join(" ") || undefined);
+  return h("table", {},
+    h("thead", {}, h("tr", {}, heads.map((head, i) => h("th", { class: classes[i], scope: "col" }, head[0])))),
+    h("tbody", {}, items.map((item) => h("tr", {}, Object.values(columns).map((cell, i) => h("td", { class: classes[i] }, cell(item)))))));
+}
+
+/**
+ * A list that shows one page at a time, so that the page stays small in a storm.
+ * @template T
+ * @param {Context} context
+ * @param {string} path
+ * @param {number} limit
+ * @param {(items: T[]) => Child} render
+ */
+export function pagedList(context, path, limit, render) {
+  const element = h("div");
+  /** @type {string[]} the cursors that led to this page */
+  let trail = [];
+  let asked = "", next = "", drawn = "none";
+  /**
+   * @param {string} text
+   * @param {boolean} possible
+   * @param {() => void} move
+   */
+  const turn = (text, possible, move) => h("button", { disabled: !possible, onclick() { move(); context.refresh(); } }, text);
+
+  /** @param {Query} query */
+  async function refresh(query = {}) {
+    if (encode(query) !== asked) [asked, trail] = [encode(query), []];
+    const cursor = trail.at(-1);
+    /** @type {Page<T>} */
+    const page = await get(path, { ...query, limit, cursor });
+    if (encode(query) !== asked || cursor !== trail.at(-1)) return; // The reader has moved on.
+    [next, drawn] = [page.next ?? "", encode({ ...query, cursor })];
+    draw(element, render(page.items), Boolean(next || cursor) && h("div", { class: "pager" },
+      turn("Previous", Boolean(cursor), () => trail.pop()),
+      turn("Next", Boolean(next), () => next !== trail.at(-1) && trail.push(next))));
+  }
+  /** @param {Query} query for a list that never changes, and so is read only when the reader asks for another part */
+  const refreshFixed = async (query) => encode({ ...query, cursor: trail.at(-1) }) === drawn || refresh(query);
+  return { element, refresh, refreshFixed };
+}
+
+/**
+ * Controls that narrow a list. Their values are kept in the address, so that a view can be shared.
+ * @param {Context} context
+ * @param {Child[]} controls
+ */
+export function filters(context, ...controls) {
+  const element = h("form", { class: "controls", role: "search", onsubmit: (event) => event.preventDefault() }, controls);
+  for (const control of element.elements) {
+    if (control instanceof HTMLInputElement || control instanceof HTMLSelectElement) {
+      control.value = context.params.get(control.name) ?? control.value;
+    }
+  }
+  let pause = 0;
+  element.addEventListener("input", () => {
+    history.replaceState(null, "", location.hash.split("?")[0] + encode({ ...Object.fromEntries(context.params), ...values(element) }));
+    clearTimeout(pause);
+    pause = setTimeout(context.refresh, 150);
+  });
+  return { element, values: () => values(element) };
+}
+
+/** @param {HTMLFormElement} form */
+const values = (form) => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+
+/** @param {string} hint */
+export const searchBox = (hint) => h("input", { type: "search", name: "search", placeholder: hint, "aria-label": hint, autocomplete: "off" });
+
+/**
+ * @param {string} name
+ * @param {Record<string, string>} options labels by value
+ */
+export const select = (name, options) =>
+  h("select", { name, "aria-label": name }, Object.entries(options).map(([value, label]) => h("option", { value }, label)));
+
+/**
+ * @param {string} label
+ * @param {HTMLElement} control
+ */
+export const labelled = (label, control) => h("label", {}, h("span", {}, label), control);
+
+/**
+ * A form that runs one action at a time, and shows why it failed.
+ * @param {string} className
+ * @param {(values: Record<string, string>) => Promise<unknown>} action
+ * @param {Child[]} children
+ */
+export function form(className, action, ...children) {
+  const failure = h("p", { class: "failure", role: "alert" });
+  const element = h("form", { class: className }, children, failure);
+  element.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy) return;
+    element.ariaBusy = "true";
+    try {
+      await action(values(element));
+      element.reset();
+      draw(failure);
+    } catch (error) {
+      draw(failure, sentence(error));
+    }
+    element.ariaBusy = null;
+  });
+  return element;
+}
+
+/**
+ * A button that runs one action at a time, and says so if it fails.
+ * @param {string} text
+ * @param {() => Promise<unknown>} action
+ * @param {Attributes} attributes
+ */
+export function button(text, action, attributes = {}) {
+  let busy = false;
+  async function onclick() {
+    if (busy) return;
+    busy = true;
+    await action().catch((error) => ask(sentence(error)));
+    busy = false;
+  }
+  return h("button", { type: "button", onclick, ...attributes }, text);
+}
+
+/**
+ * Shows a message, and with yes a choice. Escape and Enter both decline.
+ * @param {string} message
+ * @param {string} [yes]
+ * @returns {Promise<boolean>}
+ */
+export function ask(message, yes) {
+  const dialog = h("dialog", {}, h("p", {}, message), h("form", { method: "dialog", class: "pager" },
+    h("button", { autofocus: true }, yes ? "Cancel" : "Close"), yes && h("button", { value: "yes", class: "danger" }, yes)));
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => {
+    dialog.remove();
+    resolve(dialog.returnValue === "yes");
+  }));
+}

@@ -1,0 +1,61 @@
+// @ts-check
+// The list of windows, and one window's alerts.
+import { get, getLarge } from "./api.js";
+import { saveCSV } from "./csv.js";
+import { draw, h } from "./dom.js";
+import { count, latency, magnitude, moment } from "./format.js";
+import { overview, windowFigures } from "./timeline.js";
+import { button, card, figure, filters, link, pagedList, quiet, searchBox, table, tag } from "./widgets.js";
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function windowsView(context) {
+  const top = overview();
+  const list = pagedList(context, "windows", 30, (/** @type {Summary[]} */ items) => table(items, {
+    "Start:main": (w) => [link("window", { number: w.window }, moment(w.start)), w.status === "deferred" && tag("deferred", "bad")],
+    "Window:number:wide": (w) => quiet(String(w.window)),
+    "Alerts:number": (w) => count(w.alert_count),
+    "Blind:number": (w) => count(w.blind_lines),
+    "Degraded:number:wide": (w) => count(w.degraded_lines),
+    "Latency:number": (w) => latency(w.latency_ms),
+  }, "No windows."));
+  const narrow = filters(context, h("label", { class: "inline" }, "Before (UTC)", h("input", { type: "datetime-local", name: "before" })));
+  return {
+    title: "Windows",
+    element: h("div", {}, top.element, card("", narrow.element, list.element)),
+    refresh(status) {
+      const { before } = narrow.values();
+      return Promise.all([top.refresh(status), list.refresh({ to: before && `${before}:00Z` })]);
+    },
+  };
+}
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function windowView(context) {
+  const number = Number(context.params.get("number")), base = `windows/${number}`;
+  const head = h("div", { class: "stack" });
+  const list = pagedList(context, `${base}/alerts`, 50, (/** @type {Alert[]} */ items) => table(items, {
+    "Line:main": (a) => link("line", { search: a.line, window: number }, a.line),
+    "e-value:number": (a) => magnitude(a.e),
+  }, "No alert matches."));
+  const saveAlerts = async () =>
+    saveCSV(`alerts-${number}.csv`, /** @type {Alert[]} */ ((await getLarge(base)).alerts), { line: (a) => a.line, e: (a) => a.e });
+  const saveBlind = async () => saveCSV(`blind-${number}.csv`, (await getLarge(`${base}/blind`)).lines, { line: (line) => line });
+  const narrow = filters(context, searchBox("Search the alerts"), button("Export alerts", saveAlerts), button("Export blind lines", saveBlind));
+
+  async function refresh() {
+    await list.refreshFixed(narrow.values());
+    /** @type {Summary} */
+    const w = (await get("windows", { cursor: number + 1, limit: 1 })).items[0];
+    draw(head,
+      h("div", { class: "heading" }, h("h1", {}, `Window of ${moment(w.start)}`),
+        h("div", { class: "actions" }, link("window", { number: number - 1 }, "Earlier"), link("window", { number: number + 1 }, "Later"))),
+      h("div", { class: "figures" }, windowFigures(w), figure("Digest", h("code", { title: w.digest }, w.digest.slice(0, 8)), `epoch ${w.epoch}`)));
+  }
+  return { title: `Window ${number}`, element: h("div", {}, head, card("", narrow.element, list.element)), refresh };
+}

@@ -1,0 +1,65 @@
+// The API's answers, as far as the console reads them. See ../api/openapi.yaml.
+
+interface Page<T> { items: T[]; next?: string }
+interface Me { name: string; role: "reader" | "operator" }
+interface Stamp { by: string; at: string }
+interface Place { region?: string; node?: string; port?: string; line?: string }
+interface Alert { line: string; e: number }
+
+interface Summary {
+  window: number; start: string; end: string; status: "published" | "deferred"; epoch: number;
+  alert_count: number; blind_lines: number; degraded_lines: number; latency_ms: number; digest: string;
+}
+
+interface Incident {
+  id: number; title: string; kind: string; state: string; severity: string; place: Place;
+  lines: number; blind_lines: number; peak_lines: number; window: number; opened: string; ended?: string;
+  flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
+}
+
+interface IncidentLine { line: string; affected: boolean }
+interface IncidentEvent { seq: number; type: string; at: string; by?: string; text: string }
+interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp }
+interface Spell { state: "alert" | "blind"; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
+interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
+interface Testimony { collector?: string; verdict: string; p?: number }
+interface Evidence { line: string; window: number; testimonies: Testimony[] }
+interface Quarantined extends Stamp { collector: string; reason?: string }
+
+interface Suspect {
+  collector: string; committee: number; behaviour: string; stance: string; score: number; windows: number;
+  committee_suspects: number; committee_seats: number; near_half: boolean; quarantined: boolean;
+}
+
+interface Aggregator {
+  index: number; address: string; voter: boolean; reachable: boolean; serving: boolean; phase: string;
+  waiting_for?: number[]; last_window: number; links: number; clock_offset_ms: number;
+}
+
+interface Status {
+  cluster: string; self: number; leader: number; time: string; window_ms: number; lag_ms: number; last_window: number;
+  epoch: number; lines: number; committees: number; per_line: number; collectors: number; collectors_heard: number;
+  quarantined: number; capture_probability: number; compromised: number; aggregators: Aggregator[]; warnings?: string[];
+}
+
+// The console's own.
+
+type Child = Node | string | false | undefined | Child[];
+type Attributes = Record<string, string | number | boolean | undefined | ((event: any) => unknown)>;
+type Query = Record<string, string | number | boolean | undefined>;
+
+/** Context is what every view is given. */
+interface Context {
+  me: Me;
+  /** The query part of the address. */
+  params: URLSearchParams;
+  /** Reads the view's data again, at once. */
+  refresh(): void;
+}
+
+/** A View builds its controls once. Its refresh is called every few seconds, and redraws only the data. */
+interface View {
+  title: string;
+  element: HTMLElement;
+  refresh(status: Status): Promise<unknown>;
+}
