@@ -71,7 +71,7 @@ async function load({ view, failure }) {
 function route(me) {
   const [place, query] = location.hash.slice(2).split("?");
   const name = views.has(place) ? place : "incidents";
-  const view = (views.get(name) ?? incidentsView)({ me, params: new URLSearchParams(query), refresh });
+  const view = (views.get(name) ?? incidentsView)({ me, params: new URLSearchParams(query), refresh: () => void refresh() });
   current = { view, failure: h("p", { class: "card empty", role: "status" }) };
   document.title = `${view.title} · Quorvet`;
   draw(find("nav"), Object.entries(sections).map(([section, label]) =>
