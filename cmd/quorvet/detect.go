@@ -5,12 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/replay"
 )
 
 type detectCommands struct {
@@ -18,9 +14,7 @@ type detectCommands struct {
 }
 
 type detectCommand struct {
-	File   *os.File      `arg:"" help:"CSV with the columns time, line, metric and value, in any row order; may be gzipped. Use - for standard input."`
-	Window time.Duration `default:"10s" help:"Length of a window."`
-	Config string        `placeholder:"FILE" help:"Each metric's kind and bad direction; see examples/metrics."`
+	Samples samples `embed:""`
 }
 
 func (detectCommand) Help() string {
@@ -33,28 +27,13 @@ Examples:
 }
 
 func (c *detectCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	defer c.File.Close()
-	config, err := readTestConfig(c.Config)
+	recording, tested, err := c.Samples.read(ctx, logger)
 	if err != nil {
 		return err
 	}
-	progress := rate.Sometimes{Interval: 2 * time.Second}
-	progress.Do(func() {}) // A short run says nothing.
-	recording, err := replay.Read(ctx, c.File, replay.Options{Config: config, Window: c.Window, Progress: func(rows int) {
-		progress.Do(func() { logger.Info("reading", "rows", rows) })
-	}})
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.File.Name(), err)
-	}
-	if recording.Empty > 0 {
-		logger.Warn("skipped rows that have no finite value", "rows", recording.Empty)
-	}
-	windows := recording.Remaining()
-	verdicts, err := recording.WriteCSV(ctx, os.Stdout, func() {
-		progress.Do(func() { logger.Info("testing", "done", windows-recording.Remaining(), "windows", windows) })
-	})
+	verdicts, err := recording.WriteCSV(ctx, os.Stdout, tested)
 	if err == nil && verdicts == 0 {
-		logger.Warn(fmt.Sprintf("no verdicts: a line needs samples in more than %d windows", detect.WarmUp), "samples", recording.Samples, "windows", windows)
+		logger.Warn(fmt.Sprintf("no verdicts: a line needs samples in more than %d windows", detect.WarmUp), "samples", recording.Samples)
 	}
 	return err
 }

@@ -5,6 +5,9 @@ import "math"
 // leastShape is the lightest tail that is ever assumed. It puts 1e-12 at 9 sigmas, not 7.
 const leastShape = 0.03
 
+// guardedShape is a power law of index 8 in the scores.
+const guardedShape = 0.25
+
 // shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.
 const shapePenalty = 6
 
@@ -70,9 +73,13 @@ func ceilings(h *histogram, above *[bins]float64, total float64) []curve {
 			}
 		}
 		shape := max(sum/count/math.Pow(1-1/(9*count)-1/math.Sqrt(count), 3), 0.1)
-		curves = append(curves, curve{from, count / total, shape, shape * start})
+		curves = append(curves, powerLaw(from, shape, above, total))
 	}
 	return curves
+}
+
+func powerLaw(from int, shape float64, above *[bins]float64, total float64) curve {
+	return curve{from, above[from] / total, shape, shape * energy(edgeOf(from))}
 }
 
 // startOfTop returns the highest bin, after the first, with count scores in or above it.

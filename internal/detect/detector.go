@@ -24,7 +24,7 @@ const (
 	// MaxMetrics is how many metrics are tested besides those that the config names.
 	MaxMetrics = 32
 	// margin multiplies every p-value, for what the pools' history does not show.
-	margin = 2
+	margin = 4
 )
 
 // MetricID stands for a metric's name in one Detector.

@@ -10,25 +10,39 @@ const (
 	brief = 2
 	// longest is the most windows of one episode that a pool learns from.
 	longest = 32
+	// clearAt is the p-value of a clear fault.
+	clearAt = 1e-12
+)
+
+// The scores of a window. For a sparse series, the first four are of its last few windows.
+const (
+	sustained = iota // the level that most values reached
+	half             // that half of them reached
+	third            // that about a third of them reached
+	pair             // that two in a row reached
+	peak             // the worst value
+	scoreKinds
 )
 
 // A lesson is what one window can teach a pool.
 type lesson struct {
-	Score      float32 // of the sustained level
-	Peak, Pair float32 // of the worst value, and of the worst two in a row
-	Valid      bool
+	Scores [scoreKinds]float32
+	Valid  bool
 }
 
 func (l lesson) times(factor float32) lesson {
-	return lesson{l.Score * factor, l.Peak * factor, l.Pair * factor, l.Valid}
+	for i := range l.Scores {
+		l.Scores[i] *= factor
+	}
+	return l
 }
 
 // own returns the score of the window by itself.
-func (l lesson) own(s *series) float32 {
+func (l *lesson) own(s *series) float32 {
 	if s.sparse() {
-		return l.Peak
+		return l.Scores[peak]
 	}
-	return l.Score
+	return l.Scores[sustained]
 }
 
 // An episode is a run of windows in which a track is far from its baseline.
@@ -47,6 +61,7 @@ type episode struct {
 	Jumps   float32 // Rise, counting sudden moves only
 	Length  uint16
 	Alerted bool
+	Clear   bool // its p-value reached clearAt
 }
 
 func (e *episode) extend(f *finding, t *track, s *series) {
@@ -61,7 +76,11 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 	e.Least = min(e.Least, f.own(s))
 	e.Length = min(e.Length, math.MaxUint16-2) + 1
 	e.Alerted = e.Alerted || s.Held
-	e.Worst = lesson{max(e.Worst.Score, f.Score), max(e.Worst.Peak, f.Peak), max(e.Worst.Pair, f.Pair), e.Worst.Valid || f.Valid}
+	e.Clear = e.Clear || f.p <= clearAt
+	e.Worst.Valid = e.Worst.Valid || f.Valid
+	for i, z := range f.Scores {
+		e.Worst.Scores[i] = max(e.Worst.Scores[i], z)
+	}
 }
 
 // recovered reports whether a level jumps most of the way back. The line may
@@ -72,11 +91,11 @@ func (e *episode) recovered(level float64, scale float32) bool {
 	return e.Length > levelMemory && move < -farScore*scale && e.Jumps+move < e.Jumps/5
 }
 
-// noise reports whether an episode that has ended should teach the pools. One
-// that alerted should not, unless it was a spike that a sparse series cannot outvote.
+// noise reports whether an episode that has ended should teach the pools. A brief
+// one that was a clear fault should not, unless the series is too sparse to tell it from a spike.
 func (e *episode) noise(s *series) bool {
 	if e.Length <= brief {
-		return !e.Alerted || s.sparse()
+		return !e.Clear || s.sparse()
 	}
 	return !e.Alerted && max(e.Rise, e.Before) < e.Height/2
 }
@@ -95,7 +114,7 @@ func (t *track) teach(f *finding, s *series) {
 		t.Pending.Valid = false
 	default:
 		if t.Pending.Valid {
-			f.pools.learn(t.Pending)
+			f.pools.learn(&t.Pending)
 			t.Record = max(t.Record*recordFade, t.Pending.own(s))
 		}
 		t.Pending = f.times(s.discount())
@@ -119,7 +138,7 @@ func (t *track) conclude(pools poolSet, s *series) {
 	windows := min(e.Length, longest)
 	fall := float32(math.Pow(float64(e.Least/e.Worst.own(s)), 1/float64(max(windows-1, 1))))
 	for l := e.Worst.times(s.discount()); windows > 0; windows-- {
-		pools.learn(l)
+		pools.learn(&l)
 		l = l.times(fall)
 	}
 }

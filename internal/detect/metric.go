@@ -34,6 +34,7 @@ func (m *metric) pool(key poolKey) *pool {
 	}
 	if m.Pools[key] == nil {
 		m.Pools[key] = &pool{}
+		m.Pools[key].refresh()
 	}
 	m.byKey[key] = m.Pools[key]
 	return m.byKey[key]

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"slices"
+
+	"gonum.org/v1/gonum/stat/combin"
 )
 
 const (
@@ -36,11 +38,15 @@ const (
 // A pool is the healthy history of lines that behave alike. One line's history
 // says nothing about one chance in a billion; thousands of lines' says something.
 type pool struct {
-	Scores, Peaks, Lengths tail
-	Pairs                  histogram
-	Windows                uint32
+	// Levels, Halves and Peaks are the tails of those scores, and Lengths that of episodes' lengths.
+	Levels, Halves, Peaks, Lengths tail
+	Thirds, Pairs                  histogram
+	Windows                        uint32
 
-	ended int // episodes admitted in this window
+	// sticky is, by bin, the chance that a value is followed by another as high.
+	// spread is the chance that half a window is that high, given that a third is.
+	sticky, spread *table
+	ended          int // episodes admitted in this window
 }
 
 // advance starts a window. The tails change only here, so the order in which
@@ -48,33 +54,68 @@ type pool struct {
 func (p *pool) advance() {
 	p.ended = 0
 	if p.Windows++; p.Windows%halfLife == 0 {
-		for _, h := range []*histogram{&p.Scores.Seen, &p.Peaks.Seen, &p.Lengths.Seen, &p.Pairs} {
+		for _, h := range []*histogram{&p.Levels.Seen, &p.Halves.Seen, &p.Peaks.Seen, &p.Lengths.Seen, &p.Thirds, &p.Pairs} {
 			h.halve()
 		}
 	}
-	p.Scores.refresh(p.Scores.Seen.Total)
-	if p.Peaks.refresh(p.Scores.Seen.Total) {
-		p.Peaks.fitStickiness(&p.Pairs)
+	p.refresh()
+}
+
+func (p *pool) refresh() {
+	windows := p.Levels.Seen.Total
+	p.Levels.refresh(windows, true)
+	p.Lengths.refresh(windows, false)
+	if p.Halves.refresh(windows, true) {
+		p.spread = ratios(&p.Halves.Seen, &p.Thirds, 4)
 	}
-	p.Lengths.refresh(p.Scores.Seen.Total)
+	if p.Peaks.refresh(windows, false) {
+		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 12)
+	}
+}
+
+func (p *pool) learn(l *lesson) {
+	p.Levels.add(l.Scores[sustained])
+	p.Halves.add(l.Scores[half])
+	p.Thirds.add(binOf(l.Scores[third]))
+	p.Pairs.add(binOf(l.Scores[pair]))
+	p.Peaks.add(l.Scores[peak])
 }
 
 // sustained returns the chance that a healthy window sustains a score of z.
 //
 // Bursts that fill a window can be too rare to have been seen while shorter ones
-// are common. So the chance is never taken to be less than that of one value so
-// high, followed by as many more as this window has.
+// are common. So the chance is never taken to be less than that of a shorter
+// burst which then goes on, for as many values as this window has.
 func (p *pool) sustained(z, youth float32, w *view, sparse bool) float64 {
-	chance := min(p.Scores.chance(z/youth), p.Peaks.chance(z/youth))
-	if chance > 0.01 {
+	chance := min(p.Levels.chance(z/youth), p.Peaks.chance(z/youth))
+	switch {
+	case chance > 0.01:
 		return chance
+	case sparse:
+		return max(chance, p.run(z/youth, span, span))
 	}
-	if sparse {
-		return max(chance, p.Peaks.run(z/youth, span, span))
+	burst := func(z float32) float64 {
+		count := w.reaching(z)
+		return max(p.run(z/youth, count, len(w.values)), p.flood(z/youth, count, w))
 	}
-	n := len(w.values)
-	burst := p.Peaks.run(z/youth, w.reaching(z), n)
-	return max(chance, min(burst, p.Peaks.run(z/youth/2, w.reaching(z/2), n)))
+	return max(chance, min(burst(z), burst(z/2)))
+}
+
+// run returns the chance that count of n values reach z, if each follows the
+// one before as often as pairs have followed single values.
+func (p *pool) run(z float32, count, n int) float64 {
+	count = max(count, 1)
+	ways := max(0, combin.LogGeneralizedBinomial(float64(n), float64(count))-math.Log(float64(n)))
+	return p.Peaks.chance(z) * math.Exp(min(ways+float64(count-1)*math.Log(p.sticky.at(z)), 0))
+}
+
+// flood is run for bursts that are hidden among more common, single spikes. It
+// goes on from half a window at the rate at which a third has led to a half. A
+// rate under a tenth is that of independent spikes, for which it keeps falling.
+func (p *pool) flood(z float32, count int, w *view) float64 {
+	few, many := w.depths()
+	rate := p.spread.at(z)
+	return p.Halves.chance(z) * math.Pow(rate*min(1, 10*rate), float64(max(count-many, 0))/float64(max(many-few, 1)))
 }
 
 // test joins up to three views of a window by a weighted Bonferroni bound: the
@@ -82,17 +123,18 @@ func (p *pool) sustained(z, youth float32, w *view, sparse bool) float64 {
 // been high. The last catches a lasting fault among large but passing noise.
 func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 	youth := s.youth()
-	chance, single := p.sustained(f.Score, youth, w, s.sparse())/0.9, &p.Scores
+	chance, single := p.sustained(f.Scores[sustained], youth, w, s.sparse())/0.9, &p.Levels
 	if s.sparse() {
 		single = &p.Peaks
-		chance = min(chance*9, p.Peaks.chance(f.Peak/youth)/0.8)
+		chance = min(chance*9, p.Peaks.chance(f.own(s)/youth)/0.8)
 	}
-	if length := t.Episode.Length; f.own(s)/youth >= farScore && length >= brief {
-		first := p.Lengths.chance(lengthScore(1))
-		lasting := p.Lengths.chance(lengthScore(length+1)) / first
+	if length := t.Episode.Length; length >= brief {
 		// The first window may be a partial one, so it counts towards the length only.
-		least := min(f.own(s), slices.Min(t.Recent[:min(int(length)-1, seeds)]))
-		chance = min(chance, min(first, single.chance(least/youth))*lasting/0.1)
+		least := min(f.own(s), slices.Min(t.Recent[:min(int(length)-1, seeds)])) / youth
+		if first := p.Lengths.chance(lengthScore(1)); least >= farScore {
+			lasting := p.Lengths.chance(lengthScore(length+1)) / first
+			chance = min(chance, min(first, single.chance(least))*lasting/0.1)
+		}
 	}
 	return min(chance, 1)
 }
@@ -128,11 +170,11 @@ func (m *metric) poolsFor(side side, s *series, t *track) poolSet {
 
 func (ps *poolSet) test(f *finding, w *view, s *series, t *track) float64 {
 	switch {
-	case f.Score < 1 && (f.Peak < 1 || !s.sparse()):
+	case f.own(s) < 1:
 		return 1
-	case ps.class == nil || ps.class.Scores.fitted < usable:
+	case ps.class == nil || ps.class.Levels.fitted < usable:
 		return ps.all.test(f, w, s, t)
-	case ps.class.Scores.fitted >= ample:
+	case ps.class.Levels.fitted >= ample:
 		return ps.class.test(f, w, s, t)
 	case ps.rough:
 		return max(ps.all.test(f, w, s, t), ps.class.test(f, w, s, t))
@@ -150,22 +192,16 @@ func (ps *poolSet) admit() bool {
 	return true
 }
 
-func (ps *poolSet) each(do func(*pool)) {
-	do(ps.all)
+func (ps *poolSet) learn(l *lesson) {
+	ps.all.learn(l)
 	if ps.class != nil {
-		do(ps.class)
+		ps.class.learn(l)
 	}
 }
 
-func (ps *poolSet) learn(l lesson) {
-	score, peak, pair := binOf(l.Score), binOf(l.Peak), binOf(l.Pair)
-	ps.each(func(p *pool) {
-		p.Scores.add(score)
-		p.Peaks.add(peak)
-		p.Pairs.add(pair)
-	})
-}
-
 func (ps *poolSet) learnLength(length uint16) {
-	ps.each(func(p *pool) { p.Lengths.add(binOf(lengthScore(length))) })
+	ps.all.Lengths.add(lengthScore(length))
+	if ps.class != nil {
+		ps.class.Lengths.add(lengthScore(length))
+	}
 }

@@ -82,8 +82,9 @@ func (d *Detector) Clone() *Detector {
 	clone.lines, clone.buffer.closed = slices.Clip(d.lines), d.buffer.closed
 	for id, m := range d.metrics {
 		twin := &metric{Name: m.Name, Config: m.Config, Series: slices.Clone(m.Series), Rises: m.Rises, Falls: m.Falls}
+		twin.Pools = make(map[poolKey]*pool, len(m.Pools))
 		for key, p := range m.Pools {
-			*twin.pool(key) = *p
+			twin.Pools[key] = new(*p)
 		}
 		clone.metrics = append(clone.metrics, twin)
 		clone.ids[m.Name] = MetricID(id)

@@ -160,7 +160,7 @@ func (s *series) noteTiming(samples []sample, at moment) {
 	}
 	period := int64(s.Interval)
 	if at.timeOf(samples[0]) < at.start {
-		period = max(period, min(at.timeOf(last)-s.LastTime, int64(MaxDelay)))
+		period = max(period, min(at.timeOf(last)-s.LastTime+period, int64(MaxDelay)))
 	}
 	s.Until = max(at.start+at.length, max(at.timeOf(last), at.start)+period+period/2)
 	s.LastTime, s.LastValue = at.timeOf(last), last.value

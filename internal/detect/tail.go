@@ -19,55 +19,25 @@ type tail struct {
 	idle   int // refreshes since the last fit
 }
 
-// A table is never changed once it is in use, so clones share it.
-type table struct {
-	chance [bins]float32
-	// sticky is the chance that a value at or above a bin is followed by another.
-	sticky [bins]float32
-}
+// A table holds a chance for each bin. It is never changed once in use, so clones share it.
+type table [bins]float32
 
-// blank is the table of a pool that has seen nothing.
-var blank = func() *table {
-	var t tail
-	t.refresh(0)
-	t.fitStickiness(&histogram{})
-	return t.table
-}()
+func (t *table) at(z float32) float64 { return float64(t[binOf(z)]) }
 
-func (t *tail) current() *table {
-	if t.table == nil {
-		return blank
-	}
-	return t.table
-}
-
-func (t *tail) add(bin int) {
+func (t *tail) add(z float32) {
+	bin := binOf(z)
 	t.Seen.add(bin)
-	if t.table != nil && float64(t.table.chance[bin])*t.fitted < 2 {
+	if float64(t.table[bin])*t.fitted < 2 {
 		t.stale = true
 	}
 }
 
-func (t *tail) chance(z float32) float64 { return float64(t.current().chance[binOf(z)]) }
-
-// run returns the chance that count of n values reach z, if each follows the
-// one before as often as pairs have followed single values.
-func (t *tail) run(z float32, count, n int) float64 {
-	table, bin := t.current(), binOf(z)
-	count = max(count, 1)
-	ways, _ := math.Lgamma(float64(n))
-	chosen, _ := math.Lgamma(float64(count + 1))
-	others, _ := math.Lgamma(float64(n - count + 1))
-	rest := ways - chosen - others + float64(count-1)*math.Log(float64(table.sticky[bin]))
-	if count == n {
-		rest += math.Log(float64(n))
-	}
-	return float64(table.chance[bin]) * math.Exp(min(rest, 0))
-}
+func (t *tail) chance(z float32) float64 { return t.table.at(z) }
 
 // refresh fits the table again if it is out of date, and reports whether it did.
-// Windows is how many could have added a score.
-func (t *tail) refresh(windows float64) bool {
+// Windows is how many could have added a score. A guarded tail has another
+// check behind it, so beyond its data it is never heavier than guardedShape.
+func (t *tail) refresh(windows float64, guarded bool) bool {
 	t.idle++
 	if t.table != nil && !t.stale && windows <= 1.25*t.fitted && t.idle < 128 {
 		return false
@@ -82,6 +52,9 @@ func (t *tail) refresh(windows float64) bool {
 	above := steadied.atLeast()
 	total := windows + priorWindows
 	curves, caps := fitCurves(&steadied, &above, total), ceilings(&steadied, &above, total)
+	if guarded {
+		caps = append(caps, powerLaw(startOfTop(&above, 2), guardedShape, &above, total))
+	}
 	gaussian, last := curve{0, 0.4, leastShape, gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
 	chance := 1.0
 	for bin := range bins {
@@ -98,22 +71,25 @@ func (t *tail) refresh(windows float64) bool {
 			}
 			chance = min(chance, max(counted, fitted, gaussian.chance(bin), last.chance(bin), leastChance))
 		}
-		t.table.chance[bin] = float32(chance)
+		t.table[bin] = float32(chance)
 	}
 	return true
 }
 
-// fitStickiness compares how often two values in a row reached each score with
-// how often one did. Above the last pair, or the last dozen values, the ratio stays.
-func (t *tail) fitStickiness(pairs *histogram) {
-	one, two := t.Seen.atLeast(), pairs.atLeast()
-	sticky := 0.5
+// ratios returns, for each bin, a generous estimate of the share of whole's
+// scores from there up that part also has. Once part has none, or whole fewer
+// than least, the share stays as it was.
+func ratios(part, whole *histogram, least float64) *table {
+	some, all := part.atLeast(), whole.atLeast()
+	var shares table
+	share := 0.5
 	for bin := range bins {
-		if one[bin] >= 12 && two[max(bin-1, 0)] > 0 || bin == 0 && one[0] >= 12 {
-			sticky = min(1, (two[bin]+math.Sqrt(two[bin])+0.5)/one[bin])
+		if all[bin] >= least && some[max(bin-1, 0)] > 0 {
+			share = min(1, (some[bin]+math.Sqrt(some[bin])+0.5)/all[bin])
 		}
-		t.table.sticky[bin] = float32(sticky)
+		shares[bin] = float32(share)
 	}
+	return &shares
 }
 
 // gaussianMass is the share of Gaussian scores in each bin.

@@ -91,16 +91,16 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	if r.zeros > 0 && side == low && t.farFromZero(s) {
 		w.zeroWeight = zeroWeight
 	}
-	f.Score = w.score(f.level)
+	f.Scores[sustained] = w.score(f.level)
 	if s.Age < WarmUp/2 {
 		return
 	}
 	f.pools = m.poolsFor(side, s, t)
-	if s.sparse() {
-		f.Peak, f.Pair = f.Score, min(f.Score, t.Recent[0])
-		f.Score = min(f.Score, slices.Min(t.Recent[:span-1]))
+	if now := f.Scores[sustained]; s.sparse() {
+		two := min(now, t.Recent[0])
+		f.Scores = [scoreKinds]float32{sustained: min(two, slices.Min(t.Recent[:span-1])), pair: two, peak: now}
 	} else {
-		f.Peak, f.Pair = w.peaks()
+		w.rank(&f.lesson)
 	}
 	f.Valid = n >= s.Samples/2 && s.Slack < 0.5
 	f.p = f.pools.test(f, &w, s, t)
@@ -126,9 +126,9 @@ func (t *track) learn(f *finding, s *series) {
 		t.seed(int(s.Age), f.level)
 		return
 	}
-	now := f.Score
-	if s.sparse() && s.Age >= WarmUp/2 {
-		now = f.Peak
+	now := f.Scores[sustained]
+	if s.Age >= WarmUp/2 {
+		now = f.own(s)
 	}
 	copy(t.Recent[1:], t.Recent[:])
 	t.Recent[0] = now

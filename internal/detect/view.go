@@ -39,21 +39,29 @@ func (w *view) score(x float64) float32 {
 	return float32(max(-maxScore, min(z, maxScore)))
 }
 
-// peaks returns the worst value's score, and the worst that two neighbours both reached.
-func (w *view) peaks() (one, two float32) {
-	worst := w.sorted[len(w.sorted)-1]
+// depths returns how many of the worst values the third and half scores stand for.
+func (w *view) depths() (third, half int) {
+	half = (len(w.sorted) + 1) / 2
+	return max(half-max(len(w.sorted)/5, 1), 1), half
+}
+
+// worst returns the score of the i-th worst value, counting from 1.
+func (w *view) worst(i int) float32 {
 	if w.sign < 0 {
-		worst = -w.sorted[0]
+		return w.score(-w.sorted[i-1])
 	}
-	one = w.score(worst)
-	if one < 1 || len(w.values) < 2 {
-		return one, 0
-	}
-	pair := -MaxValue
+	return w.score(w.sorted[len(w.sorted)-i])
+}
+
+// rank fills in the scores that describe the window's spikes and bursts.
+func (w *view) rank(l *lesson) {
+	few, many := w.depths()
+	l.Scores[peak], l.Scores[third], l.Scores[half] = w.worst(1), w.worst(few), w.worst(many)
+	both := -MaxValue
 	for i, v := range w.values[1:] {
-		pair = max(pair, min(w.sign*v, w.sign*w.values[i]))
+		both = max(both, min(w.sign*v, w.sign*w.values[i]))
 	}
-	return one, w.score(pair)
+	l.Scores[pair] = w.score(both)
 }
 
 // reaching counts the values that score z or more.
