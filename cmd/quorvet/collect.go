@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -57,6 +58,10 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	test, err := readTestConfig(c.Config)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
+		debug.SetGCPercent(10)
 	}
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	running, err := collector.New(collector.Config{

@@ -185,16 +185,21 @@ func TestFaultsAlertUnderEachWayOfFeeding(t *testing.T) {
 		"Prometheus, no lag":          {time.Second, 5 * time.Second, 0},
 		"Telegraf, no lag":            {10 * time.Second, 10 * time.Second, 0},
 		"once a minute, batched":      {time.Minute, 10 * time.Second, 0},
+		"batches of one or two polls": {30 * time.Second, 50 * time.Second, 0},
+		"batches of many windows":     {time.Second, 50 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				b := newBench(t, "", assignment(c.lag, names(0, 21)))
 				b.polled, b.every, b.flush = names(0, 20), c.every, c.flush
-				b.poll(60 * max(c.every, window))
-				b.wantLast(nil, []uint32{20})
+				b.poll(60 * max(c.every, c.flush, window))
+				for range 30 {
+					b.poll(window)
+					b.wantLast(nil, []uint32{20})
+				}
 				b.broken = "L7"
 				b.poll(3*c.every + 2*window + c.flush + c.lag)
-				for range 12 { // In every window, and not only those with a poll.
+				for range 30 { // In every window, and not only those with a poll.
 					b.poll(window)
 					b.wantLast([]uint32{7}, []uint32{20})
 				}

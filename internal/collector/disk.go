@@ -24,8 +24,12 @@ const (
 	addressFile   = "address"
 )
 
-// saveInterval is the most learning that a crash loses.
-const saveInterval = time.Minute
+// Baselines are saved every saveWindows windows, which is the most learning that
+// a crash loses, and no more often than minSaveInterval, to spare the disk.
+const (
+	saveWindows     = 30
+	minSaveInterval = 10 * time.Second
+)
 
 // A disk is the path of a data folder. The empty one keeps nothing.
 type disk string
@@ -109,13 +113,11 @@ func (c *Collector) restore(config *uplink.Config) error {
 func (c *Collector) saveRegularly(ctx context.Context) {
 	for ctx.Err() == nil {
 		schedule, now := c.schedule(), c.uplink.Now()
-		due := now.Add(saveInterval)
-		if schedule.Window <= saveInterval {
-			due = schedule.Close(schedule.LastClosed(due) - 1).Add(schedule.Window/4 + rand.N(schedule.Window/2))
-		}
+		after := schedule.LastClosed(now) + max(saveWindows, int64(minSaveInterval/schedule.Window))
+		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		select {
 		case <-ctx.Done():
-		case <-time.After(max(due.Sub(now), saveInterval/2)):
+		case <-time.After(due.Sub(now)):
 		}
 		if err := c.save(); err != nil {
 			c.logger.Error("cannot save the baselines", "error", err)

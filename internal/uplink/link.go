@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -57,7 +58,9 @@ func (u *Uplink) connect(ctx context.Context, r *route) error {
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
 	conn, err := u.handshake(raw)
-	if err != nil {
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
+		return fmt.Errorf("turned away, as happens while an aggregator starts or is busy: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	l := &link{route: r, conn: conn, mu: &u.mu}
