@@ -78,9 +78,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return get[Status](ctx, c, "/v1/status")
 }
 
-// Vouch tells one recovering aggregator that its disk is not an old copy, so
-// that the survivors can recover without a voter that will never return.
-// Vouching for a restored disk can lose decided windows. It needs an operator.
+// Vouch tells a recovering aggregator that the voters which answer it hold all
+// that was ever committed, so that they recover without one that will never
+// return. If that is untrue, decided windows can be lost. It needs an operator.
 func (c *Client) Vouch(ctx context.Context, address string) error {
 	_, err := post[struct{}](ctx, c.Pin(address), "/v1/vouch", struct{}{})
 	return err

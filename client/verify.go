@@ -18,6 +18,8 @@ type VerifyOptions struct {
 	// recomputed from their alerts and blind lines. For the older ones, only the
 	// links and the summaries are checked, which is far quicker.
 	Contents int64
+	// Last, if positive, leaves out all but so many of the latest windows.
+	Last int64
 }
 
 // Verification is the outcome of Verify.
@@ -58,13 +60,16 @@ func (v *Verification) Err() error {
 	return nil
 }
 
-// Verify walks the chain on each of the client's replicas, and compares them.
-// The replicas do the reading, so millions of windows cost a few requests. A
-// replica that is merely behind is compared as far as it goes.
+// Verify walks the chain on every replica, also those that the client was not
+// told of, and compares them. The replicas do the reading, so millions of
+// windows cost few requests. One that is behind is compared as far as it goes.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
 	v := &verifier{client: c, Verification: Verification{Problems: []ChainProblem{}}}
 	if err := v.survey(ctx); err != nil {
 		return nil, err
+	}
+	if options.Last > 0 {
+		v.From = max(v.From, v.Through-options.Last+1)
 	}
 	deepFrom := v.From
 	if options.Contents > 0 {
@@ -86,32 +91,48 @@ type verifier struct {
 	diverged bool
 }
 
-// survey learns which windows each replica holds.
+// survey learns which replicas there are, and which windows each holds.
 func (v *verifier) survey(ctx context.Context) error {
-	v.Replicas = make([]ReplicaCheck, len(v.client.addresses))
-	statuses, errs := make([]Status, len(v.Replicas)), make([]error, len(v.Replicas))
+	statuses, err := v.enrol(ctx, v.client.addresses)
+	if len(statuses) == 0 {
+		return err
+	}
+	var unlisted []string
+	for _, status := range statuses {
+		for _, member := range status.Aggregators {
+			answered := slices.ContainsFunc(statuses, func(s Status) bool { return s.Self == member.Index })
+			if !answered && !slices.Contains(v.client.addresses, member.Address) && !slices.Contains(unlisted, member.Address) {
+				unlisted = append(unlisted, member.Address)
+			}
+		}
+	}
+	_, _ = v.enrol(ctx, unlisted) // Each failure is in its ReplicaCheck.
+	return nil
+}
+
+// enrol adds replicas to the check, and returns the statuses of those that answer and one failure.
+func (v *verifier) enrol(ctx context.Context, addresses []string) (answered []Status, failure error) {
+	statuses, errs := make([]Status, len(addresses)), make([]error, len(addresses))
 	var asking sync.WaitGroup
-	for i, address := range v.client.addresses {
+	for i, address := range addresses {
 		asking.Go(func() { statuses[i], errs[i] = v.client.Pin(address).Status(ctx) })
 	}
 	asking.Wait()
-	if !slices.Contains(errs, nil) {
-		return errs[0]
-	}
 	for i, status := range statuses {
-		r := &v.Replicas[i]
-		r.Address, r.last = v.client.addresses[i], status.LastWindow
-		self, listed := status.Aggregator(status.Self)
-		switch {
+		r := ReplicaCheck{Address: addresses[i], last: status.LastWindow}
+		switch self, listed := status.Aggregator(status.Self); {
 		case errs[i] != nil:
-			r.Error = errs[i].Error()
+			r.Error, failure = errs[i].Error(), errs[i]
 		case listed && !self.Serving:
 			r.Error = "it is recovering"
 		case status.LastWindow != 0:
 			v.From, v.Through = max(v.From, status.FirstWindow), max(v.Through, status.LastWindow)
 		}
+		if v.Replicas = append(v.Replicas, r); errs[i] == nil {
+			answered = append(answered, status)
+		}
 	}
-	return nil
+	return answered, failure
 }
 
 // walked is one replica's answer for a span.

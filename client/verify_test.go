@@ -19,12 +19,14 @@ func withWindows(t *testing.T, count int) *apitest.Cluster {
 	return c
 }
 
+// verify is told of only the last replica, and must find the others.
 func verify(t *testing.T, c *apitest.Cluster, contents int64) *client.Verification {
 	t.Helper()
-	found, err := c.Client(identity.Reader).Verify(t.Context(), client.VerifyOptions{Contents: contents})
+	found, err := c.Client(identity.Reader).Pin(c.Replicas[2].Address).Verify(t.Context(), client.VerifyOptions{Contents: contents})
 	if err != nil {
 		t.Fatal(err)
 	}
+	found.Replicas = append(found.Replicas[1:], found.Replicas[0]) // Into the order of their indexes.
 	return found
 }
 

@@ -20,7 +20,7 @@ import (
 
 // clusterFlags say how to reach a running cluster. Embed them after a command's own arguments.
 type clusterFlags struct {
-	Dir         string   `arg:"" optional:"" env:"QUORVET_DIR" help:"The folder that init made, or a copy of its cluster.json, ca.pem and token."`
+	Dir         string   `arg:"" optional:"" env:"QUORVET_DIR" help:"The folder that init made, or a copy of its cluster.json, ca.pem and token. By default, the current one."`
 	Aggregators []string `group:"Cluster, in place of DIR" env:"QUORVET_AGGREGATORS" placeholder:"HOST:PORT" help:"The aggregators to ask."`
 	CA          string   `group:"Cluster, in place of DIR" env:"QUORVET_CA" name:"ca" placeholder:"FILE" help:"The cluster's ca.pem."`
 	TokenFile   string   `group:"Cluster, in place of DIR" env:"QUORVET_TOKEN_FILE" placeholder:"FILE" help:"A file with your token. Or put the token itself in QUORVET_TOKEN."`
@@ -30,6 +30,9 @@ type clusterFlags struct {
 // role only chooses which of its tokens is read.
 func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.Client, error) {
 	config := client.Config{Addresses: f.Aggregators, Logger: logger}
+	if _, err := folder.LoadCluster("."); f.Dir == "" && err == nil {
+		f.Dir = "."
+	}
 	if f.Dir == "" && (len(f.Aggregators) == 0 || f.CA == "") {
 		return nil, errors.New("name the cluster's folder (or set QUORVET_DIR), or give --aggregators, --ca and --token-file")
 	}

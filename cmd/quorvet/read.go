@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
@@ -131,6 +132,7 @@ func (c statusCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type verifyCommand struct {
 	Cluster  clusterFlags `embed:""`
 	Contents uint32       `default:"1000" placeholder:"N" help:"Also recompute the digests of the last N windows (${default} by default) from their alerts and blind lines. 0 means all."`
+	Last     uint32       `placeholder:"N" help:"Check only the last N windows. By default, all."`
 	Output   formatFlags  `embed:""`
 }
 
@@ -148,7 +150,7 @@ func (c verifyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	found, err := cluster.Verify(ctx, client.VerifyOptions{Contents: int64(c.Contents)})
+	found, err := cluster.Verify(ctx, client.VerifyOptions{Contents: int64(c.Contents), Last: int64(c.Last)})
 	if err != nil {
 		return err
 	}
@@ -160,16 +162,15 @@ func (c verifyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 type vouchCommand struct {
 	Cluster clusterFlags `embed:""`
-	For     []int        `required:"" placeholder:"INDEX" help:"The aggregators whose disks you vouch for."`
 	Yes     bool         `help:"Do not ask."`
 }
 
 func (vouchCommand) Help() string {
-	return `After a power cut, recovery waits for every voter, since any disk might be an old copy. If one will never return, vouch for the disks that were not restored, replaced or rolled back. Vouching for one that was can lose decided windows.
+	return `After a power cut, recovery waits for every voter, since any disk might be an old copy. If one will never return, start all the others, and vouch that they have their own disks. Vouching when those were restored from copies can lose decided windows.
 
 Example:
 
-	quorvet vouch fleet --for 0,1,2,3`
+	quorvet vouch fleet`
 }
 
 func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -181,26 +182,23 @@ func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	addresses := make([]string, len(c.For))
-	for i, index := range c.For {
-		aggregator, ok := status.Aggregator(index)
-		if !ok {
-			return fmt.Errorf("there is no aggregator %d", index)
-		}
-		addresses[i] = aggregator.Address
+	if err := display.Status(os.Stderr, display.Text, status); err != nil {
+		return err
 	}
+	at := slices.IndexFunc(status.Aggregators, func(a client.AggregatorStatus) bool { return len(a.WaitingFor) > 0 })
+	if at < 0 {
+		return errors.New("no aggregator is waiting for a voter, so there is nothing to vouch for")
+	}
+	waiting := status.Aggregators[at]
 	if !c.Yes {
-		if err := confirm(ctx, fmt.Sprintf("Have aggregators %v each kept their own disk, never restored or rolled back?", c.For)); err != nil {
+		question := fmt.Sprintf("Recover without voters %v? Say yes only if no reachable voter's disk was restored, replaced or rolled back.", waiting.WaitingFor)
+		if err := confirm(ctx, question); err != nil {
 			return err
 		}
 	}
-	var failures error
-	for i, address := range addresses {
-		if err := cluster.Vouch(ctx, address); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("aggregator %d: %w", c.For[i], err))
-		} else {
-			fmt.Printf("Vouched for aggregator %d.\n", c.For[i])
-		}
+	if err := cluster.Vouch(ctx, waiting.Address); err != nil {
+		return err
 	}
-	return failures
+	fmt.Printf("Vouched: the aggregators no longer wait for voters %v.\n", waiting.WaitingFor)
+	return nil
 }

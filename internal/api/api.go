@@ -38,7 +38,7 @@ type Cluster interface {
 	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 	// Suspects returns the collectors that depart from their committees, worst first.
 	Suspects(ctx context.Context) ([]suspect.Finding, error)
-	// Vouch declares that this node's disk is not an old copy.
+	// Vouch declares that the voters which answer this node hold all that was committed.
 	Vouch() error
 }
 

@@ -14,14 +14,24 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// One walk of the chain stops at whichever of these comes first. They count
-// work and not time, so that replicas that agree stop at the same window.
 const (
-	maxWalkedWindows = 100_000
-	maxWalkedLines   = 4_000_000
-	maxProblems      = 20
-	walkTimeout      = time.Minute
+	// maxWalkCost ends one walk of the chain after about a tenth of a second. It
+	// counts work and not time, so that replicas that agree stop at the same window.
+	maxWalkCost = 4_000_000
+	maxProblems = 20
+	walkTimeout = time.Minute
 )
+
+// walkCost is a record's share of a walk. Hashing one line costs 1.
+func walkCost(s wire.Summary, contents bool) int {
+	switch {
+	case !contents:
+		return 40 + s.AlertLines/8 // Its lists are still read from the disk.
+	case s.AllBlind:
+		return 100
+	}
+	return 100 + s.AlertLines + s.BlindLines
+}
 
 // chainWalk checks that consecutive records link up, and folds them into one hash.
 type chainWalk struct {
@@ -77,17 +87,13 @@ func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, err
 	w := chainWalk{head: head, fold: sha256.New(), expected: nextHeld(head, from)}
 	w.From, w.Through = w.expected, min(through, head.Last)
 	var walked []int64
-	lines, reached := 0, true
+	cost, reached := 0, true
 	err := s.Store.Summaries(w.From, w.Through+1, false, func(summary wire.Summary) bool {
 		w.add(summary)
 		if contents {
 			walked = append(walked, summary.Window)
-			lines += 100 + summary.AlertLines // Reading a record at all costs about 100 lines.
-			if !summary.AllBlind {
-				lines += summary.BlindLines
-			}
 		}
-		if w.Windows == maxWalkedWindows || lines >= maxWalkedLines {
+		if cost += walkCost(summary, contents); cost >= maxWalkCost {
 			w.Through, reached = summary.Window, false
 		}
 		return reached

@@ -71,7 +71,7 @@ func publicEvent(e incident.Event) client.Event {
 	}
 }
 
-// eventStream ends when this replica can no longer vouch that it is complete,
+// eventStream ends when this replica can no longer be sure that it is complete,
 // so that the caller resumes elsewhere.
 type eventStream struct {
 	server *server

@@ -468,7 +468,7 @@ paths:
     post:
       operationId: vouch
       tags: [operator]
-      summary: Declare that this recovering aggregator's disk is not an old copy.
+      summary: Let this recovering aggregator, and the voters that answer it, recover without the rest.
       responses:
         '200':
           description: OK

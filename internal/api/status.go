@@ -48,7 +48,7 @@ func (s *server) vouch(c *call) (any, error) {
 	if err := s.Cluster.Vouch(); err != nil {
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}
-	s.Logger.Warn("an operator vouched for this disk", "operator", c.who.Name)
+	s.Logger.Warn("an operator vouched for the surviving disks", "operator", c.who.Name)
 	return struct{}{}, nil
 }
 

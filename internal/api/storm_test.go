@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -10,8 +9,6 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // BenchmarkDelivery times from a record's being applied until all the readers
@@ -19,12 +16,8 @@ import (
 func BenchmarkDelivery(b *testing.B) {
 	const lines = 2_000_000
 	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1})
-	random := rand.New(rand.NewPCG(1, 2))
 	for _, load := range []struct{ alerts, readers int }{{6000, 1}, {6000, 8}, {lines, 1}, {lines, 8}} {
-		alerts, step := make([]wire.Alert, load.alerts), lines/load.alerts
-		for i := range alerts {
-			alerts[i] = wire.Alert{Line: uint32(i*step + random.IntN(step)), E: wire.Strength(128 + random.IntN(128))}
-		}
+		alerts := apitest.Scatter(load.alerts, lines)
 		readers := make([]*client.Client, load.readers)
 		for i := range readers {
 			readers[i] = c.Client(identity.Reader)
@@ -46,19 +39,5 @@ func BenchmarkDelivery(b *testing.B) {
 				reading.Wait()
 			}
 		})
-	}
-}
-
-// BenchmarkVerify compares a year of 10 s windows on three replicas.
-func BenchmarkVerify(b *testing.B) {
-	c := apitest.New(b, apitest.Options{})
-	for range 3_153_600 / state.MaxAbandoned {
-		through := c.Head().Last + state.MaxAbandoned
-		c.Commit(&state.Abandon{Through: through, NowMS: c.Head().Schedule.Close(through + 9).UnixMilli()})
-	}
-	reader := c.Client(identity.Reader)
-	for b.Loop() {
-		found := must(reader.Verify(b.Context(), client.VerifyOptions{Contents: 1000}))(b)
-		b.ReportMetric(float64(must(found.Windows, found.Err())(b)), "windows")
 	}
 }

@@ -58,7 +58,7 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 		field("acknowledged", when(stamp.At)+" by "+stamp.By)
 	}
 	for _, note := range i.Notes {
-		field("note", when(note.At)+" by "+note.By+": "+note.Text)
+		field("note", when(note.At)+" by "+note.By+": "+Plain(note.Text))
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

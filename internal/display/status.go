@@ -88,7 +88,7 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 	for _, p := range v.Problems {
 		fmt.Fprintf(w, "window %d on %s: %s\n", p.Window, strings.Join(p.Replicas, ", "), Plain(p.Problem))
 	}
-	if len(v.Problems) == 0 {
+	if v.Err() == nil {
 		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", count(v.Windows, "window"), v.Recomputed)
 	}
 	return nil

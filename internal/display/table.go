@@ -142,7 +142,11 @@ type textWriter struct {
 func (t *textWriter) Write(fields ...string) error {
 	if header := t.header; header != nil {
 		t.header = nil
-		_ = t.Write(strings.Split(strings.ToUpper(strings.ReplaceAll(strings.Join(header, ","), "_", " ")), ",")...)
+		names := make([]string, len(header))
+		for i, column := range header {
+			names[i] = strings.ToUpper(strings.ReplaceAll(column, "_", " "))
+		}
+		_ = t.Write(names...) // The first row is only held.
 	}
 	for i, field := range fields {
 		fields[i] = Plain(field)

@@ -4,6 +4,7 @@
 package apitest
 
 import (
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -204,6 +205,16 @@ func Lines(from, to uint32) []uint32 {
 		ids[i] = from + uint32(i)
 	}
 	return ids
+}
+
+// Scatter spreads alerts of many strengths over an inventory, the same way each time.
+func Scatter(count, lines int) []wire.Alert {
+	random := rand.New(rand.NewPCG(1, 2))
+	alerts, step := make([]wire.Alert, count), lines/count
+	for i := range alerts {
+		alerts[i] = wire.Alert{Line: uint32(i*step + random.IntN(step)), E: wire.Strength(128 + random.IntN(128))}
+	}
+	return alerts
 }
 
 // Alerts makes each line a clear fault.

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+// terminal runs commands against a cluster in memory, with the standard files redirected.
+type terminal struct {
+	*apitest.Cluster
+	t *testing.T
+}
+
+func newTerminal(t *testing.T) terminal {
+	c := terminal{apitest.New(t, apitest.Options{}), t}
+	c.Decide(apitest.Lines(0, 48), []uint32{900})
+	c.Track()
+	t.Setenv("QUORVET_DIR", c.Dir)
+	return c
+}
+
+func (c terminal) redirect(file **os.File, content string) (written func() string) {
+	path := filepath.Join(c.t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		c.t.Fatal(err)
+	}
+	replacement, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	original := *file
+	*file = replacement
+	return func() string {
+		*file = original
+		replacement.Close()
+		text, _ := os.ReadFile(path)
+		return string(text)
+	}
+}
+
+// run returns a command's standard output, followed by any error.
+func (c terminal) run(command, input string) string {
+	parser := kong.Must(&commands{}, kong.BindTo(c.t.Context(), (*context.Context)(nil)), kong.Bind(slog.New(slog.DiscardHandler)))
+	defer c.redirect(&os.Stdin, input)()
+	defer c.redirect(&os.Stderr, "")()
+	output := c.redirect(&os.Stdout, "")
+	parsed, err := parser.Parse(strings.Fields(command))
+	if err == nil {
+		err = parsed.Run()
+	}
+	if err != nil {
+		return output() + "error: " + err.Error()
+	}
+	return output()
+}
+
+func (c terminal) expect(command, input, want string) {
+	c.t.Helper()
+	if got := c.run(command, input); !strings.Contains(got, want) || strings.Contains(got, "error: ") != strings.HasPrefix(want, "error: ") {
+		c.t.Errorf("quorvet %s printed\n%s\nwant %q", command, got, want)
+	}
+}
+
+func TestReadingAndOnCallCommands(t *testing.T) {
+	c := newTerminal(t)
+	for _, step := range [][2]string{
+		{"alerts", "published after 40 ms: 48 alerts, 1 blind"},
+		{"alerts --csv", "line,e,window,start,status\nline-0,64424509440,179900000,"},
+		{"alerts --json", `"alerts":[{"line":"line-0","e":64424509440},`},
+		{"alerts --blind --csv", "line\nline-900\n"},
+		{"alerts --window 179900001", "error: window 179900001 is not decided yet"},
+		{"windows --to 2027-01-03T18:14:00Z --csv", "179900000,2027-01-03T18:13:20Z,published,48,1,1,40"},
+		{"status", "960 lines in 2 committees of 5"},
+		{"verify", "No difference in 1 window."},
+		{"incidents", "48 lines faulty"},
+		{"incidents --state resolved", "No incidents."},
+		{"incidents --state resolved --json", "[]\n"},
+		{"incidents --state all --line line-3 --json", `"peak_lines":48`},
+		{"ack 1", "by operator"},
+		{"ack 9", "error: there is no incident 9"},
+		{"note 1 =1+1\x1b[2J", `"=1+1\x1b[2J"`},
+		{"events --after 2 --csv", ",noted,1,,operator,'=1+1"},
+		{"incident 1 --lines", "line-47  true"},
+		{"incident 1 --evidence", "collector-"},
+		{"evidence line-3 --csv", "line-3,179900000,missing,,collector-"},
+		{"history line-900 --from 2027-01-01T00:00:00Z", "blind"},
+		{"silence --for 1h --reason work", "error: give --region"},
+		{"silence --node node-0 --for 1h --reason work", "active"},
+		{"incidents", "silenced"},
+		{"unsilence 1 --json", `"state":"lifted"`},
+		{"silences", "No silences."},
+		{"suspects", "No suspects."},
+	} {
+		c.expect(step[0], "", step[1])
+	}
+}
+
+func TestFlagsAndEnvironmentReplaceTheFolder(t *testing.T) {
+	c := newTerminal(t)
+	t.Setenv("QUORVET_DIR", "")
+	c.expect("status", "", "error: name the cluster's folder")
+	c.expect("status "+c.Dir, "", "leader")
+	flags := fmt.Sprintf(" --aggregators %s --ca %s", c.Replicas[1].Address, filepath.Join(c.Dir, identity.CAFile))
+	c.expect("status"+flags, "", "error: give --token-file")
+	t.Setenv("QUORVET_TOKEN", c.Token(identity.Reader))
+	c.expect("status"+flags, "", "as aggregator 1 sees it")
+	c.expect("ack 1"+flags, "", "error: this needs an operator's token")
+	c.Replicas[2].Kill()
+	c.expect("verify"+flags, "", "error: replica "+c.Replicas[2].Address+" was not verified")
+}
+
+func TestRiskyCommandsAskFirst(t *testing.T) {
+	c := newTerminal(t)
+	const all = "quarantine collector-0,collector-1,collector-2,collector-3,collector-4,collector-5,collector-6,collector-7"
+	c.expect(all, "", "error: not confirmed")
+	c.expect(all, "no\n", "error: not confirmed")
+	c.expect("suspects --quarantined", "", "No collector is in quarantine.")
+	c.expect(all, "y\n", "In quarantine: 8. Lines blinded by this: 960.")
+	c.expect("release collector-0", "", "Still in quarantine: 7.")
+
+	c.expect("vouch --yes", "", "error: no aggregator is waiting")
+	c.Replicas[1].Set(apitest.Recovering)
+	c.expect("vouch", "", "error: not confirmed")
+	c.expect("vouch", "yes\n", "no longer wait for voters [0]")
+	if !c.Replicas[1].Serving() {
+		t.Error("the waiting aggregator was not told")
+	}
+}

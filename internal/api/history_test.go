@@ -1,0 +1,103 @@
+package api_test
+
+import (
+	"context"
+	"encoding/pem"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/api"
+	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// onDisk is a lone replica with the real log and storage, for timing reads of history.
+type onDisk struct {
+	api.Cluster // The benchmarks call nothing else of it.
+	log         *ledger.Ledger
+	store       *state.Store
+	reader      *client.Client
+}
+
+func (*onDisk) Serving() bool                        { return true }
+func (*onDisk) Status(context.Context) client.Status { return client.Status{} }
+func (d *onDisk) Barrier(ctx context.Context) error  { return d.log.Barrier(ctx) }
+
+func (d *onDisk) commit(b *testing.B, commands ...state.Command) {
+	for _, command := range commands {
+		must(state.Outcome(must(d.log.Propose(b.Context(), must(state.Encode(command))(b)))(b)))(b)
+	}
+}
+
+func newOnDisk(b *testing.B) *onDisk {
+	d, dir := new(onDisk), b.TempDir()
+	d.store = state.NewStore(func(read func(ledger.Reader) error) error { return d.log.Read(read) })
+	token := filepath.Join(dir, "token")
+	must(0, os.WriteFile(token, []byte("bench"), 0o600))(b)
+	d.log = must(ledger.Open(ledger.Config{
+		Dir: filepath.Join(dir, "data"), Cluster: "bench", ID: 1, Members: []ledger.Member{{ID: 1, Voter: true}},
+		TokenPath: token, Machine: d.store, Logger: slog.New(slog.DiscardHandler),
+	}))(b)
+	stopped := make(chan error)
+	go func() { stopped <- d.log.Run(b.Context()) }()
+	b.Cleanup(func() { <-stopped })
+	must(d.log.Lead(b.Context()))(b)
+	epoch := must(must(placement.Synthetic(2_000_000, 210, 21, placement.Key{}))(b).MarshalBinary())(b)
+	d.commit(b, &state.Found{Cluster: "bench", Schedule: wire.Schedule{Window: 10 * time.Second}},
+		&state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: first})
+
+	key := identity.NewTokenKey()
+	server := httptest.NewTLSServer(api.New(api.Config{Store: d.store, Cluster: d, Tokens: key}))
+	b.Cleanup(server.Close)
+	d.reader = must(client.New(client.Config{
+		Addresses: []string{server.Listener.Addr().String()}, Token: key.Issue(identity.Identity{Role: identity.Reader, Name: "ana"}),
+		CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+	}))(b)
+	return d
+}
+
+func (d *onDisk) verify(contents int64) func(*testing.B) {
+	return func(b *testing.B) {
+		for b.Loop() {
+			found := must(d.reader.Verify(b.Context(), client.VerifyOptions{Contents: contents}))(b)
+			b.ReportMetric(float64(must(found.Windows, found.Err())(b)), "windows")
+		}
+	}
+}
+
+// BenchmarkHistoryOfAYear has 3.15 million windows without alerts.
+func BenchmarkHistoryOfAYear(b *testing.B) {
+	d := newOnDisk(b)
+	for range 385 {
+		head := d.store.Head()
+		through := head.Last + state.MaxAbandoned
+		d.commit(b, &state.Abandon{Through: through, NowMS: head.Schedule.Close(through + 9).UnixMilli()})
+	}
+	b.Run("verify", d.verify(1000))
+}
+
+// BenchmarkHistoryOfADay has 8,640 windows of 6,000 alerts.
+func BenchmarkHistoryOfADay(b *testing.B) {
+	d, alerts := newOnDisk(b), apitest.Scatter(6000, 2_000_000)
+	for window := first; window < first+8640; window++ {
+		d.commit(b, state.NewDecide(window, 1, alerts, nil, 0), &state.Settle{Window: window})
+	}
+	b.Run("verify-links", d.verify(1))
+	b.Run("verify-contents", d.verify(0))
+	b.Run("one-line", func(b *testing.B) {
+		for b.Loop() {
+			for _, err := range d.reader.Spells(b.Context(), "line-1999999", client.Period{}) {
+				must(0, err)(b)
+			}
+		}
+	})
+}
