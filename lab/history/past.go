@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,6 +60,7 @@ func (p past) write(ctx context.Context, c *cluster.Cluster, scratch string) (fi
 	log, err := ledger.Open(ledger.Config{
 		Dir: filepath.Join(scratch, "data"), Cluster: c.ID, ID: 1, Members: members[:1], TokenPath: filepath.Join(scratch, "token"),
 		Machine: batched{state.NewStore(nil)}, Logger: slog.New(slog.DiscardHandler),
+		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, errors.New("there are no peers") },
 	})
 	if err != nil {
 		return 0, 0, err

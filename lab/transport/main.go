@@ -70,6 +70,9 @@ func (t trial) run(ctx context.Context, binary string, windows int) error {
 	if err := c.StartAll(); err != nil {
 		return err
 	}
+	if _, err := c.Ready(ctx); err != nil {
+		return err
+	}
 	if _, err := c.Reader().Await(ctx, c.Schedule.At(time.Now())+1, time.Minute); err != nil {
 		return err
 	}
