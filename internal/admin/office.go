@@ -25,6 +25,8 @@ const (
 	Patience = 4
 	// recent is for how many windows an alert or a blind spell keeps a line where it is.
 	recent = 40
+	// longestLookBack bounds how much of a drawn-out warm-up is read.
+	longestLookBack = 400
 )
 
 // Cluster is what an Office needs of the aggregator that it runs in.
@@ -49,11 +51,15 @@ func New(store *state.Store, cluster Cluster, logger *slog.Logger) *Office {
 	return &Office{store: store, cluster: cluster, logger: logger, turn: make(chan struct{}, 1)}
 }
 
-// situation reads which lines were in trouble lately.
+// situation reads which lines were in trouble lately, or during the staged epoch's warm-up.
 func (o *Office) situation(head *state.Head) (placement.Situation, error) {
 	lines := head.Current.Inventory.Len()
 	s := placement.Situation{Alerting: make([]bool, lines), Blind: make([]bool, lines), Excluded: excluded(head)}
-	for window := head.Last - recent + 1; window <= head.Last; window++ {
+	from := head.Last - recent + 1
+	if head.Next != nil {
+		from = max(head.Last-longestLookBack, min(from, head.Next.Change.Ready-head.Next.Change.WarmUp-1))
+	}
+	for window := from; window <= head.Last; window++ {
 		if head.Absent(window) != nil {
 			continue
 		}
