@@ -19,6 +19,9 @@ type ChangeRequest struct {
 	// Enrol and Remove edit the list of collectors instead.
 	Enrol  []Enrolment `json:"enrol,omitempty"`
 	Remove []string    `json:"remove,omitempty"`
+	// Trust declares that no collector, new or old, is a liar who left a seat
+	// and came back. Without it a committee takes at most one who might be.
+	Trust bool `json:"trust,omitempty"`
 	// Rotate draws every seat again under a new key, in Batch committees at a time.
 	Rotate bool `json:"rotate,omitempty"`
 	Batch  int  `json:"batch,omitempty"`
@@ -70,8 +73,10 @@ type ChangePlan struct {
 	Skipped Names `json:"skipped"`
 	Seats   int   `json:"seats_changed"`
 
-	Committees         int      `json:"committees"`
-	Spares             int      `json:"spares"`
+	Committees int `json:"committees"`
+	Spares     int `json:"spares"`
+	// Doubtful counts the spares that get no seat only because they are not trusted.
+	Doubtful           int      `json:"doubtful_spares"`
 	CaptureProbability float64  `json:"capture_probability"`
 	Risks              []string `json:"risks,omitempty"`
 }

@@ -92,6 +92,7 @@ func awaitChanges(ctx context.Context, cluster *client.Client) error {
 type applyCommand struct {
 	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node and port."`
 	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
+	Trust      bool        `help:"Declare that no collector is one that left a seat and came back under a new name."`
 	Change     changeFlags `embed:""`
 }
 
@@ -106,7 +107,7 @@ Examples:
 }
 
 func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if c.Lines == "" && c.Collectors == "" {
+	if c.Lines == "" && c.Collectors == "" && !c.Trust {
 		return errors.New("give --lines, --collectors or both")
 	}
 	lines, linesErr := readZipped(c.Lines)
@@ -114,7 +115,7 @@ func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := errors.Join(linesErr, err); err != nil {
 		return err
 	}
-	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors})
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, Trust: c.Trust})
 }
 
 // readZipped returns a file's content gzipped once, or nil if path is empty.

@@ -137,6 +137,6 @@ func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	if err := cluster.Revoke(ctx, client.Revocation{Role: string(holder.Role), Name: holder.Name, Reason: c.Reason}); err != nil {
 		return err
 	}
-	fmt.Printf("Revoked the token of %v.\n", holder)
+	fmt.Printf("Revoked the %s token named %s.\n", holder.Role, holder.Name)
 	return nil
 }

@@ -123,7 +123,7 @@ func (c retainCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return err
 		}
 		if expiring := status.LastWindow - status.FirstWindow + 1 - retention.Windows; retention.Windows > 0 && expiring > 0 && !c.Yes {
-			if err := confirm(ctx, fmt.Sprintf("This deletes the oldest %d windows for good. Go ahead?", expiring)); err != nil {
+			if err := confirm(ctx, fmt.Sprintf("This deletes for good every window before %d. Go ahead?", status.FirstWindow+expiring)); err != nil {
 				return err
 			}
 		}

@@ -114,7 +114,7 @@ func describe(r client.ChangeRequest) string {
 		name  string
 		asked bool
 	}{
-		{"lines", r.Lines != nil}, {"collectors", r.Collectors != nil || len(r.Enrol)+len(r.Remove) > 0},
+		{"lines", r.Lines != nil}, {"collectors", r.Collectors != nil || len(r.Enrol)+len(r.Remove) > 0 || r.Trust},
 		{"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
 	} {
 		if part.asked {
@@ -137,6 +137,9 @@ func edit(draft *placement.Draft, current *placement.Epoch, request client.Chang
 	}
 	if skipped, err = editCollectors(draft, request); err != nil {
 		return nil, err
+	}
+	if request.Trust {
+		draft.Trust()
 	}
 	if request.Rotate {
 		err = draft.Rotate(placement.NewKey(), request.Batch)

@@ -36,7 +36,14 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 	for _, c := range end.Collectors[min(len(before.Collectors), len(end.Collectors)):] {
 		plan.Enrolled = append(plan.Enrolled, c.Name)
 	}
-	plan.Risks = risks(before, end)
+	for id, c := range end.Collectors {
+		if _, _, seated := end.Seat(uint32(id)); c.Doubtful && !seated {
+			plan.Doubtful++
+		}
+	}
+	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
+		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
+	}
 	return plan, nil
 }
 
@@ -64,4 +71,14 @@ func risks(before, end *placement.Epoch) (risks []string) {
 
 func staying(e *placement.Epoch) placement.Fleet {
 	return placement.FleetOf(slices.DeleteFunc(slices.Clone(e.Collectors), func(c placement.Collector) bool { return c.Leaving }), e.Rule.Lines)
+}
+
+// closed counts the committees that were closed for want of collectors.
+func closed(e *placement.Epoch) (count int) {
+	for _, committee := range e.Committees {
+		if committee.Closed && !committee.Evacuated {
+			count++
+		}
+	}
+	return count
 }

@@ -910,6 +910,7 @@ components:
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}, host: {type: string}, replaces: {type: string}}}
         remove: {type: array, items: {type: string}}
+        trust: {type: boolean, description: "No collector is one that left a seat and came back."}
         rotate: {type: boolean}
         batch: {type: integer, description: "How many committees each step of a rotation touches."}
         evacuate: {type: array, items: {type: integer}}
@@ -935,6 +936,7 @@ components:
         seats_changed: {type: integer, format: int64}
         committees: {type: integer, format: int64}
         spares: {type: integer, format: int64}
+        doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
         risks: {type: array, items: {type: string}}
     ChangeProgress:

@@ -34,6 +34,9 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	some(w, "skipped as retired", p.Skipped)
 	fmt.Fprintf(w, "%-20s %d\n", "seats changed", p.Seats)
 	fmt.Fprintf(w, "%-20s %s, %s, %.2g%% chance of capture\n", "result", count(p.Committees, "committee"), count(p.Spares, "spare"), 100*p.CaptureProbability)
+	if p.Doubtful > 0 {
+		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "doubtful spares", p.Doubtful)
+	}
 	for _, risk := range p.Risks {
 		fmt.Fprintf(w, "%-20s %s\n", "risk", risk)
 	}

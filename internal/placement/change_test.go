@@ -160,6 +160,10 @@ func TestAFaultKeepsItsWitnessesUntilItEnds(t *testing.T) {
 		if got := witnesses(e, stalled, faulty); got < 21-SeatsPerStep(21) || !stalled.Change.Unfinished {
 			t.Errorf("%s: %d witnesses, unfinished %v", name, got, stalled.Change.Unfinished)
 		}
+		dark := last(must(settle(stalled, Situation{Blind: alerting(e, faulty).Alerting}, func(*Draft) error { return nil })))
+		if got := witnesses(e, dark, faulty); got < 21-SeatsPerStep(21) {
+			t.Errorf("%s: %d witnesses once the line is blind", name, got)
+		}
 		healed := last(must(settle(stalled, Situation{}, func(*Draft) error { return nil })))
 		forced := last(must(settle(stalled, alerting(e, faulty), func(d *Draft) error { d.Force(); return nil })))
 		for _, end := range []*Epoch{healed, forced} {
@@ -259,6 +263,16 @@ func TestChurnAddsAtMostOneLiarToACommittee(t *testing.T) {
 	}
 	if e.Departed < 20 || e.Capture() <= risk {
 		t.Errorf("%d departed, and the chance of capture went from %v to %v", e.Departed, risk, e.Capture())
+	}
+}
+
+func TestNewcomersAfterADepartureFormNoCommitteeUnlessTrusted(t *testing.T) {
+	e := must(Synthetic(100, 15, 7, Key{}))
+	e = last(must(settle(e, Situation{}, remove(func(c Collector) bool { return c == e.Collectors[e.Committees[0].Members[0]] }))))
+	e = last(must(settle(e, Situation{}, enrol("new-", 7))))
+	trusted := last(must(settle(e, Situation{}, func(d *Draft) error { d.Trust(); return nil })))
+	if len(e.Committees) != 2 || len(trusted.Committees) != 3 {
+		t.Errorf("%d committees, and %d with trust", len(e.Committees), len(trusted.Committees))
 	}
 }
 

@@ -12,7 +12,7 @@ type Difference struct {
 	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
 	LinesRewired             []uint32 // to another place in the topology
 	Enrolled, Retired        []uint32
-	Rehosted                 int // collectors whose host changes
+	Amended                  int // collectors whose host or standing changes
 	Seats                    int // that get a new member, in committees that have lines
 }
 
@@ -43,8 +43,8 @@ func Compare(before, after *Epoch) (d Difference) {
 			d.Enrolled = append(d.Enrolled, uint32(id))
 		} else if collector.Retired && !before.Collectors[id].Retired {
 			d.Retired = append(d.Retired, uint32(id))
-		} else if collector.Host != before.Collectors[id].Host {
-			d.Rehosted++
+		} else if collector != before.Collectors[id] {
+			d.Amended++
 		}
 	}
 	for c, committee := range before.Committees {
@@ -60,7 +60,7 @@ func (d Difference) NeedsWarmUp() bool { return len(d.LinesAdded)+len(d.LinesMov
 
 // Empty reports whether nothing changes.
 func (d Difference) Empty() bool {
-	return !d.NeedsWarmUp() && len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Rehosted == 0
+	return !d.NeedsWarmUp() && len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
 }
 
 // Holding returns the troubled lines of the current epoch that keep the work

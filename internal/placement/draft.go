@@ -97,6 +97,13 @@ func (d *Draft) Evacuate(c int) error {
 	return nil
 }
 
+// Trust declares that no enrolled collector is a liar who left and came back.
+func (d *Draft) Trust() {
+	for id := range d.next.Collectors {
+		d.next.Collectors[id].Doubtful = false
+	}
+}
+
 // Force lets the unfinished work go on although lines alert or are blind.
 // Collectors that meet such a line may learn its fault as normal.
 func (d *Draft) Force() { d.next.Change.Forced = true }

@@ -101,11 +101,12 @@ func (s *step) advance() {
 	s.moveLines()
 }
 
-// unwitnessed carries the masks forward for the lines that still alert.
+// unwitnessed carries the masks forward for the lines that still alert, or have
+// gone blind since: no data is not recovery.
 func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {
 	masks := map[uint32]uint64{}
 	for line, seats := range e.Unwitnessed {
-		if situation.alerting(line) && e.Inventory.Active(line) {
+		if situation.troubled(line) && e.Inventory.Active(line) {
 			masks[line] = seats
 		}
 	}

@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+func newHead(t *testing.T, collectors int) (*state.Head, placement.Situation) {
+	t.Helper()
+	epoch, err := placement.Synthetic(280, collectors, 7, placement.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	head := &state.Head{Current: &state.Term{Epoch: epoch}}
+	head.Schedule.Window = 10 * time.Second
+	return head, placement.Situation{Alerting: make([]bool, 280), Blind: make([]bool, 280)}
+}
+
+func stageFor(t *testing.T, head *state.Head, request client.ChangeRequest) client.ChangePlan {
+	t.Helper()
+	next, plan, err := propose(head, request, placement.Situation{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	head.Next = &state.Term{Epoch: next}
+	return plan
+}
+
+// answers has every collector rehearse, with no verdict for the lines that cold picks.
+func answers(head *state.Head, cold func(collector, line uint32) bool) (all []Readiness) {
+	for _, committee := range head.Next.Committees {
+		for _, id := range committee.Members {
+			var report evidence.Report
+			for position, line := range committee.Lines {
+				if cold(id, line) {
+					report.NoData = append(report.NoData, uint32(position))
+				}
+			}
+			all = append(all, Readiness{Collector: id, Rehearses: true, Window: 1, Findings: wire.AppendFindings(nil, &report)})
+		}
+	}
+	return all
+}
+
+func TestASuccessorIsAwaitedUntilItIsWarm(t *testing.T) {
+	head, situation := newHead(t, 14)
+	stageFor(t, head, client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}})
+	const heir = 14
+	old := func(rest ...Readiness) []Readiness {
+		warm := slices.DeleteFunc(answers(head, func(_, _ uint32) bool { return false }), func(r Readiness) bool { return r.Collector == heir })
+		return append(warm, rest...)
+	}
+	leaver := Readiness{Collector: 0}
+	for name, c := range map[string]struct {
+		heard []Readiness
+		wait  bool
+	}{
+		"not running":                {old(leaver), true},
+		"without samples":            {append(answers(head, func(id, _ uint32) bool { return id == heir }), leaver), true},
+		"rehearsing an older epoch":  {old(leaver, Readiness{Collector: heir, Rehearses: true}), true},
+		"sending garbage":            {old(leaver, Readiness{Collector: heir, Rehearses: true, Findings: []byte{255}}), true},
+		"warm":                       {append(answers(head, func(_, _ uint32) bool { return false }), leaver), false},
+		"reporting in JSON":          {old(leaver, Readiness{Collector: heir}), false},
+		"absent, as the leaver also": {old(), false},
+	} {
+		head.Last = 1 << 30 // No amount of time ends the wait.
+		if got := reviewStaged(head, situation, c.heard).mustWait(head); got != c.wait {
+			t.Errorf("%s: waits %v", name, got)
+		}
+	}
+}
+
+func TestAMinorityCannotKeepLinesFromMoving(t *testing.T) {
+	head, situation := newHead(t, 14)
+	var request client.ChangeRequest
+	for _, name := range strings.Split("a b c d e f g", " ") {
+		request.Enrol = append(request.Enrol, client.Enrolment{Name: name})
+	}
+	moved := stageFor(t, head, request).LinesMoved.Count
+	for claiming, want := range map[uint32]int{2: 0, 3: moved} {
+		r := reviewStaged(head, situation, answers(head, func(id, _ uint32) bool { return id >= 14 && id < 14+claiming }))
+		if head.Last = 0; len(r.cold) != want || r.mustWait(head) != (want > 0) {
+			t.Errorf("%d of 7 are cold: %d of %d lines are, and it waits %v", claiming, len(r.cold), moved, r.mustWait(head))
+		}
+		if head.Last = Patience * DefaultWarmUp; r.mustWait(head) {
+			t.Errorf("%d of 7 are cold: it waits for ever", claiming)
+		}
+	}
+}
+
+func TestRisksAreNamed(t *testing.T) {
+	for want, request := range map[string]client.ChangeRequest{
+		"it retires 279 of 280 lines": {Lines: []byte("line\nline-0\n")},
+		"it leaves 7 of 28":           {Collectors: []byte("collector\ncollector-0\ncollector-1\ncollector-2\ncollector-3\ncollector-4\ncollector-5\ncollector-6\n")},
+		"raises the chance":           {Enrol: []client.Enrolment{{Name: "a"}, {Name: "b"}, {Name: "c"}}},
+	} {
+		head, _ := newHead(t, 28)
+		if risks := strings.Join(stageFor(t, head, request).Risks, "; "); !strings.Contains(risks, want) {
+			t.Errorf("got %q, want %q", risks, want)
+		}
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	head, situation := newHead(t, 14)
+	for want, request := range map[string]client.ChangeRequest{
+		"no change":        {},
+		"cannot be combin": {Cancel: true, Rotate: true},
+		"lines: row 3":     {Lines: []byte("line\na\na\n")},
+		"already enrolled": {Enrol: []client.Enrolment{{Name: "collector-1"}}},
+		"name a folder":    {Enrol: []client.Enrolment{{Name: "../x"}}},
+		"is not enrolled":  {Remove: []string{"nobody"}},
+		"no committee 9":   {Evacuate: []int{9}},
+		"would be left":    {Evacuate: []int{0, 1}},
+	} {
+		if _, _, err := propose(head, request, situation); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
