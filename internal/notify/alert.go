@@ -60,7 +60,7 @@ type situation struct {
 func (s *situation) alerts(i *incident.Incident) []alert {
 	a := alert{
 		Labels: s.labels(i), Annotations: annotations(i), StartsAt: i.Opened, EndsAt: i.Ended,
-		GeneratorURL: fmt.Sprintf("%s/#/incidents/%d", s.console, i.ID),
+		GeneratorURL: fmt.Sprintf("%s/#/incident?id=%d", s.console, i.ID),
 	}
 	if i.State.Live() {
 		a.EndsAt = s.now.Add(lifetime)
