@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,10 +26,12 @@ func newFailStopFS(fs vfs.FS) *failStopFS {
 	return f
 }
 
-// must returns only if err is nil.
+// must returns only if err is nil, and no earlier write has failed.
 func (f *failStopFS) must(err error) error {
 	if err != nil {
 		f.fail(fmt.Errorf("cannot write to the data folder: %w", err))
+	}
+	if f.failed.Err() != nil {
 		select {}
 	}
 	return nil
@@ -51,6 +54,11 @@ func (f *failStopFS) wrap(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names its manifest by a marker file, and syncs the folder only after
+	// making both. A power cut must not keep the marker and lose the manifest.
+	if strings.HasPrefix(f.PathBase(name), "marker.") {
+		_ = f.must(syncDir(f.FS, f.PathDir(name)))
+	}
 	return f.wrap(f.FS.Create(name, category))
 }
 

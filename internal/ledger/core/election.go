@@ -18,15 +18,16 @@ const (
 	staggerTicks = 5
 	// retryTicks separate pre-votes, which cost nothing and disturb nobody.
 	retryTicks = 15
-	// ballotTicks are allowed for a vote, doubled after each one that fails,
-	// since a slow disk may need longer.
+	// ballotTicks are allowed for a vote, besides the time of a few writes. They
+	// double after each one that fails, since others' disks may be slower.
 	ballotTicks  = 30
 	maxDoublings = 4
 	// slowDiskTicks is how far a leader's disk may trail a majority of the
-	// others. A large command is allowed more for each of its first pieces.
-	slowDiskTicks  = 25
-	slowPieceTicks = 5
-	maxSlowPieces  = 15
+	// others, with one more tick for each slowDiskBytes that it has to write.
+	slowDiskTicks = 30
+	slowDiskBytes = 200 << 10
+	// maxWriteTicks caps what one stalled write adds to the timers.
+	maxWriteTicks = 100
 )
 
 // election holds a follower's timers. Raft's own are left unticked: they draw
@@ -41,9 +42,9 @@ type election struct {
 	// ballots counts the votes held since there was a leader.
 	ballots int
 
-	// A leader's disk has lacked the committed entry owed since the tick owedAt.
+	// A leader's disk must store the committed entry owed by the tick owedBy.
 	owed   uint64
-	owedAt int
+	owedBy int
 }
 
 func (n *Node) tickElection() {
@@ -73,7 +74,7 @@ func (n *Node) campaignIn(ticks int) {
 }
 
 func (n *Node) awaitBallot() {
-	ticks := ballotTicks << min(n.election.ballots, maxDoublings)
+	ticks := ballotTicks<<min(n.election.ballots, maxDoublings) + 3*n.writeTicks
 	n.election.ballots++
 	n.campaignIn(ticks + n.cfg.Rand.IntN(ticks/2))
 }
@@ -111,7 +112,7 @@ func (n *Node) fence(term uint64) {
 	led := n.leads()
 	n.raiseTerm(term)
 	n.election.ballots = 0
-	n.campaignIn(retryTicks)
+	n.campaignIn(retryTicks + 2*n.writeTicks)
 	if led {
 		n.campaign()
 	}
@@ -134,13 +135,15 @@ func (n *Node) Unreachable(peer uint64) { n.raft.ReportUnreachable(peer) }
 // watchDisk hands over when a majority commits without the leader's own disk,
 // for a leader applies nothing that it has not stored.
 func (n *Node) watchDisk() {
-	e, stored := &n.election, n.log.last().Index
-	if stored >= e.owed {
-		e.owed, e.owedAt = n.raft.BasicStatus().GetCommit(), n.now
-	} else if n.now-e.owedAt >= slowDiskTicks+slowPieceTicks*int(min(e.owed-stored, maxSlowPieces)) {
-		e.owedAt = n.now
+	e := &n.election
+	late := n.log.last().Index < e.owed
+	if late && n.now < e.owedBy {
+		return
+	}
+	if late {
 		n.HandOver()
 	}
+	e.owed, e.owedBy = n.raft.BasicStatus().GetCommit(), n.now+slowDiskTicks+n.unwritten/slowDiskBytes
 }
 
 // HandOver asks the voter that is furthest ahead to take the lead. It reports

@@ -50,6 +50,9 @@ type Node struct {
 	barriers barriers
 	pieces   assembler
 
+	// unwritten counts the bytes of entries that wait for the disk, and
+	// writeTicks is how long the latest sync took.
+	unwritten, writeTicks int
 	// reached is the last entry that Raft knows to be applied.
 	reached Point
 	// installed is the index of the last fetched state that Raft took.

@@ -10,7 +10,11 @@ import (
 // queueWrite turns Raft's request to store something into a Write. The
 // responses that it carries, votes and acknowledgements, wait for Written.
 func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
-	w := Write{Entries: m.GetEntries(), Sync: mustSync, responses: m.GetResponses()}
+	w := Write{Entries: m.GetEntries(), Sync: mustSync, responses: m.GetResponses(), queuedAt: n.now}
+	for _, e := range w.Entries {
+		w.bytes += len(e.GetData())
+	}
+	n.unwritten += w.bytes
 	if m.GetTerm() != 0 {
 		w.Hard = &pb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 	}
@@ -25,6 +29,9 @@ func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
 // Written reports that a Write is stored.
 func (n *Node) Written(w Write) {
 	n.log.record(w)
+	if n.unwritten -= w.bytes; w.Sync && w.Install == nil && w.bytes < slowDiskBytes {
+		n.writeTicks = min(n.now-w.queuedAt, maxWriteTicks)
+	}
 	if w.Install != nil {
 		n.reached, n.fetching = w.Install.Applied, false
 	}

@@ -74,8 +74,9 @@ type Write struct {
 	// Sync says that the write must survive a power cut before it is reported.
 	Sync bool
 
-	responses []*pb.Message
-	polls     []Message
+	responses       []*pb.Message
+	polls           []Message
+	bytes, queuedAt int
 }
 
 // Step is one committed entry. Steps are applied in order, and each is then

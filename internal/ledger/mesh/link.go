@@ -20,7 +20,7 @@ const (
 	// A dial is short, so that a healed network is soon used. Every few
 	// attempts one is long, for a peer that is swamped with handshakes.
 	minDialTimeout = time.Second
-	maxDialTimeout = 8 * time.Second
+	maxDialTimeout = 4 * time.Second
 	longDialEvery  = 3
 )
 
