@@ -36,6 +36,7 @@ type Detector struct {
 	lines   []string
 	metrics []*metric
 	ids     map[string]MetricID
+	unnamed int // metrics that the config does not name exactly
 	buffer  buffer
 	scratch scratch
 	p       []float64
@@ -84,8 +85,11 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 		return id, true
 	}
 	config, named := d.config.of(name)
-	if config.Ignore || !named && len(d.metrics) >= MaxMetrics+len(d.config.Metrics) {
+	if config.Ignore || !named && d.unnamed == MaxMetrics {
 		return 0, false
+	}
+	if !named {
+		d.unnamed++
 	}
 	id := MetricID(len(d.metrics))
 	name = strings.Clone(name)

@@ -18,6 +18,8 @@ const (
 	// A class's pool has a say from usable scores on, and the only say from ample.
 	usable = 256
 	ample  = 4096
+	// seasoned is the number of windows at which a pool's p-values are still doubled.
+	seasoned = 300_000
 	// halfLife is how many windows it takes a pool to half forget.
 	halfLife = 8192
 )
@@ -136,7 +138,8 @@ func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 			chance = min(chance, min(first, single.chance(least))*lasting/0.1)
 		}
 	}
-	return min(chance, 1)
+	// The less a pool has seen, the likelier it is to have missed a rare kind of noise.
+	return min(chance*min(1+seasoned/(p.Levels.fitted+1), 8), 1)
 }
 
 // lengthScore puts an episode's length on the scale of scores, where a
@@ -159,6 +162,9 @@ func (m *metric) poolsFor(side side, s *series, t *track) poolSet {
 		key |= keyMostlyZero
 	}
 	set := poolSet{all: m.pool(key), rough: t.Record > roughScore}
+	if s.mostlyZero() {
+		set.rough = !s.Events.known()
+	}
 	switch {
 	case set.rough && s.Age >= 2*WarmUp:
 		set.class = m.pool(key | keyRough)

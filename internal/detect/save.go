@@ -11,22 +11,31 @@ import (
 	"time"
 )
 
-// Saved baselines are the magic, a version byte, a gob of saved, and a CRC-32 of all that.
+// Saved baselines are the magic, a version byte, a gob stream of a heading and
+// then each metric, and a CRC-32 of all that.
 const (
 	saveMagic   = "QVBASE"
 	saveVersion = 1
 )
 
-type saved struct {
+type heading struct {
 	Window  time.Duration
 	Lines   []string
-	Metrics []*metric
+	Metrics int
 }
 
 // MarshalBinary saves the lines, their baselines and the pools, but no waiting samples.
 func (d *Detector) MarshalBinary() ([]byte, error) {
-	out := bytes.NewBuffer(append([]byte(saveMagic), saveVersion))
-	if err := gob.NewEncoder(out).Encode(saved{time.Duration(d.buffer.length), d.lines, d.metrics}); err != nil {
+	const bytesPerSeries = 256 // A guess, which saves growing the buffer.
+	out := bytes.NewBuffer(make([]byte, 0, len(d.metrics)*len(d.lines)*bytesPerSeries))
+	out.WriteString(saveMagic)
+	out.WriteByte(saveVersion)
+	encoder := gob.NewEncoder(out)
+	err := encoder.Encode(heading{time.Duration(d.buffer.length), d.lines, len(d.metrics)})
+	for _, m := range d.metrics {
+		err = errors.Join(err, encoder.Encode(m))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("save baselines: %w", err)
 	}
 	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes())), nil
@@ -36,7 +45,7 @@ func (d *Detector) MarshalBinary() ([]byte, error) {
 // any waiting samples; call SetLines afterwards. Metric ids stay as they are. A
 // metric whose config has changed starts afresh. On an error nothing changes.
 func (d *Detector) UnmarshalBinary(data []byte) error {
-	s, err := decode(data)
+	s, metrics, err := decode(data)
 	if err != nil {
 		return fmt.Errorf("load baselines: %w", err)
 	}
@@ -47,39 +56,43 @@ func (d *Detector) UnmarshalBinary(data []byte) error {
 	for id, m := range d.metrics {
 		d.metrics[id] = &metric{Name: m.Name, Config: m.Config}
 	}
-	for _, m := range s.Metrics {
+	for _, m := range metrics {
 		if id, ok := d.Metric(m.Name); ok && d.metrics[id].Config == m.Config {
+			for _, p := range m.Pools {
+				p.refresh()
+			}
 			d.metrics[id] = m
 		}
 	}
 	return nil
 }
 
-func decode(data []byte) (saved, error) {
-	const header = len(saveMagic) + 1
+func decode(data []byte) (h heading, metrics []*metric, err error) {
+	const start = len(saveMagic) + 1
 	end := len(data) - crc32.Size
 	switch {
-	case end < header || !bytes.HasPrefix(data, []byte(saveMagic)):
-		return saved{}, errors.New("this is not a baselines file")
-	case data[header-1] != saveVersion:
-		return saved{}, fmt.Errorf("version %d is unknown: this program reads version %d", data[header-1], saveVersion)
+	case end < start || !bytes.HasPrefix(data, []byte(saveMagic)):
+		return h, nil, errors.New("this is not a baselines file")
+	case data[start-1] != saveVersion:
+		return h, nil, fmt.Errorf("version %d is unknown: this program reads version %d", data[start-1], saveVersion)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
-		return saved{}, errors.New("the file is damaged")
+		return h, nil, errors.New("the file is damaged")
 	}
-	var s saved
-	if err := gob.NewDecoder(bytes.NewReader(data[header:end])).Decode(&s); err != nil {
-		return saved{}, err
+	decoder := gob.NewDecoder(bytes.NewReader(data[start:end]))
+	for err = decoder.Decode(&h); err == nil && len(metrics) < h.Metrics; {
+		m := &metric{}
+		if err = decoder.Decode(m); len(m.Series) > len(h.Lines) {
+			err = errors.New("there are more baselines than lines")
+		}
+		metrics = append(metrics, m)
 	}
-	if slices.ContainsFunc(s.Metrics, func(m *metric) bool { return len(m.Series) > len(s.Lines) }) {
-		return saved{}, errors.New("there are more baselines than lines")
-	}
-	return s, nil
+	return h, metrics, err
 }
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
 func (d *Detector) Clone() *Detector {
 	clone := New(d.config, time.Duration(d.buffer.length))
-	clone.lines, clone.buffer.closed = slices.Clip(d.lines), d.buffer.closed
+	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := &metric{Name: m.Name, Config: m.Config, Series: slices.Clone(m.Series), Rises: m.Rises, Falls: m.Falls}
 		twin.Pools = make(map[poolKey]*pool, len(m.Pools))

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -27,9 +26,11 @@ type series struct {
 	Samples    float32 // usual number of values in a window that has any
 	Zeros      float32 // share of healthy values that are exactly 0
 	Quantum    float32 // smallest healthy step between values; 0 if there was none
+	Events     eventSize
 	Slack      float32 // doubt about the baseline after a silence, in scales
 	P          float32 // the last verdict; 0 is none
 	Age        uint16  // windows learned from, up to memory
+	Steps      uint8   // healthy windows that had a step, up to trustedSteps
 	Rises      uint8
 	Falls      uint8
 	Counter    bool
@@ -74,17 +75,20 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		p = min(p, f.p)
 	}
 	if s.Age >= WarmUp {
-		s.P = float32(p * float64(last-first+1))
+		s.P = float32(max(p*float64(last-first+1), leastChance))
 		if !s.Held {
 			s.HeldSince = at.start
 		}
 		s.Held = p <= holdAt || s.Held && p <= releaseAbove
 	}
+	wasCalm := s.calm()
 	for side := first; side <= last; side++ {
 		s.Tracks[side].learn(&findings[side], s)
 	}
 	if !s.Held {
-		s.learn(&r)
+		s.learn(&r, wasCalm && s.calm())
+	} else {
+		s.Events.learn(&r, false)
 	}
 }
 
@@ -117,29 +121,6 @@ func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 	return r
 }
 
-// sortValues sorts a window's values. On the usual few, an insertion sort with
-// no branch on the data beats the library's, which mispredicts half of them.
-func sortValues(v []float64) {
-	if len(v) > 16 {
-		slices.Sort(v)
-		return
-	}
-	var keys [16]int64
-	for i, x := range v {
-		key := ordered(int64(math.Float64bits(x)))
-		for j, other := range keys[:i] {
-			keys[j], key = min(other, key), max(other, key)
-		}
-		keys[i] = key
-	}
-	for i := range v {
-		v[i] = math.Float64frombits(uint64(ordered(keys[i])))
-	}
-}
-
-// ordered maps a float's bits to an integer that sorts like the float, and back.
-func ordered(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
-
 // noteTiming learns the polling interval, and loosens the baseline after a
 // silence, in which the line may have drifted.
 //
@@ -167,14 +148,19 @@ func (s *series) noteTiming(samples []sample, at moment) {
 }
 
 // learn updates what is known about the healthy values, apart from their level.
-func (s *series) learn(r *reading) {
+// Calm says that the window holds no edge of an episode.
+func (s *series) learn(r *reading, calm bool) {
 	s.Age = min(s.Age+1, memory)
 	n, gain := float32(len(r.values)), 1/float32(s.Age)
 	s.Samples += (n - s.Samples) * gain
 	s.Zeros += (float32(r.zeros)/n - s.Zeros) * gain
-	if step := float32(r.step); step <= math.MaxFloat32 && (s.Quantum == 0 || step < s.Quantum) {
-		s.Quantum = step
+	if step := float32(r.step); step <= math.MaxFloat32 && calm {
+		s.Steps = min(s.Steps+1, trustedSteps)
+		if s.Quantum == 0 || step < s.Quantum {
+			s.Quantum = step
+		}
 	}
+	s.Events.learn(r, calm && s.mostlyZero())
 	s.Slack /= 1 + s.Slack
 	if s.Slack < 0.1 {
 		s.Slack = 0
@@ -185,6 +171,8 @@ func (s *series) learn(r *reading) {
 func (s *series) forget() {
 	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
 }
+
+func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }
 
 // youth divides a young series' scores, since its scale may be too small by chance.
 func (s *series) youth() float32 { return 1 + 24*(1/float32(s.Age)-1.0/memory) }
@@ -197,29 +185,3 @@ func (s *series) mostlyZero() bool { return s.Zeros > 0.75 }
 
 // sparse marks series with too few values in a window to outvote a spike.
 func (s *series) sparse() bool { return s.Samples < 2.5 }
-
-// leastScale keeps the first flicker of a constant or quantised series from
-// counting as infinitely many scales.
-func (s *series) leastScale(level float64, r *reading) float64 {
-	quantum := float64(s.Quantum)
-	switch {
-	case s.Counter:
-		quantum = 1e9 / float64(max(s.Interval, 1))
-	case quantum == 0 || s.mostlyZero():
-		// A first step is no measure of the quantum, since it may be the fault.
-		guess := 0.05 * math.Abs(level)
-		if worst := r.sorted[len(r.sorted)-1]; worst == math.Trunc(worst) {
-			guess = max(guess, 1)
-		} else if s.mostlyZero() {
-			guess = max(guess, 0.05)
-		}
-		if quantum == 0 {
-			quantum = guess
-		}
-		quantum = min(quantum, guess, r.step)
-	}
-	if s.mostlyZero() {
-		quantum /= float64(min(s.Samples, 10))
-	}
-	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
-}

@@ -82,10 +82,10 @@ func (t *tail) refresh(windows float64, guarded bool) bool {
 func ratios(part, whole *histogram, least float64) *table {
 	some, all := part.atLeast(), whole.atLeast()
 	var shares table
-	share := 0.5
+	share, first := 1.0, binOf(1)
 	for bin := range bins {
-		if all[bin] >= least && some[max(bin-1, 0)] > 0 {
-			share = min(1, (some[bin]+math.Sqrt(some[bin])+0.5)/all[bin])
+		if bin == first || bin > first && all[bin] >= least && some[bin-1] > 0 {
+			share = min(1, (some[bin]+math.Sqrt(some[bin])+0.5)/max(all[bin], 1))
 		}
 		shares[bin] = float32(share)
 	}

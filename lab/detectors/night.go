@@ -19,11 +19,12 @@ const (
 )
 
 type nightCommand struct {
-	Lines   int     `default:"2000000"`
-	Windows int     `default:"200"`
-	Faults  int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
-	Liars   float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
-	Seed    uint64  `default:"1"`
+	Lines     int     `default:"2000000"`
+	Windows   int     `default:"200"`
+	Faults    int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
+	Liars     float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
+	OneMetric bool    `help:"One metric a line, as in the demo."`
+	Seed      uint64  `default:"1"`
 }
 
 // A night is one run's truth and results.
@@ -33,9 +34,9 @@ type night struct {
 	source telemetry.Source
 	faults []map[uint32]telemetry.Fault // by spell
 
-	mu         sync.Mutex
-	candidates [][]evidence.Candidate // by window
-	healthy    tally
+	mu               sync.Mutex
+	candidates       [][]evidence.Candidate // by window
+	healthy, obvious tally
 }
 
 // Run tests each line once, since its honest collectors all see the same samples,
@@ -45,7 +46,7 @@ func (c *nightCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength}}
+	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength, OneMetric: c.OneMetric}}
 	if n.rule, err = evidence.NewRule(params); err != nil {
 		return err
 	}
@@ -92,14 +93,16 @@ func (n *night) runCommittee(committee int) {
 			reports[seat] = &lying
 		}
 	}
-	var healthy tally
+	var healthy, obvious tally
 	for window := range n.Windows {
 		faults := n.faults[window/spell]
 		n.source.Feed(d, lines, firstWindow+int64(window), func(line uint32) telemetry.Fault { return faults[line] })
 		honest, lying = evidence.Report{}, evidence.Report{Lines: lying.Lines[:0], P: lying.P[:0]}
 		for position, p := range d.Close(firstWindow + int64(window)) {
 			n.report(&honest, position, p)
-			if _, faulty := faults[lines[position]]; !faulty {
+			if fault, faulty := faults[lines[position]]; faulty && fault.Kind != telemetry.Fade {
+				obvious.add(p, 1)
+			} else if !faulty {
 				healthy.add(p, 1)
 				n.report(&lying, position, 0)
 			}
@@ -114,6 +117,7 @@ func (n *night) runCommittee(committee int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.healthy.merge(healthy)
+	n.obvious.merge(obvious)
 }
 
 func (n *night) report(to *evidence.Report, position int, p float64) {
@@ -149,4 +153,7 @@ func (n *night) print() {
 		noisy, falseAlerts, 100*fdp/float64(n.Windows), obviousFound, obvious, fades, n.Faults/2*n.Windows)
 	thresholdHeader("healthy line-windows")
 	fmt.Printf("| %.2g | %s |\n", n.healthy.verdicts, n.healthy.ratios())
+	if n.Faults > 0 {
+		fmt.Printf("\n%.0f of the %.0f windows of obvious faults reached 1e-12.\n", n.obvious.under[len(thresholds)-1], n.obvious.verdicts)
+	}
 }

@@ -2,7 +2,8 @@ package telemetry
 
 import (
 	"math"
-	"math/rand/v2"
+
+	"gonum.org/v1/gonum/mathext"
 )
 
 // dice is a SplitMix64 stream. It costs nothing to seed, so each line, window and purpose has its own.
@@ -21,9 +22,6 @@ func (d *dice) next() uint64 {
 	return z ^ z>>31
 }
 
-// Uint64 makes dice a rand.Source.
-func (d *dice) Uint64() uint64 { return d.next() }
-
 // uniform is never 0 or 1.
 func (d *dice) uniform() float64 { return (float64(int64(d.next()>>12)) + 0.5) / (1 << 52) }
 
@@ -40,8 +38,24 @@ func (d *dice) spread(low, high float64) float64 {
 // pareto is at least 1, with a tail of the given index.
 func (d *dice) pareto(index float64) float64 { return math.Exp(d.exponential() / index) }
 
-// gaussians returns a generator of exact normal draws that continues the stream.
-func (d *dice) gaussians() *rand.Rand { return rand.New(d) }
+// normal draws by the inverse of the distribution: from a table, and exactly in the tails.
+func (d *dice) normal() float64 {
+	u := d.uniform()
+	cell := int(u * normalCells)
+	if cell < 16 || cell >= normalCells-16 {
+		return mathext.NormalQuantile(u)
+	}
+	return quantiles[cell] + (quantiles[cell+1]-quantiles[cell])*(u*normalCells-float64(cell))
+}
+
+const normalCells = 2048
+
+var quantiles = func() (table [normalCells]float64) {
+	for cell := range table {
+		table[cell] = mathext.NormalQuantile(float64(cell) / normalCells)
+	}
+	return table
+}()
 
 // A scene is one metric of one line in one window.
 type scene struct {
@@ -62,7 +76,7 @@ func (s scene) day(phase float64) float64 {
 }
 
 // wander adds a Gaussian process that takes a new direction every period seconds.
-func (s scene) wander(values *[windowSeconds]float64, purpose uint64, period int64, size float64) {
+func (s scene) wander(values *seconds, purpose uint64, period int64, size float64) {
 	second := s.window*windowSeconds + int64(s.key>>40)
 	knot, into := second/period, second%period
 	from, to := s.knot(purpose, knot), s.knot(purpose, knot+1)
@@ -78,22 +92,24 @@ func (s scene) wander(values *[windowSeconds]float64, purpose uint64, period int
 
 func (s scene) knot(purpose uint64, step int64) float64 {
 	d := s.at(purpose, step)
-	return d.gaussians().NormFloat64()
+	return d.normal()
 }
 
-// bursts calls hit for each second of the window that lies in a burst. A burst
-// starts in a window with the given chance and lasts a geometric time, of at most 20 s.
-func (s scene) bursts(purpose uint64, chance, meanSeconds float64, hit func(second int, strength float64, d *dice)) {
+// bursts calls hit for each second of the window that lies in a burst, with the burst's
+// strength and a draw of the second's own, both between 0 and 1. A burst starts
+// in a window with the given chance and lasts a geometric time, of at most 20 s.
+func (s scene) bursts(purpose uint64, chance, meanSeconds float64, hit func(second int, strength, luck float64)) {
 	for back := range 3 {
-		d := s.at(purpose, s.window-int64(back))
-		if d.chance(chance) {
-			burst := d
-			start := burst.below(windowSeconds) - back*windowSeconds
-			end := start + min(20, 1+int(burst.exponential()*(meanSeconds-0.5)))
-			strength := burst.uniform()
-			burst = s.at(purpose+uint64(back)<<8+1<<16, s.window)
-			for second := max(start, 0); second < min(end, windowSeconds); second++ {
-				hit(second, strength, &burst)
+		burst := s.at(purpose, s.window-int64(back))
+		if !burst.chance(chance) {
+			continue
+		}
+		start := burst.below(windowSeconds) - back*windowSeconds
+		end := start + min(20, 1+int(burst.exponential()*(meanSeconds-0.5)))
+		strength := burst.uniform()
+		for second := start; second < min(end, windowSeconds); second++ {
+			if luck := burst.uniform(); second >= 0 {
+				hit(second, strength, luck)
 			}
 		}
 	}

@@ -97,20 +97,19 @@ func (s Source) Append(to []Sample, line uint32, window int64, fault Fault) []Sa
 		if i > 0 && fault.Kind == Fade {
 			fault = Fault{}
 		}
-		to = s.AppendMetric(to, line, metric, window, fault)
+		to = s.appendMetric(to, line, metric, window, fault)
 	}
 	return to
 }
 
-// AppendMetric is Append for one metric, whether or not the line's technology has it.
+// appendMetric is Append for one metric.
 // The poller misses some polls, repeats some, delivers some out of order, and
 // now and then stalls for part of a window.
-func (s Source) AppendMetric(to []Sample, line uint32, metric int, window int64, fault Fault) []Sample {
+func (s Source) appendMetric(to []Sample, line uint32, metric int, window int64, fault Fault) []Sample {
 	if fault.Kind == Silent {
 		return to
 	}
-	var values [windowSeconds]float64
-	s.Values(&values, line, metric, window, fault)
+	values := Stories[metric].tell(scene{key: mix(mix(s.Seed, uint64(line)), uint64(metric)), window: window, fault: fault})
 	n := s.Samples
 	if n == 0 {
 		n = windowSeconds
@@ -136,12 +135,6 @@ func (s Source) AppendMetric(to []Sample, line uint32, metric int, window int64,
 		}
 	}
 	return to
-}
-
-// Values gives a metric's true value in each second of a window.
-func (s Source) Values(values *[windowSeconds]float64, line uint32, metric int, window int64, fault Fault) {
-	key := mix(mix(s.Seed, uint64(line)), uint64(metric))
-	Stories[metric].tell(scene{key: key, window: window, fault: fault}, values)
 }
 
 // Feed gives a Detector one window of samples. Lines are the ids of its lines, by

@@ -1,0 +1,74 @@
+package telemetry
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/detect"
+)
+
+const firstWindow = 179_915_000
+
+func warmed(source Source, count int) (*detect.Detector, []uint32) {
+	d := detect.New(Config(), source.Window)
+	lines := make([]uint32, count)
+	for i := range lines {
+		lines[i] = uint32(d.AddLine(fmt.Sprint("line-", i)))
+	}
+	source.Warm(d, lines, firstWindow)
+	return d, lines
+}
+
+func TestSamplesDependOnlyOnSeedLineAndWindow(t *testing.T) {
+	source := Source{Seed: 1, Window: time.Second}
+	want := source.Append(nil, 7, firstWindow, Fault{})
+	source.Append(nil, 8, firstWindow+5, Fault{Kind: Dead})
+	if got := source.Append(nil, 7, firstWindow, Fault{}); !slices.Equal(got, want) {
+		t.Error("the same window came out differently")
+	}
+	source.Seed++
+	if got := source.Append(nil, 7, firstWindow, Fault{}); slices.Equal(got, want) {
+		t.Error("another seed gave the same samples")
+	}
+}
+
+func TestObviousFaultsAlertAfterWarming(t *testing.T) {
+	for source, level := range map[Source]float64{
+		{Seed: 2, Window: 10 * time.Second}:                        1e-10, // enough for a lone alert among 2,000,000 lines
+		{Seed: 3, Window: 200 * time.Millisecond, OneMetric: true}: 1e-12, // the demo's clear faults
+	} {
+		d, lines := warmed(source, 3000)
+		state := func(line uint32) Fault {
+			if line%10 != 0 {
+				return Fault{}
+			}
+			return Fault{Kind: Obvious[int(line/10)%len(Obvious)], Since: firstWindow}
+		}
+		for window := int64(firstWindow); window < firstWindow+5; window++ {
+			source.Feed(d, lines, window, state)
+			missed, alarms := 0, 0
+			for line, p := range d.Close(window) {
+				if kind := state(uint32(line)).Kind; kind != Healthy && !(p <= level) {
+					missed++
+				} else if kind == Healthy && !(p > 1e-7) {
+					alarms++
+				}
+			}
+			if missed > 3 || alarms > 0 {
+				t.Errorf("%+v: missed %d of 300 faults; %d healthy lines alarmed or had no verdict", source, missed, alarms)
+			}
+		}
+	}
+}
+
+func BenchmarkFeedAndClose(b *testing.B) {
+	source := Source{Seed: 1, Window: 10 * time.Second, OneMetric: true}
+	d, lines := warmed(source, 3500)
+	for window := int64(firstWindow); b.Loop(); window++ {
+		source.Feed(d, lines, window, nil)
+		d.Close(window)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(lines)), "ns/line")
+}
