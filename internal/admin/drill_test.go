@@ -37,13 +37,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // A drill is a cluster of real aggregator processes, and of real collectors
 // that learn their baselines as they go. It is changed only through the CLI.
 type drill struct {
@@ -58,11 +51,16 @@ type drill struct {
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
+	return newDrillOn(t, cluster.Config{Binary: binary, Aggregators: 3}, lines, collectors, perLine)
+}
+
+func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine int) *drill {
 	t.Parallel()
-	d := &drill{T: t, Cluster: must(cluster.Create(cluster.Config{Binary: binary, Aggregators: 3, Cores: 2, Options: folder.Options{
+	config.Cores, config.Options = 2, folder.Options{
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: window, Key: &placement.Key{1},
-	}}))}
+	}
+	d := &drill{T: t, Cluster: must(cluster.Create(config))}
 	t.Cleanup(d.Close)
 	must(0, d.StartAll())
 	must(d.Ready(t.Context()))

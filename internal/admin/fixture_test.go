@@ -1,0 +1,114 @@
+package admin_test
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/api"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A fixture is a zip of what a killed aggregator left in data/, a backup, and
+// answers.json. Every later build must open both and give the same answers.
+// Never change one: TestRecordAFixture adds another.
+type fixture struct {
+	Cluster string
+	// Bodies are by path.
+	Bodies    map[string]string
+	Incidents []client.Incident
+}
+
+func TestEveryFixtureStillOpens(t *testing.T) {
+	archives := must(filepath.Glob("testdata/*.zip"))
+	if len(archives) == 0 {
+		t.Fatal("there is no fixture")
+	}
+	for _, path := range archives {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, dir := must(zip.OpenReader(path)), t.TempDir()
+			defer archive.Close()
+			must(0, os.CopyFS(dir, archive))
+			var f fixture
+			must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
+			f.check(t, filepath.Join(dir, "data"))
+
+			backup := must(archive.Open("backup"))
+			defer backup.Close()
+			must(0, ledger.Restore(filepath.Join(dir, "restored"), backup, ledger.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
+			f.check(t, filepath.Join(dir, "restored"))
+		})
+	}
+}
+
+// archived is an aggregator that decides nothing more.
+type archived struct {
+	api.Cluster
+	now time.Time
+}
+
+func (archived) Serving() bool                 { return true }
+func (archived) Barrier(context.Context) error { return nil }
+func (a archived) Now() time.Time              { return a.now }
+
+func (f fixture) check(t *testing.T, data string) {
+	var log *ledger.Ledger
+	store := state.NewStore(func(read func(ledger.Reader) error) error { return log.Read(read) })
+	log = must(ledger.Open(ledger.Config{
+		Dir: data, Cluster: f.Cluster, ID: 1, Machine: store,
+		Dial: func(context.Context, ledger.Member) (net.Conn, error) {
+			return nil, errors.New("it is the only member")
+		},
+	}))
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = log.Run(ctx); stop() })
+	defer running.Wait()
+	defer stop()
+	must(log.Lead(ctx))
+	must(0, log.Barrier(ctx))
+
+	key := identity.NewTokenKey()
+	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
+	get := func(path, name string) string {
+		request, answer := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: identity.Reader, Name: name}))
+		handler.ServeHTTP(answer, request)
+		return answer.Body.String()
+	}
+	for path, want := range f.Bodies {
+		if got := get(path, "ana"); got != want {
+			t.Fatalf("%s: %s is\n%s\nand was\n%s", data, path, got, want)
+		}
+	}
+	for _, want := range f.Incidents {
+		var got client.Incident
+		must(0, json.Unmarshal([]byte(get("/v1/incidents/"+string(must(json.Marshal(want.ID))), "ana")), &got))
+		if got.ID != want.ID || got.Kind != want.Kind || got.Title != want.Title {
+			t.Errorf("%s: the incident %+v was %+v", data, got, want)
+		}
+	}
+	if got := get("/v1/windows/latest", "reader"); !strings.Contains(got, "revoked") {
+		t.Errorf("%s: a revoked token got %s", data, got)
+	}
+}
