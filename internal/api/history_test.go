@@ -3,7 +3,9 @@ package api_test
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"log/slog"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -46,6 +48,7 @@ func newOnDisk(b *testing.B) *onDisk {
 	d.log = must(ledger.Open(ledger.Config{
 		Dir: filepath.Join(dir, "data"), Cluster: "bench", ID: 1, Members: []ledger.Member{{ID: 1, Voter: true}},
 		TokenPath: token, Machine: d.store, Logger: slog.New(slog.DiscardHandler),
+		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, errors.New("it has no peers") },
 	}))(b)
 	stopped := make(chan error)
 	go func() { stopped <- d.log.Run(b.Context()) }()
