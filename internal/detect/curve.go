@@ -5,8 +5,15 @@ import "math"
 // leastShape is the lightest tail that is ever assumed. It puts 1e-12 at 9 sigmas, not 7.
 const leastShape = 0.03
 
-// guardedShape is a power law of index 8 in the scores.
-const guardedShape = 0.25
+// The limits on a tail's shape. A shape of 2/a is a power law of index a in the scores.
+const (
+	// levelShape is for levels that many values reached, whose tails are light unless
+	// the values move together. The check on bursts covers that case.
+	levelShape = 0.25
+	// burstShape is for that check, while a pool has seen too few bursts to fit them.
+	burstShape = 0.5
+	anyShape   = math.MaxFloat64
+)
 
 // shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.
 const shapePenalty = 6

@@ -33,7 +33,7 @@ func (m *metric) pool(key poolKey) *pool {
 		m.Pools = map[poolKey]*pool{}
 	}
 	if m.Pools[key] == nil {
-		m.Pools[key] = &pool{}
+		m.Pools[key] = &pool{Sparse: key&keySparse != 0}
 		m.Pools[key].refresh()
 	}
 	m.byKey[key] = m.Pools[key]

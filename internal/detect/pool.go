@@ -43,6 +43,7 @@ type pool struct {
 	// Levels, Halves and Peaks are the tails of those scores, and Lengths that of episodes' lengths.
 	Levels, Halves, Peaks, Lengths tail
 	Thirds, Pairs                  histogram
+	Sparse                         bool
 	Windows                        uint32
 
 	// sticky is, by bin, the chance that a value is followed by another as high.
@@ -65,13 +66,17 @@ func (p *pool) advance() {
 
 func (p *pool) refresh() {
 	windows := p.Levels.Seen.Total
-	p.Levels.refresh(windows, true)
-	p.Lengths.refresh(windows, false)
-	if p.Halves.refresh(windows, true) {
+	p.Levels.refresh(windows, levelShape)
+	p.Lengths.refresh(windows, anyShape)
+	if p.Halves.refresh(windows, levelShape) {
 		p.spread = ratios(&p.Halves.Seen, &p.Thirds, 4)
 	}
-	if p.Peaks.refresh(windows, false) {
-		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 12)
+	peakShape := anyShape
+	if !p.Sparse && windows < seasoned {
+		peakShape = burstShape
+	}
+	if p.Peaks.refresh(windows, peakShape) {
+		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 32)
 	}
 }
 
@@ -162,11 +167,11 @@ func (m *metric) poolsFor(side side, s *series, t *track) poolSet {
 		key |= keyMostlyZero
 	}
 	set := poolSet{all: m.pool(key), rough: t.Record > roughScore}
-	if s.mostlyZero() {
+	if s.mostlyZero() { // Its first events may be of any size.
 		set.rough = !s.Events.known()
 	}
 	switch {
-	case set.rough && s.Age >= 2*WarmUp:
+	case set.rough && (s.Age >= 2*WarmUp || s.mostlyZero()):
 		set.class = m.pool(key | keyRough)
 	case s.Age >= settled:
 		set.class = m.pool(key | keyCalm)

@@ -35,9 +35,8 @@ func (t *tail) add(z float32) {
 func (t *tail) chance(z float32) float64 { return t.table.at(z) }
 
 // refresh fits the table again if it is out of date, and reports whether it did.
-// Windows is how many could have added a score. A guarded tail has another
-// check behind it, so beyond its data it is never heavier than guardedShape.
-func (t *tail) refresh(windows float64, guarded bool) bool {
+// Windows is how many could have added a score. Beyond its data, the tail's shape is at most heaviest.
+func (t *tail) refresh(windows, heaviest float64) bool {
 	t.idle++
 	if t.table != nil && !t.stale && windows <= 1.25*t.fitted && t.idle < 128 {
 		return false
@@ -52,8 +51,8 @@ func (t *tail) refresh(windows float64, guarded bool) bool {
 	above := steadied.atLeast()
 	total := windows + priorWindows
 	curves, caps := fitCurves(&steadied, &above, total), ceilings(&steadied, &above, total)
-	if guarded {
-		caps = append(caps, powerLaw(startOfTop(&above, 2), guardedShape, &above, total))
+	if heaviest < anyShape {
+		caps = append(caps, powerLaw(startOfTop(&above, 2), heaviest, &above, total))
 	}
 	gaussian, last := curve{0, 0.4, leastShape, gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
 	chance := 1.0
