@@ -39,8 +39,8 @@ type guard struct {
 	roster Roster
 	// peers holds each replica's run, as last heard.
 	peers map[uint64]sighting
-	// vouched holds the runs whose disks an operator has vouched for.
-	vouched map[uint64]uint64
+	// vouchers are those that name this run, the latest last.
+	vouchers []Voucher
 
 	// supersededAt is the tick at which a later lineage last answered.
 	supersededAt *int
@@ -105,9 +105,13 @@ func (g *guard) poll() {
 	if g.stage == listen {
 		targets = append(append(targets, g.roster.ids(false)...), g.n.cfg.Seeds...)
 	}
+	poll := &Poll{Nonce: g.nonce, Raise: g.raise}
+	if len(g.vouchers) > 0 {
+		poll.Voucher = g.vouchers[len(g.vouchers)-1]
+	}
 	slices.Sort(targets)
 	for _, id := range slices.Compact(targets) {
-		g.n.send(Message{To: id, Poll: &Poll{Nonce: g.nonce, Raise: g.raise, Vouch: g.vouched[id]}})
+		g.n.send(Message{To: id, Poll: poll})
 	}
 }
 

@@ -6,10 +6,13 @@ type Poll struct {
 	Nonce uint64 `json:"nonce"`
 	// Raise is a term that the replica must durably reach before it answers.
 	Raise uint64 `json:"raise,omitempty"`
-	// Vouch passes on an operator's word. It is the Start of the replica that
-	// it is meant for, so that it cannot cover a disk that is swapped later.
-	Vouch uint64 `json:"vouch,omitempty"`
+	// Voucher passes on an operator's word.
+	Voucher Voucher `json:"voucher,omitempty"`
 }
+
+// Voucher names the replicas that an operator has vouched for, each with its
+// Start, so that it cannot cover a disk that is swapped later. It is immutable.
+type Voucher map[uint64]uint64
 
 // Answer describes a disk. It tells only of what is durable.
 type Answer struct {
@@ -33,8 +36,8 @@ func (a Answer) empty() bool { return a.Last.Index == 0 }
 func (n *Node) receivePoll(m Message) {
 	if m.Lineage == n.log.head.Lineage || n.log.empty() {
 		n.fence(m.Poll.Raise)
-		if n.guard != nil && n.guard.vouched == nil && m.Poll.Vouch == n.start {
-			_ = n.Vouch()
+		if n.guard != nil && m.Poll.Voucher != nil {
+			n.guard.accept(m.Poll.Voucher)
 		}
 	}
 	n.collect()

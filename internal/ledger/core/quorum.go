@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -50,16 +51,23 @@ func (g *guard) quorate() bool {
 	case restored && t.answered == len(g.roster.Voters()):
 		return true
 	}
-	return t.answered >= majority && g.heardAllVouched()
+	return t.answered >= majority && slices.ContainsFunc(g.vouchers, g.heardAll)
 }
 
-func (g *guard) heardAllVouched() bool {
-	for id, start := range g.vouched {
-		if g.answers[id].Start != start {
+func (g *guard) heardAll(v Voucher) bool {
+	for id, start := range v {
+		if m, _ := g.roster.Member(id); m.Voter && g.answers[id].Start != start {
 			return false
 		}
 	}
-	return g.vouched != nil
+	return true
+}
+
+func (g *guard) accept(v Voucher) {
+	known := slices.ContainsFunc(g.vouchers, func(other Voucher) bool { return maps.Equal(v, other) })
+	if v[g.n.cfg.ID] == g.n.start && !known {
+		g.vouchers = append(g.vouchers, v)
+	}
 }
 
 // sightingTicks is how long a replica that has answered counts as present.
@@ -107,10 +115,10 @@ func (n *Node) Vouch() error {
 		return fmt.Errorf("only %d of %d voters answer, and the log needs %d: start more of them, with empty disks if need be",
 			len(present), len(g.roster.Voters()), g.roster.majority())
 	}
-	g.vouched = map[uint64]uint64{}
+	v := Voucher{n.cfg.ID: n.start}
 	for _, id := range present {
-		g.vouched[id] = g.peers[id].start
+		v[id] = g.peers[id].start
 	}
-	g.begin(min(g.stage, fence), g.raise)
+	g.accept(v)
 	return nil
 }

@@ -25,7 +25,9 @@ func (w *world) run() (failure any) {
 		w.storm()
 		w.tick()
 	}
-	w.settle()
+	if w.settle(); w.changeRate == 0 && w.chance(0.5) {
+		w.blackout()
+	}
 	return nil
 }
 

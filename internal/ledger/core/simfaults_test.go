@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -139,13 +140,38 @@ func (w *world) settle() {
 		w.propose()
 		if !slices.ContainsFunc(w.roster.Members, func(m Member) bool {
 			h := w.hosts[m.ID-1]
-			return h.node == nil || !h.node.Status().Current || h.node.Status().Applied < goal
+			return h.wakeAt != never && (h.node == nil || !h.node.Status().Current || h.node.Status().Applied < goal)
 		}) {
 			return
 		}
 	}
 	for _, h := range w.hosts {
-		w.tracef("host %d: last %v, %+v, guard %+v", h.id, h.node.log.last(), h.node.Status(), h.node.guard)
+		if h.node != nil {
+			w.tracef("host %d: last %v, %+v, guard %+v", h.id, h.node.log.last(), h.node.Status(), h.node.guard)
+		}
 	}
 	panic("the cluster does not recover")
+}
+
+const never = math.MaxInt / 2
+
+// blackout cuts all the power, and one voter never returns. An operator vouches
+// once, at the first moment at which some replica hears all the others.
+func (w *world) blackout() {
+	w.propose()
+	w.tick()
+	for _, h := range w.hosts {
+		h.crash(1 + w.rand.IntN(20))
+	}
+	voters := w.roster.Voters()
+	w.hosts[pick(w.rand, voters...)-1].wakeAt = never
+	for {
+		w.tick()
+		h := w.hosts[pick(w.rand, voters...)-1]
+		if h.node != nil && (h.node.guard == nil || len(h.node.guard.present()) == len(voters)-1) && h.node.Vouch() == nil {
+			break
+		}
+	}
+	// A learner is not named by the voucher, but needs none once the voters have recovered.
+	w.settle()
 }
