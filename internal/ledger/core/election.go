@@ -58,8 +58,8 @@ func (n *Node) tickElection() {
 
 func (n *Node) campaign() {
 	n.campaignIn(retryTicks + n.cfg.Rand.IntN(retryTicks))
-	if self, _ := n.log.head.Roster.Member(n.cfg.ID); self.Voter && n.guard == nil {
-		_ = n.raft.Campaign()
+	if n.guard == nil {
+		_ = n.raft.Campaign() // Raft keeps a learner from standing.
 	}
 }
 

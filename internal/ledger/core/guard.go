@@ -106,6 +106,9 @@ func (g *guard) poll() {
 		targets = append(append(targets, g.roster.ids(false)...), g.n.cfg.Seeds...)
 	}
 	poll := &Poll{Nonce: g.nonce, Raise: g.raise}
+	if g.floor != nil {
+		poll.Roster = new(g.roster)
+	}
 	if len(g.vouchers) > 0 {
 		poll.Voucher = g.vouchers[len(g.vouchers)-1]
 	}

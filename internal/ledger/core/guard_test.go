@@ -17,10 +17,12 @@ type scripted struct {
 	poll Poll
 }
 
-func newScripted(t *testing.T) *scripted {
+func newScripted(t *testing.T) *scripted { return newScriptedAs(t, true) }
+
+func newScriptedAs(t *testing.T, voter bool) *scripted {
 	var members []Member
 	for id := range uint64(5) {
-		members = append(members, Member{ID: id + 1, Voter: true})
+		members = append(members, Member{ID: id + 1, Voter: voter || id > 0})
 	}
 	cfg := Config{ID: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
 	node, err := New(cfg, foundingImage(members).Stored)
@@ -134,18 +136,40 @@ func TestPreVoteIsGrantedFromTheTermBeforeIt(t *testing.T) {
 	}
 }
 
+// receiveChange has the leader of term 10 send a change as entry 2.
+func (s *scripted) receiveChange(kind pb.ConfChangeType, id uint64, members []Member, commit uint64) {
+	entryType, data, _ := pb.MarshalConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(id), Context: mustJSON(members)})
+	s.Receive(Message{From: 2, Raft: &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(2)), Term: new(uint64(10)), LogTerm: new(uint64(1)), Index: new(uint64(1)), Commit: new(commit),
+		Entries: []*pb.Entry{{Term: new(uint64(10)), Index: new(uint64(2)), Type: entryType.Enum(), Data: data}},
+	}})
+	s.settle()
+}
+
 func TestAnswerNamesARosterThatIsCommittedButNotApplied(t *testing.T) {
 	s := newScripted(t)
 	s.recover()
-	change := &pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(5)), Context: mustJSON(s.log.head.Roster.Members[:4])}
-	kind, data, _ := pb.MarshalConfChange(change)
-	s.Receive(Message{From: 2, Raft: &pb.Message{
-		Type: pb.MsgApp.Enum(), From: new(uint64(2)), Term: new(uint64(10)), LogTerm: new(uint64(1)), Index: new(uint64(1)), Commit: new(uint64(2)),
-		Entries: []*pb.Entry{{Term: new(uint64(10)), Index: new(uint64(2)), Type: kind.Enum(), Data: data}},
-	}})
+	s.receiveChange(pb.ConfChangeRemoveNode, 5, s.log.head.Roster.Members[:4], 2)
 	s.Receive(Message{From: 3, Poll: &Poll{Nonce: 1}})
 	s.settle()
 	if roster := s.sent[len(s.sent)-1].Answer.Roster; len(roster.Members) != 4 {
 		t.Fatalf("it answered with %+v", roster)
+	}
+}
+
+func TestLearnerStandsOnceItHearsThatItsPromotionIsCommitted(t *testing.T) {
+	s, promoted := newScriptedAs(t, false), newScripted(t).log.head.Roster.Members
+	s.recover()
+	s.receiveChange(pb.ConfChangeAddNode, 1, promoted, 1)
+	stands := func(heard Roster) bool {
+		s.Receive(Message{From: 3, Poll: &Poll{Nonce: 1, Roster: &heard}})
+		s.settle()
+		s.sent = nil
+		s.campaign()
+		s.settle()
+		return len(s.sent) > 0
+	}
+	if stands(s.log.head.Roster) || stands(Roster{Index: 2, Members: promoted[1:]}) || !stands(Roster{Index: 2, Members: promoted}) {
+		t.Fatal("it must stand after the last poll, and only then")
 	}
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -77,18 +78,21 @@ func (l *storedLog) last() Point {
 	return Point{Term: term, Index: index}
 }
 
+// changes returns the changes of members that are not applied, up to an index.
+func (l *storedLog) changes(through uint64) []*pb.Entry {
+	if through <= l.head.Applied.Index {
+		return nil
+	}
+	entries, err := l.Entries(l.head.Applied.Index+1, through+1, math.MaxUint64)
+	must(err)
+	return slices.DeleteFunc(slices.Clone(entries), func(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChange })
+}
+
 // committedRoster returns the latest roster that the disk knows to be committed.
 func (l *storedLog) committedRoster() Roster {
-	roster, from, to := l.head.Roster, l.head.Applied.Index+1, l.hard.GetCommit()+1
-	if from >= to {
-		return roster
-	}
-	entries, err := l.Entries(from, to, math.MaxUint64)
-	must(err)
-	for _, e := range entries {
-		if e.GetType() == pb.EntryConfChange {
-			_, roster = decodeChange(e)
-		}
+	roster := l.head.Roster
+	for _, e := range l.changes(l.hard.GetCommit()) {
+		_, roster = decodeChange(e)
 	}
 	return roster
 }

@@ -6,6 +6,9 @@ type Poll struct {
 	Nonce uint64 `json:"nonce"`
 	// Raise is a term that the replica must durably reach before it answers.
 	Raise uint64 `json:"raise,omitempty"`
+	// Roster is the latest known to be committed. Only a replica that waits for
+	// a leader to bring it up to its floor sends it.
+	Roster *Roster `json:"roster,omitempty"`
 	// Voucher passes on an operator's word.
 	Voucher Voucher `json:"voucher,omitempty"`
 }
@@ -36,6 +39,9 @@ func (a Answer) empty() bool { return a.Last.Index == 0 }
 func (n *Node) receivePoll(m Message) {
 	if m.Lineage == n.log.head.Lineage || n.log.empty() {
 		n.fence(m.Poll.Raise)
+		if m.Poll.Roster != nil {
+			n.anticipatePromotion(*m.Poll.Roster)
+		}
 		if n.guard != nil && m.Poll.Voucher != nil {
 			n.guard.accept(m.Poll.Voucher)
 		}
