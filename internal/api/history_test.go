@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,9 +51,9 @@ func newOnDisk(b *testing.B) *onDisk {
 		TokenPath: token, Machine: d.store, Logger: slog.New(slog.DiscardHandler),
 		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, errors.New("it has no peers") },
 	}))(b)
-	stopped := make(chan error)
-	go func() { stopped <- d.log.Run(b.Context()) }()
-	b.Cleanup(func() { <-stopped })
+	var running sync.WaitGroup
+	running.Go(func() { _ = d.log.Run(b.Context()) }) // Any failure shows in a commit.
+	b.Cleanup(running.Wait)
 	must(d.log.Lead(b.Context()))(b)
 	epoch := must(must(placement.Synthetic(2_000_000, 210, 21, placement.Key{}))(b).MarshalBinary())(b)
 	d.commit(b, &state.Found{Cluster: "bench", Schedule: wire.Schedule{Window: 10 * time.Second}},
