@@ -16,7 +16,7 @@ import (
 
 const (
 	// Grace is how long after the close stragglers are awaited in any case.
-	Grace = 700 * time.Millisecond
+	Grace = 500 * time.Millisecond
 	// Patience replaces Grace while fewer than Turnout of the awaited reports
 	// have come. The delay is then more than a lying minority's doing, and
 	// stopping would lose most weak faults.

@@ -106,15 +106,18 @@ func TestBadJSONReportsAreRefusedAndChangeNothing(t *testing.T) {
 		says string
 	}{
 		{head + `"p":{"OWN":NaN}}`, 400, "invalid character"},
-		{head + `"p":{"OWN":"NaN"}}`, 400, "string"},
+		{head + `"p":{"OWN":"NaN"}}`, 422, "not a p-value"},
+		{head + `"p":{"OWN":1e999}}`, 422, "not a p-value"},
+		{head + `"p":{"OWN":1,"OWN":0}}`, 422, "two p-values"},
+		{head + `"p":[0]}`, 422, "object"},
 		{head + `"p":{"OWN":null}}`, 422, "null"},
 		{head + `"p":{"OWN":-1e-9}}`, 422, r.own},
 		{head + `"p":{"OWN":1.01}}`, 422, r.own},
 		{head + `"p":{"OWN":0,"FOREIGN":0}}`, 422, "not assigned"},
 		{head + `"no_data":["nobody's"]}`, 422, "not assigned"},
 		{head + `"p":{"OWN":0.5},"no_data":["OWN"]}`, 422, "both"},
-		{head + `"collector":"collector-1"}`, 400, "unknown field"},
-		{head + `"p":{}}{}`, 400, "more after"},
+		{head + `"collector":"collector-1"}`, 400, "unknown object member"},
+		{head + `"p":{}}{}`, 400, "after top-level value"},
 		{head + `"p":{}` + strings.Repeat(" ", 220_000) + `}`, 413, "at most"},
 		{`{"p":{"OWN":0}}`, 400, "epoch"},
 		{`{"epoch":0,"window":5000}`, 422, "epoch 1"},
@@ -238,7 +241,7 @@ func FuzzJSONReport(f *testing.F) {
 			return
 		}
 		lines := []string{"a", "bb", "ccc"}
-		findings, err := report.findings(func(name string) (uint32, bool) {
+		findings, err := report.findings(len(lines), func(name string) (uint32, bool) {
 			return uint32(slices.Index(lines, name)), slices.Contains(lines, name)
 		}, 100)
 		if err == nil && findings.Decode(new(evidence.Report), len(lines)) != nil {

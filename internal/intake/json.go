@@ -2,12 +2,14 @@ package intake
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/shard"
@@ -15,14 +17,17 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// jsonReport is the body of POST /v1/reports. Pointers tell null and absent from
-// 0, which as a p-value is the strongest claim there is.
+// jsonReport is the body of POST /v1/reports. P stays raw until the report is
+// known to be admissible, and is then read token by token, since floods are large.
 type jsonReport struct {
-	Epoch  *uint64             `json:"epoch"`
-	Window *int64              `json:"window"`
-	P      map[string]*float64 `json:"p"`
-	NoData []string            `json:"no_data"`
+	Epoch  *uint64        `json:"epoch"`
+	Window *int64         `json:"window"`
+	P      jsontext.Value `json:"p"`
+	NoData []string       `json:"no_data"`
 }
+
+// Repeated lines are found by their position, which is cheaper than the library's check.
+var repeats = jsontext.AllowDuplicateNames(true)
 
 // jsonLimit is the largest JSON report of the caller: 4 KiB, and for each line
 // 40 bytes and its name. A byte that encoders may escape counts as six.
@@ -59,7 +64,7 @@ func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.R
 	if refusal != nil {
 		return 0, refusal
 	}
-	findings, err := report.findings(func(name string) (uint32, bool) {
+	findings, err := report.findings(len(term.Committees[committee].Lines), func(name string) (uint32, bool) {
 		line, known := term.Inventory.Lookup(name)
 		position, own := slices.BinarySearch(term.Committees[committee].Lines, line)
 		return uint32(position), known && own
@@ -72,14 +77,9 @@ func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.R
 
 // parseJSON refuses unknown fields: a misspelt "p" would otherwise read as all clear.
 func parseJSON(body []byte) (*jsonReport, error) {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
 	var report jsonReport
-	if err := decoder.Decode(&report); err != nil {
+	if err := json.Unmarshal(body, &report, repeats, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%.200s", err.Error())
-	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return nil, errors.New("there is more after the JSON object")
 	}
 	if report.Epoch == nil || report.Window == nil {
 		return nil, errors.New(`it needs "epoch" and "window"`)
@@ -88,41 +88,66 @@ func parseJSON(body []byte) (*jsonReport, error) {
 }
 
 // findings encodes the report. position finds a name among the caller's lines.
-func (r *jsonReport) findings(position func(name string) (uint32, bool), cut evidence.P) (wire.Findings, error) {
-	const notOwn = "line %.80q is not assigned to this collector"
-	var report evidence.Report
-	values := make(map[uint32]evidence.P, len(r.P))
-	for name, value := range r.P {
+func (r *jsonReport) findings(lines int, position func(name string) (uint32, bool), cut evidence.P) (wire.Findings, error) {
+	type claim struct {
+		tested, noData bool
+		p              evidence.P
+	}
+	claims := make([]claim, lines)
+	enter := func(name string, c claim) error {
 		at, own := position(name)
-		if !own {
-			return nil, fmt.Errorf(notOwn, name)
+		switch {
+		case !own:
+			return fmt.Errorf("line %.80q is not assigned to this collector", name)
+		case claims[at].tested:
+			return fmt.Errorf("line %q has two p-values, or both a p-value and no data", name)
 		}
-		if value == nil {
-			return nil, fmt.Errorf(`the p-value of line %q is null: list it under "no_data"`, name)
-		}
-		p, err := evidence.ParseP(*value)
-		if err != nil {
-			return nil, fmt.Errorf("line %q: %w", name, err)
-		}
-		if p >= cut {
-			values[at] = p
-		}
+		claims[at] = c
+		return nil
+	}
+	if err := r.eachP(func(name string, p evidence.P) error { return enter(name, claim{tested: true, p: p}) }); err != nil {
+		return nil, err
 	}
 	for _, name := range r.NoData {
-		at, own := position(name)
-		if !own {
-			return nil, fmt.Errorf(notOwn, name)
+		if err := enter(name, claim{noData: true}); err != nil {
+			return nil, err
 		}
-		if _, both := r.P[name]; both {
-			return nil, fmt.Errorf("line %q has both a p-value and no data", name)
-		}
-		report.NoData = append(report.NoData, at)
 	}
-	slices.Sort(report.NoData)
-	report.NoData = slices.Compact(report.NoData)
-	report.Lines = slices.Sorted(maps.Keys(values))
-	for _, at := range report.Lines {
-		report.P = append(report.P, values[at])
+	var report evidence.Report
+	for at, c := range claims {
+		if c.noData {
+			report.NoData = append(report.NoData, uint32(at))
+		} else if c.tested && c.p >= cut {
+			report.Lines, report.P = append(report.Lines, uint32(at)), append(report.P, c.p)
+		}
 	}
 	return wire.AppendFindings(nil, &report), nil
+}
+
+// eachP visits the members of P, which parseJSON has found to be valid JSON.
+func (r *jsonReport) eachP(visit func(name string, p evidence.P) error) error {
+	if len(r.P) == 0 || r.P.Kind() == 'n' {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(r.P), repeats)
+	if start, _ := decoder.ReadToken(); start.Kind() != '{' {
+		return errors.New(`"p" must be an object of lines and their p-values`)
+	}
+	for decoder.PeekKind() == '"' {
+		key, _ := decoder.ReadToken()
+		name := key.String()
+		raw, _ := decoder.ReadValue()
+		value, err := strconv.ParseFloat(string(raw), 64)
+		if err != nil {
+			return fmt.Errorf(`line %.80q: %.40s is not a p-value; a line without one goes under "no_data"`, name, raw)
+		}
+		p, err := evidence.ParseP(value)
+		if err != nil {
+			return fmt.Errorf("line %.80q: %w", name, err)
+		}
+		if err := visit(name, p); err != nil {
+			return err
+		}
+	}
+	return nil
 }
