@@ -314,7 +314,7 @@ func TestDroppedSamplesAreCountedAndExplained(t *testing.T) {
 }
 
 func TestASecondSeriesTakesOverOnlyFromASilentOne(t *testing.T) {
-	all := sources{}
+	all := sources{lines: 1}
 	for _, step := range []struct {
 		series uint64
 		second int64

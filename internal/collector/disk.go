@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -125,6 +126,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 			c.saveFailures++
 			c.mu.Unlock()
 		}
+		debug.FreeOSMemory() // A save doubles the heap, and the runtime is slow to give that back.
 	}
 }
 

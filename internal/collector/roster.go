@@ -47,7 +47,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	c.mu.Lock()
 	if c.roster.assignment == nil || !slices.Equal(r.lines, c.roster.lines) {
 		c.detector.SetLines(r.lines)
-		c.sources = sources{}
+		c.sources = sources{lines: len(r.lines)}
 	}
 	c.roster = r
 	c.accept(a.Accepted)

@@ -9,28 +9,28 @@ import (
 // sources keeps each metric of a line to one series at a time. Two series that
 // differ only in a label that names nothing, such as a direction or a replica,
 // would otherwise be tested as one that jumps between them.
-type sources map[sourceKey]source
-
-type sourceKey struct {
-	line   uint32
-	metric detect.MetricID
+type sources struct {
+	lines    int
+	byMetric [][]source // then by line
 }
 
 type source struct {
 	series   uint32 // fingerprint
 	last     uint32 // Unix seconds of its newest sample
-	patience uint16 // seconds of silence after which another series takes over
+	patience uint16 // seconds of silence after which another series takes over; 0 before any sample
 }
 
 // firstPatience holds until a series has shown how often it is polled.
 const firstPatience = 150
 
 // admit reports whether a sample comes from the series in use, or from one that now replaces it.
-func (all sources) admit(line int, metric detect.MetricID, series uint64, second int64) bool {
-	key, at := sourceKey{uint32(line), metric}, uint32(max(0, second))
-	s, known := all[key]
+func (all *sources) admit(line int, metric detect.MetricID, series uint64, second int64) bool {
+	for int(metric) >= len(all.byMetric) {
+		all.byMetric = append(all.byMetric, make([]source, all.lines))
+	}
+	s, at := &all.byMetric[metric][line], uint32(max(0, second))
 	switch {
-	case !known:
+	case s.patience == 0:
 		s.patience = firstPatience
 	case s.series != uint32(series):
 		if at <= s.last+uint32(s.patience) {
@@ -42,6 +42,5 @@ func (all sources) admit(line int, metric detect.MetricID, series uint64, second
 		s.patience = uint16(min(3*uint64(at-s.last)/2+1, math.MaxUint16))
 	}
 	s.series, s.last = uint32(series), at
-	all[key] = s
 	return true
 }
