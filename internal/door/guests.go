@@ -24,7 +24,7 @@ const (
 	// credit is how many handshakes that prove no identity an address may make
 	// on one route before it goes in the slow lane. It regains one for each
 	// that does, and one every creditEvery.
-	credit      = 64
+	credit      = 16
 	creditEvery = 2 * time.Second
 	// maxDebtors bounds the memory of addresses.
 	maxDebtors = 1 << 16
