@@ -1,0 +1,262 @@
+// Package chaos runs a cluster of real processes under a recorder, fails it in
+// every way that the promises allow for, and has the record checked. It needs
+// Linux, whose loopback has addresses to spare, and no privileges.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/rig"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/cluster"
+)
+
+// The cluster is small and its windows are short, so that many fit on one machine.
+const (
+	aggregators = 5
+	collectors  = 28
+	perLine     = 7
+	lines       = 1200
+	window      = 500 * time.Millisecond
+
+	// settleTimeout is how long a cluster may take to be whole again after an act.
+	settleTimeout = 40 * time.Second
+	// Slack is how far the cluster's time may be from this machine's.
+	Slack = 250 * time.Millisecond
+)
+
+// Config describes one run.
+type Config struct {
+	// Quorvet is a rigged build, and Recorder a build of this program with skewed collectors.
+	Quorvet, Recorder string
+	// Dir gets the cluster, its logs and the record. It must be absent or empty.
+	Dir string
+	// Seed fixes the acts and their victims, though not the timing.
+	Seed uint64
+	// The run ends after Duration, or after Acts if they are named.
+	Duration time.Duration
+	Acts     []string
+	// Vouch ends the run with a power cut from which one voter never returns.
+	Vouch bool
+}
+
+// run is used by one goroutine.
+type run struct {
+	Config
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+	logger  *slog.Logger
+	random  *rand.Rand
+	network *network
+	cluster *cluster.Cluster
+
+	leader     int
+	skewed     bool
+	changes    int
+	lost       []int
+	faults     []record.Fault
+	violations []check.Violation
+}
+
+// Run makes one run and checks it. An error means that it could not be made.
+func Run(ctx context.Context, config Config) (check.Result, error) {
+	r := &run{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), network: newNetwork()}
+	r.ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	if err := r.create(); err != nil {
+		return check.Result{}, err
+	}
+	defer r.cluster.Close()
+	log, err := os.Create(r.cluster.LogPath("chaos"))
+	if err != nil {
+		return check.Result{}, err
+	}
+	defer log.Close()
+	r.logger = slog.New(slog.NewTextHandler(log, nil))
+
+	if err := r.perform(); err != nil {
+		return check.Result{}, fmt.Errorf("%s: %w", r.Dir, err)
+	}
+	recorded, err := record.Load(r.recordDir())
+	if err != nil {
+		return check.Result{}, err
+	}
+	result := check.Check(recorded, Slack)
+	result.Violations = append(result.Violations, r.violations...)
+	return result, nil
+}
+
+func (r *run) create() (err error) {
+	public, private := make([]string, aggregators), make([]string, aggregators)
+	for node := range aggregators {
+		if public[node], private[node], err = r.network.front(r.ctx, node); err != nil {
+			return err
+		}
+	}
+	r.cluster, err = cluster.Create(cluster.Config{
+		Binary: r.Quorvet, Dir: r.Dir, Cores: 2,
+		Options: folder.Options{
+			Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
+			Aggregators: public, Window: window, PerLine: perLine,
+		},
+		Flags: func(node int) []string { return []string{"--listen", private[node]} },
+	})
+	return err
+}
+
+func (r *run) perform() error {
+	all := except(nil)
+	for _, node := range all {
+		r.must(r.controls(node).Set(rig.Source, r.network.ip(aggregatorAt(node)).String()))
+	}
+	if r.start(all); !r.settle() {
+		return errors.Join(errors.New("the cluster did not start"), context.Cause(r.ctx))
+	}
+	r.kill(all)() // This makes the first old disks.
+	r.faults = nil
+	r.settle()
+	// One collector in ten has a wrong clock throughout.
+	recorders := []*child.Process{r.record("0s", "0,1,2,3,4,5,6,7,8"), r.record(r.anHour(), "9")}
+	r.note("collector-skew", record.None, nil, nil)
+	r.sleep(3 * time.Second)
+
+	if r.playActs() && r.Vouch {
+		r.neverReturn()
+		r.settle()
+	}
+	r.sleep(4 * time.Second)
+	if err := context.Cause(r.ctx); err != nil {
+		return err
+	}
+	go recorders[1].Stop()
+	recorders[0].Stop()
+	recorders[1].Stop()
+	r.verify()
+	var list strings.Builder
+	for _, f := range r.faults {
+		fmt.Fprintf(&list, "%v # %v\n", f, f.Start)
+	}
+	return os.WriteFile(filepath.Join(r.recordDir(), record.FaultsFile), []byte(list.String()), 0o644)
+}
+
+// playActs reports whether the cluster is whole at the end.
+func (r *run) playActs() bool {
+	var deck []act
+	for _, name := range r.Acts {
+		deck = append(deck, acts[slices.Index(Acts(), name)])
+	}
+	for end := time.Now().Add(r.Duration); r.settle(); deck = deck[1:] {
+		if r.Acts != nil && len(deck) == 0 || r.Acts == nil && time.Now().After(end) {
+			return true
+		}
+		if len(deck) == 0 {
+			deck = r.shuffle()
+		}
+		r.logger.Info("act", "name", deck[0].name, "leader", r.leader)
+		deck[0].play(r)
+	}
+	return false
+}
+
+func (r *run) shuffle() (deck []act) {
+	for _, a := range acts {
+		deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
+	}
+	r.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+	return deck
+}
+
+// settle waits until every aggregator serves and one leads, and reports whether
+// they do. It does not wait for windows, so faults also strike during a catch-up.
+func (r *run) settle() bool {
+	var amiss error
+	if r.until(settleTimeout, func(ctx context.Context) bool {
+		leader, err := r.cluster.Leader(ctx)
+		if r.leader = leader; ctx.Err() == nil {
+			amiss = err
+		}
+		return r.revive() && err == nil
+	}) {
+		return true
+	}
+	r.violate(check.Recovers, "the cluster was not whole %v after its faults were undone: %v", settleTimeout, amiss)
+	return false
+}
+
+// revive starts the aggregators that stopped unasked, and reports whether there was none.
+func (r *run) revive() (whole bool) {
+	dead := slices.DeleteFunc(except(r.lost), func(node int) bool { return r.cluster.Aggregator(node).Running() })
+	if len(dead) > 0 {
+		r.violate(check.ProcessLives, "aggregators %v stopped by themselves", dead)
+		r.sleep(time.Second)
+		r.start(dead)
+	}
+	return len(dead) == 0
+}
+
+// record starts a recorder of some tenths of the collectors, and waits until they are connected.
+func (r *run) record(skew, parts string) *child.Process {
+	cmd := exec.Command(r.Recorder, "record", r.Dir, "--out", r.recordDir(), "--parts=10", "--part="+parts,
+		fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--source=", r.network.ip(firstCollector)))
+	cmd.Env = append(os.Environ(), rig.SkewVariable+"="+skew, "GOMAXPROCS=2")
+	ready, err := cmd.StdoutPipe()
+	if r.must(err); err != nil {
+		return nil
+	}
+	process, err := r.cluster.Launch("recorder", cmd)
+	if err == nil {
+		_, err = ready.Read(make([]byte, 100))
+	}
+	if err != nil {
+		r.must(fmt.Errorf("the recorder did not start (see %s): %w", r.cluster.LogPath("recorder"), err))
+	}
+	return process
+}
+
+// verify wants the product's own comparison of the replicas to agree with the checker's.
+func (r *run) verify() {
+	if len(r.lost) > 0 {
+		return // It rightly fails while a replica does not answer.
+	}
+	if output, err := r.cluster.Command("verify", r.Dir).CombinedOutput(); err != nil {
+		r.violate(check.Chain, "quorvet verify failed: %s", output)
+	}
+}
+
+func (r *run) start(nodes []int) {
+	for _, node := range nodes {
+		r.must(r.cluster.Start(node))
+	}
+}
+
+// must ends the run at a failure of the audit's own.
+func (r *run) must(err error) {
+	if err != nil {
+		r.abort(err)
+	}
+}
+
+func (r *run) violate(rule check.Rule, format string, args ...any) {
+	detail := fmt.Sprintf("at %v: ", record.At(time.Now())) + fmt.Sprintf(format, args...)
+	r.logger.Error(detail)
+	r.violations = append(r.violations, check.Violation{Rule: rule, Detail: detail})
+}
+
+func (r *run) recordDir() string              { return filepath.Join(r.Dir, "record") }
+func (r *run) controls(node int) rig.Controls { return rig.Of(folder.AggregatorDir(r.Dir, node)) }
+func (r *run) data(node int) string           { return filepath.Join(folder.AggregatorDir(r.Dir, node), "data") }
+func (r *run) store(node int) string          { return filepath.Join(r.data(node), "store") }

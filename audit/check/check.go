@@ -1,0 +1,143 @@
+// Package check holds a record against Quorvet's promises. It is written from
+// the documents, and imports nothing of the product: not its merge, its state
+// or its digest.
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// Rule is one thing that a record must satisfy. Its number is the promise's.
+type Rule string
+
+// The rules. docs/audit.md explains each.
+const (
+	SameBytes    Rule = "1 same-bytes"
+	Chain        Rule = "1 chain"
+	Kept         Rule = "1 kept"
+	Majority     Rule = "2 majority"
+	InOrder      Rule = "2 in-order"
+	Latest       Rule = "2 latest"
+	FalseAlerts  Rule = "3 false-alerts"
+	Decided      Rule = "4 decided"
+	NotEarly     Rule = "4 not-early"
+	TrueLabel    Rule = "4 true-label"
+	NotDeferred  Rule = "4 not-deferred"
+	NotInvented  Rule = "4 not-invented"
+	NotHidden    Rule = "5 not-hidden"
+	BlindNamed   Rule = "6 blind-named"
+	NotBlinded   Rule = "6 not-blinded"
+	Recovers     Rule = "recovers"
+	WholeRecord  Rule = "whole-record"
+	ProcessLives Rule = "process-lives"
+)
+
+// The promises' numbers.
+const (
+	deadline   = 15 * time.Second
+	cutoff     = 10 * time.Second
+	clearP     = 1e-12
+	alpha      = 0.05
+	fdpWindows = 200
+)
+
+// Violation is one breach of a rule.
+type Violation struct {
+	Rule   Rule
+	Window int64
+	Detail string
+}
+
+type checker struct {
+	*record.Record
+	// slack is how far the clocks of the record and the cluster may differ.
+	slack    time.Duration
+	timeline timeline
+	windows  map[int64]*window
+	result   Result
+}
+
+// Check judges a record. slack is how far apart the clocks of the recorders,
+// the list of faults and the cluster may be.
+func Check(r *record.Record, slack time.Duration) Result {
+	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}}
+	c.collectWindows()
+	c.checkOrder()
+	c.checkSweep()
+	c.checkRecovery()
+	epochs, reports := c.epochs(), map[int64][]record.Report{}
+	for _, report := range c.Reports {
+		reports[report.Window] = append(reports[report.Window], report)
+	}
+	for number := c.First; number <= c.Last; number++ {
+		w := c.windows[number]
+		if w == nil {
+			c.fail(Decided, number, "no replica ever showed it")
+			continue
+		}
+		c.checkChain(w)
+		c.checkTiming(w)
+		c.checkEvidence(w, epochs[w.Epoch], reports[number])
+	}
+	c.count(len(epochs))
+	if c.result.Windows == 0 {
+		c.fail(WholeRecord, 0, "the record has no window")
+	} else if c.result.Windows >= fdpWindows && c.result.MeanFDP() > alpha {
+		c.fail(FalseAlerts, 0, "the mean FDP is %.4f", c.result.MeanFDP())
+	}
+	return c.result
+}
+
+func (c *checker) fail(rule Rule, window int64, format string, args ...any) {
+	detail := fmt.Sprintf(format, args...)
+	if window != 0 {
+		detail = fmt.Sprintf("window %d (closed %v): %s", window, c.Close(window), detail)
+	}
+	c.result.Violations = append(c.result.Violations, Violation{rule, window, detail})
+}
+
+// count notes how much was put to the test.
+func (c *checker) count(epochs int) {
+	r := &c.result
+	r.Reports, r.Reads, r.Epochs, r.Faults = len(c.Reports), len(c.Reads), epochs, map[string]int{}
+	for _, f := range c.Faults {
+		r.Faults[f.Name]++
+		if f.Leader && (f.Effect == record.Down || f.Effect == record.Cut) && c.inFlight(f.Start) {
+			r.LeaderInFlight++
+		}
+	}
+}
+
+// inFlight reports whether the last window to close before t was not yet committed then.
+func (c *checker) inFlight(t record.Time) bool {
+	w := c.windows[c.LastClosed(t)]
+	return w != nil && w.committed > t
+}
+
+// checkRecovery wants every aggregator to serve soon after the last fault is
+// undone. Otherwise a cluster could excuse its deferrals by never recovering.
+func (c *checker) checkRecovery() {
+	const patience = 20 * time.Second
+	ends := []record.Time{c.Close(c.First)}
+	for _, f := range c.Faults {
+		ends = append(ends, f.End)
+	}
+	for _, from := range ends {
+		to := from.Add(patience)
+		disturbed := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+			return f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut)
+		})
+		if disturbed || to > c.Close(c.Last) {
+			continue
+		}
+		for replica := range c.Aggregators {
+			if !c.timeline.down(replica, to) && !c.timeline.recoveredWithin(replica, from, to) {
+				c.fail(Recovers, 0, "aggregator %d did not serve within %v of %v", replica, patience, from)
+			}
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Result is what was checked, and what was wrong.
+type Result struct {
+	Violations []Violation
+
+	Windows, Deferred, Epochs int
+	Reports, Reads            int
+	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
+	Alerts, ClearFaults, BlindLines int
+	SumFDP                          float64
+	// Faults counts them by name. LeaderInFlight counts those that took the
+	// leader between a window's close and its commit.
+	Faults         map[string]int
+	LeaderInFlight int
+	// Latencies run from the close to the first read, of the windows that had a majority throughout.
+	Latencies []time.Duration
+}
+
+// MeanFDP returns the false discovery proportion, averaged over the windows.
+func (r Result) MeanFDP() float64 { return r.SumFDP / float64(max(1, r.Windows)) }
+
+// TotalFaults returns how many faults were injected.
+func (r Result) TotalFaults() (total int) {
+	for _, count := range r.Faults {
+		total += count
+	}
+	return total
+}
+
+// Broke reports whether any of the rules was broken.
+func (r Result) Broke(rules ...Rule) bool {
+	return slices.ContainsFunc(r.Violations, func(v Violation) bool { return slices.Contains(rules, v.Rule) })
+}
+
+// Add takes in the result of another run, whose violations are marked with its name.
+func (r *Result) Add(name string, other Result) {
+	for _, v := range other.Violations {
+		v.Detail = name + ": " + v.Detail
+		r.Violations = append(r.Violations, v)
+	}
+	r.Windows += other.Windows
+	r.Deferred += other.Deferred
+	r.Epochs += other.Epochs
+	r.Reports += other.Reports
+	r.Reads += other.Reads
+	r.Alerts += other.Alerts
+	r.ClearFaults += other.ClearFaults
+	r.BlindLines += other.BlindLines
+	r.SumFDP += other.SumFDP
+	r.LeaderInFlight += other.LeaderInFlight
+	r.Latencies = append(r.Latencies, other.Latencies...)
+	if r.Faults == nil {
+		r.Faults = map[string]int{}
+	}
+	for name, count := range other.Faults {
+		r.Faults[name] += count
+	}
+}
+
+// Print writes a summary, with at most so many violations of each rule.
+func (r Result) Print(w io.Writer, most int) {
+	fmt.Fprintf(w, "faults    %d, of which %d took the leader between a close and its commit\n         ", r.TotalFaults(), r.LeaderInFlight)
+	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
+		fmt.Fprintf(w, " %s:%d", name, r.Faults[name])
+	}
+	fmt.Fprintf(w, "\nrecord    %d reports, %d reads, %d epochs\n", r.Reports, r.Reads, r.Epochs)
+	fmt.Fprintf(w, "windows   %d, of which %d deferred\n", r.Windows, r.Deferred)
+	fmt.Fprintf(w, "lines     %d alerts, %d clear faults, %d blind; mean FDP %.3f%%\n", r.Alerts, r.ClearFaults, r.BlindLines, 100*r.MeanFDP())
+	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {
+		fmt.Fprintf(w, "latency   median %v, longest %v, over %d windows that had a majority throughout\n",
+			sorted[len(sorted)/2].Round(time.Millisecond), sorted[len(sorted)-1].Round(time.Millisecond), len(sorted))
+	}
+	counts := map[Rule]int{}
+	for _, v := range r.Violations {
+		if counts[v.Rule]++; counts[v.Rule] <= most {
+			fmt.Fprintf(w, "BROKEN    [%s] %s\n", v.Rule, v.Detail)
+		}
+	}
+	for _, rule := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(w, "broken    [%s] %d times\n", rule, counts[rule])
+	}
+	if len(counts) == 0 {
+		fmt.Fprintln(w, "no promise was broken")
+	}
+}

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// timeline knows, from the faults and the probes, whether a majority could work at each moment.
+type timeline struct {
+	*record.Record
+	// moments are all the times at which that may change, in order.
+	moments []record.Time
+}
+
+func newTimeline(r *record.Record) timeline {
+	t := timeline{Record: r}
+	for _, f := range r.Faults {
+		t.moments = append(t.moments, f.Start, f.End)
+	}
+	for _, p := range r.Probes {
+		t.moments = append(t.moments, p.At)
+	}
+	slices.Sort(t.moments)
+	return t
+}
+
+// ever reports whether holds is true at some moment from one time to another.
+func (t timeline) ever(from, to record.Time, holds func(record.Time) bool) bool {
+	first, _ := slices.BinarySearch(t.moments, from)
+	end, _ := slices.BinarySearch(t.moments, to)
+	return holds(from) || slices.ContainsFunc(t.moments[first:max(first, end)], holds)
+}
+
+// healthy reports whether a majority of recovered voters, each connected to all
+// the others, existed throughout. It need not be the same majority.
+func (t timeline) healthy(from, to record.Time) bool {
+	return !t.ever(from, to, func(at record.Time) bool { return !t.clique(at) })
+}
+
+// possible reports whether, at some moment, some voter could reach a majority.
+func (t timeline) possible(from, to record.Time) bool {
+	return t.ever(from, to, func(at record.Time) bool {
+		return slices.ContainsFunc(t.reach(at), func(peers uint) bool { return 2*bits.OnesCount(peers) > t.Voters })
+	})
+}
+
+func (t timeline) clique(at record.Time) bool {
+	reach := t.reach(at)
+	for voter := range reach {
+		if !t.recovered(voter, at) {
+			reach[voter] = 0
+		}
+	}
+	for set := range uint(1) << t.Voters {
+		whole := 2*bits.OnesCount(set) > t.Voters
+		for voter, peers := range reach {
+			whole = whole && (set>>voter&1 == 0 || peers&set == set)
+		}
+		if whole {
+			return true
+		}
+	}
+	return false
+}
+
+// reach returns for each voter the set of those, itself included, that no fault keeps from it.
+func (t timeline) reach(at record.Time) []uint {
+	active := t.active(at)
+	reach := make([]uint, t.Voters)
+	for a := range reach {
+		for b := range reach {
+			if !slices.ContainsFunc(active, func(f record.Fault) bool { return f.Separates(a, b) }) {
+				reach[a] |= 1 << b
+			}
+		}
+	}
+	return reach
+}
+
+func (t timeline) active(at record.Time) (active []record.Fault) {
+	for _, f := range t.Faults {
+		if f.Start <= at && at < f.End {
+			active = append(active, f)
+		}
+	}
+	return active
+}
+
+func (t timeline) down(replica int, at record.Time) bool {
+	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Separates(replica, replica) })
+}
+
+func (t timeline) split(from, to record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Effect == record.Split && f.Start <= to && f.End >= from })
+}
+
+// recovered is what the replica last said. Before the first probe, it is taken as true.
+func (t timeline) recovered(replica int, at record.Time) bool {
+	last := record.Probe{Recovered: true}
+	for _, p := range t.Probes {
+		if p.Replica == replica && p.At <= at && p.At > last.At {
+			last = p
+		}
+	}
+	return last.Recovered
+}
+
+func (t timeline) recoveredWithin(replica int, from, to record.Time) bool {
+	return t.ever(from, to, func(at record.Time) bool { return at > from && t.recovered(replica, at) }) || t.recovered(replica, to)
+}

@@ -1,0 +1,68 @@
+// Audit tests Quorvet's promises from outside, and is no part of the product.
+// docs/audit.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/quorvet/quorvet/audit/chaos"
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/recorder"
+)
+
+type commands struct {
+	All     allCommand     `cmd:"" help:"The whole audit: the mutants, and at least 500 faults."`
+	Chaos   chaosCommand   `cmd:"" help:"Fail local clusters under load and attack, and check their records."`
+	Mutants mutantsCommand `cmd:"" help:"Show that the checker catches three broken builds."`
+	Record  recordCommand  `cmd:"" help:"Be a running cluster's collectors and readers, and write down all that they send and read."`
+	Check   checkCommand   `cmd:"" help:"Hold a record against the promises."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parsed := kong.Parse(&commands{},
+		kong.Name("audit"), kong.Description("Test Quorvet's promises from outside."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"acts": strings.Join(chaos.Acts(), ",")},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+type recordCommand struct{ recorder.Config }
+
+func (c recordCommand) Run(ctx context.Context) error {
+	return recorder.Run(ctx, c.Config, func() { fmt.Println("recording") })
+}
+
+type checkCommand struct {
+	Dir   string        `arg:"" type:"existingdir" help:"Holds, at any depth, each recorder's file and faults.txt."`
+	Slack time.Duration `default:"250ms" help:"How far apart the clocks of the recorders, the faults and the cluster may be."`
+	Show  int           `default:"5" help:"How many violations of each rule to print."`
+}
+
+func (c checkCommand) Run() error {
+	recorded, err := record.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	return verdict(check.Check(recorded, c.Slack), c.Show)
+}
+
+func verdict(result check.Result, show int) error {
+	if result.Print(os.Stdout, show); len(result.Violations) > 0 {
+		return errors.New("a promise was broken")
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package record defines what an audit writes down: all that its clients sent
+// and read, and the faults that were injected meanwhile. It imports nothing of
+// the product.
+package record
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Version is that of the files' format.
+const Version = 1
+
+// Time is a moment in Unix microseconds.
+type Time int64
+
+// At converts a time.
+func At(t time.Time) Time { return Time(t.UnixMicro()) }
+
+// Add returns the moment d later.
+func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
+
+// Sub returns how long after u t is.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t-u) * time.Microsecond }
+
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15:04:05.000") }
+
+// Event is one line of a record file. Exactly one member is set.
+type Event struct {
+	Header *Header `json:"header,omitempty"`
+	Duty   *Duty   `json:"duty,omitempty"`
+	Report *Report `json:"report,omitempty"`
+	Read   *Read   `json:"read,omitempty"`
+	Body   *Body   `json:"body,omitempty"`
+	Probe  *Probe  `json:"probe,omitempty"`
+	Span   *Span   `json:"span,omitempty"`
+}
+
+// Header begins each file, with what the cluster says of itself.
+type Header struct {
+	Version  int    `json:"version"`
+	Cluster  string `json:"cluster"`
+	WindowMS int64  `json:"window_ms"`
+	LagMS    int64  `json:"lag_ms"`
+	PerLine  int    `json:"per_line"`
+	// Aggregators counts the replicas, of which the first Voters vote.
+	Aggregators int `json:"aggregators"`
+	Voters      int `json:"voters"`
+}
+
+// Close returns when a window's reports are due.
+func (h Header) Close(window int64) Time { return Time(((window+1)*h.WindowMS + h.LagMS) * 1000) }
+
+// LastClosed returns the latest window that has closed at t.
+func (h Header) LastClosed(t Time) int64 { return (int64(t)/1000-h.LagMS)/h.WindowMS - 1 }
+
+// Span ends each file that was finished. Its collectors played these windows.
+type Span struct {
+	First int64 `json:"first"`
+	Last  int64 `json:"last"`
+}
+
+// Duty is what a collector was assigned in an epoch.
+type Duty struct {
+	Collector string   `json:"collector"`
+	Lies      bool     `json:"lies,omitempty"`
+	Epoch     uint64   `json:"epoch"`
+	Cut       float64  `json:"cut"`
+	Lines     []string `json:"lines"`
+}
+
+// Report is one that a collector sent. Its lists hold positions in its duty's
+// lines. A line in neither Lines nor NoData was reported as normal.
+type Report struct {
+	Collector string    `json:"collector"`
+	Epoch     uint64    `json:"epoch"`
+	Window    int64     `json:"window"`
+	Sent      Time      `json:"sent"`
+	Lines     []uint32  `json:"lines,omitempty"`
+	P         []float64 `json:"p,omitempty"`
+	NoData    []uint32  `json:"no_data,omitempty"`
+	// Faulty is the truth, which was not sent. Only honest collectors note it.
+	Faulty []uint32 `json:"faulty,omitempty"`
+}
+
+// Ask is what a read asked for.
+type Ask string
+
+// The reads.
+const (
+	AskWindow Ask = "window"
+	AskBlind  Ask = "blind"
+	AskLatest Ask = "latest"
+)
+
+// Read is one request that a replica answered.
+type Read struct {
+	Replica int   `json:"replica"`
+	Ask     Ask   `json:"ask"`
+	Window  int64 `json:"window,omitempty"`
+	Began   Time  `json:"began"`
+	Ended   Time  `json:"ended"`
+	Code    int   `json:"code"`
+	// Sum names the Body of an answer with code 200.
+	Sum string `json:"sum,omitempty"`
+	// Final marks the last sweep, which reads every window from every replica.
+	Final bool `json:"final,omitempty"`
+}
+
+// Body is an answer, kept once however often it was read.
+type Body struct {
+	// Sum is a hash of the exact bytes.
+	Sum  string          `json:"sum"`
+	JSON json.RawMessage `json:"json"`
+}
+
+// Probe is a change in whether a replica says that it has recovered.
+type Probe struct {
+	Replica   int  `json:"replica"`
+	At        Time `json:"at"`
+	Recovered bool `json:"recovered"`
+}

@@ -1,0 +1,142 @@
+package record
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Never is the End of a fault that was not undone.
+const Never = Time(1 << 62)
+
+// Effect is what a fault takes away, which is all that the checker allows for.
+type Effect string
+
+// The effects.
+const (
+	// Down aggregators do not run, or reach nobody.
+	Down Effect = "down"
+	// Cut separates two sets of aggregators, in one direction or both.
+	Cut Effect = "cut"
+	// Split leaves each collector only some of the aggregators.
+	Split Effect = "split"
+	// None excuses nothing: a wrong clock, a slow disk, a change of inventory.
+	None Effect = "none"
+)
+
+// Fault is one row of the list of faults:
+//
+//	START END NAME EFFECT [NODES[/NODES]] [leader]
+//
+// Times are Unix seconds, and END may be "never". NODES are aggregators'
+// indexes with commas. A last word "leader" says that the fault took the leader.
+type Fault struct {
+	Start, End Time
+	Name       string
+	Effect     Effect
+	// Nodes are down, or cut from Others.
+	Nodes, Others []int
+	Leader        bool
+}
+
+// Separates reports whether the fault keeps two aggregators from working together.
+func (f Fault) Separates(a, b int) bool {
+	hasA, hasB := slices.Contains(f.Nodes, a), slices.Contains(f.Nodes, b)
+	if f.Effect == Down {
+		return hasA || hasB
+	}
+	return f.Effect == Cut && (hasA && slices.Contains(f.Others, b) || hasB && slices.Contains(f.Others, a))
+}
+
+func (f Fault) String() string {
+	end, nodes := "never", joinNodes(f.Nodes)
+	if f.End != Never {
+		end = seconds(f.End)
+	}
+	if f.Effect == Cut {
+		nodes += "/" + joinNodes(f.Others)
+	}
+	row := strings.TrimSpace(strings.Join([]string{seconds(f.Start), end, f.Name, string(f.Effect), nodes}, " "))
+	if f.Leader {
+		row += " leader"
+	}
+	return row
+}
+
+func seconds(t Time) string { return fmt.Sprintf("%d.%06d", t/1e6, t%1e6) }
+
+func joinNodes(nodes []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(nodes), "[]"), " ", ",")
+}
+
+func (r *Record) readFaults(file io.Reader) error {
+	rows := bufio.NewScanner(file)
+	for number := 1; rows.Scan(); number++ {
+		row, _, _ := strings.Cut(rows.Text(), "#")
+		if strings.TrimSpace(row) == "" {
+			continue
+		}
+		fault, err := ParseFault(row)
+		if err != nil {
+			return fmt.Errorf("row %d: %w", number, err)
+		}
+		r.Faults = append(r.Faults, fault)
+	}
+	return rows.Err()
+}
+
+// ParseFault reads one row.
+func ParseFault(row string) (f Fault, err error) {
+	words := strings.Fields(row)
+	if f.Leader = len(words) > 4 && words[len(words)-1] == "leader"; f.Leader {
+		words = words[:len(words)-1]
+	}
+	if len(words) != 4 && len(words) != 5 {
+		return f, errors.New("a fault is START END NAME EFFECT [NODES[/NODES]] [leader]")
+	}
+	f.Name, f.Effect = words[2], Effect(words[3])
+	nodes, others, _ := strings.Cut(strings.Join(words[4:], ""), "/")
+	var errs [4]error
+	f.Start, errs[0] = parseTime(words[0])
+	f.End, errs[1] = parseTime(words[1])
+	f.Nodes, errs[2] = parseNodes(nodes)
+	f.Others, errs[3] = parseNodes(others)
+	switch err := errors.Join(errs[:]...); {
+	case err != nil:
+		return f, err
+	case f.End < f.Start:
+		return f, errors.New("the fault ends before it starts")
+	case !slices.Contains([]Effect{Down, Cut, Split, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, split or none", f.Effect)
+	case f.Effect == Down && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
+		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
+	}
+	return f, nil
+}
+
+func parseTime(word string) (Time, error) {
+	if word == "never" {
+		return Never, nil
+	}
+	seconds, err := strconv.ParseFloat(word, 64)
+	if err != nil || !(seconds > 0 && seconds < 1e11) {
+		return 0, fmt.Errorf("%q is not a time in Unix seconds", word)
+	}
+	return Time(math.Round(seconds * 1e6)), nil
+}
+
+func parseNodes(list string) (nodes []int, err error) {
+	for _, word := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' }) {
+		node, err := strconv.Atoi(word)
+		if err != nil || node < 0 {
+			return nil, fmt.Errorf("%q is not an aggregator's index", word)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}

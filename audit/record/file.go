@@ -1,0 +1,169 @@
+package record
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// Extension ends the name of each recorder's file, and FaultsFile lists the faults.
+const (
+	Extension  = ".jsonl"
+	FaultsFile = "faults.txt"
+)
+
+// Writer appends events to a file. It is safe for concurrent use.
+type Writer struct {
+	mu     sync.Mutex
+	file   *os.File
+	buffer *bufio.Writer
+	bodies map[string]bool
+	err    error
+}
+
+// Create starts a new file.
+func Create(path string, header Header) (*Writer, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{file: file, buffer: bufio.NewWriterSize(file, 1<<16), bodies: map[string]bool{}}
+	header.Version = Version
+	w.Write(Event{Header: &header})
+	return w, nil
+}
+
+// Write adds an event. Close reports the first failure.
+func (w *Writer) Write(event Event) {
+	line, err := json.Marshal(event)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		_, err = w.buffer.Write(append(line, '\n'))
+	}
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+// Keep adds an answer's body unless the file has it, and returns its Sum.
+func (w *Writer) Keep(body []byte) string {
+	hash := sha256.Sum256(body)
+	sum := hex.EncodeToString(hash[:12])
+	w.mu.Lock()
+	known := w.bodies[sum]
+	w.bodies[sum] = true
+	w.mu.Unlock()
+	if !known {
+		if !json.Valid(body) {
+			body, _ = json.Marshal(string(body)) // A string always encodes.
+		}
+		w.Write(Event{Body: &Body{Sum: sum, JSON: body}})
+	}
+	return sum
+}
+
+// Close finishes the file.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.buffer.Flush(), w.file.Close())
+}
+
+// Record is all that was written down about one run.
+type Record struct {
+	Header
+	// Span holds the windows that every recorder played.
+	Span
+	Duties  []Duty
+	Reports []Report
+	Reads   []Read
+	Bodies  map[string]json.RawMessage
+	Probes  []Probe
+	Faults  []Fault
+}
+
+// Load reads every recorder's file and every list of faults in or under dir.
+func Load(dir string) (*Record, error) {
+	r := &Record{Span: Span{Last: 1<<63 - 1}, Bodies: map[string]json.RawMessage{}}
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case filepath.Base(path) == FaultsFile:
+			err = withFile(path, r.readFaults)
+		case strings.HasSuffix(path, Extension):
+			err = withFile(path, r.readEvents)
+		}
+		return err
+	})
+	if err == nil && r.Cluster == "" {
+		err = fmt.Errorf("%s holds no *%s file", dir, Extension)
+	}
+	return r, err
+}
+
+func withFile(path string, read func(io.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := read(file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (r *Record) readEvents(file io.Reader) error {
+	finished := false
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var event Event
+		if err := decoder.Decode(&event); err != nil {
+			return err
+		}
+		if err := r.add(event); err != nil {
+			return err
+		}
+		finished = finished || event.Span != nil
+	}
+	if !finished {
+		return errors.New("its recorder did not finish, so it may lack reports that were sent")
+	}
+	return nil
+}
+
+func (r *Record) add(e Event) error {
+	switch {
+	case e.Header != nil && e.Header.Version != Version:
+		return fmt.Errorf("its format is version %d, and this program reads version %d", e.Header.Version, Version)
+	case e.Header != nil && r.Cluster != "" && r.Cluster != e.Header.Cluster:
+		return fmt.Errorf("it is of cluster %s, and another file is of %s", e.Header.Cluster, r.Cluster)
+	case e.Header != nil:
+		r.Header = *e.Header
+	case e.Span != nil:
+		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last)}
+	case e.Duty != nil:
+		r.Duties = append(r.Duties, *e.Duty)
+	case e.Report != nil:
+		r.Reports = append(r.Reports, *e.Report)
+	case e.Read != nil:
+		r.Reads = append(r.Reads, *e.Read)
+	case e.Body != nil:
+		r.Bodies[e.Body.Sum] = e.Body.JSON
+	case e.Probe != nil:
+		r.Probes = append(r.Probes, *e.Probe)
+	}
+	return nil
+}

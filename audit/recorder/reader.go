@@ -1,0 +1,181 @@
+package recorder
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+)
+
+const (
+	readTimeout  = 3 * time.Second
+	probeTimeout = time.Second
+	// pause is the time between the requests of a reader that does not wait for a window.
+	pause = 100 * time.Millisecond
+	// hoppers is how many readers change replica at each request. One that meets a frozen replica waits there.
+	hoppers = 3
+)
+
+// readers read with plain HTTPS, one replica a request, so that no client
+// library hides an answer or a change of replica.
+type readers struct {
+	header record.Header
+	access *folder.Client
+	http   *http.Client
+	out    *record.Writer
+	first  int64
+}
+
+func newReaders(access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(access.CA) {
+		return nil, errors.New("ca.pem holds no certificate")
+	}
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: 2 * hoppers, TLSHandshakeTimeout: readTimeout,
+		TLSClientConfig: &tls.Config{RootCAs: roots},
+	}
+	return &readers{header: header, access: access, http: &http.Client{Transport: transport}, out: out, first: first}, nil
+}
+
+// run reads until ctx ends.
+func (r *readers) run(ctx context.Context) {
+	var group sync.WaitGroup
+	for replica := range r.access.Addresses {
+		group.Go(func() { r.follow(ctx, replica) })
+		group.Go(func() { r.probe(ctx, replica) })
+	}
+	for range hoppers {
+		group.Go(func() { r.hop(ctx) })
+	}
+	group.Wait()
+}
+
+// follow reads each window from one replica as soon as that shows it.
+func (r *readers) follow(ctx context.Context, replica int) {
+	for window := r.first; ctx.Err() == nil; {
+		switch r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=1s") {
+		case http.StatusOK:
+			r.read(ctx, record.Read{Replica: replica, Ask: record.AskBlind, Window: window}, "")
+			window++
+		case http.StatusGone:
+			window++
+		default:
+			pace.Sleep(ctx, pause)
+		}
+	}
+}
+
+// hop asks any replica for the latest window, for a recent one, or for any.
+func (r *readers) hop(ctx context.Context) {
+	for pace.Sleep(ctx, pause) {
+		read := record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow}
+		switch last := max(r.first, r.header.LastClosed(now())+1); rand.N(4) {
+		case 0:
+			read.Window = max(r.first, last-rand.Int64N(8))
+		case 1:
+			read.Window = r.first + rand.Int64N(last-r.first+1)
+		default:
+			read.Ask = record.AskLatest
+		}
+		r.read(ctx, read, "")
+	}
+}
+
+// probe records each change in a replica's word on whether it has recovered.
+func (r *readers) probe(ctx context.Context, replica int) {
+	for was := false; ; {
+		asking, cancel := context.WithTimeout(ctx, probeTimeout)
+		code, body := r.get(asking, replica, "/readyz")
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if is := code == http.StatusOK || strings.HasPrefix(string(body), "waiting for a leader"); is != was {
+			was = is
+			r.out.Write(record.Event{Probe: &record.Probe{Replica: replica, At: now(), Recovered: is}})
+		}
+		pace.Sleep(ctx, 2*pause)
+	}
+}
+
+// sweep reads every window once more from every replica, and gives up on one that stays away.
+func (r *readers) sweep(ctx context.Context, last int64) {
+	const patience = 8 * time.Second
+	var group sync.WaitGroup
+	for replica := range r.access.Addresses {
+		group.Go(func() {
+			for window := r.first; window <= last; window++ {
+				asking, cancel := context.WithTimeout(ctx, patience)
+				err := pace.Until(asking, func() bool { return r.readBoth(asking, replica, window) })
+				if cancel(); err != nil {
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool {
+	for _, ask := range []record.Ask{record.AskWindow, record.AskBlind} {
+		if code := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, ""); code != http.StatusOK && code != http.StatusGone {
+			return false
+		}
+	}
+	return true
+}
+
+// await returns once some replica shows a window, or ctx ends.
+func (r *readers) await(ctx context.Context, window int64) {
+	_ = pace.Until(ctx, func() bool { // The checker reports a window that never came.
+		return r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s") == http.StatusOK
+	})
+}
+
+// read makes a request, records its answer, and returns the code, or 0 if there was none.
+func (r *readers) read(ctx context.Context, read record.Read, query string) int {
+	path := "/v1/windows/" + map[record.Ask]string{
+		record.AskLatest: "latest", record.AskWindow: fmt.Sprint(read.Window), record.AskBlind: fmt.Sprint(read.Window, "/blind"),
+	}[read.Ask]
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	read.Began = now()
+	code, body := r.get(ctx, read.Replica, path+query)
+	read.Ended, read.Code = now(), code
+	if code == http.StatusOK {
+		read.Sum = r.out.Keep(body)
+	}
+	if code != 0 {
+		r.out.Write(record.Event{Read: &read})
+	}
+	return code
+}
+
+func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.access.Addresses[replica]+path, nil)
+	if err != nil {
+		return 0, nil
+	}
+	request.Header.Set("Authorization", "Bearer "+r.access.Token)
+	response, err := r.http.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, body
+}

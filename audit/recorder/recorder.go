@@ -1,0 +1,202 @@
+// Package recorder is a cluster's clients: collectors, honest and lying, and
+// readers. It writes down all that they send and read. It injects no faults,
+// judges nothing, and needs only the aggregators' addresses and credentials.
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Config is also the flags of `audit record`.
+type Config struct {
+	Dir         string        `arg:"" type:"existingdir" help:"The folder that init made. The aggregators' folders are not needed."`
+	Out         string        `required:"" placeholder:"DIR" help:"Where to write the record."`
+	Aggregators []string      `placeholder:"HOST:PORT" help:"Every aggregator, in the order of their indexes. The default is init's."`
+	Duration    time.Duration `help:"How long to report. The default is until SIGINT or SIGTERM."`
+	Seed        uint64        `default:"1" help:"Fixes the truth and the lies. Give every recorder of a run the same."`
+	Liars       float64       `default:"0.1" help:"The share of each committee that lies. Every fourth has the largest minority."`
+	Parts       int           `default:"1" help:"Deal the collectors into this many parts."`
+	Part        []int         `placeholder:"I" help:"The parts to host, counted from 0. The default is all. The recorder with part 0 also reads."`
+	Source      netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
+}
+
+const (
+	startTimeout = 2 * time.Minute
+	// settleTimeout is how long after the end the last window may take.
+	settleTimeout = 40 * time.Second
+	// margin is how long collectors play beyond the last window that is judged,
+	// since recorders do not end at the same instant.
+	margin = 2 * time.Second
+)
+
+// Run records until ctx ends or the duration is over, and then reads everything
+// once more. It calls ready when its collectors are connected.
+func Run(ctx context.Context, config Config, ready func()) error {
+	access, err := config.access(identity.Reader)
+	if err != nil {
+		return err
+	}
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	header, seats, err := config.survey(starting)
+	if err != nil {
+		return err
+	}
+	out, err := record.Create(filepath.Join(config.Out, config.fileName()), header)
+	if err != nil {
+		return err
+	}
+	// Links outlive ctx, so that the last windows' reports are sent again if need be.
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	defer unlink()
+	collectors, err := config.connect(starting, linked, access.Addresses, seats, out)
+	if err == nil {
+		ready()
+		err = config.record(ctx, access, header, collectors, out)
+	}
+	return errors.Join(err, out.Close())
+}
+
+func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, collectors []*collector, out *record.Writer) error {
+	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1}
+	readers, err := newReaders(access, header, out, span.First)
+	if err != nil {
+		return err
+	}
+	var playing, reading sync.WaitGroup
+	finishing, finish := context.WithCancel(context.WithoutCancel(ctx))
+	defer finish()
+	if c.Duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.Duration)
+		defer cancel()
+	}
+	for _, collector := range collectors {
+		playing.Go(func() { collector.play(ctx, header.LastClosed(now())) })
+	}
+	if c.hosts(0) {
+		reading.Go(func() { readers.run(finishing) })
+	}
+	<-ctx.Done()
+	span.Last = header.LastClosed(now().Add(-margin))
+	playing.Wait()
+
+	settling, cancel := context.WithTimeout(finishing, settleTimeout)
+	defer cancel()
+	if readers.await(settling, span.Last); c.hosts(0) {
+		readers.sweep(finishing, span.Last)
+	}
+	finish()
+	reading.Wait()
+	out.Write(record.Event{Span: &span})
+	return nil
+}
+
+func (c Config) hosts(part int) bool { return len(c.Part) == 0 || slices.Contains(c.Part, part) }
+
+func (c Config) fileName() string {
+	if len(c.Part) == 0 {
+		return "all" + record.Extension
+	}
+	return "part-" + strconv.Itoa(c.Part[0]) + record.Extension
+}
+
+func (c Config) access(role identity.Role) (*folder.Client, error) {
+	access, err := folder.LoadClient(c.Dir, role)
+	if err == nil && len(c.Aggregators) > 0 {
+		access.Addresses = c.Aggregators
+	}
+	return access, err
+}
+
+// survey waits for the cluster, and casts all of its seated collectors.
+func (c Config) survey(ctx context.Context) (header record.Header, seats []seat, err error) {
+	if c.Parts < 1 || slices.ContainsFunc(c.Part, func(part int) bool { return part < 0 || part >= c.Parts }) {
+		return header, nil, fmt.Errorf("--part %v is not within --parts %d", c.Part, c.Parts)
+	}
+	access, err := c.access(identity.Operator)
+	if err != nil {
+		return header, nil, err
+	}
+	cluster, err := client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token})
+	if err != nil {
+		return header, nil, err
+	}
+	defer cluster.Close()
+	var status client.Status
+	if ended := pace.Until(ctx, func() bool {
+		if status, err = cluster.Status(ctx); err == nil {
+			seats, err = c.cast(ctx, cluster)
+		}
+		return err == nil && status.PerLine > 0
+	}); ended != nil {
+		return header, nil, fmt.Errorf("the cluster does not serve: %w", errors.Join(ended, err))
+	}
+	header = record.Header{Cluster: status.Cluster, WindowMS: status.WindowMS, LagMS: status.LagMS, PerLine: status.PerLine, Aggregators: len(access.Addresses)}
+	for _, aggregator := range status.Aggregators {
+		if aggregator.Voter {
+			header.Voters++
+		}
+	}
+	return header, seats, nil
+}
+
+func (c Config) cast(ctx context.Context, cluster *client.Client) (seats []seat, err error) {
+	for committee, err := range cluster.Committees(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		var names []string
+		for _, member := range committee.Members {
+			names = append(names, member.Name)
+		}
+		seats = append(seats, Script{c.Seed}.cast(committee.Index, names, c.Liars)...)
+	}
+	return seats, nil
+}
+
+// connect links this recorder's collectors for as long as linked lasts, and waits for them until ctx ends.
+func (c Config) connect(ctx, linked context.Context, addresses []string, seats []seat, out *record.Writer) (collectors []*collector, err error) {
+	source := c.Source
+	for i, seat := range seats {
+		dialer := &net.Dialer{}
+		if source.IsValid() {
+			dialer.LocalAddr, source = &net.TCPAddr{IP: source.AsSlice()}, source.Next()
+		}
+		if !c.hosts(i % c.Parts) {
+			continue
+		}
+		own, err := folder.LoadCollector(folder.CollectorDir(c.Dir, seat.name))
+		if err != nil {
+			return nil, err
+		}
+		link := uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: addresses, Dial: dialer.DialContext})
+		go link.Run(linked)
+		collectors = append(collectors, &collector{seat: seat, script: Script{c.Seed}, uplink: link, out: out, noted: map[uint64]bool{}})
+	}
+	for _, collector := range collectors {
+		if err := pace.Until(ctx, func() bool {
+			return collector.uplink.Assignment() != nil && collector.uplink.Linked() >= min(wire.Owners, len(addresses))
+		}); err != nil {
+			return nil, fmt.Errorf("%s did not connect: %w", collector.name, err)
+		}
+	}
+	return collectors, nil
+}

@@ -1,0 +1,106 @@
+// Package variant builds the product with a few lines replaced, by `go build
+// -overlay`, so that the product itself needs no test hooks. It must run inside
+// the module.
+package variant
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+const module = "github.com/quorvet/quorvet"
+
+// Patch replaces text that occurs once in a file. The new text may use package rig.
+type Patch struct{ File, Old, New string }
+
+// Rigged gives an aggregator the clock, the disk and the source address of package rig.
+var Rigged = []Patch{
+	{"internal/clock/clock.go", "return time.Now().Round(0)", "return time.Now().Round(0).Add(rig.ClockSkew())"},
+	{"internal/ledger/folder.go", "files = vfs.Default", "files = rig.Disk()"},
+	{"internal/aggregator/listen.go", "&net.Dialer{", "&net.Dialer{LocalAddr: rig.SourceAddress(), "},
+}
+
+// SkewedCollectors lets the environment set a collector's clock wrong.
+var SkewedCollectors = []Patch{
+	{"internal/uplink/clock.go", "c.origin.Round(0)", "c.origin.Round(0).Add(rig.CollectorSkew())"},
+}
+
+// Mutants are broken builds, which the checker must catch.
+var Mutants = map[string][]Patch{
+	"no-fsync": {{"internal/ledger/raftlog.go", "return s.commit(b, sync)", "return s.commit(b, sync && false)"}},
+	"no-guard": {{"internal/ledger/core/node.go", "n.guard = newGuard(n)", ""}},
+	// The leader applies each entry as it appends it, and tells Raft nothing of that.
+	"early-serve": {
+		{"internal/ledger/core/node.go", "case raft.LocalAppendThread:", `case raft.LocalAppendThread:
+				for _, e := range m.GetEntries() {
+					if step := new(assembler).step(e); n.established() && step.Command != nil {
+						step.entry = nil
+						n.out.Steps = append(n.out.Steps, step)
+					}
+				}`},
+		{"internal/ledger/core/storage.go", "func (n *Node) Applied(s Step) {", "func (n *Node) Applied(s Step) {\nif s.entry == nil { return }"},
+	},
+}
+
+// Build compiles a main package of the module, such as "cmd/quorvet", into binary.
+func Build(binary, pkg string, patches []Patch) error {
+	scratch, err := os.MkdirTemp("", "quorvet-overlay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	patched, err := Apply(patches)
+	if err != nil {
+		return err
+	}
+	replace := map[string]string{}
+	for path, text := range patched {
+		replace[path] = filepath.Join(scratch, fmt.Sprint(len(replace), ".go"))
+		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
+			return err
+		}
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // Strings always encode.
+	overlayPath := filepath.Join(scratch, "overlay.json")
+	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
+		return err
+	}
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, module+"/"+pkg).CombinedOutput(); err != nil {
+		return fmt.Errorf("building %s: %w\n%s", filepath.Base(binary), err, output)
+	}
+	return nil
+}
+
+var packageClause = regexp.MustCompile(`(?m)^package \w+$`)
+
+// Apply returns the patched text of each file, by its absolute path.
+func Apply(patches []Patch) (map[string]string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	if err != nil {
+		return nil, fmt.Errorf("this must run inside the source tree, with Go installed: %w", err)
+	}
+	patched := map[string]string{}
+	for _, patch := range patches {
+		path := filepath.Join(strings.TrimSpace(string(root)), patch.File)
+		if patched[path] == "" {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			patched[path] = string(text)
+		}
+		if count := strings.Count(patched[path], patch.Old); count != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once: update audit/variant", patch.File, patch.Old, count)
+		}
+		patched[path] = strings.Replace(patched[path], patch.Old, patch.New, 1)
+		if strings.Contains(patch.New, "rig.") {
+			patched[path] = packageClause.ReplaceAllString(patched[path], `$0; import "`+module+`/audit/rig"`)
+		}
+	}
+	return patched, nil
+}
