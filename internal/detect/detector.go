@@ -93,7 +93,7 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 	}
 	id := MetricID(len(d.metrics))
 	name = strings.Clone(name)
-	d.metrics = append(d.metrics, &metric{Name: name, Config: config})
+	d.metrics = append(d.metrics, newMetric(name, config))
 	d.ids[name] = id
 	return id, true
 }

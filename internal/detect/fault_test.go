@@ -110,15 +110,31 @@ func TestHarmlessOddities(t *testing.T) {
 		"a constant moves one step":   func(_, second int) float64 { return 12 + 0.1*float64(second/1000) },
 		"an integer moves one step":   func(_, second int) float64 { return 6 - float64(second/1000) },
 		"a first error":               func(_, second int) float64 { return float64(second / 1000 * (1 - min(1, second%1000))) },
+		"a smooth gauge turns down":   func(_, second int) float64 { return math.Round(1e4 + 1e3*math.Sin(float64(second)/1500)) },
 		"a counter is reset":          func(_, second int) float64 { return float64(second%777*50 + second%3) },
 		"one huge spike in a reading": func(_, second int) float64 { return 5 + float64(second%2) + 1e9*float64(1-min(1, second%1003)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 1, Config{})
 			b.quiet(WarmUp+1, s)
-			b.sighted(250, s)
+			b.quiet(350, s)
+			b.sighted(50, s)
 		})
 	}
+}
+
+func TestAStormOnAConstantGaugeIsNotTakenForACounter(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	b.quiet(100, constant(0))
+	b.alerting(20, constant(100))
+}
+
+func TestAnIdleErrorCounterIsKnownByItsNameOrItsPeers(t *testing.T) {
+	burst := func(_, second int) float64 { return 50 * float64(min(second/1000, 1)) }
+	named := newBench(t, 1, Config{})
+	named.metric = "ifInErrors"
+	named.quiet(200, burst)
+	newBench(t, 3, Config{}).quiet(200, with(burst, func(_, second int) float64 { return float64(second / 50) }))
 }
 
 func TestOnlyTheBadDirectionAlerts(t *testing.T) {

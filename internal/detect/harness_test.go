@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,6 +23,7 @@ type signal func(line, second int) float64
 type bench struct {
 	*Detector
 	t      testing.TB
+	metric string
 	window int // windows closed so far
 	random *rand.Rand
 	alert  float64 // the p-value that a fault must reach
@@ -58,7 +60,7 @@ func constant(v float64) signal { return func(int, int) float64 { return v } }
 
 // next feeds and closes one window.
 func (b *bench) next(s signal) []float64 {
-	metric, _ := b.Metric("value")
+	metric, _ := b.Metric(cmp.Or(b.metric, "value"))
 	for second := 10 * b.window; second < 10*b.window+10; second++ {
 		for line := range b.Lines() {
 			if v := s(line, second); v != noSample {

@@ -1,7 +1,28 @@
 package detect
 
-// enoughMoves is the number of rises and falls that settles a series' kind.
-const enoughMoves = 16
+import "regexp"
+
+// A series' own rises and falls decide its kind from enoughMoves on. No more than mostMoves are counted.
+const (
+	enoughMoves = 8
+	mostMoves   = 64
+)
+
+// A name only decides for a series that has hardly moved.
+var (
+	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr`)
+	gaugeName   = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
+)
+
+// likelyCounter is the guess for a series that has hardly moved: an error
+// counter at rest looks like a constant, and its first errors like a step. The
+// same metric on other lines is the best guide, and then its name.
+func (m *metric) likelyCounter() bool {
+	if m.Counters+m.Gauges < 2 {
+		return m.CounterName
+	}
+	return m.Counters > 3*m.Gauges
+}
 
 // classify decides whether the series is a counter, taking this window's
 // samples into account. A counter rises, and falls only when it wraps or is reset.
@@ -10,17 +31,26 @@ func (s *series) classify(m *metric, samples []sample) {
 		s.Counter = m.Config.Kind == Counter
 		return
 	}
-	if s.Rises+s.Falls >= 4*enoughMoves {
-		return
+	before := s.Rises + s.Falls
+	if before >= mostMoves {
+		if !s.Counter {
+			return
+		}
+		// A smooth gauge rises for hours, so a counter is never settled.
+		s.Rises, s.Falls = s.Rises/2, s.Falls/2
 	}
 	s.countMoves(m, samples)
+	counter := s.Counter
 	switch moves := s.Rises + s.Falls; {
 	case s.Falls >= 2 && s.Rises < 4*s.Falls:
-		s.become(false)
-	case moves >= enoughMoves/2 && s.Rises >= 7*s.Falls:
-		s.become(true)
-	case moves < enoughMoves/2:
-		s.become(m.likelyCounter())
+		counter = false
+	case moves < enoughMoves:
+		counter = m.likelyCounter() || s.FirstValue == 0 && s.climbs()
+	case s.Rises >= 7*s.Falls:
+		counter = true
+	}
+	if counter != s.Counter {
+		s.become(counter, before < enoughMoves)
 	}
 }
 
@@ -30,34 +60,34 @@ func (s *series) countMoves(m *metric, samples []sample) {
 		last, s.FirstValue = samples[0].value, samples[0].value
 	}
 	for _, one := range samples {
-		moves := s.Rises + s.Falls
-		if moves >= 4*enoughMoves {
-			return
-		}
-		vote := uint32(0)
-		if moves < enoughMoves/4 { // So that no one line decides for the metric.
-			vote = 1
+		if s.Rises+s.Falls >= mostMoves {
+			break
 		}
 		switch {
 		case one.value < last || one.value < 0:
 			s.Falls++
-			m.Falls += vote
 		case one.value > last:
 			s.Rises++
-			m.Rises += vote
 		}
 		last = one.value
 	}
+	switch {
+	case s.Voted:
+	case s.Falls >= 2 && s.Rises < 4*s.Falls:
+		s.Voted, m.Gauges = true, m.Gauges+1
+	case s.climbs():
+		s.Voted, m.Counters = true, m.Counters+1
+	}
 }
+
+// climbs takes three rises, since a fault on a constant gauge may take one or two.
+func (s *series) climbs() bool { return s.Rises >= 3 && s.Rises >= 7*s.Falls }
 
 // become changes the series' kind. One that lay still has a known baseline as
 // either kind, and keeps its age, since a fault may be what made it move.
-func (s *series) become(counter bool) {
-	if s.Counter == counter {
-		return
-	}
+func (s *series) become(counter, layStill bool) {
 	s.Counter = counter
-	if s.Age < seeds || s.Age < WarmUp && s.Tracks[high].Scale+s.Tracks[low].Scale > 0 {
+	if s.Age < seeds || !layStill {
 		s.forget()
 		return
 	}

@@ -1,7 +1,5 @@
 package detect
 
-import "strings"
-
 // A metric holds one series for each line, and the pools that they share.
 // Exported fields, here and in the types below it, are what is saved.
 type metric struct {
@@ -9,10 +7,15 @@ type metric struct {
 	Config MetricConfig
 	Series []series
 	Pools  map[poolKey]*pool
-	// Rises and Falls count the moves of series whose kind is not yet known.
-	Rises, Falls uint32
+	// Counters and Gauges count the series that have shown themselves to be such.
+	Counters, Gauges uint32
+	CounterName      bool
 
 	byKey [poolKeys]*pool // Pools again, without hashing
+}
+
+func newMetric(name string, config MetricConfig) *metric {
+	return &metric{Name: name, Config: config, CounterName: counterName.MatchString(name) && !gaugeName.MatchString(name)}
 }
 
 // begin readies the metric for a window that has samples of it.
@@ -49,14 +52,4 @@ func (m *metric) move(moved []int, lines int) {
 		}
 	}
 	m.Series = next
-}
-
-// likelyCounter is the guess for a series that has hardly moved: an error
-// counter at rest looks like a constant, but the same metric on other lines
-// only ever rises.
-func (m *metric) likelyCounter() bool {
-	if m.Rises+m.Falls < 8 {
-		return strings.HasSuffix(m.Name, "_total")
-	}
-	return m.Rises >= 7*m.Falls
 }

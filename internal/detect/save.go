@@ -54,7 +54,7 @@ func (d *Detector) UnmarshalBinary(data []byte) error {
 	}
 	d.lines, d.buffer = s.Lines, newBuffer(s.Window)
 	for id, m := range d.metrics {
-		d.metrics[id] = &metric{Name: m.Name, Config: m.Config}
+		d.metrics[id] = newMetric(m.Name, m.Config)
 	}
 	for _, m := range metrics {
 		if id, ok := d.Metric(m.Name); ok && d.metrics[id].Config == m.Config {
@@ -94,7 +94,8 @@ func (d *Detector) Clone() *Detector {
 	clone := New(d.config, time.Duration(d.buffer.length))
 	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
 	for id, m := range d.metrics {
-		twin := &metric{Name: m.Name, Config: m.Config, Series: slices.Clone(m.Series), Rises: m.Rises, Falls: m.Falls}
+		twin := new(*m)
+		twin.Series, twin.byKey = slices.Clone(m.Series), [poolKeys]*pool{}
 		twin.Pools = make(map[poolKey]*pool, len(m.Pools))
 		for key, p := range m.Pools {
 			twin.Pools[key] = new(*p)

@@ -33,6 +33,7 @@ type series struct {
 	Steps      uint8   // healthy windows that had a step, up to trustedSteps
 	Rises      uint8
 	Falls      uint8
+	Voted      bool // on its metric's kind
 	Counter    bool
 	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
 	Held bool

@@ -20,8 +20,6 @@ type noise struct {
 	cumulative bool
 	// ragged lines lose samples, stall for parts of windows, and go silent.
 	ragged bool
-	// heldOut noises were first run after the test's constants were fixed.
-	heldOut bool
 }
 
 // above returns the chance that a standard normal exceeds x, which is uniform if x is normal.
@@ -103,40 +101,64 @@ var noises = []noise{
 	{name: "one-gaussian", samples: 1, next: gaussian},
 	{name: "one-student-4", samples: 1, next: func(_ *[3]float64, a, _ float64) float64 { return student4(a) }},
 
-	{name: "laplace", samples: 10, heldOut: true, next: func(_ *[3]float64, a, _ float64) float64 {
+	{name: "laplace", samples: 10, next: func(_ *[3]float64, a, _ float64) float64 {
 		return math.Copysign(math.Log(2*above(math.Abs(a))), a)
 	}},
-	{name: "cauchy", samples: 10, heldOut: true, next: func(_ *[3]float64, a, _ float64) float64 {
+	{name: "cauchy", samples: 10, next: func(_ *[3]float64, a, _ float64) float64 {
 		return math.Copysign(1/math.Tan(math.Pi*above(math.Abs(a))), a)
 	}},
-	{name: "correlated-0.99", samples: 10, heldOut: true, next: func(s *[3]float64, a, _ float64) float64 { return autoregressive(&s[0], 0.99, a) }},
-	{name: "correlated-student-4", samples: 10, heldOut: true, next: func(s *[3]float64, a, _ float64) float64 {
+	{name: "correlated-0.99", samples: 10, next: func(s *[3]float64, a, _ float64) float64 { return autoregressive(&s[0], 0.99, a) }},
+	{name: "correlated-student-4", samples: 10, next: func(s *[3]float64, a, _ float64) float64 {
 		return autoregressive(&s[0], 0.9, student4(a))
 	}},
-	{name: "changing-variance", samples: 10, heldOut: true, next: func(s *[3]float64, a, b float64) float64 {
+	{name: "changing-variance", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
 		return a * math.Exp(0.5*autoregressive(&s[0], 0.98, b))
 	}},
-	{name: "queue", samples: 10, heldOut: true, next: func(s *[3]float64, a, _ float64) float64 {
+	{name: "queue", samples: 10, next: func(s *[3]float64, a, _ float64) float64 {
 		s[0] = max(0, s[0]+exponential(a)-1.5)
 		return s[0] + above(-a)
 	}},
-	{name: "lost-probes", samples: 10, heldOut: true, counts: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
+	{name: "lost-probes", samples: 10, counts: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
 		if bursting(&s[0], b, 0.002, 0.3) {
 			return min(20, 1+poisson(a, 2))
 		}
 		return poisson(a, 0.01)
 	}},
-	{name: "long-bursts", samples: 10, heldOut: true, next: func(s *[3]float64, a, b float64) float64 {
+	{name: "long-bursts", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
 		if bursting(&s[0], b, 1e-5, 0.98) {
 			return a + 10
 		}
 		return a
 	}},
-	{name: "three-lognormal", samples: 3, heldOut: true, next: func(_ *[3]float64, a, _ float64) float64 { return math.Exp(a / 2) }},
-	{name: "one-spikes", samples: 1, heldOut: true, next: func(_ *[3]float64, a, b float64) float64 {
+	{name: "some-counts", samples: 10, counts: true, quantum: 1, next: func(_ *[3]float64, a, _ float64) float64 { return poisson(a, 0.29) }},
+	{name: "error-counter", samples: 10, counts: true, cumulative: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
+		if bursting(&s[0], b, 0.001, 0.5) {
+			return math.Ceil(20 * exponential(a))
+		}
+		return 0
+	}},
+	{name: "steep-daily", samples: 10, quantum: 0.5, daily: 300, next: gaussian},
+	{name: "three-lognormal", samples: 3, next: func(_ *[3]float64, a, _ float64) float64 { return math.Exp(a / 2) }},
+	{name: "one-spikes", samples: 1, next: func(_ *[3]float64, a, b float64) float64 {
 		if b > 2.33 { // 1% of samples
 			return 20 * exponential(a)
 		}
 		return a
 	}},
+
+	// The rest were written after the test was final, and it is not tuned to them.
+	{name: "correlated-lognormal", samples: 10, next: func(s *[3]float64, a, _ float64) float64 { return math.Exp(0.7 * autoregressive(&s[0], 0.8, a)) }},
+	{name: "two-time-scales", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
+		return autoregressive(&s[0], 0.5, a) + 2*autoregressive(&s[1], 0.999, b)
+	}},
+	{name: "pareto-bursts", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
+		if was := s[0] == 1; !bursting(&s[0], b, 0.002, 0.7) {
+			return a
+		} else if !was {
+			s[1] = 5 * pareto(a, 3)
+		}
+		return s[1] + a
+	}},
+	{name: "binary-loss", samples: 10, counts: true, quantum: 1, next: func(_ *[3]float64, a, _ float64) float64 { return min(1, poisson(a, 0.02)) }},
+	{name: "one-correlated", samples: 1, daily: 5, next: func(s *[3]float64, a, _ float64) float64 { return autoregressive(&s[0], 0.8, a) }},
 }
