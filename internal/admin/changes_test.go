@@ -89,10 +89,11 @@ func TestASeatWaitsForItsNewCollector(t *testing.T) {
 	d.refused("cannot be enrolled again", "admin", "enrol", "collector-0")
 
 	// With a second member revoked, its committee depends on the heir.
+	isHeir := func(m client.Member) bool { return m.Name == "heir" }
 	seats := d.committees()[slices.IndexFunc(d.committees(), func(c client.Committee) bool {
-		return c.Members[0].Name == "heir" || c.Members[1].Name == "heir" || c.Members[2].Name == "heir"
+		return slices.ContainsFunc(c.Members, isHeir)
 	})].Members
-	others := slices.DeleteFunc(seats, func(m client.Member) bool { return m.Name == "heir" })
+	others := slices.DeleteFunc(seats, isHeir)
 	d.run("admin", "revoke", others[0].Name)
 	d.refused("too few collectors to alert", "admin", "revoke", others[1].Name)
 	d.until("the revoked collector is missed", func(w *client.Window) bool { return w.DegradedLines == 100 })
@@ -109,17 +110,24 @@ func TestARotationWaitsForAFault(t *testing.T) {
 	since := d.collapse("line-7")
 	d.run("admin", "rotate")
 	d.progressUntil("only the faulty line's committee is left", func(p client.ChangeProgress) bool {
-		return p.Staged == 0 && p.StaleSeats == 10 && slices.Equal(p.Holding.First, []string{"line-7"})
+		return p.Staged == 0 && p.StaleSeats <= 10 && slices.Equal(p.Holding.First, []string{"line-7"})
 	})
+	d.pass(100)
 	d.run("changes")
 	d.sound(since, "line-7")
+	stayed := func(c int) int {
+		return len(slices.DeleteFunc(d.committees()[c].Members, func(m client.Member) bool { return !slices.Contains(before[c].Members, m) }))
+	}
+	if home, _, _ := d.firstEpoch().Position(7); stayed(home) < 10 {
+		t.Errorf("only %d of 13 members have seen the line healthy", stayed(home))
+	}
 
 	d.faults.Clear()
 	d.settle()
 	d.collapse("line-7", "line-8")
 	d.sound(d.first)
-	for c, committee := range d.committees() {
-		if stayed := slices.DeleteFunc(committee.Members, func(m client.Member) bool { return !slices.Contains(before[c].Members, m) }); len(stayed) == 13 {
+	for c := range before {
+		if stayed(c) == 13 {
 			t.Errorf("committee %d is as it was", c)
 		}
 	}

@@ -352,3 +352,14 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 		}
 	})
 }
+
+// With few committees, a shuffle often returns a member to another seat of its own.
+func TestWitnessesAreCountedThroughAnyShuffle(t *testing.T) {
+	for seed := range byte(200) {
+		e := must(Synthetic(30, 39, 13, Key{seed}))
+		stalled := last(must(settle(e, alerting(e, 7), func(d *Draft) error { return d.Rotate(Key{1, seed}, 0) })))
+		if got := witnesses(e, stalled, 7); got < 13-SeatsPerStep(13) {
+			t.Fatalf("seed %d: %d witnesses", seed, got)
+		}
+	}
+}

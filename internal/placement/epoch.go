@@ -39,7 +39,7 @@ type Committee struct {
 	// Lines gives the line id at each position, ascending. It may be empty.
 	Lines []uint32 `json:"-"`
 
-	// Newcomers masks the seats whose members joined in this epoch.
+	// Newcomers masks the seats whose members took them in this epoch.
 	Newcomers uint64 `json:"newcomers,omitempty"`
 	// Stale masks the seats that a rotation has yet to draw again.
 	Stale uint64 `json:"stale,omitempty"`

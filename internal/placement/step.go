@@ -123,9 +123,10 @@ func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {
 	return masks
 }
 
+// newcomers counts a member who only changes seats, so that the masks never lose track of one.
 func newcomers(before, after Committee) (seats uint64) {
 	for seat, id := range after.Members {
-		if !slices.Contains(before.Members, id) {
+		if id != before.Members[seat] {
 			seats |= 1 << seat
 		}
 	}
