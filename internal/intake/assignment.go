@@ -40,6 +40,8 @@ type assignments struct {
 	mu       sync.Mutex
 	revision uint64
 	frames   map[[2]int]func() ([]byte, error) // by committee, in this epoch and the next
+	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
+	building sync.Mutex
 }
 
 func (a *assignments) frame(c caller) ([]byte, error) {
@@ -51,6 +53,8 @@ func (a *assignments) frame(c caller) ([]byte, error) {
 	frame := a.frames[key]
 	if frame == nil {
 		frame = sync.OnceValues(func() ([]byte, error) {
+			a.building.Lock()
+			defer a.building.Unlock()
 			body, err := wire.EncodeAssignment(c.assignment())
 			return wire.Frame(wire.KindAssignment, body), err
 		})
