@@ -1,8 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/demo"
+	simfleet "github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
@@ -39,6 +40,7 @@ func (c *liveCommand) Run(f *fleet) error {
 	config := demo.Config{
 		Scenario: scenario.Default(), Lines: f.Lines, Collectors: f.Collectors, PerLine: f.PerLine, Aggregators: 5, AggregatorCores: 2,
 		Window: c.Window, Windows: c.Windows, Readers: 1, Kill: c.Kill, KillEvery: 10, Dir: filepath.Join(scratch, "cluster"), Progress: io.Discard,
+		PerProcess: simfleet.MaxPerProcess,
 	}
 	config.Scenario.Seed, config.Scenario.Source, config.Scenario.Attack, config.Scenario.Liars = f.Seed, scenario.PValues, c.Attack, f.Liars
 	config.Scenario.StormEvery, config.Scenario.StormShare = c.StormEvery, 1
@@ -52,8 +54,12 @@ func (c *liveCommand) Run(f *fleet) error {
 	config.OnWindow = func(row score.Row) { o.see(ctx, row) }
 	_, err = demo.Run(ctx, config)
 	cancel()
-	if o.following.Wait(); err != nil || o.err != nil || len(o.delays) == 0 {
-		return fmt.Errorf("%d windows had events: %w", len(o.delays), cmp.Or(err, o.err, io.EOF))
+	o.following.Wait()
+	if err := errors.Join(err, o.err); err != nil {
+		return err
+	}
+	if len(o.delays) == 0 {
+		return errors.New("no window had events")
 	}
 	slices.Sort(o.delays)
 	fmt.Printf("%d windows had events, readable after their close in: median %v, worst %v\n",
