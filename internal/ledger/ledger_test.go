@@ -24,6 +24,8 @@ func TestReplicatesCommandsOfAnySize(t *testing.T) {
 		c.propose(noise(size, 1))
 	}
 	c.proposeMany(100)
+	c.cutPower(c.running()...)
+	c.startAll()
 	c.agree()
 	if _, err := c.nodes[4].ledger.Load().Propose(t.Context(), nil); !errors.Is(err, ErrNotLeader) {
 		t.Fatalf("a learner's Propose returned %v", err)

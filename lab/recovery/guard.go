@@ -20,12 +20,15 @@ func (m *model) crash(s *state, i int, emit func(state)) {
 	}
 	next.begun++
 	if m.fenceGap > 0 {
-		n.restart, next.restarts[slot] = uint8(slot+1), restart{stage: listen, lost: old.lost}
+		n.restart, next.restarts[slot] = uint8(slot+1), restart{stage: listen, lost: old.lost, owed: old.owed}
 	}
 	if m.cleanRestarts {
 		emit(next)
 	}
 	if lost < (min(m.voters(false), m.voters(true))-1)/2 {
+		if m.lemmas {
+			next.restarts[slot].owed = max(old.owed, n.term)
+		}
 		n.term, n.voted, n.log = 1, false, 0
 		next.restarts[slot].lost = m.fenceGap > 0
 		emit(next)

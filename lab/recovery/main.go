@@ -49,6 +49,7 @@ type model struct {
 	// maxTerm is the highest that an election may reach. Fences go beyond it.
 	maxTerm       uint8
 	cleanRestarts bool
+	lemmas        bool
 	// change is 1 if a voter is added, and -1 if one is removed.
 	change int
 }
@@ -65,7 +66,7 @@ func (x *search) visit(s state) (path []state) {
 		return nil
 	}
 	x.seen[key] = struct{}{}
-	if s.broken() != "" {
+	if x.verdict(&s) != "" {
 		return []state{s}
 	}
 	emit := func(next state) {
@@ -100,6 +101,7 @@ func main() {
 	flag.IntVar(&m.campaigns, "campaigns", 1, "elections that may be won after the first, up to 3")
 	flag.IntVar(&m.restarts, "restarts", 1, "restarts on a wiped disk, up to 3")
 	flag.BoolVar(&m.cleanRestarts, "clean", false, "let restarts keep their disks too")
+	flag.BoolVar(&m.lemmas, "lemmas", false, "check too the claims that the promises rest on")
 	flag.IntVar(&m.change, "change", 0, "1 adds the last voter, and -1 removes it")
 	maxTerm := flag.Uint("max-term", 4, "the highest term of an election, up to 9")
 	flag.Parse()
@@ -118,6 +120,6 @@ func main() {
 	for _, s := range slices.Backward(path) {
 		fmt.Println(s.describe(m.nodes))
 	}
-	fmt.Printf("%s: %s, after %d states\n", *name, path[0].broken(), states)
+	fmt.Printf("%s: %s, after %d states\n", *name, m.verdict(&path[0]), states)
 	os.Exit(1)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -73,6 +74,8 @@ type restart struct {
 	highest  uint8
 	suspects uint8
 	floor    log
+	// owed is the term that a wiped disk held. Only the lemmas use it.
+	owed uint8
 }
 
 type state struct {
@@ -108,7 +111,7 @@ func (s *state) fingerprint() uint64 {
 	slices.Sort(key[:maxNodes])
 	for i, r := range s.restarts {
 		key[maxNodes+i] = uint64(r.stage) | uint64(r.raise)<<8 | uint64(r.highest)<<16 | uint64(r.suspects)<<24 |
-			uint64(r.floor)<<32 | bit(r.lost)<<40 | bit(r.changed)<<41
+			uint64(r.floor)<<32 | bit(r.lost)<<40 | bit(r.changed)<<41 | uint64(r.owed)<<48
 	}
 	for _, c := range s.campaigns {
 		key[len(key)-2] = key[len(key)-2]<<16 | uint64(c.phase) | uint64(c.term)<<4 | uint64(c.log)<<8
@@ -141,6 +144,27 @@ func (s *state) broken() string {
 		}
 	}
 	return ""
+}
+
+// brokenLemma says which of the claims behind the promises the state breaks. They
+// fail without a further election, so they can be checked with more restarts.
+func (m *model) brokenLemma(s *state) string {
+	if s.campaigns[0].phase == committed && m.majority(s, func(n node) bool { return s.wouldVoteFor(n, 0) }) {
+		return "a majority would vote for a log that lacks a committed entry"
+	}
+	for _, r := range s.restarts {
+		if r.stage == fence && r.raise < r.owed {
+			return "a fence is below a term that the lost disk held"
+		}
+	}
+	return ""
+}
+
+func (m *model) verdict(s *state) string {
+	if m.lemmas {
+		return cmp.Or(s.broken(), m.brokenLemma(s))
+	}
+	return s.broken()
 }
 
 func (s *state) describe(nodes int) string {

@@ -9,7 +9,7 @@ import (
 )
 
 // scripted is voter 1 of five, on a disk that stores at once. The test plays its peers.
-// These cases are too rare for random schedules; lab/recovery shows why each rule is needed.
+// These cases are too rare for random schedules to catch a rule that goes missing.
 type scripted struct {
 	*Node
 	t    *testing.T
