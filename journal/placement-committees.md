@@ -36,6 +36,9 @@ treats their collectors as a hypergeometric draw. That is not exact, as a commit
 of the hosts holding 21 collectors and the rest 11, 5,000 real deals gave a capture in 12% at k = 21 (predicted 15.2%), and
 in 0.02% at the k = 37 that `init` picks (predicted 0.088%). We have no proof that it always errs on this side.
 
+We also first spread the compromised collectors evenly over the fleet. That passed a fleet with 950 collectors on one host and 50 on their own,
+where those 50 hold nearly every seat and an attacker knows it. Sizing now gives the attacker the collectors most likely to sit, and refuses that fleet.
+
 ## A table, not a hash
 
 A hash of each line moves lines whenever the number of committees changes, cannot hold one line back, and loads committees

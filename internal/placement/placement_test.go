@@ -65,6 +65,9 @@ func TestSafeSize(t *testing.T) {
 	wantError(t, err, "too small")
 	_, err = EvenFleet(600, 4, 100_000).SafeSize(0.1)
 	wantError(t, err, "too concentrated", "4 hosts")
+	// Only the 50 small hosts can fill committees, and a tenth of the fleet covers them all.
+	_, err = Fleet{Lines: 100_000, Hosts: append([]int{950}, slices.Repeat([]int{1}, 50)...)}.SafeSize(0.1)
+	wantError(t, err, "too concentrated")
 	_, err = EvenFleet(12000, 12000, 100_000).SafeSize(0.4)
 	wantError(t, err, "no committee")
 }

@@ -116,12 +116,23 @@ func Majority(k int) int { return (k + 1) / 2 }
 // captureOfOne is the chance of at least need liars in k seats of one of count
 // committees.
 func (f Fleet) captureOfOne(k, need, count int, compromised float64) float64 {
-	all := f.Collectors()
-	chance := Tail(all, shareOf(all, compromised), k, need)
+	pool := seatable(f.Hosts, count)
+	chance := Tail(pool, f.seatableLiars(shareOf(f.Collectors(), compromised), count), k, need)
 	if taken := f.Hosts[:shareOf(len(f.Hosts), compromised)]; len(taken) >= need {
-		chance = max(chance, Tail(seatable(f.Hosts, count), seatable(taken, count), k, need))
+		chance = max(chance, Tail(pool, seatable(taken, count), k, need))
 	}
 	return chance
+}
+
+// seatableLiars is how many of so many liars can expect to sit. The attacker
+// starts with the smallest hosts, since most of a very large one's collectors are spares.
+func (f Fleet) seatableLiars(liars, committees int) (total int) {
+	for _, size := range slices.Backward(f.Hosts) {
+		taken := min(size, liars)
+		total += (taken*min(size, committees) + size - 1) / size
+		liars -= taken
+	}
+	return total
 }
 
 // Capture is the chance that liars hold half or more of a committee that has
