@@ -126,7 +126,11 @@ func (r *run) perform() error {
 	if r.start(all); !r.settle() {
 		return errors.Join(errors.New("the cluster did not start"), context.Cause(r.ctx))
 	}
-	r.kill(all)() // This makes the first old disks.
+	restart := r.stop(all)
+	for _, node := range all {
+		r.must(r.keepCopy(node)) // These are the first old disks.
+	}
+	restart()
 	r.faults = nil
 	r.settle()
 	// One collector in ten has a wrong clock throughout.
