@@ -135,6 +135,9 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if math.Abs(value) > detect.MaxValue {
 		return rows.Errorf("value %q is over %g", text, detect.MaxValue)
 	}
+	if len(*last.samples) == detect.MaxWaiting {
+		return rows.Errorf("one window has over %d samples: use a shorter one", detect.MaxWaiting)
+	}
 	*last.samples = append(*last.samples, sample{last.at, value, last.line, uint32(id)})
 	r.Samples++
 	return nil
