@@ -42,7 +42,7 @@ func (s *series) classify(m *metric, samples []sample) {
 	s.countMoves(m, samples)
 	counter := s.Counter
 	switch moves := s.Rises + s.Falls; {
-	case s.Falls >= 2 && s.Rises < 4*s.Falls:
+	case s.wanders(m):
 		counter = false
 	case moves < enoughMoves:
 		counter = m.likelyCounter() || s.FirstValue == 0 && s.climbs()
@@ -73,11 +73,20 @@ func (s *series) countMoves(m *metric, samples []sample) {
 	}
 	switch {
 	case s.Voted:
-	case s.Falls >= 2 && s.Rises < 4*s.Falls:
+	case s.wanders(m):
 		s.Voted, m.Gauges = true, m.Gauges+1
 	case s.climbs():
 		s.Voted, m.Counters = true, m.Counters+1
 	}
+}
+
+// wanders takes more falls among counters, which may be reset now and then.
+func (s *series) wanders(m *metric) bool {
+	falls := uint8(2)
+	if m.Counters >= 2 && m.likelyCounter() {
+		falls = 6
+	}
+	return s.Falls >= falls && s.Rises < 4*s.Falls
 }
 
 // climbs takes three rises, since a fault on a constant gauge may take one or two.
