@@ -1,0 +1,23 @@
+# The collector's memory
+
+**Problem.** A collector of 3,500 lines and 5 metrics should stay under 40 MiB.
+The first real process held 56 MiB, over a live heap of 11 MB. Figures are resident
+MiB from `scripts/measure-collector` with `GOMAXPROCS=2`, one run each, and include
+about 19 MiB of the program's own pages.
+
+| step | after a run | peak | CPU |
+| --- | --- | --- | --- |
+| Go's default garbage collection | 56.4 | 56.4 | 1.6% |
+| `GOGC=10` | 35.7 | 43.9 | 1.6% |
+| Baselines saved a metric at a time; the test's state had grown meanwhile | 40.1 | 49.2 | 1.8% |
+| Series looked up in slices, not a map | 50.5 | 52.0 | 1.4% |
+| Memory returned after each save (shipped) | 39.4 | 49.7 | 1.4% |
+
+The 50.5 was read a minute after a save. That the runtime had not yet returned the
+save's memory is a guess, which the last row supports. Without `GOMAXPROCS`, on 32
+cores, the second and third rows took about 2 MiB more and 2.1 to 2.3% of a core.
+
+**Wrong guess.** That saving a metric at a time would bring the peak under 40. It
+cut a save's allocations from 18 to 12 MB, and the peak is still 10 MiB over. Left
+to try: streaming the save into its file, which means holding the test's lock
+across disk writes, and an encoding that allocates less than gob.
