@@ -31,6 +31,7 @@ const (
 	NotHidden    Rule = "5 not-hidden"
 	BlindNamed   Rule = "6 blind-named"
 	NotBlinded   Rule = "6 not-blinded"
+	SameEvents   Rule = "same-events"
 	Recovers     Rule = "recovers"
 	WholeRecord  Rule = "whole-record"
 	ProcessLives Rule = "process-lives"
@@ -68,6 +69,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.collectWindows()
 	c.checkOrder()
 	c.checkSweep()
+	c.checkEvents()
 	c.checkRecovery()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {

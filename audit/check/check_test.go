@@ -102,6 +102,15 @@ func replace(old, text string) func(*record.Record) {
 	}
 }
 
+func events(pages ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		for i, items := range pages {
+			r.Bodies[items] = fmt.Appendf(nil, `{"items":[%s],"last":%d}`, items, strings.Count(items, "seq"))
+			r.EventReads = append(r.EventReads, record.Read{Began: record.Time(10 * i), Ended: record.Time(10*i + 1), Code: 200, Sum: items})
+		}
+	}
+}
+
 func TestEachBreachIsNamed(t *testing.T) {
 	for name, c := range map[string]struct {
 		tell  func(*told)
@@ -135,6 +144,9 @@ func TestEachBreachIsNamed(t *testing.T) {
 		"degraded not counted": {tell: func(t *told) { t.silent, t.alerts = true, nil }, want: []Rule{BlindNamed}},
 		"blind for nothing":    {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
 		"no recovery":          {after: func(r *record.Record) { r.Probes = []record.Probe{{At: r.Close(victim)}}; around(2, "down 0")(r) }, want: []Rule{Recovers}},
+		"events that differ":   {after: events(`{"seq":1,"type":"opened"}`, `{"seq":1,"type":"merged"}`), want: []Rule{SameEvents}},
+		"events with a gap":    {after: events(`{"seq":1},{"seq":3}`), want: []Rule{SameEvents}},
+		"events lost":          {after: events(`{"seq":1},{"seq":2}`, `{"seq":1}`), want: []Rule{SameEvents}},
 		"false alerts": {after: func(r *record.Record) {
 			for i := range r.Reports[:3*13] { // 13 windows of 250
 				r.Reports[i].Faulty = nil

@@ -13,7 +13,7 @@ type Result struct {
 	Violations []Violation
 
 	Windows, Deferred, Epochs int
-	Reports, Reads            int
+	Reports, Reads, Events    int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
 	SumFDP                          float64
@@ -52,6 +52,7 @@ func (r *Result) Add(name string, other Result) {
 	r.Epochs += other.Epochs
 	r.Reports += other.Reports
 	r.Reads += other.Reads
+	r.Events += other.Events
 	r.Alerts += other.Alerts
 	r.ClearFaults += other.ClearFaults
 	r.BlindLines += other.BlindLines
@@ -72,7 +73,7 @@ func (r Result) Print(w io.Writer, most int) {
 	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
 		fmt.Fprintf(w, " %s:%d", name, r.Faults[name])
 	}
-	fmt.Fprintf(w, "\nrecord    %d reports, %d reads, %d epochs\n", r.Reports, r.Reads, r.Epochs)
+	fmt.Fprintf(w, "\nrecord    %d reports, %d reads, %d epochs, %d events of incidents\n", r.Reports, r.Reads, r.Epochs, r.Events)
 	fmt.Fprintf(w, "windows   %d, of which %d deferred\n", r.Windows, r.Deferred)
 	fmt.Fprintf(w, "lines     %d alerts, %d clear faults, %d blind; mean FDP %.3f%%\n", r.Alerts, r.ClearFaults, r.BlindLines, 100*r.MeanFDP())
 	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {

@@ -91,6 +91,8 @@ const (
 	AskWindow Ask = "window"
 	AskBlind  Ask = "blind"
 	AskLatest Ask = "latest"
+	// AskEvents is a page of the incidents' events. Its Read has no window.
+	AskEvents Ask = "events"
 )
 
 // Read is one request that a replica answered.
@@ -103,6 +105,8 @@ type Read struct {
 	Code    int   `json:"code"`
 	// Sum names the Body of an answer with code 200.
 	Sum string `json:"sum,omitempty"`
+	// After is the last event that the reader of AskEvents did not ask for.
+	After int64 `json:"after,omitempty"`
 	// Final marks the last sweep, which reads every window from every replica.
 	Final bool `json:"final,omitempty"`
 }

@@ -89,10 +89,11 @@ type Record struct {
 	Span
 	Duties  []Duty
 	Reports []Report
-	Reads   []Read
-	Bodies  map[string]json.RawMessage
-	Probes  []Probe
-	Faults  []Fault
+	// Reads are of windows, and EventReads of the incidents' events.
+	Reads, EventReads []Read
+	Bodies            map[string]json.RawMessage
+	Probes            []Probe
+	Faults            []Fault
 }
 
 // Load reads every recorder's file and every list of faults in or under dir.
@@ -158,6 +159,8 @@ func (r *Record) add(e Event) error {
 		r.Duties = append(r.Duties, *e.Duty)
 	case e.Report != nil:
 		r.Reports = append(r.Reports, *e.Report)
+	case e.Read != nil && e.Read.Ask == AskEvents:
+		r.EventReads = append(r.EventReads, *e.Read)
 	case e.Read != nil:
 		r.Reads = append(r.Reads, *e.Read)
 	case e.Body != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -59,13 +60,26 @@ func (r *readers) run(ctx context.Context) {
 	for range hoppers {
 		group.Go(func() { r.hop(ctx) })
 	}
+	group.Go(func() { r.followEvents(ctx) })
 	group.Wait()
+}
+
+// followEvents reads the newest events, and a few before them, from any replica.
+func (r *readers) followEvents(ctx context.Context) {
+	const overlap = 5
+	for last := int64(0); pace.Sleep(ctx, 4*pause); {
+		_, body := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskEvents, After: max(0, last-overlap)}, "")
+		var page struct{ Last int64 }
+		if json.Unmarshal(body, &page) == nil {
+			last = max(last, page.Last)
+		}
+	}
 }
 
 // follow reads each window from one replica as soon as that shows it.
 func (r *readers) follow(ctx context.Context, replica int) {
 	for window := r.first; ctx.Err() == nil; {
-		switch r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=1s") {
+		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=1s"); code {
 		case http.StatusOK:
 			r.read(ctx, record.Read{Replica: replica, Ask: record.AskBlind, Window: window}, "")
 			window++
@@ -123,6 +137,7 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 					return
 				}
 			}
+			r.read(ctx, record.Read{Replica: replica, Ask: record.AskEvents}, "")
 		})
 	}
 	group.Wait()
@@ -130,7 +145,7 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 
 func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool {
 	for _, ask := range []record.Ask{record.AskWindow, record.AskBlind} {
-		if code := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, ""); code != http.StatusOK && code != http.StatusGone {
+		if code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, ""); code != http.StatusOK && code != http.StatusGone {
 			return false
 		}
 	}
@@ -140,19 +155,23 @@ func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool 
 // await returns once some replica shows a window, or ctx ends.
 func (r *readers) await(ctx context.Context, window int64) {
 	_ = pace.Until(ctx, func() bool { // The checker reports a window that never came.
-		return r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s") == http.StatusOK
+		code, _ := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s")
+		return code == http.StatusOK
 	})
 }
 
-// read makes a request, records its answer, and returns the code, or 0 if there was none.
-func (r *readers) read(ctx context.Context, read record.Read, query string) int {
-	path := "/v1/windows/" + map[record.Ask]string{
-		record.AskLatest: "latest", record.AskWindow: fmt.Sprint(read.Window), record.AskBlind: fmt.Sprint(read.Window, "/blind"),
+// read makes a request, and records its answer. The code is 0 if there was none.
+func (r *readers) read(ctx context.Context, read record.Read, query string) (code int, body []byte) {
+	path := map[record.Ask]string{
+		record.AskLatest: "/v1/windows/latest",
+		record.AskWindow: fmt.Sprintf("/v1/windows/%d", read.Window),
+		record.AskBlind:  fmt.Sprintf("/v1/windows/%d/blind", read.Window),
+		record.AskEvents: fmt.Sprintf("/v1/events?limit=10000&after=%d", read.After),
 	}[read.Ask]
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Began = now()
-	code, body := r.get(ctx, read.Replica, path+query)
+	code, body = r.get(ctx, read.Replica, path+query)
 	read.Ended, read.Code = now(), code
 	if code == http.StatusOK {
 		read.Sum = r.out.Keep(body)
@@ -160,7 +179,7 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) int 
 	if code != 0 {
 		r.out.Write(record.Event{Read: &read})
 	}
-	return code
+	return code, body
 }
 
 func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {
