@@ -81,14 +81,16 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 func (r *run) count(ctx context.Context, id uint64) {
 	var version uint64
 	for {
+		asked := r.Clock.Now()
 		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version}, countTimeout)
 		version = census.Version
 		pause := pace
-		if err != nil {
+		// A disk from before a restore may hold another epoch under the same number.
+		if err != nil || len(census.Held) != len(r.term.Committees) {
 			census, pause = shard.Census{}, retry
 		}
 		r.tell(ctx, func() {
-			r.tally.Counted(id, census.Held)
+			r.tally.Counted(id, census.Held, asked)
 			r.tally.Await(r.Roster.Awaited(r.term, census.Heard, r.Clock.Now()))
 		})
 		if clock.Sleep(ctx, pause) != nil {

@@ -7,7 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -80,6 +85,73 @@ func TestNoScheduleHidesAClearFault(t *testing.T) {
 	}
 }
 
+// A busy shard may be slow to tell of a report that came in time, and a leader
+// that works through a backlog starts on a window long after its cutoff.
+func TestTheCutoffLosesNoReportThatASlowShardHolds(t *testing.T) {
+	for _, c := range []struct{ reported, started time.Duration }{
+		{wire.Cutoff - time.Millisecond, 0}, {0, 13 * time.Second}, {0, time.Minute},
+	} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.slow = 700 * time.Millisecond
+			r.prompt(1)
+			for seat := range need {
+				r.send(0, seat, c.reported, []uint64{2, 3, 4}, 5)
+			}
+			time.Sleep(time.Until(r.closed().Add(c.started)))
+			if set, took := r.gather(); len(set.Alerts) != 1 || len(set.Blind) > 0 {
+				t.Errorf("%+v: %d alerts and %d blind lines after %v", c, len(set.Alerts), len(set.Blind), took)
+			}
+		})
+	}
+}
+
+func TestAShardThatStallsAtTheCutoffDoesNotDeferTheWindow(t *testing.T) {
+	for _, from := range []time.Duration{0, 9 * time.Second, wire.Cutoff} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1)
+			r.stalled.Store(uint64(2), r.closed().Add(from))
+			if _, took := r.gather(); took > wire.Cutoff+countTimeout+time.Second/2 {
+				t.Errorf("stalled from %v: took %v", from, took)
+			}
+		})
+	}
+}
+
+// A disk from before a restore may hold another epoch under the same number.
+func TestAShardWithAnotherEpochIsIgnored(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		epoch, err := placement.Synthetic(600, seats*2, seats, placement.Key{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		mesh := peer.NewMesh(5, nil)
+		shard.New(statetest.New(t, r.replica.Head().Schedule, epoch, r.window).Head, time.Now).Serve(mesh)
+		r.astray = mesh
+		r.prompt(0)
+		if set, _ := r.gather(); set.Reports != seats*committees {
+			t.Fatalf("got %+v", set)
+		}
+	})
+}
+
+func TestACollectorThatIsSeatedAgainIsAwaited(t *testing.T) {
+	term := func(number uint64, members ...uint32) *state.Term {
+		return &state.Term{Epoch: &placement.Epoch{
+			Number: number, Collectors: make([]placement.Collector, 4),
+			Committees: []placement.Committee{{Members: members}}, Rule: evidence.Params{PerLine: 3},
+		}}
+	}
+	roster, now := NewRoster(wire.Schedule{Window: 10 * time.Second}), time.Unix(1000, 0)
+	roster.Awaited(term(1, 0, 1, 2), []uint64{0b111}, now)
+	for range 40 {
+		now = now.Add(10 * time.Second)
+		roster.Awaited(term(2, 0, 1, 3), []uint64{0b111}, now)
+	}
+	if got := roster.Awaited(term(3, 0, 1, 2), nil, now); got[0] != 0b111 {
+		t.Fatalf("awaited seats %03b", got[0])
+	}
+}
+
 func TestADarkCommitteeIsBlindAndSoonNotAwaited(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		var waits []time.Duration
@@ -91,7 +163,7 @@ func TestADarkCommitteeIsBlindAndSoonNotAwaited(t *testing.T) {
 			}
 			waits = append(waits, took)
 		}
-		if waits[0] < wire.Cutoff || waits[0] > wire.Cutoff+linger || waits[3] > Grace+2*tick {
+		if waits[0] < wire.Cutoff || waits[0] > wire.Cutoff+time.Second || waits[3] > Grace+2*tick {
 			t.Fatalf("waited %v", waits)
 		}
 

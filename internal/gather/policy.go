@@ -29,10 +29,13 @@ const (
 	hedge = 300 * time.Millisecond
 	// stall is how long a committee's reports stay split between shards before the leader collects them.
 	stall = 500 * time.Millisecond
-	// lastCall is the time for news of a report that came just before the cutoff,
-	// and linger the most that merging such reports may take.
-	lastCall = 300 * time.Millisecond
-	linger   = time.Second
+	// linger is the most that merging the reports which came by the cutoff may
+	// take. It outlasts the deadline: a deferred set is better than a hidden fault.
+	linger = 10 * time.Second
+	// reserve is the part of the deadline that is kept for that merging and the
+	// commit. With less than scant left, the deadline is as good as lost.
+	reserve = 2500 * time.Millisecond
+	scant   = time.Second
 )
 
 // Limits are the moments at which a window's wait changes.
@@ -49,7 +52,7 @@ type Limits struct {
 func LimitsFor(closed, leading, start time.Time) Limits {
 	cutoff := later(closed, leading).Add(wire.Cutoff)
 	deadline := closed.Add(wire.Deadline)
-	if latest := deadline.Add(-linger - 1500*time.Millisecond); start.Before(deadline.Add(-linger)) && cutoff.After(latest) {
+	if latest := deadline.Add(-reserve); start.Before(deadline.Add(-scant)) && cutoff.After(latest) {
 		cutoff = latest
 	}
 	soonest := start.Add(dwell)

@@ -38,6 +38,10 @@ type rig struct {
 	window   int64
 	// stalled has the moment from which a shard answers nothing.
 	stalled sync.Map
+	// slow is how long each answer takes to cross the network.
+	slow time.Duration
+	// astray, if set, answers for shard 5.
+	astray http.Handler
 }
 
 func newRig(t *testing.T) *rig {
@@ -66,7 +70,12 @@ func newRig(t *testing.T) *rig {
 			if from, ok := r.stalled.Load(id); ok && !time.Now().Before(from.(time.Time)) {
 				time.Sleep(2 * orderTimeout)
 			}
+			if id == 5 && r.astray != nil {
+				r.astray.ServeHTTP(w, request)
+				return
+			}
 			mesh.ServeHTTP(w, request)
+			time.Sleep(r.slow)
 		})}
 		go server.Serve(listeners[id]) //nolint:errcheck // It ends by Close.
 		t.Cleanup(func() {

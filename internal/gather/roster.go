@@ -16,10 +16,13 @@ type Roster struct {
 	goneAfter, staleAfter time.Duration
 
 	mu sync.Mutex
-	// heardMS is indexed by collector id. One that has just been seated counts as heard.
-	heardMS []int64
-	usedAt  time.Time
+	// collectors is indexed by collector id.
+	collectors []attendance
 }
+
+// attendance is when a collector was last heard, and last listened for. After
+// a gap in the listening, its silence means nothing, and it counts as heard.
+type attendance struct{ heardMS, soughtMS int64 }
 
 // NewRoster returns a roster on which a collector is gone after three silent windows, or 20 s if that is longer.
 func NewRoster(schedule wire.Schedule) *Roster {
@@ -32,19 +35,16 @@ func (r *Roster) Awaited(term *state.Term, heard []uint64, now time.Time) []uint
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nowMS, limit := now.UnixMilli(), now.Add(-r.goneAfter).UnixMilli()
-	if now.Sub(r.usedAt) > r.staleAfter {
-		clear(r.heardMS)
-	}
-	r.usedAt = now
-	r.heardMS = append(r.heardMS, make([]int64, max(0, len(term.Collectors)-len(r.heardMS)))...)
+	r.collectors = append(r.collectors, make([]attendance, max(0, len(term.Collectors)-len(r.collectors)))...)
 	awaited := make([]uint64, len(term.Committees))
 	alive := 0
 	for c, committee := range term.Committees {
 		for seat, collector := range committee.Members {
-			if r.heardMS[collector] == 0 || heard != nil && heard[c]>>seat&1 == 1 {
-				r.heardMS[collector] = nowMS
+			a := &r.collectors[collector]
+			if nowMS-a.soughtMS > r.staleAfter.Milliseconds() || heard != nil && heard[c]>>seat&1 == 1 {
+				a.heardMS = nowMS
 			}
-			if r.heardMS[collector] >= limit {
+			if a.soughtMS = nowMS; a.heardMS >= limit {
 				awaited[c] |= 1 << seat
 				alive++
 			}

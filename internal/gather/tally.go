@@ -22,6 +22,8 @@ type Tally struct {
 	committees []committee
 	// held has the last census of each shard that answers.
 	held map[uint64][]uint64
+	// untold has the shards that may yet tell of a report that came by the cutoff.
+	untold map[uint64]bool
 	// ripe says that the grace is over.
 	ripe bool
 	// set ranks the current views. It is nil when they have changed.
@@ -56,7 +58,10 @@ type Order struct {
 
 // NewTally starts on a window of the given epoch, on the leader self.
 func NewTally(head *state.Head, term *state.Term, self uint64, limits Limits) *Tally {
-	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}}
+	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}}
+	for _, aggregator := range head.Aggregators {
+		t.untold[aggregator.ID] = true
+	}
 	for c := range t.committees {
 		counted := (1<<term.Rule.PerLine - 1) &^ head.Excluded(term, c)
 		t.committees[c] = committee{owners: head.Owners(c), counted: counted, awaited: counted, asked: map[uint64]bool{}}
@@ -71,13 +76,15 @@ func (t *Tally) Await(seats []uint64) {
 	}
 }
 
-// Counted takes a shard's census, or nil if the shard did not answer.
-func (t *Tally) Counted(id uint64, held []uint64) {
+// Counted takes the census that a shard was asked for at some moment, or nil if it did not answer.
+func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
+	t.held[id], t.untold[id] = held, true
 	if held == nil {
 		delete(t.held, id)
-		return
 	}
-	t.held[id] = held
+	if held == nil || !asked.Before(t.limits.Cutoff) {
+		delete(t.untold, id)
+	}
 }
 
 // Merged takes the answer to a merge order, which has no views if it failed.
@@ -139,7 +146,7 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 	if !now.Before(t.limits.Cutoff.Add(linger)) {
 		return t.rank(), true
 	}
-	over := !now.Before(t.limits.Cutoff.Add(lastCall))
+	over := !now.Before(t.limits.Cutoff) && len(t.untold) == 0
 	var doubts []int
 	for i := range t.committees {
 		c := &t.committees[i]

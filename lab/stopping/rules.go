@@ -47,7 +47,7 @@ func byContent(s *scene) (time.Duration, []uint32) {
 	tally := gather.NewTally(head, s.term, self, gather.LimitsFor(closed, closed.Add(-time.Hour), closed))
 	for wait := time.Duration(0); ; wait += tick {
 		now, held := closed.Add(wait), s.held(wait)
-		tally.Counted(self, held)
+		tally.Counted(self, held, now)
 		for orders := tally.Orders(now); len(orders) > 0; orders = tally.Orders(now) {
 			for _, order := range orders {
 				tally.Merged(order, s.views(order, held))
