@@ -26,8 +26,6 @@ const (
 
 const dialTimeout = 3 * time.Second
 
-type connKey struct{}
-
 // opaque hides a TLS connection's protocol from net/http, which would not know it.
 type opaque struct{ net.Conn }
 
@@ -36,14 +34,15 @@ func (s *Server) listen(ctx context.Context) {
 	public, private := door.NewListener(), door.NewListener()
 	for listener, handler := range map[*door.Listener]http.Handler{public: s.publicHandler(), private: s.mesh} {
 		server := &http.Server{
-			Handler:           handler,
-			BaseContext:       func(net.Listener) context.Context { return ctx },
-			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-			ReadHeaderTimeout: 10 * time.Second,
-			IdleTimeout:       2 * time.Minute,
-			MaxHeaderBytes:    16 << 10,
-			HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10},
-			ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+			Handler:                      handler,
+			BaseContext:                  func(net.Listener) context.Context { return ctx },
+			ConnContext:                  door.WithConn,
+			ReadHeaderTimeout:            10 * time.Second,
+			IdleTimeout:                  2 * time.Minute,
+			DisableGeneralOptionsHandler: true,
+			MaxHeaderBytes:               16 << 10,
+			HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10},
+			ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 		}
 		go func() { _ = server.Serve(listener) }() // It ends only by Close.
 		defer server.Close()
@@ -74,9 +73,28 @@ func (s *Server) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn,
 	}
 }
 
+// publicHandler leaves collectors' requests to the intake's limits, and screens all others.
 func (s *Server) publicHandler() http.Handler {
+	collectors, others := http.NewServeMux(), door.Screen(s.hasToken, s.metrics.connection, s.readersHandler())
+	s.intake.Routes(collectors)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
+		if _, pattern := collectors.Handler(r); pattern == r.Method+" "+r.URL.Path {
+			collectors.ServeHTTP(w, r)
+		} else {
+			others.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (s *Server) hasToken(r *http.Request) bool {
+	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	who, err := s.Folder.TokenKey.Verify(strings.TrimSpace(token))
+	return err == nil && !s.store.Head().IsRevoked(who)
+}
+
+func (s *Server) readersHandler() http.Handler {
 	mux := http.NewServeMux()
-	s.intake.Routes(mux)
 	mux.Handle("GET /metrics", s.metrics.handler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -90,14 +108,7 @@ func (s *Server) publicHandler() http.Handler {
 		}
 	})
 	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s.Folder.TokenKey, Logger: s.Logger}))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
-			if _, err := s.Folder.TokenKey.Verify(token); err == nil {
-				door.Trust(r.Context().Value(connKey{}).(net.Conn))
-			}
-		}
-		mux.ServeHTTP(w, r)
-	})
+	return mux
 }
 
 func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {

@@ -137,12 +137,3 @@ func (d *door) greet(c *conn, server *tls.Config) {
 	// A new goroutine, since the handshake has grown this one's stack for good.
 	go d.Routes[c.route].Serve(secure, who)
 }
-
-// Trust exempts a connection from the limits on strangers, once it has shown a valid token.
-func Trust(secure net.Conn) {
-	if t, ok := secure.(*tls.Conn); ok {
-		if c, ok := t.NetConn().(*conn); ok && c.guests.trust(c) {
-			c.guests.settle(c.debtor, true)
-		}
-	}
-}

@@ -26,6 +26,10 @@ const (
 	// that does, and one every creditEvery.
 	credit      = 16
 	creditEvery = 2 * time.Second
+	// requestCost is the credit that a request with no token takes, so an address
+	// may make 128 at once and 4 a second. Beyond that, all share spareRequests a second.
+	requestCost   = creditEvery / 8
+	spareRequests = 200
 	// maxDebtors bounds the memory of addresses.
 	maxDebtors = 1 << 16
 )
@@ -33,6 +37,7 @@ const (
 // guests tracks every open connection.
 type guests struct {
 	connectRate rate.Limit
+	spare       *rate.Limiter
 
 	mu   sync.Mutex
 	open map[*conn]struct{}
@@ -55,9 +60,13 @@ type debtor struct {
 	route  int
 }
 
+// requestRoute stands for an address's requests, whose credit is apart from its handshakes'.
+const requestRoute = -1
+
 func newGuests(window time.Duration) *guests {
 	return &guests{
 		connectRate: rate.Every(min(2*time.Second, window/3)),
+		spare:       rate.NewLimiter(spareRequests, spareRequests),
 		open:        map[*conn]struct{}{},
 		strangers:   map[netip.Addr][]*conn{},
 		collectors:  map[identity.Identity]*visits{},
@@ -140,13 +149,28 @@ func (g *guests) inCredit(who debtor) bool {
 
 // settle charges an address for a handshake that proved no identity, or repays it for one that did.
 func (g *guests) settle(who debtor, good bool) {
+	if good {
+		g.charge(who, -creditEvery)
+	} else {
+		g.charge(who, creditEvery)
+	}
+}
+
+// request reports whether an address may make one more request that proves no identity.
+func (g *guests) request(source netip.Addr) bool {
+	who := debtor{source: source, route: requestRoute}
+	if !g.inCredit(who) {
+		return g.spare.Allow()
+	}
+	g.charge(who, requestCost)
+	return true
+}
+
+func (g *guests) charge(who debtor, amount time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	debt := min(max(0, g.debts[who].Sub(now)), 2*credit*creditEvery) + creditEvery
-	if good {
-		debt -= 2 * creditEvery
-	}
+	debt := min(max(0, g.debts[who].Sub(now)), 2*credit*creditEvery) + amount
 	if len(g.debts) >= maxDebtors {
 		maps.DeleteFunc(g.debts, func(_ debtor, whole time.Time) bool { return whole.Before(now) })
 	}

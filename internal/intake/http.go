@@ -16,6 +16,10 @@ const (
 	smallBody = 8 << 10
 	// bodyTimeout is how long a JSON report may take to arrive.
 	bodyTimeout = wire.Cutoff
+	// refusalTimeout is how long a caller may leave a refusal unread.
+	refusalTimeout = 2 * time.Second
+	// maxInFlight is how many requests a collector may have under way. HTTP/2 would allow hundreds.
+	maxInFlight = 16
 )
 
 // Routes adds the collectors' HTTPS routes.
@@ -39,6 +43,10 @@ func (in *Intake) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if refusal != nil {
 			return refusal
 		}
+		defer c.meter.inFlight.Add(-1)
+		if c.meter.inFlight.Add(1) > maxInFlight {
+			return wire.Refuse(0, http.StatusTooManyRequests, "send at most %d requests at a time", maxInFlight)
+		}
 		return handle(w, r, c)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -59,7 +67,11 @@ func (in *Intake) route(handle func(http.ResponseWriter, *http.Request, caller) 
 }
 
 func reply(w http.ResponseWriter, code int, body any) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
+	timeout := bodyTimeout
+	if code >= http.StatusBadRequest {
+		timeout = refusalTimeout
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout))
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)
 	_ = json.NewEncoder(w).Encode(body)
@@ -69,6 +81,10 @@ func (c caller) pay(price int) *wire.Refusal {
 	if c.meter.AllowN(time.Now(), price) {
 		return nil
 	}
+	return tooManyRequests()
+}
+
+func tooManyRequests() *wire.Refusal {
 	return wire.Refuse(0, http.StatusTooManyRequests,
 		"too many requests: a collector may send %d large or %d small ones a window", perWindow/largest, perWindow)
 }

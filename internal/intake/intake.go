@@ -53,6 +53,7 @@ type meter struct {
 	*rate.Limiter
 	// uploading is held while a large JSON report is in memory.
 	uploading sync.Mutex
+	inFlight  atomic.Int32
 }
 
 // New returns an intake.

@@ -52,7 +52,10 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 // serveFrame reads and answers a frame of at most limit bytes, and returns the
 // limit for the next. An error ends the link.
 func (l *link) serveFrame(limit int) (int, error) {
-	_ = l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout))
+	// This fails on a connection that is closed, whose buffer may still hold frames.
+	if err := l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout)); err != nil {
+		return 0, err
+	}
 	kind, body, err := wire.ReadFrame(l.conn, limit)
 	if errors.Is(err, wire.ErrTooLarge) {
 		return 0, wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
@@ -67,7 +70,11 @@ func (l *link) serveFrame(limit int) (int, error) {
 	if kind == wire.KindFetch {
 		price = largest
 	}
-	// A collector over its rate is read more slowly, which loses nothing.
+	// A collector over its rate is read more slowly, which loses nothing. One
+	// link cannot run up a window's debt, but a stream of new ones could.
+	if c.meter.Tokens() < -perWindow {
+		return 0, tooManyRequests()
+	}
 	time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
 
 	switch kind {

@@ -1,0 +1,92 @@
+package intake
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/door"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state/statetest"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// bare returns an intake with no door before it, and one of its collectors.
+func bare(t *testing.T) (*Intake, identity.Identity) {
+	epoch := must(placement.Synthetic(100, 6, 3, placement.Key{}))
+	head := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, window).Head
+	in := New(Config{Shard: shard.New(head, time.Now), Head: head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
+	return in, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[0].Name}
+}
+
+// readAhead yields some bytes even once it is closed, as TLS does with the rest of a record.
+type readAhead struct {
+	net.Conn
+	io.Reader
+}
+
+func (c readAhead) Read(p []byte) (int, error) { return c.Reader.Read(p) }
+
+func TestLinksThatTheDoorHasClosedDoNotPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, who := bare(t)
+		fetches := bytes.Repeat(wire.Frame(wire.KindFetch, nil), 3000)
+		var open []net.Conn
+		most := 0
+		for range 300 {
+			near, far := net.Pipe()
+			go io.Copy(io.Discard, near) //nolint:errcheck // It ends by Close.
+			go in.ServeLink(readAhead{far, io.MultiReader(bytes.NewReader(fetches), far)}, who)
+			if open = append(open, far); len(open) > door.MaxPerCollector {
+				open[0].Close()
+				open = open[1:]
+			}
+			time.Sleep(2 * time.Second)
+			most = max(most, in.Links())
+		}
+		if most > 2*door.MaxPerCollector {
+			t.Errorf("one collector kept %d links alive", most)
+		}
+		for _, conn := range open {
+			conn.Close()
+		}
+		time.Sleep(1000 * time.Hour)
+	})
+}
+
+func TestACollectorHasFewRequestsInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, who := bare(t)
+		mux := http.NewServeMux()
+		in.Routes(mux)
+		body, sender := io.Pipe()
+		answers := make(chan int, 100)
+		for range cap(answers) {
+			request := httptest.NewRequest(http.MethodPost, "/v1/reports", body)
+			request.ContentLength = 100
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{
+				Subject: pkix.Name{OrganizationalUnit: []string{string(who.Role)}, CommonName: who.Name},
+			}}}
+			go func() {
+				answer := httptest.NewRecorder()
+				mux.ServeHTTP(answer, request)
+				answers <- answer.Code
+			}()
+		}
+		synctest.Wait()
+		if held := cap(answers) - len(answers); held != maxInFlight || <-answers != http.StatusTooManyRequests {
+			t.Errorf("%d requests are held while their bodies do not come", held)
+		}
+		sender.Close()
+	})
+}
