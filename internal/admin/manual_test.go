@@ -4,6 +4,7 @@ package admin_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,9 +15,13 @@ import (
 	"time"
 )
 
+var manual = flag.Bool("manual", false, "run docs/operations.md, which takes six minutes and two cores")
+
 // The manual's shell blocks are run unchanged, so ports 7400 to 7405 must be free.
 func TestTheManualRunsAsWritten(t *testing.T) {
-	t.Parallel()
+	if !*manual {
+		t.Skip("give -manual")
+	}
 	script := "set -eu\n"
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../../docs/operations.md"))), -1) {
 		script += block[1]
