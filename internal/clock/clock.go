@@ -83,9 +83,15 @@ func (c *Clock) Borrow(now, asked time.Time) {
 	}
 }
 
+// epochOf returns the epoch that a reading implies. The reading was taken at any
+// moment of its round trip, so it moves a known epoch no further than it must.
 func (c *Clock) epochOf(shown, asked time.Time) (epoch int64, ok bool) {
 	trip := time.Since(asked)
-	return shown.UnixNano() - int64(asked.Sub(c.origin)+trip/2), trip <= tolerance
+	latest := shown.UnixNano() - int64(asked.Sub(c.origin))
+	if !c.Known() {
+		return latest - int64(trip/2), trip <= tolerance
+	}
+	return min(max(c.epoch.Load(), latest-int64(trip)), latest), trip <= tolerance
 }
 
 // SleepUntil returns once the cluster's time has reached t, or ctx has ended.

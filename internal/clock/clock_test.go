@@ -46,3 +46,20 @@ func TestTheMajorityOverrulesThisMachineAndTimeGoesOnWithoutIt(t *testing.T) {
 		}
 	})
 }
+
+// When a partition heals, the questions that it held are all answered late.
+func TestADelayInOneDirectionDoesNotMoveTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New()
+		for _, held := range []time.Duration{0, 900 * time.Millisecond} {
+			asked := time.Now()
+			time.Sleep(held)
+			for voter := range uint64(3) {
+				c.Observe(voter, Wall(), asked, 3)
+			}
+			if off := c.Now().Sub(Wall()); !c.Known() || off != 0 {
+				t.Fatalf("questions held for %v moved the time by %v", held, off)
+			}
+		}
+	})
+}
