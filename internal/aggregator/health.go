@@ -33,6 +33,8 @@ type health struct {
 	Links      int
 	Heard      []uint64
 	Expires    time.Time
+	// Streak is how long the cluster has had a majority, or 0 while there is no leader.
+	Streak time.Duration
 }
 
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
@@ -44,13 +46,16 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if head.Current != nil && head.Current.Number == ask.Epoch {
 		h.Heard = s.shard.Heard(head.Current)
 	}
+	if h.Log.Leader != 0 {
+		h.Streak = s.streak.Extend(0)
+	}
 	if h.Wall = clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
 	}
 	return h, nil
 }
 
-// keepTime feeds the clock, and notes each member's level.
+// keepTime feeds the clock and the streak, and notes each member's level.
 func (s *Server) keepTime(ctx context.Context) {
 	for {
 		members := s.ledger.Status().Members
@@ -82,6 +87,9 @@ func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {
 		return
 	}
 	s.levels.Store(m.ID, h.Level)
+	if h.Streak > 0 && time.Since(asked) < pulse {
+		s.streak.Extend(h.Streak)
+	}
 	if m.Voter {
 		s.clock.Observe(m.ID, h.Wall, asked, voters)
 	}

@@ -48,6 +48,7 @@ type Server struct {
 	shard   *shard.Shard
 	intake  *intake.Intake
 	roster  *gather.Roster
+	streak  gather.Streak
 	metrics *metrics
 	admin   administration
 	// levels has the state.KnownLevel that each member last told, by id.

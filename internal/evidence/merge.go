@@ -24,6 +24,8 @@ type View struct {
 	Candidates []Candidate
 	// Blind lines have fewer verdicts than an alert needs.
 	Blind []uint32
+	// BlindVerdicts is the most verdicts that a blind line has.
+	BlindVerdicts int
 	// Degraded counts the lines that lack a third or more of their verdicts,
 	// blind ones included.
 	Degraded  int
@@ -44,6 +46,7 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		absent := missing + int(t.noData)
 		if r.params.PerLine-absent < r.need {
 			view.Blind = append(view.Blind, uint32(line))
+			view.BlindVerdicts = max(view.BlindVerdicts, r.params.PerLine-absent)
 		}
 		if 3*absent >= r.params.PerLine {
 			view.Degraded++

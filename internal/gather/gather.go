@@ -27,6 +27,7 @@ type Gatherer struct {
 	Own    *shard.Shard
 	Clock  *clock.Clock
 	Roster *Roster
+	Streak *Streak
 	// Since is when the leadership began.
 	Since time.Time
 }
@@ -45,10 +46,11 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	term := head.TermFor(window)
-	limits := LimitsFor(head.Schedule.Close(window), g.Since, g.Clock.Now())
+	closed, start := head.Schedule.Close(window), g.Clock.Now()
+	limits := func() Limits { return LimitsFor(closed, g.Clock.Now().Add(-g.Streak.Extend(0)), g.Since, start) }
 	r := &run{
 		Gatherer: g, term: term, key: shard.Key{Window: window, Epoch: term.Number},
-		tally: NewTally(head, term, g.Mesh.Self(), limits), news: make(chan func(), 64),
+		tally: NewTally(head, term, g.Mesh.Self(), limits()), news: make(chan func(), 64),
 	}
 	for _, aggregator := range head.Aggregators {
 		go r.count(ctx, aggregator.ID)
@@ -67,6 +69,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 			(<-r.news)()
 		}
 		now := g.Clock.Now()
+		r.tally.limits = limits() // They move if the whole cluster was frozen meanwhile.
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
 			return set, nil

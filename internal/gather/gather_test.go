@@ -197,10 +197,61 @@ func TestANewLeaderWaitsAsLongAsTheDeadlineAllows(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for elected, want := range map[time.Duration]time.Duration{
 		-time.Hour: wire.Cutoff, time.Second: 11 * time.Second, 9 * time.Second: 12500 * time.Millisecond,
-		13 * time.Second: 13*time.Second + dwell, time.Minute: time.Minute + wire.Cutoff,
+		13 * time.Second: 13*time.Second + dwell, time.Minute: time.Minute + dwell,
 	} {
-		if got := LimitsFor(closed, closed.Add(elected), closed.Add(max(0, elected))).Cutoff.Sub(closed); got != want {
+		if got := LimitsFor(closed, closed.Add(-time.Hour), closed.Add(elected), closed.Add(max(0, elected))).Cutoff.Sub(closed); got != want {
 			t.Errorf("elected at %v: cutoff at %v, want %v", elected, got, want)
 		}
 	}
+}
+
+func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
+	closed := time.Unix(1000, 0)
+	for resumed, want := range map[time.Duration]time.Duration{
+		4 * time.Second: 12500 * time.Millisecond, 12 * time.Second: 22 * time.Second, time.Minute: time.Minute + wire.Cutoff,
+	} {
+		for elected := resumed; elected < want-dwell; elected += 2 * time.Second {
+			if got := LimitsFor(closed, closed.Add(resumed), closed.Add(elected), closed.Add(elected)).Cutoff.Sub(closed); got != want {
+				t.Errorf("resumed at %v, elected at %v: cutoff at %v, want %v", resumed, elected, got, want)
+			}
+		}
+	}
+}
+
+func TestAStreakOutlastsElectionsAndRestartsButNoOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var old, restarted Streak
+		for range 10 {
+			old.Extend(0)
+			time.Sleep(2 * time.Second)
+		}
+		restarted.Extend(old.Extend(0))
+		if got := restarted.Extend(time.Second); got != 20*time.Second {
+			t.Errorf("after elections and a restart: %v", got)
+		}
+		time.Sleep(lapse + 1)
+		if got := restarted.Extend(old.Extend(0)); got != 0 {
+			t.Errorf("after an outage: %v", got)
+		}
+	})
+}
+
+// A minority claims to have no data, and the honest reports are split between two owners.
+func TestSplitReportsBlindNoLine(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1)
+		blank := wire.AppendFindings(nil, &evidence.Report{NoData: []uint32{7}})
+		for seat, member := range r.term.Committees[0].Members {
+			if seat < need {
+				r.send(0, seat, 0, []uint64{uint64(2 + seat%2)})
+				continue
+			}
+			for _, id := range []uint64{2, 3} {
+				_ = r.shards[id].Take(member, shard.Key{Window: r.window, Epoch: 1}, blank)
+			}
+		}
+		if set, took := r.gather(); len(set.Blind) > 0 || took > Grace+stall {
+			t.Fatalf("%+v after %v", set, took)
+		}
+	})
 }

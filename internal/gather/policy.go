@@ -32,10 +32,8 @@ const (
 	// linger is the most that merging the reports which came by the cutoff may
 	// take. It outlasts the deadline: a deferred set is better than a hidden fault.
 	linger = 10 * time.Second
-	// reserve is the part of the deadline that is kept for that merging and the
-	// commit. With less than scant left, the deadline is as good as lost.
+	// reserve is the part of the deadline that is kept for that merging and the commit.
 	reserve = 2500 * time.Millisecond
-	scant   = time.Second
 )
 
 // Limits are the moments at which a window's wait changes.
@@ -44,16 +42,21 @@ type Limits struct {
 }
 
 // LimitsFor returns the limits of a window that closed at closed, for a leader
-// that has led since leading, and starts on it at start.
+// that has led since leading, and starts on it at start. The cluster's last
+// outage ended at resumed.
 //
 // A leader elected after the close gives collectors up to one cutoff to send
-// again, as far as the deadline allows. If the deadline is lost anyway, it
-// gives them all of it.
-func LimitsFor(closed, leading, start time.Time) Limits {
+// again, as far as the deadline allows. If an outage has left them no time for
+// that, they get a whole cutoff from its end. Later elections do not prolong it,
+// since every window behind this one waits too.
+func LimitsFor(closed, resumed, leading, start time.Time) Limits {
+	leading = later(leading, resumed)
 	cutoff := later(closed, leading).Add(wire.Cutoff)
-	deadline := closed.Add(wire.Deadline)
-	if latest := deadline.Add(-reserve); start.Before(deadline.Add(-scant)) && cutoff.After(latest) {
+	if latest := closed.Add(wire.Deadline - reserve); cutoff.After(latest) {
 		cutoff = latest
+	}
+	if cutoff.Before(resumed.Add(wire.LinkTimeout)) {
+		cutoff = resumed.Add(wire.Cutoff)
 	}
 	soonest := start.Add(dwell)
 	return Limits{

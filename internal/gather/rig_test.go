@@ -84,7 +84,7 @@ func newRig(t *testing.T) *rig {
 			server.Close()
 		})
 		if id == leader {
-			r.gatherer = &Gatherer{Mesh: mesh, Own: r.shards[id], Clock: clock.New(), Roster: NewRoster(schedule), Since: time.Now()}
+			r.gatherer = &Gatherer{Mesh: mesh, Own: r.shards[id], Clock: clock.New(), Roster: NewRoster(schedule), Streak: &Streak{}, Since: time.Now()}
 		}
 	}
 	return r
@@ -120,6 +120,7 @@ func (r *rig) prompt(first int) {
 // gather returns the window's set and how long after the close it came, and moves to the next window to close.
 func (r *rig) gather() (*Set, time.Duration) {
 	time.Sleep(time.Until(r.closed()))
+	r.gatherer.Streak.Extend(time.Hour)
 	set, err := r.gatherer.Gather(r.t.Context(), r.replica.Head(), r.window)
 	if err != nil {
 		r.t.Fatal(err)

@@ -162,7 +162,7 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		if _, union := t.holdings(i); over && c.worth(union) <= c.worth(c.merged()) {
 			continue
 		}
-		if t.dark(i, c.merged()) {
+		if t.dark(i, c.merged()) || t.curable(i) {
 			return nil, false
 		}
 		doubts = append(doubts, i)
@@ -208,12 +208,24 @@ func (t *Tally) dark(i int, seats uint64) bool {
 	return count(t.committees[i].awaited&^seats) >= t.term.Merger.Need()
 }
 
-// doubtful reports whether the awaited reports that a committee's view lacks could make a clear fault.
+// doubtful reports whether the awaited reports that a committee's view lacks could make
+// a clear fault, or those that have come could cure a blind line.
 func (t *Tally) doubtful(i int) bool {
 	for range t.doubtfulLines(i) {
 		return true
 	}
-	return t.dark(i, t.committees[i].merged())
+	return t.dark(i, t.committees[i].merged()) || t.curable(i)
+}
+
+// curable reports whether shards hold enough reports that a committee's view
+// lacks to give one of its blind lines the verdicts that an alert needs.
+func (t *Tally) curable(i int) bool {
+	c := &t.committees[i]
+	if c.view == nil || len(c.view.Blind) == 0 {
+		return false
+	}
+	_, union := t.holdings(i)
+	return count(union)-count(c.view.Seats) >= t.term.Merger.Need()-c.view.BlindVerdicts
 }
 
 // doubtfulLines yields the lines with some strong reports, which the awaited ones could make enough.

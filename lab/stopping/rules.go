@@ -44,7 +44,7 @@ func byContent(s *scene) (time.Duration, []uint32) {
 	const self, tick = 1, 20 * time.Millisecond
 	closed := time.Unix(1e9, 0)
 	head := &state.Head{Setup: state.Setup{Aggregators: []state.Aggregator{{ID: self}}}}
-	tally := gather.NewTally(head, s.term, self, gather.LimitsFor(closed, closed.Add(-time.Hour), closed))
+	tally := gather.NewTally(head, s.term, self, gather.LimitsFor(closed, closed.Add(-time.Hour), closed.Add(-time.Hour), closed))
 	for wait := time.Duration(0); ; wait += tick {
 		now, held := closed.Add(wait), s.held(wait)
 		tally.Counted(self, held, now)
