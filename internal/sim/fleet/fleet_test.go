@@ -1,11 +1,13 @@
 package fleet
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
@@ -42,12 +44,37 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 	}
 }
 
-// The scorer demands an alert for every obvious fault, even the few that the
-// collector's test puts above 1e-12. Under 1e-7 one alerts in a demo of the default size.
+// The scorer counts a fault that was planted as obvious among the clear ones, so
+// the collector's test must make it one. And its first window must be enough for
+// an alert at full size, with no other alert to lower the bar and a tenth of the seats hiding it.
 func TestObviousFaultsReachTheCollectorsTest(t *testing.T) {
+	params, err := evidence.DefaultParams(2_000_000, 21, 0.05)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rule, err := evidence.NewRule(params)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got harvest
+	for seed := range uint64(*seeds) {
+		got.plant(t, 1+seed, rule)
+	}
+	t.Logf("%+v", got)
+	if got.onsets < 500 || 100*got.alertedAtOnset < 99*got.onsets || 100*got.clear < 99*got.planted || got.alarms > got.planted/100 {
+		t.Fail()
+	}
+}
+
+var seeds = flag.Int("seeds", 4, "how many worlds to plant obvious faults in")
+
+// harvest counts the windows of obvious faults, their first windows, and the alarms on normal lines.
+type harvest struct{ planted, clear, onsets, alertedAtOnset, alarms int }
+
+func (h *harvest) plant(t *testing.T, seed uint64, rule *evidence.Rule) {
 	const lines, first, length = 2500, 8_995_000_000, 200 * time.Millisecond
 	s := scenario.Default()
-	s.Faults = 10
+	s.Faults, s.Seed = 10, seed
 	w, err := s.World(lines)
 	if err != nil {
 		t.Fatal(err)
@@ -64,26 +91,35 @@ func TestObviousFaultsReachTheCollectorsTest(t *testing.T) {
 	d.SetLines(names)
 	p.warm(d, first)
 
-	var planted, strong, enough, alarms int
+	var before world.Faults
 	for window := int64(first); window < first+200; window++ {
 		p.feed(d, window)
 		faults := w.Faults(window)
 		for line, value := range d.Close(window) {
 			switch fault, faulty := faults.Find(uint32(line)); {
 			case fault.Shift >= world.ClearShift:
-				if planted++; value <= 1e-12 {
-					strong++
-				}
-				if value <= 1e-7 {
-					enough++
-				}
+				_, old := before.Find(uint32(line))
+				h.count(value, !old, rule)
 			case !faulty && value <= 1e-6:
-				alarms++
+				h.alarms++
 			}
 		}
+		before = faults
 	}
-	t.Logf("of %d obvious faults, %d were under 1e-7 and %d under 1e-12; %d alarms on normal lines", planted, enough, strong, alarms)
-	if planted < 500 || 100*enough < 99*planted || 100*strong < 90*planted || alarms > planted/100 {
-		t.Fail()
+}
+
+func (h *harvest) count(value float64, onset bool, rule *evidence.Rule) {
+	if h.planted++; value <= 1e-12 {
+		h.clear++
 	}
+	if !onset {
+		return
+	}
+	h.onsets++
+	p, _ := evidence.ParseP(value) // No verdict is no evidence.
+	reports := make([]*evidence.Report, rule.Params().PerLine)
+	for seat := 2; seat < len(reports); seat++ {
+		reports[seat] = &evidence.Report{Lines: []uint32{0}, P: []evidence.P{p}}
+	}
+	h.alertedAtOnset += len(rule.Rank(rule.Merge(1, reports).Candidates))
 }
