@@ -85,7 +85,13 @@ func (h *host) tick() {
 	}
 	led := h.node.leads()
 	h.node.Tick()
-	if idle > 1 && h.node.raft.HasReady() && led == h.node.leads() {
+	acted := h.node.raft.HasReady()
+	if led && !h.node.leads() { // A leader may step down, if it does nothing else.
+		before := h.node.out
+		h.node.collect()
+		acted = len(h.node.out.Messages) > len(before.Messages) || len(h.node.out.Writes) > len(before.Writes)
+	}
+	if idle > 1 && acted {
 		h.w.failf("host %d acts while it is idle", h.id)
 	}
 	h.drain()
