@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -21,6 +22,9 @@ var incidentCommands = []func() Command{
 const (
 	maxText  = 4096 // bytes, of a note or a reason
 	maxNotes = 200  // on one incident
+	// retrySpan is how soon a person's same note or silence counts as another
+	// attempt at the first, whose answer may have been lost.
+	retrySpan = 5 * time.Minute
 )
 
 // LineEvidence is what a line's collectors said in the window that opened an incident.
@@ -83,7 +87,7 @@ func (a *AddNote) apply(c *change) ([]byte, error) {
 		return nil, err
 	case strings.TrimSpace(a.Text) == "" || len(a.Text) > maxText:
 		return refuse("a note needs from 1 to %d bytes of text", maxText)
-	case slices.ContainsFunc(i.Notes, func(n incident.Note) bool { return sameStamp(n.Stamp, a.Stamp) && n.Text == a.Text }):
+	case slices.ContainsFunc(i.Notes, a.repeats):
 		return nil, nil
 	case len(i.Notes) >= maxNotes:
 		return refuse("incident %d already has %d notes", i.ID, maxNotes)
@@ -92,7 +96,9 @@ func (a *AddNote) apply(c *change) ([]byte, error) {
 	return nil, c.annotate(i, incident.EventNoted, a.Stamp, a.Text)
 }
 
-func sameStamp(a, b incident.Stamp) bool { return a.By == b.By && a.At.Equal(b.At) }
+func (a *AddNote) repeats(n incident.Note) bool {
+	return n.By == a.By && n.Text == a.Text && n.At.Sub(a.At).Abs() <= retrySpan
+}
 
 func (c *change) annotate(i *incident.Incident, what incident.EventType, stamp incident.Stamp, text string) error {
 	if err := c.save(tableIncidents.key(uint64(i.ID)), i); err != nil {
@@ -125,7 +131,7 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	for _, other := range all {
-		if sameStamp(other.Created, s.Created) && other.Place == s.Place && other.From.Equal(s.From) && other.Until.Equal(s.Until) {
+		if a.repeats(other) {
 			return json.Marshal(other)
 		}
 	}
@@ -137,6 +143,16 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(s)
+}
+
+// repeats allows for a silence that starts when it is sent, but never cuts one
+// short by over a twentieth. One that was lifted meanwhile may be set again.
+func (a *AddSilence) repeats(other incident.Silence) bool {
+	s := a.Silence
+	leeway := min(retrySpan, s.Until.Sub(s.From)/20)
+	return other.Created.By == s.Created.By && other.Place == s.Place && other.Reason == s.Reason &&
+		(other.Lifted == nil || !other.Lifted.At.Before(s.Created.At)) &&
+		s.From.Sub(other.From).Abs() <= leeway && s.Until.Sub(other.Until).Abs() <= leeway
 }
 
 // LiftSilence ends a silence early.

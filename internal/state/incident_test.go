@@ -91,6 +91,46 @@ func TestOperatorsActsAreRecordedOnce(t *testing.T) {
 	})
 }
 
+// The API stamps each attempt anew, and starts a silence of so many seconds from then.
+func TestANoteOrASilenceSentAgainIsAddedOnce(t *testing.T) {
+	withIncidents(t, func(t *testing.T, c *triagetest.Cluster) {
+		began := time.Now()
+		note := func(by string, after time.Duration, text string) state.Command {
+			return &state.AddNote{Incident: 3, Note: incident.Note{Stamp: incident.Stamp{By: by, At: began.Add(after)}, Text: text}}
+		}
+		silence := func(by string, after, length time.Duration) state.Command {
+			at := began.Add(after)
+			return &state.AddSilence{Silence: incident.Silence{From: at, Until: at.Add(length), Reason: "splicing", Created: incident.Stamp{By: by, At: at}}}
+		}
+		for n, step := range []struct {
+			command state.Command
+			adds    uint64
+		}{
+			{note("ada", 0, "no news"), 1},
+			{note("ada", time.Minute, "no news"), 0},
+			{note("ada", -time.Second, "no news"), 0}, // The first attempt may commit last.
+			{note("bob", time.Minute, "no news"), 1},
+			{note("ada", time.Minute, "fixed"), 1},
+			{note("ada", time.Hour, "no news"), 1},
+
+			{silence("ada", 0, time.Hour), 1},
+			{silence("ada", time.Minute, time.Hour), 0},
+			{silence("bob", time.Minute, time.Hour), 1},
+			{silence("ada", time.Minute, 2*time.Hour), 1},
+			{silence("eve", 0, time.Minute), 1},
+			{silence("eve", 50*time.Second, time.Minute), 1}, // This prolongs it.
+			{&state.LiftSilence{ID: 1, Stamp: incident.Stamp{By: "ada", At: began.Add(time.Minute)}}, 1},
+			{silence("ada", 2*time.Minute, time.Hour), 1},
+		} {
+			before, _ := c.LastEvent()
+			c.Must(t, step.command)
+			if after, _ := c.LastEvent(); after-before != step.adds {
+				t.Errorf("step %d added %d events, want %d", n, after-before, step.adds)
+			}
+		}
+	})
+}
+
 func TestASilenceChangesNoAlertSet(t *testing.T) {
 	withIncidents(t, func(t *testing.T, c *triagetest.Cluster) {
 		c.Must(t, &state.AddSilence{Silence: incident.Silence{Until: time.Now().Add(time.Hour)}})
