@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -49,8 +49,15 @@ func (d disk) read(name string) ([]byte, error) {
 	return data, err
 }
 
-// write replaces a file, so that a reader or a crash finds the old content or the new.
 func (d disk) write(name string, data []byte) error {
+	return d.replace(name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// replace has fill write a file anew, so that a reader or a crash finds the old content or the new.
+func (d disk) replace(name string, fill func(io.Writer) error) error {
 	if d == "" {
 		return nil
 	}
@@ -61,8 +68,7 @@ func (d disk) write(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return os.Rename(file.Name(), d.path(name))
@@ -93,7 +99,7 @@ func (r roster) text() []byte {
 func (c *Collector) restore(config *uplink.Config) error {
 	baselines, err := c.disk.read(baselinesFile)
 	if baselines != nil {
-		err = c.detector.UnmarshalBinary(baselines)
+		err = c.detector.Load(baselines)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
@@ -126,20 +132,21 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 			c.saveFailures++
 			c.mu.Unlock()
 		}
-		debug.FreeOSMemory() // A save doubles the heap, and the runtime is slow to give that back.
 	}
 }
 
+// save streams the baselines, since a copy in memory would be a quarter of the
+// process. It holds the lock while it fills the page cache, but not for the sync.
 func (c *Collector) save() error {
-	c.mu.Lock()
-	baselines, err := c.detector.MarshalBinary()
-	known := memo{memoVersion, c.roster.assignment.Aggregators, c.accepted}
-	c.mu.Unlock()
+	var known memo
+	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		known = memo{memoVersion, c.roster.assignment.Aggregators, c.accepted}
+		return c.detector.Save(w)
+	})
+	// In this order, a crash between the two files repeats an acceptance and never loses one.
 	if err != nil {
-		return err
-	}
-	// In this order, a crash between the two repeats an acceptance and never loses one.
-	if err := c.disk.write(baselinesFile, baselines); err != nil {
 		return err
 	}
 	text, err := json.Marshal(known)

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -120,12 +121,9 @@ func TestBaselinesSurviveARestart(t *testing.T) {
 	faulty := with(plus(drifting, 80), drifting)
 	b.quiet(150, drifting)
 	b.alerting(5, faulty)
-	data, err := b.MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	data := saved(t, b.Detector)
 	b.Detector = New(Config{}, testWindow)
-	if err := b.UnmarshalBinary(data); err != nil {
+	if err := b.Load(data); err != nil {
 		t.Fatal(err)
 	}
 	b.window += 1000 // The healthy lines drift by five times their noise meanwhile.
@@ -136,22 +134,43 @@ func TestBaselinesSurviveARestart(t *testing.T) {
 	}
 }
 
+func saved(t *testing.T, d *Detector) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	if err := d.Save(&file); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
+	b := newBench(t, 2*saveBatch+3, Config{})
+	b.quiet(30, b.noisy)
+	loaded := New(Config{}, testWindow)
+	if err := loaded.Load(saved(t, b.Detector)); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(loaded.metrics[0].Series, b.metrics[0].Series) {
+		t.Error("the loaded baselines differ from those saved")
+	}
+}
+
 func TestBadBaselinesAreRefused(t *testing.T) {
 	b := newBench(t, 2, Config{})
 	b.quiet(30, b.noisy)
-	good, _ := b.MarshalBinary()
+	good := saved(t, b.Detector)
 	changed := func(at int) []byte {
 		data := slices.Clone(good)
 		data[at] ^= 8
 		return data
 	}
 	for want, data := range map[string][]byte{
-		"load baselines: this is not a baselines file":                       nil,
-		"load baselines: version 9 is unknown: this program reads version 1": changed(len(saveMagic)),
-		"load baselines: the file is damaged":                                changed(len(good) / 2),
-		"load baselines: they are for windows of 10s, not 1s":                good,
+		"load baselines: this is not a baselines file":                        nil,
+		"load baselines: version 10 is unknown: this program reads version 2": changed(len(saveMagic)),
+		"load baselines: the file is damaged":                                 changed(len(good) / 2),
+		"load baselines: they are for windows of 10s, not 1s":                 good,
 	} {
-		if err := New(Config{}, time.Second).UnmarshalBinary(data); fmt.Sprint(err) != want {
+		if err := New(Config{}, time.Second).Load(data); fmt.Sprint(err) != want {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

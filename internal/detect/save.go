@@ -7,44 +7,68 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 	"time"
 )
 
-// Saved baselines are the magic, a version byte, a gob stream of a heading and
-// then each metric, and a CRC-32 of all that.
+// Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
+// all that. The stream is a heading, and then each metric without its series,
+// followed by those in batches. gob buffers a whole value, so batches keep a
+// save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 1
+	saveVersion = 2
+	saveBatch   = 128
 )
 
 type heading struct {
-	Window  time.Duration
-	Lines   []string
-	Metrics int
+	Window time.Duration
+	Lines  []string
+	Series []int // how many each metric has
 }
 
-// MarshalBinary saves the lines, their baselines and the pools, but no waiting samples.
-func (d *Detector) MarshalBinary() ([]byte, error) {
-	const bytesPerSeries = 256 // A guess, which saves growing the buffer.
-	out := bytes.NewBuffer(make([]byte, 0, len(d.metrics)*len(d.lines)*bytesPerSeries))
-	out.WriteString(saveMagic)
-	out.WriteByte(saveVersion)
-	encoder := gob.NewEncoder(out)
-	err := encoder.Encode(heading{time.Duration(d.buffer.length), d.lines, len(d.metrics)})
+// Save writes the lines, their baselines and the pools, but no waiting samples.
+func (d *Detector) Save(w io.Writer) error {
+	sum := crc32.NewIEEE()
+	summed := io.MultiWriter(w, sum)
+	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
+		return err
+	}
+	if err := d.encode(gob.NewEncoder(summed)); err != nil {
+		return err
+	}
+	_, err := w.Write(sum.Sum(nil))
+	return err
+}
+
+func (d *Detector) encode(encoder *gob.Encoder) error {
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
 	for _, m := range d.metrics {
-		err = errors.Join(err, encoder.Encode(m))
+		h.Series = append(h.Series, len(m.Series))
 	}
-	if err != nil {
-		return nil, fmt.Errorf("save baselines: %w", err)
+	if err := encoder.Encode(h); err != nil {
+		return err
 	}
-	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes())), nil
+	for _, m := range d.metrics {
+		bare := *m
+		bare.Series = nil
+		if err := encoder.Encode(&bare); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(m.Series, saveBatch) {
+			if err := encoder.Encode(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
-// UnmarshalBinary replaces the lines and baselines with saved ones, and drops
+// Load replaces the lines and baselines with saved ones, and drops
 // any waiting samples; call SetLines afterwards. Metric ids stay as they are. A
 // metric whose config has changed starts afresh. On an error nothing changes.
-func (d *Detector) UnmarshalBinary(data []byte) error {
+func (d *Detector) Load(data []byte) error {
 	s, metrics, err := decode(data)
 	if err != nil {
 		return fmt.Errorf("load baselines: %w", err)
@@ -79,14 +103,39 @@ func decode(data []byte) (h heading, metrics []*metric, err error) {
 		return h, nil, errors.New("the file is damaged")
 	}
 	decoder := gob.NewDecoder(bytes.NewReader(data[start:end]))
-	for err = decoder.Decode(&h); err == nil && len(metrics) < h.Metrics; {
-		m := &metric{}
-		if err = decoder.Decode(m); len(m.Series) > len(h.Lines) {
-			err = errors.New("there are more baselines than lines")
+	if err := decoder.Decode(&h); err != nil {
+		return h, nil, err
+	}
+	for _, count := range h.Series {
+		if count < 0 || count > len(h.Lines) {
+			return h, nil, errors.New("there are more baselines than lines")
+		}
+		m, err := decodeMetric(decoder, count)
+		if err != nil {
+			return h, nil, err
 		}
 		metrics = append(metrics, m)
 	}
-	return h, metrics, err
+	return h, metrics, nil
+}
+
+func decodeMetric(decoder *gob.Decoder, count int) (*metric, error) {
+	m := &metric{}
+	if err := decoder.Decode(m); err != nil {
+		return nil, err
+	}
+	m.Series = make([]series, count)
+	for batch := range slices.Chunk(m.Series, saveBatch) {
+		var saved []series
+		if err := decoder.Decode(&saved); err != nil {
+			return nil, err
+		}
+		if len(saved) != len(batch) {
+			return nil, errors.New("a batch of baselines has the wrong length")
+		}
+		copy(batch, saved)
+	}
+	return m, nil
 }
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
