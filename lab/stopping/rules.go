@@ -17,7 +17,7 @@ type rule struct {
 
 var rules = []rule{
 	{"content", byContent},
-	{"wait 0.7 s", fixedWait(700 * time.Millisecond)},
+	{"wait the grace", fixedWait(gather.Grace)},
 	{"wait 3 s", fixedWait(3 * time.Second)},
 	{"count 80%", byCount(0.8)},
 	{"count 90%", byCount(0.9)},

@@ -14,7 +14,7 @@ func TestOnlyTheContentRuleNeverLosesAClearFault(t *testing.T) {
 		}
 		lost[r.rule] += r.found.clear - r.kept.clear
 	}
-	if lost["content"] != 0 || lost["wait 0.7 s"] == 0 || lost["count 80%"] == 0 {
+	if lost["content"] != 0 || lost["wait the grace"] == 0 || lost["count 80%"] == 0 {
 		t.Errorf("clear faults lost, by rule: %v", lost)
 	}
 }
