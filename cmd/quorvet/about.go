@@ -19,13 +19,16 @@ type aboutCommands struct {
 
 type versionCommand struct{}
 
-// Run prints the version that the go command stamped: a tag, or a commit after one.
-func (versionCommand) Run(k *kong.Context) error {
-	version := "unknown"
+// version is what the go command stamped: a tag, or a commit after one.
+func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
+		return info.Main.Version
 	}
-	_, err := fmt.Fprintf(k.Stdout, "quorvet %s %s %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return "unknown"
+}
+
+func (versionCommand) Run(k *kong.Context) error {
+	_, err := fmt.Fprintf(k.Stdout, "quorvet %s %s %s/%s\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }
 

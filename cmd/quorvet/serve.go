@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/folder"
@@ -28,7 +27,7 @@ type aggregatorCommand struct {
 func (aggregatorCommand) Help() string {
 	return `Examples:
 
-  quorvet aggregator cluster/aggregators/0
+  quorvet aggregator fleet/aggregators/0
   quorvet aggregator /etc/quorvet/aggregator --listen :7400 --data /var/lib/quorvet`
 }
 
@@ -41,12 +40,8 @@ func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	config := aggregator.Config{
+	return aggregator.Run(ctx, aggregator.Config{
 		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), Listener: listener,
-		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), Logger: logger,
-	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		config.Version = info.Main.Version
-	}
-	return aggregator.Run(ctx, config)
+		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), Version: version(), Logger: logger,
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/uplink"
 )
 
@@ -122,10 +123,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 		schedule, now := c.schedule(), c.uplink.Now()
 		after := schedule.LastClosed(now) + max(saveWindows, int64(minSaveInterval/schedule.Window))
 		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
-		select {
-		case <-ctx.Done():
-		case <-time.After(due.Sub(now)):
-		}
+		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
 		if err := c.save(); err != nil {
 			c.logger.Error("cannot save the baselines", "error", err)
 			c.mu.Lock()

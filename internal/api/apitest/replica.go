@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/suspect"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -49,12 +50,12 @@ type Replica struct {
 	applied   int // under the cluster's lock
 
 	mu    sync.RWMutex
-	disk  *disk
+	disk  *statetest.Disk
 	store *state.Store
 }
 
 func newReplica(c *Cluster, index int) *Replica {
-	r := &Replica{cluster: c, index: index, disk: newDisk()}
+	r := &Replica{cluster: c, index: index, disk: statetest.NewDisk()}
 	r.store = state.NewStore(func(read func(ledger.Reader) error) error {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
@@ -104,7 +105,7 @@ func (r *Replica) Alter(window int64, change func(stored []byte)) {
 	const records ledger.Stream = 1
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	change(r.disk.span(records, uint64(window), uint64(window)+1)[0].value)
+	change(r.disk.Stored(records, uint64(window)))
 }
 
 // catchUp applies the rest of the log, and returns the last outcome.

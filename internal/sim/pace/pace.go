@@ -4,17 +4,13 @@ package pace
 import (
 	"context"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
 )
 
 // Sleep waits for d, and reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, d) == nil && ctx.Err() == nil
 }
 
 // Until asks every 50 ms until done says yes. It fails only when ctx ends.

@@ -2,11 +2,7 @@
 package statetest
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"testing"
 
@@ -20,13 +16,13 @@ import (
 type Replica struct {
 	*state.Store
 	mu   sync.RWMutex
-	disk disk
+	disk *Disk
 }
 
 // New returns a replica of a cluster of five aggregators, whose epoch starts at window first.
 func New(t testing.TB, schedule wire.Schedule, epoch *placement.Epoch, first int64) *Replica {
 	t.Helper()
-	r := open(disk{})
+	r := open(NewDisk())
 	encoded, err := epoch.MarshalBinary()
 	if err != nil {
 		t.Fatal(err)
@@ -40,7 +36,7 @@ func New(t testing.TB, schedule wire.Schedule, epoch *placement.Epoch, first int
 	return r
 }
 
-func open(d disk) *Replica {
+func open(d *Disk) *Replica {
 	r := &Replica{disk: d}
 	r.Store = state.NewStore(func(read func(ledger.Reader) error) error {
 		r.mu.RLock()
@@ -55,7 +51,7 @@ func (r *Replica) Restarted(t testing.TB) *Replica {
 	t.Helper()
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	again := open(maps.Clone(r.disk))
+	again := open(r.disk.clone())
 	if err := again.Load(again.disk); err != nil {
 		t.Fatal(err)
 	}
@@ -90,66 +86,8 @@ func (r *Replica) Must(t testing.TB, commands ...state.Command) {
 }
 
 // Size returns the bytes of all stored keys and values.
-func (r *Replica) Size() (size int) {
+func (r *Replica) Size() int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for key, value := range r.disk {
-		size += len(key) + len(value)
-	}
-	return size
-}
-
-// disk is a ledger.Tx. Keys start with "k", and items with "s".
-type disk map[string][]byte
-
-func itemKey(stream ledger.Stream, seq uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte{'s', byte(stream)}, seq))
-}
-
-func (d disk) Get(key []byte) ([]byte, error) { return bytes.Clone(d["k"+string(key)]), nil }
-func (d disk) Set(key, value []byte)          { d["k"+string(key)] = bytes.Clone(value) }
-func (d disk) Delete(key []byte)              { delete(d, "k"+string(key)) }
-
-func (d disk) Item(stream ledger.Stream, seq uint64) ([]byte, error) {
-	return bytes.Clone(d[itemKey(stream, seq)]), nil
-}
-
-func (d disk) Append(stream ledger.Stream, seq uint64, value []byte) {
-	d[itemKey(stream, seq)] = bytes.Clone(value)
-}
-
-func (d disk) Trim(stream ledger.Stream, seq uint64) {
-	d.walk(itemKey(stream, 0), itemKey(stream, seq), false, func(key string) bool {
-		delete(d, key)
-		return true
-	})
-}
-
-func (d disk) Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
-	d.walk("k"+string(from), "k"+string(to), reverse, func(key string) bool { return visit([]byte(key[1:]), d[key]) })
-	return nil
-}
-
-func (d disk) Items(stream ledger.Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error {
-	d.walk(itemKey(stream, from), itemKey(stream, to), reverse, func(key string) bool {
-		return visit(binary.BigEndian.Uint64([]byte(key[2:])), d[key])
-	})
-	return nil
-}
-
-func (d disk) walk(from, to string, reverse bool, visit func(key string) bool) {
-	var keys []string
-	for key := range d {
-		if from <= key && key < to {
-			keys = append(keys, key)
-		}
-	}
-	if slices.Sort(keys); reverse {
-		slices.Reverse(keys)
-	}
-	for _, key := range keys {
-		if !visit(key) {
-			return
-		}
-	}
+	return r.disk.size()
 }
