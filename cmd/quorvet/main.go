@@ -31,6 +31,9 @@ func main() {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	parsed := kong.Parse(&commands{},
 		kong.Name("quorvet"),
 		kong.Description("One replicated alert set a window, from collectors that may lie."),

@@ -103,7 +103,7 @@ func (i *Incident) Title() string {
 	case i.Kind == Outage:
 		return "the cluster is not publishing on time"
 	case i.Scope.Level == LevelLine:
-		return fmt.Sprintf("%s %s", i.Scope, what)
+		return fmt.Sprintf("1 line %s: %s", what, i.Scope.Line)
 	case i.Scope.Level == LevelNetwork:
 		return fmt.Sprintf("%d lines %s across the network", i.Peak, what)
 	}

@@ -88,7 +88,7 @@ function heading(context, i, now) {
       figure("Lines affected", count(i.lines), `${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
       figure(i.ended ? "Lasted" : "Open for", between(i.opened, i.ended ?? now), link("window", { number: i.window }, `since ${moment(i.opened)}`)),
       figure("Taken by", i.acknowledged?.by ?? "no one", i.acknowledged && moment(i.acknowledged.at)),
-      figure("Relapses", count(i.flaps), i.flapping && "flapping")),
+      figure("Relapses", count(i.flaps), i.flapping && (i.flaps >= 2 ? "flapping" : "most of its lines come and go"))),
   ];
 }
 
