@@ -99,40 +99,38 @@ func (h *history) age(published bool) {
 	}
 }
 
-// touch updates the traces of n ascending lines, and creates those that are missing.
+// touch updates the traces of n ascending lines, and creates those that are
+// missing. It merges from the back, in place, since a storm's traces are large.
 func (h *history) touch(n int, line func(i int) uint32, update func(i int, t *trace)) {
-	var created []trace
+	old, missing := len(h.traces), h.missing(n, line)
+	h.traces = slices.Grow(h.traces, missing)[:old+missing]
+	for i, to := n-1, len(h.traces)-1; i >= 0; to-- {
+		id := line(i)
+		if old == 0 || h.traces[old-1].line < id {
+			h.traces[to] = trace{line: id}
+		} else if old--; old != to {
+			h.traces[to] = h.traces[old]
+		}
+		if h.traces[to].line == id {
+			update(i, &h.traces[to])
+			i--
+		}
+	}
+}
+
+// missing counts those of n ascending lines that have no trace.
+func (h *history) missing(n int, line func(i int) uint32) (missing int) {
 	at := 0
 	for i := range n {
 		id := line(i)
 		for at < len(h.traces) && h.traces[at].line < id {
 			at++
 		}
-		if at < len(h.traces) && h.traces[at].line == id {
-			update(i, &h.traces[at])
-			continue
-		}
-		if created == nil {
-			created = make([]trace, 0, max(0, n-len(h.traces)))
-		}
-		created = append(created, trace{line: id})
-		update(i, &created[len(created)-1])
-	}
-	h.insert(created)
-}
-
-// insert merges ascending traces in, from the back.
-func (h *history) insert(created []trace) {
-	old := len(h.traces)
-	h.traces = append(h.traces, created...)
-	for to := len(h.traces) - 1; len(created) > 0; to-- {
-		if last := len(created) - 1; old == 0 || h.traces[old-1].line < created[last].line {
-			h.traces[to], created = created[last], created[:last]
-		} else {
-			old--
-			h.traces[to] = h.traces[old]
+		if at == len(h.traces) || h.traces[at].line != id {
+			missing++
 		}
 	}
+	return missing
 }
 
 // well reports whether the line has been seen, and quiet, for long enough.

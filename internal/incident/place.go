@@ -10,6 +10,9 @@ func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
 	var fresh []*trace
 	for i := range t.history.traces {
 		if trace := &t.history.traces[i]; trace.owner == nil && troubled(trace) && t.topology.Active(trace.line) {
+			if len(fresh) == 1024 { // A storm: grow once.
+				fresh = slices.Grow(fresh, len(t.history.traces)-i)
+			}
 			fresh = append(fresh, trace)
 		}
 	}

@@ -62,8 +62,8 @@ func (c *liveCommand) Run(f *fleet) error {
 		return errors.New("no window had events")
 	}
 	slices.Sort(o.delays)
-	fmt.Printf("%d windows had events, readable after their close in: median %v, worst %v\n",
-		len(o.delays), o.delays[len(o.delays)/2], o.delays[len(o.delays)-1])
+	fmt.Printf("%d windows had events, readable after their close in: median %v, worst %v; the slowest window itself took %.0f ms\n",
+		len(o.delays), o.delays[len(o.delays)/2], o.delays[len(o.delays)-1], o.slowest)
 	return nil
 }
 
@@ -77,10 +77,12 @@ type observer struct {
 	operator  *client.Client
 	following sync.WaitGroup
 	delays    []time.Duration
+	slowest   float64 // window, in milliseconds
 	err       error
 }
 
 func (o *observer) see(ctx context.Context, row score.Row) {
+	o.slowest = max(o.slowest, row.LatencyMS)
 	if o.operator == nil && o.err == nil {
 		var access client.Config
 		if access, o.err = cluster.Access(o.dir, identity.Operator); o.err == nil {
