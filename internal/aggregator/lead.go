@@ -17,18 +17,36 @@ import (
 
 // lead does the leader's duties whenever this aggregator leads.
 func (s *Server) lead(ctx context.Context) {
-	for {
+	s.serveTerms(func() (context.Context, error) {
 		leading, err := s.ledger.Lead(ctx)
-		if err != nil {
-			return
+		if err == nil {
+			s.Logger.Info("leading", "term", s.ledger.Status().Term)
+			s.persist(leading, duty{"founding the cluster", s.found})
 		}
-		s.Logger.Info("leading", "term", s.ledger.Status().Term)
-		s.persist(leading, duty{"founding the cluster", s.found})
-		var duties sync.WaitGroup
-		for _, d := range s.duties {
-			duties.Go(func() { s.persist(leading, d) })
+		return leading, err
+	})
+}
+
+// serveTerms runs the duties in each term that next yields. A duty that is slow
+// to end holds up only its own next run, never the windows.
+func (s *Server) serveTerms(next func() (leading context.Context, err error)) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	turns := make([]chan struct{}, len(s.duties))
+	for i := range turns {
+		turns[i] = make(chan struct{}, 1)
+	}
+	for leading, err := next(); err == nil; leading, err = next() {
+		for i, d := range s.duties {
+			running.Go(func() {
+				select {
+				case turns[i] <- struct{}{}:
+					s.persist(leading, d)
+					<-turns[i]
+				case <-leading.Done():
+				}
+			})
 		}
-		duties.Wait()
 		<-leading.Done()
 	}
 }

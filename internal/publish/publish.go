@@ -36,11 +36,22 @@ type gathering struct {
 // Run publishes until ctx ends or a command fails. Everything that it needs to
 // carry on is in the state, so run it again after an error.
 func (p *Publisher) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := p.catchUp(ctx); err != nil {
+			return err
+		}
+		if err := p.follow(ctx); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// follow publishes window after window. It returns nil if it finds itself far
+// beyond the horizon, as happens when the machines have been suspended.
+func (p *Publisher) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := p.catchUp(ctx); err != nil {
-		return err
-	}
 	head := p.Head()
 	// Windows are gathered side by side, so that one that waits for its cutoff does not start the next late.
 	queue := make(chan *gathering, max(16, wire.Deadline/head.Schedule.Window))
@@ -57,6 +68,9 @@ func (p *Publisher) Run(ctx context.Context) error {
 			return err
 		}
 		p.Published(label, g.set, g.took, p.now().Sub(head.Schedule.Close(g.window)))
+		if head.Schedule.LastClosed(p.now())-g.window > 2*head.Schedule.Horizon() {
+			return nil
+		}
 	}
 	return ctx.Err()
 }
