@@ -5,7 +5,9 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/folder"
@@ -35,6 +37,9 @@ func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	home, err := folder.LoadAggregator(c.Folder)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50) // Most of the heap is connections, which live long.
 	}
 	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.Address()))
 	if err != nil {

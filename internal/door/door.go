@@ -84,6 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 var (
 	errClosed = errors.New("closed")
 	errBusy   = errors.New("busy")
+	errNoisy  = errors.New("noisy_address")
 )
 
 func (d *door) greet(c *conn, server *tls.Config) {
@@ -95,15 +96,14 @@ func (d *door) greet(c *conn, server *tls.Config) {
 			if open := d.Routes[c.route].Open; open != nil && !open() {
 				return nil, errClosed
 			}
-			lane := d.lanes[c.route]
+			lane, full := d.lanes[c.route], errBusy
 			if !d.guests.inCredit(c.debtor) {
-				lane = d.slow
+				lane, full = d.slow, errNoisy
 			}
 			began := time.Now()
-			if !lane.enter() {
-				return nil, errBusy
+			if !c.enter(lane) {
+				return nil, full
 			}
-			c.lane = lane
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
 			return server, nil
@@ -117,7 +117,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 	who, known := identity.Peer(secure.ConnectionState())
 	refusal := ""
 	switch role := d.Routes[c.route].Role; {
-	case errors.Is(err, errClosed), errors.Is(err, errBusy):
+	case errors.Is(err, errClosed), errors.Is(err, errBusy), errors.Is(err, errNoisy):
 		refusal = err.Error()
 	case err != nil:
 		refusal = "handshake"

@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxStrangers is how many connections may be open without a certificate or a valid token.
-	MaxStrangers = 4096
+	MaxStrangers = 8192
 	// MaxPerCollector is how many connections one collector may hold. A new one closes its oldest.
 	MaxPerCollector = 4
 	// ConnectBurst is how many connections a collector may make at once. It

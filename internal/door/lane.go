@@ -11,36 +11,42 @@ import (
 )
 
 const (
-	// laneLength is how many handshakes may be under way in a lane: about a second's work for a core.
-	laneLength = 2048
+	// laneLength is how many handshakes may wait to begin in a lane: a few seconds'
+	// work. Turning a whole fleet away only has it ask again, which costs more.
+	laneLength = 6000
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
 )
 
 // lane bounds how many handshakes compute at once. Without it, a fleet that
 // reconnects puts thousands of key exchanges ahead of the log's heartbeats.
-// A handshake gives up its turn while it waits for the client.
+//
+// A handshake gives up its turn while it waits for the client, and then takes a
+// turn to finish, so that it does not queue behind all that have yet to begin.
 type lane struct {
-	turns   chan struct{}
-	inside  atomic.Int32
-	limiter *rate.Limiter
+	begin, finish chan struct{}
+	waiting       atomic.Int32
+	limiter       *rate.Limiter
 }
 
 func newLane() *lane {
-	return &lane{turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), limiter: rate.NewLimiter(rate.Inf, 0)}
+	turns := max(1, runtime.GOMAXPROCS(0)/4)
+	return &lane{begin: make(chan struct{}, turns), finish: make(chan struct{}, turns), limiter: rate.NewLimiter(rate.Inf, 0)}
 }
 
 func newSlowLane() *lane {
-	return &lane{turns: make(chan struct{}, 1), limiter: rate.NewLimiter(slowRate, slowRate)}
+	turn := make(chan struct{}, 1)
+	return &lane{begin: turn, finish: turn, limiter: rate.NewLimiter(slowRate, slowRate)}
 }
 
 // enter waits for a turn, or returns false at once if the lane is full.
-func (l *lane) enter() bool {
-	if l.inside.Load() >= laneLength || !l.limiter.Allow() {
+func (c *conn) enter(l *lane) bool {
+	defer l.waiting.Add(-1)
+	if l.waiting.Add(1) > laneLength || !l.limiter.Allow() {
 		return false
 	}
-	l.inside.Add(1)
-	l.turns <- struct{}{}
+	c.lane, c.turn = l, l.begin
+	c.turn <- struct{}{}
 	return true
 }
 
@@ -51,6 +57,7 @@ type conn struct {
 	debtor
 	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
 	lane *lane
+	turn chan struct{}
 	// who is set once a collector is identified. guests.mu guards it.
 	who identity.Identity
 }
@@ -59,19 +66,16 @@ func (c *conn) Read(b []byte) (int, error) {
 	if c.lane == nil {
 		return c.Conn.Read(b)
 	}
-	// A client that stalls must not keep its place in the lane either.
-	c.lane.inside.Add(-1)
-	<-c.lane.turns
+	<-c.turn
 	n, err := c.Conn.Read(b)
-	c.lane.inside.Add(1)
-	c.lane.turns <- struct{}{}
+	c.turn = c.lane.finish
+	c.turn <- struct{}{}
 	return n, err
 }
 
 func (c *conn) leaveLane() {
 	if c.lane != nil {
-		c.lane.inside.Add(-1)
-		<-c.lane.turns
+		<-c.turn
 		c.lane = nil
 	}
 }
