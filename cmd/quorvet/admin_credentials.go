@@ -42,7 +42,7 @@ func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 type renewCommand struct {
-	Dir        string   `arg:"" env:"QUORVET_DIR" help:"The folder that init made."`
+	Dir        string   `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
 	Collector  []string `placeholder:"NAME" help:"Renew these collectors."`
 	Aggregator []int    `placeholder:"INDEX" help:"Renew these aggregators."`
 	All        bool     `help:"Renew every aggregator, and every collector that has a folder in DIR."`
@@ -97,7 +97,7 @@ func (c renewCommand) Run() error {
 
 type tokenCommand struct {
 	Name string `arg:"" help:"Who it is for. The log records this name, and it is never used twice."`
-	Dir  string `arg:"" env:"QUORVET_DIR" help:"The folder that init made."`
+	Dir  string `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
 	Role string `enum:"reader,operator" default:"reader" help:"reader or operator."`
 }
 

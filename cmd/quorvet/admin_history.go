@@ -9,8 +9,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -143,12 +141,7 @@ func parseRetention(text string, window time.Duration) (client.Retention, error)
 	if text == "forever" {
 		return client.Retention{}, nil
 	}
-	period, err := time.ParseDuration(text)
-	if number, inDays := strings.CutSuffix(text, "d"); inDays {
-		var days uint64
-		days, err = strconv.ParseUint(number, 10, 16)
-		period = time.Duration(days) * 24 * time.Hour
-	}
+	period, err := parseDuration(text)
 	if err != nil || period <= 0 {
 		return client.Retention{}, fmt.Errorf("%q is not a period such as 90d or 12h, or forever", text)
 	}

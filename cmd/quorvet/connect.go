@@ -38,6 +38,9 @@ func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.
 	}
 	if len(config.Addresses) == 0 {
 		cluster, err := folder.LoadCluster(f.Dir)
+		if _, missing := os.Stat(f.Dir); err != nil && missing != nil {
+			return nil, fmt.Errorf("there is no folder %q: the cluster's folder comes last, after the command's own arguments", f.Dir)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -16,7 +16,7 @@ import (
 
 // periodFlags choose a stretch of time.
 type periodFlags struct {
-	Since time.Duration `xor:"start" placeholder:"DURATION" help:"Only the last so long, such as 24h."`
+	Since time.Duration `xor:"start" placeholder:"DURATION" help:"Only the last so long, such as 12h or 7d."`
 	From  time.Time     `xor:"start" placeholder:"TIME" help:"Only from this time, such as 2027-01-05T12:00:00Z."`
 	To    time.Time     `placeholder:"TIME" help:"Only up to this time."`
 }

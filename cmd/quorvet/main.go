@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -31,15 +32,31 @@ func main() {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
-	if len(os.Args) == 1 {
-		os.Args = append(os.Args, "--help")
-	}
-	parsed := kong.Parse(&commands{},
+	parser := newParser(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	parsed, err := parser.Parse(withHelpFlag(os.Args[1:]))
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(parsed.Run())
+}
+
+func newParser(ctx context.Context, logger *slog.Logger) *kong.Kong {
+	return kong.Must(&commands{},
 		kong.Name("quorvet"),
 		kong.Description("One replicated alert set a window, from collectors that may lie."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
+		kong.Bind(logger),
+		readWith(parseDuration),
+		readWith(parseTime),
 	)
-	parsed.FatalIfErrorf(parsed.Run())
+}
+
+// withHelpFlag turns the other ways of asking for help into --help.
+func withHelpFlag(args []string) []string {
+	switch {
+	case len(args) == 0 || slices.Equal(args, []string{"admin"}):
+		return append(args, "--help")
+	case args[0] == "help":
+		return append(args[1:], "--help")
+	}
+	return args
 }

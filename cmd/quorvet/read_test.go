@@ -1,15 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
@@ -50,7 +47,7 @@ func (c terminal) redirect(file **os.File, content string) (written func() strin
 
 // run returns a command's standard output, followed by any error.
 func (c terminal) run(command, input string) string {
-	parser := kong.Must(&commands{}, kong.BindTo(c.t.Context(), (*context.Context)(nil)), kong.Bind(slog.New(slog.DiscardHandler)))
+	parser := newParser(c.t.Context(), slog.New(slog.DiscardHandler))
 	defer c.redirect(&os.Stdin, input)()
 	defer c.redirect(&os.Stderr, "")()
 	output := c.redirect(&os.Stdout, "")
@@ -94,6 +91,10 @@ func TestReadingAndOnCallCommands(t *testing.T) {
 		{"incident 1 --evidence", "collector-"},
 		{"evidence line-3 --csv", "line-3,179900000,missing,,collector-"},
 		{"history line-900 --from 2027-01-01T00:00:00Z", "blind"},
+		{"history line-900 --since 36500d", "blind"},
+		{"history line-900 --since 7", `error: --since: "7" is not a duration`},
+		{"history line-900 --from 2027-01-01", `error: --from: "2027-01-01" is not a time with its zone`},
+		{"history fleet line-900", `error: there is no folder "line-900"`},
 		{"silence --for 1h --reason work", "error: give --region"},
 		{"silence --node node-0 --for 1h --reason work", "active"},
 		{"incidents", "silenced"},

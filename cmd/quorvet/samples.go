@@ -34,6 +34,11 @@ func (c *samples) read(ctx context.Context, logger *slog.Logger) (recording *rep
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", c.File.Name(), err)
 	}
+	// A misspelt name is a metric of its own, and this is where it shows.
+	logger.Info("read", "samples", recording.Samples, "lines", len(recording.Lines), "metrics", recording.Metrics)
+	if recording.Samples == 0 && recording.Ignored > 0 {
+		logger.Warn("the config ignores every metric in the file: check their names", "rows", recording.Ignored)
+	}
 	if recording.Empty > 0 {
 		logger.Warn("skipped rows that have no finite value", "rows", recording.Empty)
 	}

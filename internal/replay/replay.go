@@ -30,6 +30,8 @@ type Options struct {
 type Recording struct {
 	// Lines are the lines' names, in the order in which they first appear.
 	Lines []string
+	// Metrics are the names of the tested metrics, in the same order.
+	Metrics []string
 	// Samples counts the rows that are tested, Empty those with no finite value,
 	// and Ignored those of metrics that the config ignores.
 	Samples, Empty, Ignored int
@@ -123,6 +125,9 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if !tested {
 		r.Ignored++
 		return nil
+	}
+	if int(id) == len(r.Metrics) {
+		r.Metrics = append(r.Metrics, strings.Clone(metric))
 	}
 	value, err := valueOf(rows, text)
 	if err != nil {
