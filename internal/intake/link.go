@@ -70,16 +70,17 @@ func (l *link) serveFrame(limit int) (int, error) {
 	if kind == wire.KindFetch {
 		price = largest
 	}
-	// A collector over its rate is read more slowly, which loses nothing. One
-	// link cannot run up a window's debt, but a stream of new ones could.
+	// One link cannot run up a window's debt, but a stream of new ones could.
 	if c.meter.Tokens() < -perWindow {
 		return 0, tooManyRequests()
 	}
-	time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
 
 	switch kind {
 	case wire.KindReport:
-		err = l.take(c, body)
+		taken := l.Shard.Taken(c.id)
+		if err = l.take(c, body); l.Shard.Taken(c.id) > taken {
+			price = 0 // There is one for each window, and an outage's backlog must not delay the next.
+		}
 	case wire.KindRehearsal:
 		err = l.rehearse(c, body)
 	case wire.KindPing:
@@ -96,6 +97,10 @@ func (l *link) serveFrame(limit int) (int, error) {
 	}
 	if kind != wire.KindFetch && l.owed.CompareAndSwap(false, true) {
 		l.timer.Reset(wire.StatusDelay)
+	}
+	if err == nil && price > 0 {
+		// A collector over its rate is read more slowly, which loses nothing.
+		time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
 	}
 	return wire.MaxReportSize(c.mostLines()), err
 }

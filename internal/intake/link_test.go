@@ -21,6 +21,12 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
+func TestMain(m *testing.M) {
+	// The compressor makes its channels at its first use, which must not be in a synctest bubble.
+	must(wire.EncodeAssignment(&wire.Assignment{}))
+	m.Run()
+}
+
 // bare returns an intake with no door before it, and one of its collectors.
 func bare(t *testing.T) (*Intake, identity.Identity) {
 	epoch := must(placement.Synthetic(100, 6, 3, placement.Key{}))

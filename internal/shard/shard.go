@@ -19,8 +19,6 @@ import (
 const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
-	// overhead is what a held report costs beyond its bytes.
-	overhead = 64
 	// keptBytes bounds the reports of decided windows, which are kept as evidence.
 	keptBytes = 64 << 20
 	// keptAtLeast is how long after its decision a window is kept regardless.
@@ -28,10 +26,6 @@ const (
 	// keptWindows bounds the number of decided windows that are kept.
 	keptWindows = 360
 )
-
-// Allowance is how many bytes of undecided reports an aggregator holds for one
-// collector with so many lines: sixteen of the largest, or 256 KiB.
-func Allowance(lines int) int { return max(256<<10, 16*wire.MaxReportSize(lines)) }
 
 // Shard is safe for concurrent use.
 type Shard struct {
@@ -53,6 +47,7 @@ type Key struct {
 type account struct {
 	heardMS int64 // when it last reported, however late, or connected
 	held    int   // bytes of its undecided reports
+	taken   uint64
 }
 
 type window struct {
@@ -64,6 +59,8 @@ type window struct {
 	grown   chan struct{}
 	// decided is when Sweep first saw the window decided.
 	decided time.Time
+	// released says that its reports no longer count against their collectors' allowances.
+	released bool
 }
 
 // slot is one committee's reports. A seat's findings never change once set.
@@ -129,11 +126,19 @@ func (s *Shard) Take(collector uint32, key Key, findings wire.Findings) *wire.Re
 		return nil
 	case first != nil:
 		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case s.account(collector).held+len(findings) > Allowance(lines):
-		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", Allowance(lines))
+	case !s.hasRoom(collector, wire.Allowance(lines)-len(findings)):
+		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", wire.Allowance(lines))
 	}
 	s.put(w, committee, seat, findings)
+	s.account(collector).taken++
 	return nil
+}
+
+// Taken returns how many reports a collector has had taken, repeats aside.
+func (s *Shard) Taken(collector uint32) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.account(collector).taken
 }
 
 // Hear notes that a collector is alive.
@@ -203,9 +208,9 @@ func (s *Shard) put(w *window, committee, seat int, findings wire.Findings) {
 	}
 	slot.findings[seat] = findings
 	slot.seats |= 1 << seat
-	w.bytes += len(findings) + overhead
-	if w.decided.IsZero() {
-		s.account(members[seat]).held += len(findings) + overhead
+	w.bytes += len(findings) + wire.ReportOverhead
+	if !w.released {
+		s.account(members[seat]).held += len(findings) + wire.ReportOverhead
 	}
 	w.version++
 	if w.grown != nil {
@@ -214,11 +219,29 @@ func (s *Shard) put(w *window, committee, seat int, findings wire.Findings) {
 	}
 }
 
+// hasRoom reports whether a collector's undecided reports take at most so many
+// bytes. It does not wait for Sweep: a Status may have told of a decision already.
+func (s *Shard) hasRoom(collector uint32, most int) bool {
+	if s.account(collector).held > most {
+		last := s.head().Last
+		for key, w := range s.windows {
+			if key.Window <= last {
+				s.release(w)
+			}
+		}
+	}
+	return s.account(collector).held <= most
+}
+
 func (s *Shard) release(w *window) {
+	if w.released {
+		return
+	}
+	w.released = true
 	for committee, slot := range w.slots {
 		for seat, findings := range slot.findings {
 			if findings != nil {
-				s.account(w.term.Committees[committee].Members[seat]).held -= len(findings) + overhead
+				s.account(w.term.Committees[committee].Members[seat]).held -= len(findings) + wire.ReportOverhead
 			}
 		}
 	}

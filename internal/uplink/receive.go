@@ -58,25 +58,13 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	u.setClock()
 	u.decided = max(u.decided, status.Decided)
 	u.forget(u.decided)
-	l.resend(u.pending)
+	u.resend(l)
 	l.revision = status.Revision
 	u.fetchIfStale(l)
 	if opened {
 		l.send(pingFrame) // The first Status may have queued behind handshakes: ask the time again.
 	}
 	return opened
-}
-
-func (l *link) resend(reports []pending) {
-	if l.resendFrom == 0 {
-		return
-	}
-	for _, p := range reports {
-		if p.window >= l.resendFrom {
-			l.send(p.frame)
-		}
-	}
-	l.resendFrom = 0
 }
 
 // fetchIfStale asks l for the assignment if it has a better one, and no link has been asked.
@@ -126,8 +114,6 @@ func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if l.resendFrom == 0 || refusal.Window < l.resendFrom {
-		l.resendFrom = refusal.Window
-	}
+	l.owe(refusal.Window)
 	return nil
 }

@@ -145,8 +145,14 @@ func (u *Uplink) Send(report wire.Report) {
 	if a := u.Assignment(); a != nil {
 		u.forget(report.Window - a.Schedule().Horizon())
 	}
+	due := u.withinAllowance()
 	for l := range u.links {
-		l.send(frame)
+		if due == len(u.pending) || report.Window < u.pending[due].window {
+			l.send(frame)
+		} else {
+			l.owe(report.Window)
+			l.send(pingFrame)
+		}
 	}
 }
 

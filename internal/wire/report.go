@@ -19,6 +19,14 @@ type Report struct {
 // MaxReportSize bounds the encoding of any report on so many lines.
 func MaxReportSize(lines int) int { return 64 + 4*lines }
 
+// Allowance is how many bytes of undecided reports an aggregator holds for one
+// collector with so many lines: sixteen of the largest, or 256 KiB. Each report
+// counts for its bytes and ReportOverhead.
+func Allowance(lines int) int { return max(256<<10, 16*MaxReportSize(lines)) }
+
+// ReportOverhead is what a held report costs beyond its bytes.
+const ReportOverhead = 64
+
 // Encode returns the body of a KindReport frame: the epoch and the window as
 // varints, then the findings.
 func (r *Report) Encode() []byte {
