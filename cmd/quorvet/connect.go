@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 )
@@ -80,38 +77,4 @@ func (f clusterFlags) highestRole() identity.Role {
 		return identity.Reader
 	}
 	return identity.Operator
-}
-
-// formatFlags choose how a result is printed.
-type formatFlags struct {
-	JSON bool `xor:"format" help:"Print JSON."`
-	CSV  bool `xor:"format" name:"csv" help:"Print CSV."`
-}
-
-func (f formatFlags) format() display.Format {
-	switch {
-	case f.JSON:
-		return display.JSON
-	case f.CSV:
-		return display.CSV
-	}
-	return display.Text
-}
-
-// confirm asks a question on the terminal. Anything but a yes is an error.
-func confirm(ctx context.Context, question string) error {
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
-	answers := make(chan string, 1)
-	go func() {
-		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // No input is no.
-		answers <- strings.ToLower(strings.TrimSpace(answer))
-	}()
-	select {
-	case answer := <-answers:
-		if answer == "y" || answer == "yes" {
-			return nil
-		}
-	case <-ctx.Done():
-	}
-	return errors.New("not confirmed, so nothing was changed (--yes confirms without asking)")
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -73,4 +74,12 @@ func (c *Collector) accept(acceptances []wire.Acceptance) {
 			}
 		}
 	}
+}
+
+// text lists the roster's lines, one to a row.
+func (r roster) text() []byte {
+	if len(r.lines) == 0 {
+		return nil
+	}
+	return []byte(strings.Join(r.lines, "\n") + "\n")
 }

@@ -128,6 +128,3 @@ func (v *Inventory) GroupPath(level Level, id GroupID) []string {
 
 // GroupSize returns the number of active lines in a group.
 func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.groups[level][id].size }
-
-// Groups returns the number of group ids at a level.
-func (v *Inventory) Groups(level Level) int { return len(v.groups[level]) }

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/identity"
+)
+
+type silencesCommand struct {
+	Cluster clusterFlags `embed:""`
+	All     bool         `help:"Include those that have expired or were lifted."`
+	Output  formatFlags  `embed:""`
+}
+
+func (c silencesCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	return display.Silences.Print(os.Stdout, c.Output.format(), cluster.Silences(ctx, c.All))
+}
+
+type silenceCommand struct {
+	Cluster    clusterFlags  `embed:""`
+	Region     string        `placeholder:"NAME" help:"The region to silence."`
+	Node       string        `placeholder:"NAME" help:"The node; in any region, unless --region is given."`
+	Port       string        `placeholder:"NAME" help:"The port; on any node, unless --node is given."`
+	Line       string        `placeholder:"NAME" help:"One line."`
+	Everything bool          `help:"The whole network."`
+	For        time.Duration `required:"" placeholder:"DURATION" help:"How long it lasts, such as 2h."`
+	From       time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-05T22:00:00Z. By default, now."`
+	Reason     string        `required:"" placeholder:"TEXT" help:"Why."`
+	Output     formatFlags   `embed:""`
+}
+
+func (silenceCommand) Help() string {
+	return `Incidents that lie wholly within the place do not page. They are still recorded, and no alert set changes.
+
+Example:
+
+	quorvet silence fleet --region north --node n17 --for 2h --reason "line card swap"`
+}
+
+func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.For < time.Second || c.For.Seconds() > math.MaxUint32 {
+		return fmt.Errorf("--for cannot be %v", c.For)
+	}
+	place := client.Place{Region: c.Region, Node: c.Node, Port: c.Port, Line: c.Line}
+	if c.Everything == (place != client.Place{}) {
+		return errors.New("give --region, --node, --port or --line, or else --everything")
+	}
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.silence(cluster.AddSilence(ctx, client.SilenceRequest{
+		Place: place, Everything: c.Everything, From: c.From, Seconds: uint32(c.For.Seconds()), Reason: c.Reason,
+	}))
+}
+
+type unsilenceCommand struct {
+	ID      uint64       `arg:"" help:"The silence's id."`
+	Cluster clusterFlags `embed:""`
+	Output  formatFlags  `embed:""`
+}
+
+func (c unsilenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	if err != nil {
+		return err
+	}
+	return c.Output.silence(cluster.LiftSilence(ctx, c.ID))
+}

@@ -1,0 +1,92 @@
+package collector
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/uplink"
+)
+
+// Baselines are saved every saveWindows windows, which is the most learning that
+// a crash loses, and no more often than minSaveInterval, to spare the disk.
+const (
+	saveWindows     = 30
+	minSaveInterval = 10 * time.Second
+)
+
+// A memo is what a collector remembers of its cluster.
+type memo struct {
+	Version int `json:"version"`
+	// Aggregators outlives the list in the collector's folder, all of which may be replaced in time.
+	Aggregators []string `json:"aggregators"`
+	// Accepted is the serial of the last acceptance that the saved baselines reflect.
+	Accepted int64 `json:"accepted"`
+}
+
+const memoVersion = 1
+
+// restore loads the baselines, and adds the aggregators last heard of to the seeds.
+// Baselines that cannot be read stop the start, because learning afresh would
+// take every present fault for normal.
+func (c *Collector) restore(config *uplink.Config) error {
+	baselines, err := c.disk.read(baselinesFile)
+	if baselines != nil {
+		err = c.detector.Load(baselines)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
+	}
+
+	var known memo
+	if data, err := c.disk.read(memoFile); data == nil {
+		return err
+	} else if json.Unmarshal(data, &known) != nil || known.Version != memoVersion {
+		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", c.disk.path(memoFile))
+	}
+	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
+	c.accepted = known.Accepted
+	return nil
+}
+
+// saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
+func (c *Collector) saveRegularly(ctx context.Context) {
+	for ctx.Err() == nil {
+		schedule, now := c.schedule(), c.uplink.Now()
+		after := schedule.LastClosed(now) + max(saveWindows, int64(minSaveInterval/schedule.Window))
+		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
+		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
+		if err := c.save(); err != nil {
+			c.logger.Error("cannot save the baselines", "error", err)
+			c.mu.Lock()
+			c.saveFailures++
+			c.mu.Unlock()
+		}
+	}
+}
+
+// save streams the baselines, since a copy in memory would be a quarter of the
+// process. It holds the lock while it fills the page cache, but not for the sync.
+func (c *Collector) save() error {
+	var known memo
+	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		known = memo{memoVersion, c.roster.assignment.Aggregators, c.accepted}
+		return c.detector.Save(w)
+	})
+	// In this order, a crash between the two files repeats an acceptance and never loses one.
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	return c.disk.write(memoFile, text)
+}
