@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -61,6 +62,12 @@ func TestEveryFixtureStillOpens(t *testing.T) {
 	}
 }
 
+// reworded gives a fixture's title in today's words. Titles are made when an
+// incident is read, and the first fixture has an older form for a single line.
+func reworded(title string) string {
+	return regexp.MustCompile(`^line (\S+) faulty$`).ReplaceAllString(title, "1 line faulty: $1")
+}
+
 // archived is an aggregator that decides nothing more.
 type archived struct {
 	api.Cluster
@@ -104,7 +111,7 @@ func (f fixture) check(t *testing.T, data string) {
 	for _, want := range f.Incidents {
 		var got client.Incident
 		must(0, json.Unmarshal([]byte(get("/v1/incidents/"+string(must(json.Marshal(want.ID))), "ana")), &got))
-		if got.ID != want.ID || got.Kind != want.Kind || got.Title != want.Title {
+		if got.ID != want.ID || got.Kind != want.Kind || got.Title != reworded(want.Title) {
 			t.Errorf("%s: the incident %+v was %+v", data, got, want)
 		}
 	}
