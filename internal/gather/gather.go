@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
@@ -70,6 +71,8 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		}
 		now := g.Clock.Now()
 		r.tally.limits = limits() // They move if the whole cluster was frozen meanwhile.
+		// A new leader does not sit out a timeout that has already passed, which could cost the deadline.
+		maps.DeleteFunc(r.tally.untold, func(id uint64, _ bool) bool { return g.Mesh.Silence(id) >= countTimeout })
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
 			return set, nil

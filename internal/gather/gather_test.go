@@ -117,6 +117,19 @@ func TestAShardThatStallsAtTheCutoffDoesNotDeferTheWindow(t *testing.T) {
 	}
 }
 
+func TestALateLeaderDoesNotAwaitAShardThatIsKnownToBeSilent(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1)
+		r.stalled.Store(uint64(2), time.Now())
+		time.Sleep(time.Until(r.closed().Add(11 * time.Second)))
+		_, _ = call(t.Context(), r.gatherer.Mesh, shard.CountCall, 2, shard.Count{}, 2500*time.Millisecond) // As a health check would.
+		r.gatherer.Since = time.Now()
+		if _, took := r.gather(); took >= 13500*time.Millisecond+countTimeout/2 {
+			t.Errorf("took %v", took)
+		}
+	})
+}
+
 // A disk from before a restore may hold another epoch under the same number.
 func TestAShardWithAnotherEpochIsIgnored(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
