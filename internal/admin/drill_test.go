@@ -143,12 +143,16 @@ func (d *drill) until(what string, holds func(*client.Window) bool) *client.Wind
 	d.Helper()
 	ctx, cancel := context.WithTimeout(d.Context(), 5*time.Minute)
 	defer cancel()
+	var last client.Summary
 	for w, err := range d.operator.Follow(ctx, d.now()) {
-		if err == nil && holds(w) {
+		if err != nil {
+			continue
+		}
+		if last = w.Summary; holds(w) {
 			return w
 		}
 	}
-	d.Fatalf("waited in vain until %s", what)
+	d.Fatalf("waited in vain until %s; at window %d the last was %+v", what, d.now(), last)
 	return nil
 }
 
