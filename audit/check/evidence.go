@@ -137,12 +137,17 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w)
-	byCollector := map[string][]record.Report{}
+	byCollector, untold := map[string][]record.Report{}, ""
 	for _, report := range reports {
 		if report.Epoch == w.Epoch {
 			byCollector[report.Collector] = append(byCollector[report.Collector], report)
-		} else if !e.lies(report.Collector) && h.undisturbed {
-			h.fail(NotBlinded, "%s had not been told of epoch %d", report.Collector, w.Epoch)
+		} else if !e.lies(report.Collector) {
+			untold = report.Collector
+		}
+	}
+	if untold != "" {
+		if c.result.OldEpoch++; h.undisturbed {
+			h.fail(NotBlinded, "%s had not been told of epoch %d", untold, w.Epoch)
 		}
 	}
 	for _, p := range e.panels {

@@ -14,6 +14,9 @@ type Result struct {
 
 	Windows, Deferred, Epochs int
 	Reports, Reads, Events    int
+	// OldEpoch counts the windows that some honest collector reported under an
+	// epoch that was over, having been cut off since before it could hear of that.
+	OldEpoch int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
 	SumFDP                          float64
@@ -49,6 +52,7 @@ func (r *Result) Add(name string, other Result) {
 	}
 	r.Windows += other.Windows
 	r.Deferred += other.Deferred
+	r.OldEpoch += other.OldEpoch
 	r.Epochs += other.Epochs
 	r.Reports += other.Reports
 	r.Reads += other.Reads
@@ -74,7 +78,7 @@ func (r Result) Print(w io.Writer, most int) {
 		fmt.Fprintf(w, " %s:%d", name, r.Faults[name])
 	}
 	fmt.Fprintf(w, "\nrecord    %d reports, %d reads, %d epochs, %d events of incidents\n", r.Reports, r.Reads, r.Epochs, r.Events)
-	fmt.Fprintf(w, "windows   %d, of which %d deferred\n", r.Windows, r.Deferred)
+	fmt.Fprintf(w, "windows   %d, of which %d deferred, and %d reported under an old epoch\n", r.Windows, r.Deferred, r.OldEpoch)
 	fmt.Fprintf(w, "lines     %d alerts, %d clear faults, %d blind; mean FDP %.3f%%\n", r.Alerts, r.ClearFaults, r.BlindLines, 100*r.MeanFDP())
 	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {
 		fmt.Fprintf(w, "latency   median %v, longest %v, over %d windows that had a majority throughout\n",
