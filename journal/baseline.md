@@ -3,7 +3,7 @@
 Commit `a158f8e4a6fd06963daad2501101c48995e63151`, the first on which the main job ran end to end. Later speed is measured against it with `demo --json`.
 
 It already stops waiting by content. We designed that rule before the first window ran, and saw no reason to write a fixed wait only to
-have something slower to beat; the fixed wait is compared in `lab/stopping`.
+have something slower to beat; the fixed wait is compared in `lab/stopping`. Its grace was 0.7 s.
 
 One run of each, on a shared 32-core virtual machine under other load (load average 15 to 30), with five aggregator processes.
 

@@ -18,43 +18,53 @@ Liars who answer first, with p=1:
 
 | rule | p99 wait at 1% / 5% / 10% stragglers | clear faults lost | weak faults kept |
 | --- | --- | --- | --- |
-| content | 0.70 / 0.76 / 1.18 s | 0 / 0 / 0 | 99.8 / 98.6 / 96.9% |
-| wait 0.7 s | 0.70 s | 0 / 6 / 313 | 99.8 / 98.6 / 96.7% |
+| content | 0.50 / 0.76 / 1.18 s | 0 / 0 / 0 | 99.6 / 97.5 / 95.2% |
+| wait the grace | 0.50 s | 0 / 107 / 4,476 | 99.6 / 97.5 / 92.1% |
 | wait 3 s | 3 s | 0 / 0 / 0 | 100 / 99.9 / 99.8% |
 | 80% of reports | 0.10 / 0.30 / 0.48 s | 7,005 in each | 90.3% |
-| 90% of reports | 0.17 / 0.49 / 0.77 s | 166 in each | 97.1% |
+| 90% of reports | 0.17 / 0.49 / 0.77 s | 166 in each | 97.1 / 97.1 / 97.2% |
 
 Liars who never answer:
 
 | rule | p99 wait | clear faults lost | weak faults kept |
 | --- | --- | --- | --- |
-| content | 0.70 / 0.84 / 1.32 s | 0 / 0 / 0 | 99.8 / 98.6 / 97.3% |
-| wait 0.7 s | 0.70 s | 0 / 6 / 313 | 99.8 / 98.6 / 96.7% |
+| content | 0.50 / 0.84 / 1.32 s | 0 / 0 / 0 | 99.6 / 97.5 / 97.3% |
+| wait the grace | 0.50 s | 0 / 107 / 4,476 | 99.6 / 97.5 / 92.1% |
 | wait 3 s | 3 s | 0 / 0 / 0 | 100 / 99.9 / 99.8% |
-| 80% of reports | 0.17 / 0.49 / 0.77 s | 165 in each | 97.1% |
+| 80% of reports | 0.17 / 0.49 / 0.77 s | 165 in each | 97.1 / 97.1 / 97.2% |
 | 90% of reports | 10 s | 0 | 100% |
 
 The content rule against floods:
 
 | liars | p99 wait | windows over 1 s | clear faults lost | weak faults kept |
 | --- | --- | --- | --- | --- |
-| flood first | 0.70 / 0.84 / 1.32 s | 0 / 0.5 / 5% | 0 / 0 / 0 | 99.8 / 99.1 / 98.0% |
-| flood 0.1 s before the cutoff | 0.70 / 0.84 / 1.32 s | 0 / 0.5 / 5% | 0 / 0 / 0 | 96.6 / 95.5 / 94.2% |
+| flood first | 0.50 / 0.84 / 1.32 s | 0 / 0.5 / 5% | 0 / 0 / 0 | 99.7 / 98.4 / 97.1% |
+| flood 0.1 s before the cutoff | 0.50 / 0.84 / 1.32 s | 0 / 0.5 / 5% | 0 / 0 / 0 | 96.4 / 94.4 / 94.2% |
 
-An earlier run on seed 11, before a small change to the calibrator, gave the same picture. There the 0.7 s wait lost 2
-clear faults at 1% stragglers and the 3 s wait lost 2 at 10%, so the zeros of the fixed waits above are luck. The content
-rule lost none, and took over 1 s in up to 9% of windows at 10% stragglers.
+An earlier run on seed 11, with a grace of 0.7 s and before a small change to the calibrator, gave the same picture.
+There a 0.7 s wait lost 2 clear faults at 1% stragglers and the 3 s wait lost 2 at 10%, so the zeros of the fixed waits
+above are luck. The content rule lost none, and took over 1 s in up to 9% of windows at 10% stragglers.
 
 ## What failed
 
 - A count of reports has no good setting. Liars who answer first fill it, and liars who stay silent make it unreachable.
   At 90% it loses clear faults to the first kind and waits for the cutoff under the second.
 - A fixed wait is either short and loses clear faults, or long for every window.
-- The aim was to keep 98% of weak faults at 1% stragglers. The content rule misses it in one cell, at 96.6%, when liars
+- The aim was to keep 98% of weak faults at 1% stragglers. The content rule misses it in one cell, at 96.4%, when liars
   flood just before the cutoff. The lost alerts exist only because the floods push real but weak faults over the line:
   waiting 3 s keeps 96.8%. Getting them would mean waiting for liars, so the rule stays as it is.
 
 ## The choice
 
-The content rule. It is the only one that lost no clear fault in any cell while its typical wait stayed at the grace.
-Its price is that grace: one silent collector makes every window wait 0.7 s.
+The content rule. Besides a 3 s wait, it is the only one that lost no clear fault in any cell, and at 1% and 5% stragglers
+its median wait is the grace. That is also its price: one silent collector makes every window wait so long.
+
+The same command, with `gather.Grace` changed, against liars who answer first with p=1:
+
+| grace | weak faults kept at 1% / 5% / 10% stragglers |
+| --- | --- |
+| 0.35 s | 99.3 / 95.8 / 95.1% |
+| **0.5 s** | 99.6 / 97.5 / 95.2% |
+| 0.7 s | 99.8 / 98.6 / 96.9% |
+
+We began at 0.7 s, and chose 0.5 s because it takes 0.2 s off every window that has a silent collector.
