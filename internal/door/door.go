@@ -17,7 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/identity"
 )
 
-// handshakeTimeout covers the whole handshake, with its wait for a turn.
+// handshakeTimeout is allowed for the client's hello, and again once the handshake has had its turn.
 const handshakeTimeout = 10 * time.Second
 
 // Route is where the connections of one ALPN protocol go.
@@ -104,6 +104,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 			if !c.enter(lane) {
 				return nil, full
 			}
+			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
 			return server, nil

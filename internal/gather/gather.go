@@ -17,6 +17,10 @@ const (
 	retry = 50 * time.Millisecond
 	// tick is how often the limits are looked at while nothing else happens.
 	tick = 20 * time.Millisecond
+	// A window that has been open for long is followed less closely, so that a
+	// backlog cannot starve the leader: it rests for this part of its age, up to longestRest.
+	restShare   = 50
+	longestRest = 200 * time.Millisecond
 
 	countTimeout = 2 * time.Second
 	orderTimeout = 5 * time.Second
@@ -40,7 +44,12 @@ type run struct {
 	key   shard.Key
 	tally *Tally
 	news  chan func()
+	began time.Time
+	// heard has the seats that the censuses since the last look have heard from.
+	heard []uint64
 }
+
+func (r *run) rest() time.Duration { return min(longestRest, time.Since(r.began)/restShare) }
 
 // Gather returns the set of a window that has closed. It fails only if ctx ends.
 func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (*Set, error) {
@@ -52,6 +61,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 	r := &run{
 		Gatherer: g, term: term, key: shard.Key{Window: window, Epoch: term.Number},
 		tally: NewTally(head, term, g.Mesh.Self(), limits()), news: make(chan func(), 64),
+		began: time.Now(), heard: make([]uint64, len(term.Committees)),
 	}
 	for _, aggregator := range head.Aggregators {
 		go r.count(ctx, aggregator.ID)
@@ -73,6 +83,8 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		r.tally.limits = limits() // They move if the whole cluster was frozen meanwhile.
 		// A new leader does not sit out a timeout that has already passed, which could cost the deadline.
 		maps.DeleteFunc(r.tally.untold, func(id uint64, _ bool) bool { return g.Mesh.Silence(id) >= countTimeout })
+		r.tally.Await(g.Roster.Awaited(term, r.heard, now))
+		clear(r.heard)
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
 			return set, nil
@@ -80,6 +92,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		for _, order := range orders {
 			go r.carry(ctx, order)
 		}
+		time.Sleep(r.rest())
 	}
 }
 
@@ -97,9 +110,11 @@ func (r *run) count(ctx context.Context, id uint64) {
 		}
 		r.tell(ctx, func() {
 			r.tally.Counted(id, census.Held, asked)
-			r.tally.Await(r.Roster.Awaited(r.term, census.Heard, r.Clock.Now()))
+			for committee, seats := range census.Heard {
+				r.heard[committee] |= seats
+			}
 		})
-		if clock.Sleep(ctx, pause) != nil {
+		if clock.Sleep(ctx, max(pause, 2*r.rest())) != nil {
 			return
 		}
 	}

@@ -11,13 +11,17 @@ import (
 )
 
 const (
-	// Retries start at firstBackoff and double up to maxBackoff. Each waits a
+	// Retries start at firstBackoff and double up to maxBackoff for each five aggregators. Each waits a
 	// random half or more of that, since a whole fleet loses an aggregator at once.
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 	// seedPatience is how long a collector with no assignment waits for one seed
 	// before it tries another as well.
 	seedPatience = 2 * time.Second
+	// spares is how many routes beyond those wanted are tried at once. A collector
+	// without any link tries one more each wire.LinkTimeout. In a large cluster
+	// that is busy, a fleet that tried them all would keep it busy for ever.
+	spares = 2
 )
 
 // A route is the way to one aggregator: idle, being dialled, or linked.
@@ -42,8 +46,12 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		wanted, patience = 1, seedPatience
 	}
 	now, wait := time.Now(), time.Hour
+	reach := wanted + spares + u.strandedFor(now)
+	if !u.stranded.IsZero() {
+		wait = wire.LinkTimeout
+	}
 	linked, expected := 0, 0
-	for _, r := range u.routes {
+	for rank, r := range u.routes {
 		switch {
 		case linked >= wanted:
 			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
@@ -51,7 +59,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 			}
 		case r.link != nil:
 			linked++
-		case linked+expected >= wanted:
+		case linked+expected >= wanted || rank >= reach:
 		case r.hangUp == nil && now.Before(r.retry):
 			wait = min(wait, r.retry.Sub(now))
 		default:
@@ -65,6 +73,18 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		}
 	}
 	return wait
+}
+
+// strandedFor returns for how many timeouts there has been no link at all.
+func (u *Uplink) strandedFor(now time.Time) int {
+	for range u.links {
+		u.stranded = time.Time{}
+		return 0
+	}
+	if u.stranded.IsZero() {
+		u.stranded = now
+	}
+	return int(now.Sub(u.stranded) / wire.LinkTimeout)
 }
 
 func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
@@ -102,7 +122,7 @@ func (u *Uplink) ended(r *route, failed bool) bool {
 	if !failed {
 		return false
 	}
-	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff)
+	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff*time.Duration(max(1, len(u.routes)/5)))
 	r.retry = time.Now().Add(backoff - rand.N(backoff/2))
 	r.failures++
 	return r.failures == 1

@@ -50,6 +50,7 @@ type Uplink struct {
 	routes   []*route   // in order of preference
 	pending  []pending  // undecided reports, oldest first
 	decided  int64
+	stranded time.Time // since when there has been no link
 	fetching *link     // the one link that has been asked for the assignment
 	behind   time.Time // since when every Status has named an older revision than ours
 }
