@@ -46,6 +46,7 @@ type Collector struct {
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
 	roster       roster
+	readings     []reading
 	sources      sources
 	skew         time.Duration              // the cluster's clock less this machine's, in whole seconds
 	metrics      map[string]detect.MetricID // spares the detector a string for each sample

@@ -239,6 +239,46 @@ func TestWarmsUpOnTheNextEpoch(t *testing.T) {
 	})
 }
 
+// An outage can begin between an epoch's activation and the news of it. The
+// epoch may also have been staged anew just before, with some lines held back.
+func TestReportsAgainUnderAnEpochThatItHeardOfLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		staged := assignment(0, names(0, 20))
+		staged.Next = &wire.Duty{Epoch: 2, Cut: 1e-3, Lines: names(10, 30)}
+		b := newBench(t, "", staged)
+		b.polled = names(0, 30)
+		b.poll(warmUp)
+		b.broken = "L27"
+		b.poll(5 * window)
+		before := b.sent()
+		last := before[len(before)-1].Window
+
+		active := assignment(0, names(0, 20))
+		active.Next = &wire.Duty{Epoch: 3, FirstWindow: last - 2, Cut: 1e-3, Lines: slices.Concat(names(25, 31), names(5, 20))}
+		b.assign(active)
+		b.assign(active)
+		again := b.sent()[len(before):]
+		if len(again) != 3 || again[0].Window != last-2 || again[0].Epoch != 3 {
+			t.Fatalf("sent again: %+v", again)
+		}
+		b.wantLast([]uint32{2}, []uint32{5})
+		if got := b.uplink.Pending(); got != len(before) {
+			t.Errorf("%d reports are pending for %d windows", got, len(before))
+		}
+
+		// An epoch that needs no warm-up can be staged and activated unheard.
+		current := &wire.Assignment{Duty: *active.Next, WindowMS: active.WindowMS}
+		b.assign(current)
+		b.poll(2 * window)
+		retiring := *current
+		retiring.Next = &wire.Duty{Epoch: 4, FirstWindow: last + 2, Cut: 1e-3, Lines: names(26, 30)}
+		b.assign(&retiring)
+		if got := b.wantLast([]uint32{1}, nil); got.Epoch != 4 || got.Window != last+2 {
+			t.Errorf("sent again: %+v", got)
+		}
+	})
+}
+
 func TestAFaultSurvivesARestart(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

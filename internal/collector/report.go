@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"math"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -8,10 +9,12 @@ import (
 )
 
 func (c *Collector) report(window int64) {
-	report, due := c.test(window)
-	if !due {
-		return
+	if report, due := c.test(window); due {
+		c.send(report)
 	}
+}
+
+func (c *Collector) send(report wire.Report) {
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)
 	}
@@ -28,6 +31,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	}
 	values := c.detector.Close(window)
 	c.rehearse(window, values)
+	c.keep(window, values)
 	duty := c.roster.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {
 		c.stats = stats{reports: c.stats.reports}
@@ -44,14 +48,16 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 // findings lists a duty's lines that are at or under its cut, or have no verdict. values is by roster index.
 func (r roster) findings(duty *wire.Duty, values []float64) (found evidence.Report) {
 	for position, name := range duty.Lines {
-		line := position
-		if duty != &r.assignment.Duty {
-			line = r.index[name]
+		value := math.NaN()
+		if duty == &r.assignment.Duty {
+			value = values[position]
+		} else if line, tested := r.index[name]; tested {
+			value = values[line]
 		}
-		switch p, err := evidence.ParseP(values[line]); {
+		switch p, err := evidence.ParseP(value); {
 		case err != nil: // NaN stands for no verdict.
 			found.NoData = append(found.NoData, uint32(position))
-		case values[line] <= duty.Cut:
+		case value <= duty.Cut:
 			found.Lines, found.P = append(found.Lines, uint32(position)), append(found.P, p)
 		}
 	}

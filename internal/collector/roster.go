@@ -52,7 +52,11 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.roster = r
 	c.accept(a.Accepted)
+	revised := c.revise()
 	c.mu.Unlock()
+	for _, report := range revised {
+		c.send(report)
+	}
 
 	c.logger.Info("assigned", "epoch", a.Epoch, "lines", len(a.Lines), "coming_lines", len(r.lines)-len(a.Lines))
 	if err := c.disk.write(linesFile, r.text()); err != nil {

@@ -57,6 +57,7 @@ type Uplink struct {
 
 type pending struct {
 	window int64
+	epoch  uint64
 	frame  []byte
 }
 
@@ -126,11 +127,19 @@ func (u *Uplink) Pending() int {
 	return len(u.pending)
 }
 
+// Decided returns the last window that is known to be decided.
+func (u *Uplink) Decided() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.decided
+}
+
 // Refused returns how many times an aggregator has refused a report for good.
 func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 
 // Send delivers a report on every link, and on each new one until its window is
 // decided or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
+// It replaces a report on the same window under an earlier epoch.
 func (u *Uplink) Send(report wire.Report) {
 	frame := wire.Frame(wire.KindReport, report.Encode())
 	u.mu.Lock()
@@ -138,11 +147,12 @@ func (u *Uplink) Send(report wire.Report) {
 	if report.Window <= u.decided {
 		return
 	}
+	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window == report.Window && p.epoch < report.Epoch })
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.Window {
 		at--
 	}
-	u.pending = slices.Insert(u.pending, at, pending{report.Window, frame})
+	u.pending = slices.Insert(u.pending, at, pending{report.Window, report.Epoch, frame})
 	if a := u.Assignment(); a != nil {
 		u.forget(report.Window - a.Schedule().Horizon())
 	}
