@@ -1,0 +1,20 @@
+# Naming liars without letting them frame anyone
+
+**Problem.** With 10 liars among 21, the liars and any one honest collector are a majority. Honest collectors disagree about
+weak faults, so liars can always arrange for a majority to contradict a chosen one somewhere.
+
+**Options.** The first two were rejected by calculation, and not built.
+
+1. Count the lines on which a collector contradicts the majority. For a 5-sigma fault and independent collectors, one says
+   p ≤ 1e-12 while a peer passes the line in about 0.5% of windows. A committee with a hundred such lines frames its members.
+2. Compare that count with the committee's median count. Liars can back every line except those that the victim listed and
+   one chosen peer did not. That takes the median to zero, and leaves the victim's count high.
+3. Scale each limit by the median number of lines that members list. A collector's own list is the one thing that liars cannot
+   change, so that median is never below the least honest one, and it grows with the number of weak faults.
+
+**Chosen: 3,** with five windows in thirty needed for a name. Hiding has two grades, since a narrow majority at 1e-12 may rest
+on one honest report: it takes 15 windows, unless the majority is at 1e-18 or holds several honest collectors.
+The constants came from tail estimates, and were not changed after the first run. docs/incidents.md has the results.
+
+**Left out.** A hider also lists too few chance outliers, which would expose it with no fault to hide. But so would an honest
+collector with a more cautious test, so that is no charge.
