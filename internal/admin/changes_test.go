@@ -12,32 +12,33 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/must"
 )
 
 func TestANewInventoryLeavesThePastAlone(t *testing.T) {
 	d := newDrill(t, 600, 15, 5)
 	since := d.collapse("line-0", "line-300")
-	past := must(d.raw(since))
+	past := must.Get(d.raw(since))
 
 	file := d.lineFile(3, 606)
 	var plan client.ChangePlan
-	must(0, json.Unmarshal([]byte(d.run("apply", "--lines", file, "--dry-run", "--json")), &plan))
-	if plan.LinesAdded.Count != 6 || plan.LinesRetired.Count != 3 || plan.LinesMoved.Count != 0 || !must(d.operator.Progress(t.Context())).Done {
+	must.Do(json.Unmarshal([]byte(d.run("apply", "--lines", file, "--dry-run", "--json")), &plan))
+	if plan.LinesAdded.Count != 6 || plan.LinesRetired.Count != 3 || plan.LinesMoved.Count != 0 || !must.Get(d.operator.Progress(t.Context())).Done {
 		t.Fatalf("the dry run: %+v", plan)
 	}
 	d.refused("it retires 500 of 600 lines", "apply", "--lines", d.lineFile(0, 100))
 	twice := filepath.Join(t.TempDir(), "twice.csv")
-	must(0, os.WriteFile(twice, []byte("line\na\nb\na\n"), 0o600))
+	must.Do(os.WriteFile(twice, []byte("line\na\nb\na\n"), 0o600))
 	d.refused(`row 4: line "a" is listed twice`, "apply", "--lines", twice)
 
 	d.run("apply", "--lines", d.lineFile(0, 700))
 	d.run("apply", "--lines", file) // It takes the place of the mistake.
-	d.Aggregator(must(d.Ready(t.Context()))).Kill()
+	d.Aggregator(must.Get(d.Ready(t.Context()))).Kill()
 	d.run("changes", "--wait")
 	d.collapse("line-605")
 	d.sound(since, "line-300")
-	if status := must(d.operator.Status(t.Context())); status.Lines != 603 || must(d.raw(since)) != past {
-		t.Errorf("%d lines, and window %d reads %s", status.Lines, since, must(d.raw(since)))
+	if status := must.Get(d.operator.Status(t.Context())); status.Lines != 603 || must.Get(d.raw(since)) != past {
+		t.Errorf("%d lines, and window %d reads %s", status.Lines, since, must.Get(d.raw(since)))
 	}
 	if out := d.run("apply", "--lines", file); !strings.Contains(out, "Nothing would change") {
 		t.Error("the same file changed something")
@@ -55,7 +56,7 @@ func TestFaultsOutliveAMoveOfLines(t *testing.T) {
 		list += fmt.Sprintf("collector-%d\n", id)
 	}
 	path := filepath.Join(t.TempDir(), "collectors.csv")
-	must(0, os.WriteFile(path, []byte(list), 0o600))
+	must.Do(os.WriteFile(path, []byte(list), 0o600))
 	d.run("apply", "--collectors", path, "--accept-risks")
 	since := d.collapse(faulty...) // before the new committee has seen any line
 	for id := 10; id < 15; id++ {
@@ -153,7 +154,7 @@ func TestACapturedCommitteeIsEvacuated(t *testing.T) {
 	t.Logf("blind for %d windows", ended-began)
 	d.collapse(victim)
 	d.sound(ended)
-	if status := must(d.operator.Status(t.Context())); status.Committees != 2 || status.Lines != 600 {
+	if status := must.Get(d.operator.Status(t.Context())); status.Committees != 2 || status.Lines != 600 {
 		t.Errorf("%d lines in %d committees", status.Lines, status.Committees)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
@@ -31,9 +32,9 @@ const window = 200 * time.Millisecond
 var binary string
 
 func TestMain(m *testing.M) {
-	dir := must(os.MkdirTemp("", "quorvet-drill-"))
+	dir := must.Get(os.MkdirTemp("", "quorvet-drill-"))
 	defer os.RemoveAll(dir)
-	binary = must(cluster.Build(dir))
+	binary = must.Get(cluster.Build(dir))
 	m.Run()
 }
 
@@ -60,11 +61,11 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: window, Key: &placement.Key{1},
 	}
-	d := &drill{T: t, Cluster: must(cluster.Create(config))}
+	d := &drill{T: t, Cluster: must.Get(cluster.Create(config))}
 	t.Cleanup(d.Close)
-	must(0, d.StartAll())
-	must(d.Ready(t.Context()))
-	d.operator = must(client.New(must(d.Access(identity.Operator))))
+	must.Do(d.StartAll())
+	must.Get(d.Ready(t.Context()))
+	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))
 	for id := range collectors {
 		d.collect(fmt.Sprint("collector-", id))
 	}
@@ -75,8 +76,8 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 
 // collect runs a collector from its folder until the test ends.
 func (d *drill) collect(name string) {
-	home, source := must(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
-	c := must(collector.New(collector.Config{
+	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
+	c := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses()}, Window: window, Test: telemetry.Config(),
 		Poll: func(number int64, lines []string, detector *detect.Detector) {
 			if _, starved := d.starved.Load(name); starved {
@@ -85,7 +86,7 @@ func (d *drill) collect(name string) {
 			_, lying := d.lying.Load(name)
 			ids := make([]uint32, len(lines))
 			for i, line := range lines {
-				ids[i] = uint32(must(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
+				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
 			source.Feed(detector, ids, number, func(id uint32) telemetry.Fault {
 				if since, faulty := d.faults.Load(fmt.Sprint("line-", id)); faulty && !lying && number >= since.(int64) {
@@ -132,7 +133,7 @@ func (d *drill) lineFile(from, to int) string {
 		text += fmt.Sprintf("line-%d;north\r\n", id)
 	}
 	path := filepath.Join(d.TempDir(), "lines.csv")
-	must(0, os.WriteFile(path, []byte(text), 0o600))
+	must.Do(os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
@@ -217,12 +218,12 @@ func (d *drill) raw(number int64) (string, error) {
 
 func (d *drill) committees() (all []client.Committee) {
 	for committee, err := range d.operator.Committees(d.Context()) {
-		all = append(all, must(committee, err))
+		all = append(all, must.Get(committee, err))
 	}
 	return all
 }
 
 // firstEpoch is what init drew.
 func (d *drill) firstEpoch() *placement.Epoch {
-	return must(must(folder.LoadAggregator(folder.AggregatorDir(d.Dir, 0))).FirstEpoch())
+	return must.Get(must.Get(folder.LoadAggregator(folder.AggregatorDir(d.Dir, 0))).FirstEpoch())
 }

@@ -20,15 +20,9 @@ import (
 	"github.com/quorvet/quorvet/internal/api"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/state"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // A fixture is a zip of what a killed aggregator left in data/, a backup, and
 // answers.json. Every later build must open both and give the same answers.
@@ -41,22 +35,22 @@ type fixture struct {
 }
 
 func TestEveryFixtureStillOpens(t *testing.T) {
-	archives := must(filepath.Glob("testdata/*.zip"))
+	archives := must.Get(filepath.Glob("testdata/*.zip"))
 	if len(archives) == 0 {
 		t.Fatal("there is no fixture")
 	}
 	for _, path := range archives {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, dir := must(zip.OpenReader(path)), t.TempDir()
+			archive, dir := must.Get(zip.OpenReader(path)), t.TempDir()
 			defer archive.Close()
-			must(0, os.CopyFS(dir, archive))
+			must.Do(os.CopyFS(dir, archive))
 			var f fixture
-			must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
+			must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
 			f.check(t, filepath.Join(dir, "data"))
 
-			backup := must(archive.Open("backup"))
+			backup := must.Get(archive.Open("backup"))
 			defer backup.Close()
-			must(0, ledger.Restore(filepath.Join(dir, "restored"), backup, ledger.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
+			must.Do(ledger.Restore(filepath.Join(dir, "restored"), backup, ledger.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
 			f.check(t, filepath.Join(dir, "restored"))
 		})
 	}
@@ -81,7 +75,7 @@ func (a archived) Now() time.Time              { return a.now }
 func (f fixture) check(t *testing.T, data string) {
 	var log *ledger.Ledger
 	store := state.NewStore(func(read func(ledger.Reader) error) error { return log.Read(read) })
-	log = must(ledger.Open(ledger.Config{
+	log = must.Get(ledger.Open(ledger.Config{
 		Dir: data, Cluster: f.Cluster, ID: 1, Machine: store,
 		Dial: func(context.Context, ledger.Member) (net.Conn, error) {
 			return nil, errors.New("it is the only member")
@@ -92,8 +86,8 @@ func (f fixture) check(t *testing.T, data string) {
 	running.Go(func() { _ = log.Run(ctx); stop() })
 	defer running.Wait()
 	defer stop()
-	must(log.Lead(ctx))
-	must(0, log.Barrier(ctx))
+	must.Get(log.Lead(ctx))
+	must.Do(log.Barrier(ctx))
 
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
@@ -110,7 +104,7 @@ func (f fixture) check(t *testing.T, data string) {
 	}
 	for _, want := range f.Incidents {
 		var got client.Incident
-		must(0, json.Unmarshal([]byte(get("/v1/incidents/"+string(must(json.Marshal(want.ID))), "ana")), &got))
+		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), "ana")), &got))
 		if got.ID != want.ID || got.Kind != want.Kind || got.Title != reworded(want.Title) {
 			t.Errorf("%s: the incident %+v was %+v", data, got, want)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
 
@@ -30,23 +31,23 @@ func TestARollingUpgradeAndTheWayBackDeferNothing(t *testing.T) {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
-	must(0, os.Symlink(old, installed))
+	must.Do(os.Symlink(old, installed))
 	d := newDrillOn(t, cluster.Config{Binary: installed, Aggregators: 5}, 2100, 42, 21)
 	since := d.collapse("line-1")
-	past := must(d.raw(since))
+	past := must.Get(d.raw(since))
 	for _, build := range []string{binary, old} {
-		must(0, os.Remove(installed))
-		must(0, os.Symlink(build, installed))
+		must.Do(os.Remove(installed))
+		must.Do(os.Symlink(build, installed))
 		for index := range 5 {
 			d.Aggregator(index).Stop()
-			must(0, d.Start(index))
-			must(d.Ready(t.Context()))
+			must.Do(d.Start(index))
+			must.Get(d.Ready(t.Context()))
 			d.pass(5)
 		}
 		d.run("verify")
 	}
 	d.sound(since, "line-1")
-	if must(d.raw(since)) != past {
+	if must.Get(d.raw(since)) != past {
 		t.Error("an old window changed")
 	}
 }
@@ -63,26 +64,26 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("admin", "replace", d.committees()[0].Members[0].Name, "heir") // It stays staged.
 	d.pass(30)
 
-	status, dir := must(d.operator.Status(t.Context())), t.TempDir()
+	status, dir := must.Get(d.operator.Status(t.Context())), t.TempDir()
 	f := fixture{Cluster: status.Cluster, Bodies: map[string]string{}}
 	for number := status.FirstWindow; number <= status.LastWindow; number += 5 {
 		for _, path := range []string{fmt.Sprint("/v1/windows/", number), fmt.Sprint("/v1/windows/", number, "/blind")} {
-			f.Bodies[path] = string(must(d.operator.Raw(t.Context(), path)))
+			f.Bodies[path] = string(must.Get(d.operator.Raw(t.Context(), path)))
 		}
 	}
 	var incidents client.Page[client.Incident]
-	must(0, json.Unmarshal(must(d.operator.Raw(t.Context(), "/v1/incidents")), &incidents))
+	must.Do(json.Unmarshal(must.Get(d.operator.Raw(t.Context(), "/v1/incidents")), &incidents))
 	if f.Incidents = incidents.Items; len(f.Incidents) == 0 {
 		t.Fatal("there is no incident")
 	}
 	d.run("backup", filepath.Join(dir, "backup"))
 	d.Aggregator(0).Kill()
-	must(0, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data"))))
-	must(0, os.WriteFile(filepath.Join(dir, "answers.json"), must(json.Marshal(f)), 0o600))
+	must.Do(os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data"))))
+	must.Do(os.WriteFile(filepath.Join(dir, "answers.json"), must.Get(json.Marshal(f)), 0o600))
 
-	file := must(os.OpenFile(filepath.Join("testdata", *newFixture+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+	file := must.Get(os.OpenFile(filepath.Join("testdata", *newFixture+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	archive := zip.NewWriter(file)
-	must(0, archive.AddFS(os.DirFS(dir)))
-	must(0, archive.Close())
-	must(0, file.Close())
+	must.Do(archive.AddFS(os.DirFS(dir)))
+	must.Do(archive.Close())
+	must.Do(file.Close())
 }

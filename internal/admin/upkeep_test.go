@@ -14,26 +14,27 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
 
 func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 	d := newDrill(t, 300, 15, 5)
 	since := d.collapse("line-1")
-	past := must(d.raw(since))
-	fresh := must(cluster.FreeAddresses(4))
-	access := must(d.Access(identity.Operator))
+	past := must.Get(d.raw(since))
+	fresh := must.Get(cluster.FreeAddresses(4))
+	access := must.Get(d.Access(identity.Operator))
 	access.Addresses = append(access.Addresses, fresh...)
-	d.operator = must(client.New(access))
+	d.operator = must.Get(client.New(access))
 
 	d.run("admin", "add-aggregator", fresh[0])
-	must(0, d.Start(3))
+	must.Do(d.Start(3))
 	d.run("admin", "promote", "3")
-	leader := must(d.operator.Status(t.Context())).Leader
+	leader := must.Get(d.operator.Status(t.Context())).Leader
 	d.run("admin", "remove-aggregator", fmt.Sprint(leader))
 	d.refused("there is no aggregator", "admin", "remove-aggregator", fmt.Sprint(leader))
 
-	for i, old := range must(folder.LoadCluster(d.Dir)).Aggregators {
+	for i, old := range must.Get(folder.LoadCluster(d.Dir)).Aggregators {
 		if i == 0 {
 			d.Aggregator(old.Index).Kill()
 		}
@@ -46,14 +47,14 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 			_, err := folder.LoadAggregator(folder.AggregatorDir(d.Dir, 4+i))
 			return err == nil
 		})
-		must(0, errors.Join(d.Start(4+i), <-replaced))
+		must.Do(errors.Join(d.Start(4+i), <-replaced))
 		d.Aggregator(old.Index).Kill()
 	}
 	d.Aggregator(leader).Kill()
 	d.pass(10)
 	d.sound(since, "line-1")
 	d.run("verify")
-	if out := d.run("status"); strings.Count(out, "serving") != 3 || must(d.raw(since)) != past {
+	if out := d.run("status"); strings.Count(out, "serving") != 3 || must.Get(d.raw(since)) != past {
 		t.Error("the three new aggregators do not hold the past")
 	}
 }
@@ -61,7 +62,7 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
 	d := newDrill(t, 300, 15, 5)
 	kept := d.collapse("line-1")
-	past, file := must(d.raw(kept)), filepath.Join(t.TempDir(), "backup")
+	past, file := must.Get(d.raw(kept)), filepath.Join(t.TempDir(), "backup")
 	d.run("backup", file)
 	d.run("apply", "--lines", d.lineFile(1, 300), "--wait") // Collectors see an epoch that the backup lacks.
 	lost := d.collapse("line-2")
@@ -70,24 +71,24 @@ func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
 	for index := range 3 {
 		d.Aggregator(index).Kill()
 	}
-	whole := must(os.ReadFile(file))
-	must(0, os.WriteFile(file+".cut", whole[:len(whole)-9], 0o600))
+	whole := must.Get(os.ReadFile(file))
+	must.Do(os.WriteFile(file+".cut", whole[:len(whole)-9], 0o600))
 	for index := range 3 {
 		home := folder.AggregatorDir(d.Dir, index)
 		d.refused("already holds data", "restore", file, home)
-		must(0, os.RemoveAll(filepath.Join(home, "data")))
+		must.Do(os.RemoveAll(filepath.Join(home, "data")))
 		d.refused("backup", "restore", file+".cut", home)
 		d.run("restore", file, home)
 	}
 	down := d.now()
-	must(0, d.StartAll())
+	must.Do(d.StartAll())
 	resumed := d.until("it resumes", func(w *client.Window) bool { return alerts(w, "line-2") && w.Epoch == 1 }).Number
 	for _, number := range []int64{lost, down} {
 		if body, err := d.raw(number); !errors.Is(err, client.ErrGone) {
 			t.Errorf("window %d: %s, %v", number, body, err)
 		}
 	}
-	if must(d.raw(kept)) != past {
+	if must.Get(d.raw(kept)) != past {
 		t.Error("a window from before the backup changed")
 	}
 	d.run("verify")
@@ -105,9 +106,9 @@ func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
 
 func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	d := newDrill(t, 100, 5, 5)
-	credentials := must(folder.LoadCollector(folder.CollectorDir(d.Dir, "collector-0"))).Credentials
+	credentials := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, "collector-0"))).Credentials
 	serial := func() string {
-		conn := must(tls.Dial("tcp", d.Aggregators[0].Address, credentials.ClientTLS("http/1.1")))
+		conn := must.Get(tls.Dial("tcp", d.Aggregators[0].Address, credentials.ClientTLS("http/1.1")))
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
 	}
@@ -117,7 +118,7 @@ func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	}
 
 	token := filepath.Join(t.TempDir(), "ana.token")
-	must(0, os.WriteFile(token, []byte(d.run("admin", "token", "ana", "--role", "operator")), 0o600))
+	must.Do(os.WriteFile(token, []byte(d.run("admin", "token", "ana", "--role", "operator")), 0o600))
 	d.refused("has been used", "admin", "token", "ana")
 	d.refused("no token named", "admin", "revoke-token", "anna")
 	d.refused("cannot revoke itself", "admin", "revoke-token", "operator")

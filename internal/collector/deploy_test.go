@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/must"
 )
 
 const deploy = "../../deploy/"
@@ -37,7 +38,7 @@ func TestDashboardQueriesParse(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	if err := json.Unmarshal(must(os.ReadFile(deploy+"grafana/quorvet.json")), &dashboard); err != nil {
+	if err := json.Unmarshal(must.Get(os.ReadFile(deploy+"grafana/quorvet.json")), &dashboard); err != nil {
 		t.Fatal(err)
 	}
 	rules := "groups:\n- name: dashboard\n  rules:\n"
@@ -71,11 +72,11 @@ func TestShippedQueriesNameRealMetrics(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		exposed += strings.ReplaceAll(string(must(io.ReadAll(response.Body))), "{", " ")
+		exposed += strings.ReplaceAll(string(must.Get(io.ReadAll(response.Body))), "{", " ")
 		response.Body.Close()
 	}
 	for _, file := range []string{"prometheus/rules.yml", "grafana/quorvet.json"} {
-		for _, name := range regexp.MustCompile(`(quorvet|process)_\w+`).FindAllString(string(must(os.ReadFile(deploy+file))), -1) {
+		for _, name := range regexp.MustCompile(`(quorvet|process)_\w+`).FindAllString(string(must.Get(os.ReadFile(deploy+file))), -1) {
 			if !strings.Contains(exposed, "\n"+name+" ") {
 				t.Errorf("%s uses %s, which nothing exposes", file, name)
 			}

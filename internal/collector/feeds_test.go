@@ -30,6 +30,7 @@ import (
 	"github.com/quorvet/quorvet/internal/feed"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/uplink"
 )
@@ -53,13 +54,6 @@ type site struct {
 	running   sync.WaitGroup
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (s *site) run(serve func(context.Context) error) {
 	s.running.Go(func() {
 		if err := serve(s.t.Context()); s.t.Context().Err() == nil {
@@ -69,7 +63,7 @@ func (s *site) run(serve func(context.Context) error) {
 }
 
 func newSite(t *testing.T, lag time.Duration) *site {
-	dir, listener := filepath.Join(t.TempDir(), "fleet"), must(net.Listen("tcp", "127.0.0.1:0"))
+	dir, listener := filepath.Join(t.TempDir(), "fleet"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	s := &site{t: t}
 	t.Cleanup(s.running.Wait)
 	err := folder.Init(dir, folder.Options{
@@ -80,17 +74,17 @@ func newSite(t *testing.T, lag time.Duration) *site {
 		t.Fatal(err)
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	home := must(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
+	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
 	s.run(func(ctx context.Context) error {
 		return aggregator.Run(ctx, aggregator.Config{Folder: home, Data: filepath.Join(dir, "data"), Listener: listener, Logger: logger})
 	})
 	for i := range collectors {
-		self := must(folder.LoadCollector(folder.CollectorDir(dir, fmt.Sprint("collector-", i))))
-		c := must(collector.New(collector.Config{
+		self := must.Get(folder.LoadCollector(folder.CollectorDir(dir, fmt.Sprint("collector-", i))))
+		c := must.Get(collector.New(collector.Config{
 			Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: logger}, Window: *window,
 		}))
 		feeds := collector.Feeds{Naming: feed.DefaultNaming()}
-		listener := must(c.Listen("127.0.0.1:0", feeds))
+		listener := must.Get(c.Listen("127.0.0.1:0", feeds))
 		s.addresses = append(s.addresses, listener.Addr().String())
 		s.run(c.Run)
 		s.run(func(ctx context.Context) error { return c.Serve(ctx, listener, feeds) })
@@ -98,8 +92,8 @@ func newSite(t *testing.T, lag time.Duration) *site {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	access := must(folder.LoadClient(dir, identity.Operator))
-	s.operator = must(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token}))
+	access := must.Get(folder.LoadClient(dir, identity.Operator))
+	s.operator = must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token}))
 	s.ca = access.CA
 	t.Cleanup(s.operator.Close)
 	return s
@@ -173,7 +167,7 @@ func (s *site) feedPrometheus(poll time.Duration) {
 		fmt.Fprintf(w, "dsl_snr %v\ndsl_errors_total 12\n", s.snr(r.FormValue("target")))
 	}))
 	s.t.Cleanup(exporter.Close)
-	shipped := string(must(os.ReadFile(deploy + "prometheus/feed.yml")))
+	shipped := string(must.Get(os.ReadFile(deploy + "prometheus/feed.yml")))
 	for _, address := range s.addresses {
 		dir := s.t.TempDir()
 		config := strings.NewReplacer("127.0.0.1:9480", address, "127.0.0.1:9115", exporter.Listener.Addr().String(),

@@ -12,15 +12,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func options() Options {
 	return Options{
@@ -33,34 +27,34 @@ func options() Options {
 
 func TestEachFolderIsAllThatItsNodeNeeds(t *testing.T) {
 	dir := t.TempDir()
-	must(0, Init(dir, options()))
-	client := must(LoadClient(dir, identity.Operator))
+	must.Do(Init(dir, options()))
+	client := must.Get(LoadClient(dir, identity.Operator))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(client.CA)
 	moved := func(from string) string {
 		to := filepath.Join(t.TempDir(), "node")
-		must(0, os.Rename(from, to))
+		must.Do(os.Rename(from, to))
 		return to
 	}
 
 	for index, host := range []string{"a.example", "192.0.2.7"} {
-		a := must(LoadAggregator(moved(AggregatorDir(dir, index))))
+		a := must.Get(LoadAggregator(moved(AggregatorDir(dir, index))))
 		if a.Index != index || a.Schedule.Lag != time.Second || !a.Aggregators[4].Voter || a.Aggregators[5].Voter {
 			t.Errorf("aggregator %d: %+v", index, a.Cluster)
 		}
-		if who := must(a.TokenKey.Verify(client.Token)); who.Role != identity.Operator {
+		if who := must.Get(a.TokenKey.Verify(client.Token)); who.Role != identity.Operator {
 			t.Errorf("the operator's token is %v's", who)
 		}
-		if k := must(a.FirstEpoch()).Rule.PerLine; k != 7 {
+		if k := must.Get(a.FirstEpoch()).Rule.PerLine; k != 7 {
 			t.Errorf("k is %d: 7 is the least that outvotes 3 liars of 21", k)
 		}
-		leaf := must(a.Credentials.ServerTLS().GetCertificate(&tls.ClientHelloInfo{})).Leaf
+		leaf := must.Get(a.Credentials.ServerTLS().GetCertificate(&tls.ClientHelloInfo{})).Leaf
 		if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host}); err != nil {
 			t.Errorf("an ordinary client would refuse it: %v", err)
 		}
 	}
 	collectorDir := moved(CollectorDir(dir, "collector-20"))
-	if c := must(LoadCollector(collectorDir)); c.Name != "collector-20" || len(c.Addresses()) != 6 {
+	if c := must.Get(LoadCollector(collectorDir)); c.Name != "collector-20" || len(c.Addresses()) != 6 {
 		t.Errorf("%+v", c)
 	}
 	if _, err := LoadAggregator(collectorDir); err == nil {
@@ -70,15 +64,15 @@ func TestEachFolderIsAllThatItsNodeNeeds(t *testing.T) {
 
 func TestSecretsStayWhereTheyBelong(t *testing.T) {
 	dir := t.TempDir()
-	must(0, Init(dir, options()))
-	must(0, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	must.Do(Init(dir, options()))
+	must.Do(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		name, where := entry.Name(), must(filepath.Rel(dir, path))
+		name, where := entry.Name(), must.Get(filepath.Rel(dir, path))
 		isPublic := name == identity.CAFile || name == identity.CertFile || name == clusterFile
 		switch {
-		case !isPublic && must(entry.Info()).Mode().Perm() != 0o600:
+		case !isPublic && must.Get(entry.Info()).Mode().Perm() != 0o600:
 			t.Errorf("%s can be read by others", where)
 		case name == caKeyFile && !strings.HasPrefix(where, privateDir),
 			strings.HasPrefix(where, "collectors") && !isPublic && name != identity.KeyFile:
@@ -99,19 +93,19 @@ func TestRefusalsLeaveNothingBehind(t *testing.T) {
 	} {
 		dir, o := t.TempDir(), options()
 		spoil(&o)
-		if err := Init(dir, o); err == nil || !strings.Contains(err.Error(), want) || len(must(os.ReadDir(dir))) > 0 {
-			t.Errorf("got %v and %d files, want %q and none", err, len(must(os.ReadDir(dir))), want)
+		if err := Init(dir, o); err == nil || !strings.Contains(err.Error(), want) || len(must.Get(os.ReadDir(dir))) > 0 {
+			t.Errorf("got %v and %d files, want %q and none", err, len(must.Get(os.ReadDir(dir))), want)
 		}
 	}
 
 	dir := t.TempDir()
-	must(0, Init(dir, options()))
+	must.Do(Init(dir, options()))
 	path := filepath.Join(dir, clusterFile)
-	before := must(os.ReadFile(path))
-	if err := Init(dir, options()); err == nil || !bytes.Equal(must(os.ReadFile(path)), before) {
+	before := must.Get(os.ReadFile(path))
+	if err := Init(dir, options()); err == nil || !bytes.Equal(must.Get(os.ReadFile(path)), before) {
 		t.Errorf("a second init: %v", err)
 	}
-	must(0, os.WriteFile(path, bytes.Replace(before, []byte(`"version": 1`), []byte(`"version": 2`), 1), 0o644))
+	must.Do(os.WriteFile(path, bytes.Replace(before, []byte(`"version": 1`), []byte(`"version": 2`), 1), 0o644))
 	if _, err := LoadCluster(dir); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("a later format: %v", err)
 	}

@@ -8,24 +8,19 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/quorvet/quorvet/internal/must"
+)
 
 // node returns credentials that one authority issued, and that trust another.
 func node(issuer, trusted *Authority, id Identity, validity time.Duration) *Credentials {
-	return must(New(must(issuer.Issue(id, validity)), trusted.Cert))
+	return must.Get(New(must.Get(issuer.Issue(id, validity)), trusted.Cert))
 }
 
 // handshake returns the client as the server saw it.
 func handshake(t *testing.T, server, client *tls.Config) (tls.ConnectionState, error) {
 	t.Helper()
-	listener := must(tls.Listen("tcp", "127.0.0.1:0", server))
+	listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", server))
 	defer listener.Close()
 	dialled := make(chan struct{})
 	go func() {
@@ -36,14 +31,14 @@ func handshake(t *testing.T, server, client *tls.Config) (tls.ConnectionState, e
 		}
 	}()
 	defer func() { <-dialled }()
-	conn := must[net.Conn](listener.Accept()).(*tls.Conn)
+	conn := must.Get[net.Conn](listener.Accept()).(*tls.Conn)
 	defer conn.Close()
 	err := conn.Handshake()
 	return conn.ConnectionState(), err
 }
 
 func TestOnlyThisClustersNodesConnect(t *testing.T) {
-	ours, theirs := must(NewAuthority("ours")), must(NewAuthority("theirs"))
+	ours, theirs := must.Get(NewAuthority("ours")), must.Get(NewAuthority("theirs"))
 	aggregatorID, collectorID := Identity{Aggregator, "0"}, Identity{Collector, "edge 1"}
 	aggregator, collector := node(ours, ours, aggregatorID, day), node(ours, ours, collectorID, day)
 
@@ -64,29 +59,29 @@ func TestOnlyThisClustersNodesConnect(t *testing.T) {
 }
 
 func TestRenewalNeedsNoRestart(t *testing.T) {
-	ca, dir, id := must(NewAuthority("ours")), t.TempDir(), Identity{Collector, "a"}
+	ca, dir, id := must.Get(NewAuthority("ours")), t.TempDir(), Identity{Collector, "a"}
 	install := func(name string, data []byte) {
 		path := filepath.Join(dir, name)
-		must(0, os.WriteFile(path+".new", data, 0o600))
-		must(0, os.Rename(path+".new", path))
+		must.Do(os.WriteFile(path+".new", data, 0o600))
+		must.Do(os.Rename(path+".new", path))
 	}
-	old := must(ca.Issue(id, day))
+	old := must.Get(ca.Issue(id, day))
 	install(CAFile, ca.Cert)
 	install(CertFile, old.Cert)
 	install(KeyFile, old.Key)
-	collector, server := must(Load(dir)), node(ca, ca, Identity{Aggregator, "0"}, day).ServerTLS()
+	collector, server := must.Get(Load(dir)), node(ca, ca, Identity{Aggregator, "0"}, day).ServerTLS()
 	client := collector.ClientTLS("")
 	presentsRenewed := func() bool {
-		return time.Until(must(handshake(t, server, client)).PeerCertificates[0].NotAfter) > 50*day
+		return time.Until(must.Get(handshake(t, server, client)).PeerCertificates[0].NotAfter) > 50*day
 	}
 
-	other := must(ca.Issue(Identity{Collector, "b"}, 100*day))
+	other := must.Get(ca.Issue(Identity{Collector, "b"}, 100*day))
 	install(KeyFile, other.Key)
 	install(CertFile, other.Cert)
 	if presentsRenewed() {
 		t.Error("it took another node's certificate")
 	}
-	renewed := must(ca.Issue(id, 100*day))
+	renewed := must.Get(ca.Issue(id, 100*day))
 	if install(CertFile, renewed.Cert); presentsRenewed() {
 		t.Error("it took a certificate without its key")
 	}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/must"
 )
 
 // settle applies an edit and steps until nothing more can move. It returns
@@ -90,9 +91,9 @@ func witnesses(before, after *Epoch, line uint32) (count int) {
 }
 
 func TestNewLinesMoveNoOthers(t *testing.T) {
-	e := must(Synthetic(20_000, 420, 21, Key{}))
-	after := last(must(settle(e, Situation{}, func(d *Draft) error {
-		return d.SetInventory(must(ReadInventory(lineList(50, 20_200), e.Inventory)))
+	e := must.Get(Synthetic(20_000, 420, 21, Key{}))
+	after := last(must.Get(settle(e, Situation{}, func(d *Draft) error {
+		return d.SetInventory(must.Get(ReadInventory(lineList(50, 20_200), e.Inventory)))
 	})))
 	d := Compare(e, after)
 	if len(d.LinesAdded) != 200 || len(d.LinesRetired) != 50 || len(d.LinesMoved) != 0 || d.Seats != 0 || after.Rule.Lines != 20_150 {
@@ -101,12 +102,12 @@ func TestNewLinesMoveNoOthers(t *testing.T) {
 }
 
 func TestOnePercentMoreOrFewerCollectorsMoveOnePercentOfLines(t *testing.T) {
-	e := must(Synthetic(20_000, 700, 7, Key{}))
+	e := must.Get(Synthetic(20_000, 700, 7, Key{}))
 	for name, edit := range map[string]func(*Draft) error{
 		"more":  enrol("new-", 7),
 		"fewer": remove(func(c Collector) bool { return slices.Contains(e.Collectors[:7], c) }),
 	} {
-		after := last(must(settle(e, Situation{}, edit)))
+		after := last(must.Get(settle(e, Situation{}, edit)))
 		if moved := len(Compare(e, after).LinesMoved); moved < 150 || moved > 250 {
 			t.Errorf("%s: %d of 20,000 lines moved", name, moved)
 		}
@@ -117,8 +118,8 @@ func TestOnePercentMoreOrFewerCollectorsMoveOnePercentOfLines(t *testing.T) {
 }
 
 func TestRotationRedrawsEverySeatAFewAtATime(t *testing.T) {
-	e := must(Synthetic(2000, 840, 21, Key{}))
-	history := must(settle(e, Situation{}, func(d *Draft) error { return d.Rotate(Key{1}, 8) }))
+	e := must.Get(Synthetic(2000, 840, 21, Key{}))
+	history := must.Get(settle(e, Situation{}, func(d *Draft) error { return d.Rotate(Key{1}, 8) }))
 	for _, epoch := range history {
 		touched := 0
 		for _, committee := range epoch.Committees {
@@ -148,24 +149,24 @@ func TestRotationRedrawsEverySeatAFewAtATime(t *testing.T) {
 }
 
 func TestAFaultKeepsItsWitnessesUntilItEnds(t *testing.T) {
-	e := must(Synthetic(2000, 210, 21, Key{}))
+	e := must.Get(Synthetic(2000, 210, 21, Key{}))
 	const faulty = 77
 	home, _, _ := e.Position(faulty)
 	for name, edit := range map[string]func(*Draft) error{
 		"rotate":  func(d *Draft) error { return d.Rotate(Key{1}, 4) },
 		"replace": editRoster(replaceAll),
-		"remove":  remove(func(c Collector) bool { return slices.Contains(e.Committees[home].Members, must(idOf(e, c.Name))) }),
+		"remove":  remove(func(c Collector) bool { return slices.Contains(e.Committees[home].Members, must.Get(idOf(e, c.Name))) }),
 	} {
-		stalled := last(must(settle(e, alerting(e, faulty), edit)))
+		stalled := last(must.Get(settle(e, alerting(e, faulty), edit)))
 		if got := witnesses(e, stalled, faulty); got < 21-SeatsPerStep(21) || !stalled.Change.Unfinished {
 			t.Errorf("%s: %d witnesses, unfinished %v", name, got, stalled.Change.Unfinished)
 		}
-		dark := last(must(settle(stalled, Situation{Blind: alerting(e, faulty).Alerting}, func(*Draft) error { return nil })))
+		dark := last(must.Get(settle(stalled, Situation{Blind: alerting(e, faulty).Alerting}, func(*Draft) error { return nil })))
 		if got := witnesses(e, dark, faulty); got < 21-SeatsPerStep(21) {
 			t.Errorf("%s: %d witnesses once the line is blind", name, got)
 		}
-		healed := last(must(settle(stalled, Situation{}, func(*Draft) error { return nil })))
-		forced := last(must(settle(stalled, alerting(e, faulty), func(d *Draft) error { d.Force(); return nil })))
+		healed := last(must.Get(settle(stalled, Situation{}, func(*Draft) error { return nil })))
+		forced := last(must.Get(settle(stalled, alerting(e, faulty), func(d *Draft) error { d.Force(); return nil })))
 		for _, end := range []*Epoch{healed, forced} {
 			if end.Change.Unfinished || witnesses(e, end, faulty) > 12 {
 				t.Errorf("%s: unfinished %v, %d old members", name, end.Change.Unfinished, witnesses(e, end, faulty))
@@ -182,8 +183,8 @@ func idOf(e *Epoch, name string) (uint32, error) {
 }
 
 func TestTroubleDuringTheWarmUpHoldsALineBack(t *testing.T) {
-	e := must(Synthetic(300, 21, 7, Key{}))
-	staged := must(settle(e, Situation{}, enrol("new-", 7)))[1]
+	e := must.Get(Synthetic(300, 21, 7, Key{}))
+	staged := must.Get(settle(e, Situation{}, enrol("new-", 7)))[1]
 	moved := Compare(e, staged).LinesMoved
 	during := alerting(e, moved[0])
 	during.Blind = alerting(e, moved[1]).Alerting
@@ -198,14 +199,14 @@ func TestTroubleDuringTheWarmUpHoldsALineBack(t *testing.T) {
 }
 
 func TestEvacuationIgnoresWhatTheCommitteeSays(t *testing.T) {
-	e := must(Synthetic(300, 21, 7, Key{}))
+	e := must.Get(Synthetic(300, 21, 7, Key{}))
 	flood := alerting(e, e.Committees[1].Lines...)
-	after := HoldBack(e, must(settle(e, flood, func(d *Draft) error { return d.Evacuate(1) }))[1], flood)
+	after := HoldBack(e, must.Get(settle(e, flood, func(d *Draft) error { return d.Evacuate(1) }))[1], flood)
 	d := Compare(e, after)
 	if !slices.Equal(d.LinesEvacuated, e.Committees[1].Lines) || !slices.Equal(d.Retired, slices.Sorted(slices.Values(e.Committees[1].Members))) {
 		t.Errorf("moved %d lines and retired %v", len(d.LinesEvacuated), d.Retired)
 	}
-	_, err := settle(must(Synthetic(10, 7, 7, Key{})), Situation{}, func(d *Draft) error { return d.Evacuate(0) })
+	_, err := settle(must.Get(Synthetic(10, 7, 7, Key{})), Situation{}, func(d *Draft) error { return d.Evacuate(0) })
 	wantError(t, err, "no committee would be left")
 }
 
@@ -213,7 +214,7 @@ func TestEvacuationIgnoresWhatTheCommitteeSays(t *testing.T) {
 // names, while honest collectors leave too and the fleet grows.
 func TestChurnAddsAtMostOneLiarToACommittee(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	e := must(Synthetic(1000, 420, 21, Key{3}))
+	e := must.Get(Synthetic(1000, 420, 21, Key{3}))
 	liar := map[string]bool{}
 	for _, id := range random.Perm(420)[:42] {
 		liar[e.Collectors[id].Name] = true
@@ -233,9 +234,9 @@ func TestChurnAddsAtMostOneLiarToACommittee(t *testing.T) {
 	target := slices.Index(before, slices.Max(before))
 	for round := range 60 {
 		returning := 0
-		e = last(must(settle(e, Situation{}, editRoster(func(roster []Collector) (kept []Collector) {
+		e = last(must.Get(settle(e, Situation{}, editRoster(func(roster []Collector) (kept []Collector) {
 			for _, c := range roster {
-				committee, _, _ := e.Seat(must(idOf(e, c.Name)))
+				committee, _, _ := e.Seat(must.Get(idOf(e, c.Name)))
 				switch {
 				case liar[c.Name] && committee != target && random.IntN(20) == 0:
 					returning++
@@ -251,7 +252,7 @@ func TestChurnAddsAtMostOneLiarToACommittee(t *testing.T) {
 		for i := range returning {
 			liar[fmt.Sprintf("back-%d-%d", round, i)] = true
 		}
-		e = last(must(settle(e, Situation{}, enrol(fmt.Sprintf("back-%d-", round), returning))))
+		e = last(must.Get(settle(e, Situation{}, enrol(fmt.Sprintf("back-%d-", round), returning))))
 		for c, committee := range e.Committees {
 			returned := slices.DeleteFunc(slices.Clone(committee.Members), func(id uint32) bool {
 				return e.Collectors[id].Retired || !strings.HasPrefix(e.Collectors[id].Name, "back-")
@@ -267,18 +268,18 @@ func TestChurnAddsAtMostOneLiarToACommittee(t *testing.T) {
 }
 
 func TestNewcomersAfterADepartureFormNoCommitteeUnlessTrusted(t *testing.T) {
-	e := must(Synthetic(100, 15, 7, Key{}))
-	e = last(must(settle(e, Situation{}, remove(func(c Collector) bool { return c == e.Collectors[e.Committees[0].Members[0]] }))))
-	e = last(must(settle(e, Situation{}, enrol("new-", 7))))
-	trusted := last(must(settle(e, Situation{}, func(d *Draft) error { d.Trust(); return nil })))
+	e := must.Get(Synthetic(100, 15, 7, Key{}))
+	e = last(must.Get(settle(e, Situation{}, remove(func(c Collector) bool { return c == e.Collectors[e.Committees[0].Members[0]] }))))
+	e = last(must.Get(settle(e, Situation{}, enrol("new-", 7))))
+	trusted := last(must.Get(settle(e, Situation{}, func(d *Draft) error { d.Trust(); return nil })))
 	if len(e.Committees) != 2 || len(trusted.Committees) != 3 {
 		t.Errorf("%d committees, and %d with trust", len(e.Committees), len(trusted.Committees))
 	}
 }
 
 func TestRosterRefusals(t *testing.T) {
-	rule := must(evidence.DefaultParams(10, 3, DefaultAlpha))
-	e := must(NewEpoch(SyntheticInventory(10), hosted(1, 1, 1), rule, Key{}))
+	rule := must.Get(evidence.DefaultParams(10, 3, DefaultAlpha))
+	e := must.Get(NewEpoch(SyntheticInventory(10), hosted(1, 1, 1), rule, Key{}))
 	a, b := e.Collectors[0], e.Collectors[1]
 	for want, third := range map[string]Collector{
 		"from one host": {Name: "x", Host: a.Host, Succeeds: "c2-0"},
@@ -288,14 +289,14 @@ func TestRosterRefusals(t *testing.T) {
 		_, err := NewDraft(e, nil).SetCollectors([]Collector{a, b, third})
 		wantError(t, err, want)
 	}
-	_, _, err := last(must(settle(e, Situation{}, remove(func(c Collector) bool { return c == a })))).Finish(nil)
+	_, _, err := last(must.Get(settle(e, Situation{}, remove(func(c Collector) bool { return c == a })))).Finish(nil)
 	wantError(t, err, "too few collectors")
 
-	after := last(must(settle(e, Situation{}, editRoster(func([]Collector) []Collector { return []Collector{a, b, {Name: "x", Host: "h2"}} }))))
+	after := last(must.Get(settle(e, Situation{}, editRoster(func([]Collector) []Collector { return []Collector{a, b, {Name: "x", Host: "h2"}} }))))
 	if _, _, seated := after.Seat(3); !seated || after.Departed != 0 {
 		t.Error("a newcomer did not inherit the seat of a leaver on its host")
 	}
-	if skipped := must(NewDraft(after, nil).SetCollectors(append(hosted(1, 1, 1), Collector{Name: "x", Host: "h2"}))); !slices.Equal(skipped, []string{"c2-0"}) {
+	if skipped := must.Get(NewDraft(after, nil).SetCollectors(append(hosted(1, 1, 1), Collector{Name: "x", Host: "h2"}))); !slices.Equal(skipped, []string{"c2-0"}) {
 		t.Errorf("skipped %v, want the retired name", skipped)
 	}
 }
@@ -304,15 +305,15 @@ func TestRosterRefusals(t *testing.T) {
 // epoch valid, and every line with a full committee.
 func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rule := must(evidence.DefaultParams(120, 5, DefaultAlpha))
-		current := must(NewEpoch(SyntheticInventory(120), hosted(slices.Repeat([]int{3, 1, 2}, 5)...), rule, Key{}))
+		rule := must.Get(evidence.DefaultParams(120, 5, DefaultAlpha))
+		current := must.Get(NewEpoch(SyntheticInventory(120), hosted(slices.Repeat([]int{3, 1, 2}, 5)...), rule, Key{}))
 		var staged *Epoch
 		for round := range 25 {
 			d, n := NewDraft(current, staged), rapid.IntRange(0, 12).Draw(t, "n")
 			var err error
 			switch rapid.IntRange(0, 9).Draw(t, "edit") {
 			case 0:
-				err = d.SetInventory(must(ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
+				err = d.SetInventory(must.Get(ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
 			case 1:
 				err = enrol(fmt.Sprintf("new-%d-", round), n)(d)
 			case 2:
@@ -342,7 +343,7 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 				continue
 			}
 			if staged = next; rapid.Bool().Draw(t, "activate") {
-				current, staged = must(UnmarshalEpoch(must(HoldBack(current, next, alerting(current, uint32(n), 50)).MarshalBinary()))), nil
+				current, staged = must.Get(UnmarshalEpoch(must.Get(HoldBack(current, next, alerting(current, uint32(n), 50)).MarshalBinary()))), nil
 			}
 			for c, committee := range current.Committees {
 				if len(committee.Lines) > 0 && slices.ContainsFunc(committee.Members, func(id uint32) bool { return current.Collectors[id].Retired }) {
@@ -356,8 +357,8 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 // With few committees, a shuffle often returns a member to another seat of its own.
 func TestWitnessesAreCountedThroughAnyShuffle(t *testing.T) {
 	for seed := range byte(200) {
-		e := must(Synthetic(30, 39, 13, Key{seed}))
-		stalled := last(must(settle(e, alerting(e, 7), func(d *Draft) error { return d.Rotate(Key{1, seed}, 0) })))
+		e := must.Get(Synthetic(30, 39, 13, Key{seed}))
+		stalled := last(must.Get(settle(e, alerting(e, 7), func(d *Draft) error { return d.Rotate(Key{1, seed}, 0) })))
 		if got := witnesses(e, stalled, 7); got < 13-SeatsPerStep(13) {
 			t.Fatalf("seed %d: %d witnesses", seed, got)
 		}

@@ -11,14 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func wantError(t *testing.T, err error, parts ...string) {
 	t.Helper()
@@ -41,7 +35,7 @@ func hosted(sizes ...int) (collectors []Collector) {
 func TestCaptureMatchesExactValues(t *testing.T) {
 	// From exact integer arithmetic: 1 - (1 - tail)^committees.
 	for k, want := range map[int]float64{9: 0.6929619979, 15: 0.02609685037, 21: 0.0007469029216} {
-		got := must(EvenFleet(12000, 12000, 2_000_000).Size(k, 0.1)).Capture
+		got := must.Get(EvenFleet(12000, 12000, 2_000_000).Size(k, 0.1)).Capture
 		if math.Abs(got/want-1) > 1e-8 {
 			t.Errorf("k=%d: capture %v, want %v", k, got, want)
 		}
@@ -52,13 +46,13 @@ func TestCaptureMatchesExactValues(t *testing.T) {
 }
 
 func TestSafeSize(t *testing.T) {
-	even := must(EvenFleet(12000, 12000, 2_000_000).SafeSize(0.1))
+	even := must.Get(EvenFleet(12000, 12000, 2_000_000).SafeSize(0.1))
 	if even.PerLine != 21 || even.Committees != 571 || even.Spares != 9 {
 		t.Errorf("full size: %+v", even)
 	}
 	// A tenth of these hosts hold nearly a fifth of the collectors.
 	uneven := Fleet{Lines: 2_000_000, Hosts: append(slices.Repeat([]int{22}, 100), slices.Repeat([]int{11}, 900)...)}
-	if got := must(uneven.SafeSize(0.1)); got.PerLine <= even.PerLine || got.Capture > SafeCapture {
+	if got := must.Get(uneven.SafeSize(0.1)); got.PerLine <= even.PerLine || got.Capture > SafeCapture {
 		t.Errorf("large hosts: %+v", got)
 	}
 	_, err := EvenFleet(2, 2, 100).SafeSize(0.1)
@@ -76,8 +70,8 @@ func TestDealKeepsHostsApartAndLinesEven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		collectors := hosted(rapid.SliceOfN(rapid.IntRange(1, 30), 7, 40).Draw(t, "hosts")...)
 		lines, k := rapid.IntRange(1, 500).Draw(t, "lines"), rapid.IntRange(1, 7).Draw(t, "k")
-		rule := must(evidence.DefaultParams(lines, k, DefaultAlpha))
-		e := must(NewEpoch(SyntheticInventory(lines), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
+		rule := must.Get(evidence.DefaultParams(lines, k, DefaultAlpha))
+		e := must.Get(NewEpoch(SyntheticInventory(lines), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
 		if err := e.check(); err != nil {
 			t.Fatal(err)
 		}
@@ -108,7 +102,7 @@ func TestDealIsAsSafeAsItsSizing(t *testing.T) {
 	const collectors, liars, k, draws = 200, 40, 5, 500
 	captured, committees := 0, 0
 	for draw := range draws {
-		for _, committee := range must(Synthetic(100, collectors, k, Key{byte(draw), byte(draw >> 8)})).Committees {
+		for _, committee := range must.Get(Synthetic(100, collectors, k, Key{byte(draw), byte(draw >> 8)})).Committees {
 			if slices.Sorted(slices.Values(committee.Members))[Majority(k)-1] < liars {
 				captured++
 			}
@@ -139,7 +133,7 @@ func TestOwnersSurviveARemoval(t *testing.T) {
 
 func TestInventoryNeverReusesAnID(t *testing.T) {
 	read := func(text string, previous *Inventory) *Inventory {
-		return must(ReadInventory(strings.NewReader(text), previous))
+		return must.Get(ReadInventory(strings.NewReader(text), previous))
 	}
 	first := read("line,region,node,port\na,north,n1,1\nb,north,n1,1\nc,south,n1,\n", nil)
 	second := read("line,region,node,port\nd,,,\nb,south,n1,1\nc,south,n1,\n", first)
@@ -183,15 +177,15 @@ func TestListsNameTheRowOfAMistake(t *testing.T) {
 }
 
 func TestEncodingRoundTripsAndRefusesDamage(t *testing.T) {
-	first := must(Synthetic(300, 23, 5, Key{7}))
+	first := must.Get(Synthetic(300, 23, 5, Key{7}))
 	draft := NewDraft(first, nil)
-	if err := draft.SetInventory(must(ReadInventory(strings.NewReader("line,node\nline-7,x\nnew,\n"), first.Inventory))); err != nil {
+	if err := draft.SetInventory(must.Get(ReadInventory(strings.NewReader("line,node\nline-7,x\nnew,\n"), first.Inventory))); err != nil {
 		t.Fatal(err)
 	}
-	e := must(draft.Step(Situation{}))
-	data := must(e.MarshalBinary())
-	got := must(UnmarshalEpoch(data))
-	if !slices.Equal(must(got.MarshalBinary()), data) || !reflect.DeepEqual(got.Committees, e.Committees) || got.key != e.key {
+	e := must.Get(draft.Step(Situation{}))
+	data := must.Get(e.MarshalBinary())
+	got := must.Get(UnmarshalEpoch(data))
+	if !slices.Equal(must.Get(got.MarshalBinary()), data) || !reflect.DeepEqual(got.Committees, e.Committees) || got.key != e.key {
 		t.Error("the epoch changed in a round trip")
 	}
 	if got.Inventory.Name(299) != "line-299" || got.Inventory.Place(7).Node != "x" || got.Inventory.Count() != 2 {
@@ -208,8 +202,8 @@ func TestEncodingRoundTripsAndRefusesDamage(t *testing.T) {
 }
 
 func BenchmarkFullSize(b *testing.B) {
-	e := must(Synthetic(2_000_000, 12_000, 21, Key{}))
-	data := must(e.MarshalBinary())
+	e := must.Get(Synthetic(2_000_000, 12_000, 21, Key{}))
+	data := must.Get(e.MarshalBinary())
 	var csv strings.Builder
 	csv.WriteString("line,region,node,port\n")
 	for id := range uint32(2_020_000) {
@@ -217,18 +211,18 @@ func BenchmarkFullSize(b *testing.B) {
 		fmt.Fprintf(&csv, "line-%d,%s,%s,%s\n", id, p.Region, p.Node, p.Port)
 	}
 	for name, run := range map[string]func(){
-		"encode": func() { must(e.MarshalBinary()) },
-		"decode": func() { must(UnmarshalEpoch(data)) },
+		"encode": func() { must.Get(e.MarshalBinary()) },
+		"decode": func() { must.Get(UnmarshalEpoch(data)) },
 		"apply": func() {
 			d := NewDraft(e, nil)
-			must(0, d.SetInventory(must(ReadInventory(strings.NewReader(csv.String()), e.Inventory))))
-			must(d.Step(Situation{}))
+			must.Do(d.SetInventory(must.Get(ReadInventory(strings.NewReader(csv.String()), e.Inventory))))
+			must.Get(d.Step(Situation{}))
 		},
 		"rehearse a rotation": func() {
 			d := NewDraft(e, nil)
-			must(0, d.Rotate(Key{1}, 0))
-			_, _, err := must(d.Step(Situation{})).Finish(nil)
-			must(0, err)
+			must.Do(d.Rotate(Key{1}, 0))
+			_, _, err := must.Get(d.Step(Situation{})).Finish(nil)
+			must.Do(err)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {
