@@ -1,0 +1,23 @@
+# Sending an outage's backlog
+
+## The problem
+
+An aggregator holds 256 KiB of undecided reports for a collector: 36 windows of a storm on 3,500 lines. It refused the
+rest with 429. The collector sent every refused report again at each status, and each attempt cost 9 of the 64 units that a link
+regains in a window. So the link filled with repeats, and new reports queued behind them.
+
+Reading the two sides together suggested this, and `TestAStormDuringAnOutageLosesNoReport` in `internal/intake` confirmed it. After an
+outage of 80 windows in a full storm, and 10 more windows, 47 of the 90 had no report by their cutoff, whether the link had stayed up or
+was new. That included 10 and 6 of the windows after the outage.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| An allowance that covers the horizon | Not built: 90 of the largest reports from 7,200 collectors are 9 GB. |
+| No charge for refused or repeated reports | Not built: liars could then send large frames without limit. |
+| After a 429, retry one report at each status | Not built: a status does not say which frames it covers, so a retry can seem to have worked. |
+| The collector sends only what fits, and asks for a status while it holds more back. A new report is free. | Chosen. No report was lost, after outages of 80 and 400 windows. |
+
+A free report adds at most one a window to what a liar can send. The aggregator now frees an allowance as soon as it is needed, since
+a status can tell of a decision before the next sweep.
