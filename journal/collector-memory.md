@@ -11,13 +11,19 @@ about 19 MiB of the program's own pages.
 | `GOGC=10` | 35.7 | 43.9 | 1.6% |
 | Baselines saved a metric at a time; the test's state had grown meanwhile | 40.1 | 49.2 | 1.8% |
 | Series looked up in slices, not a map | 50.5 | 52.0 | 1.4% |
-| Memory returned after each save (shipped) | 39.4 | 49.7 | 1.4% |
+| Memory returned after each save | 39.4 | 49.7 | 1.4% |
+| Baselines streamed into their file, 128 series at a time (shipped) | 38.9 | 38.9 | 1.5% |
+| The same, run for 690 s in place of 360 | 39.6 | 40.9 | 1.5% |
 
 The 50.5 was read a minute after a save. That the runtime had not yet returned the
-save's memory is a guess, which the last row supports. Without `GOMAXPROCS`, on 32
+save's memory is a guess, which the next row supports. Without `GOMAXPROCS`, on 32
 cores, the second and third rows took about 2 MiB more and 2.1 to 2.3% of a core.
 
 **Wrong guess.** That saving a metric at a time would bring the peak under 40. It
-cut a save's allocations from 18 to 12 MB, and the peak is still 10 MiB over. Left
-to try: streaming the save into its file, which means holding the test's lock
-across disk writes, and an encoding that allocates less than gob.
+cut a save's allocations from 18 to 12 MB, and the peak was still 10 MiB over: gob
+buffers each value whole, and the file was built in memory too.
+
+**The price of streaming** is that the test's lock is held while the file is written,
+though not while it is synced. Saves fall between closes, so only a disk that blocks
+plain writes for a quarter of a window delays a report. At 35,000 lines the peak fell
+from 280 to 181 MiB.
