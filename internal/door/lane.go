@@ -4,6 +4,7 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,6 +15,8 @@ const (
 	// laneLength is how many handshakes may wait to begin in a lane: a few seconds'
 	// work. Turning a whole fleet away only has it ask again, which costs more.
 	laneLength = 6000
+	// laneWait keeps a lane from spending all its turns on clients that have given up.
+	laneWait = 8 * time.Second
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
 )
@@ -39,15 +42,19 @@ func newSlowLane() *lane {
 	return &lane{begin: turn, finish: turn, limiter: rate.NewLimiter(slowRate, slowRate)}
 }
 
-// enter waits for a turn, or returns false at once if the lane is full.
+// enter waits for a turn, or returns false if the lane is full or too slow.
 func (c *conn) enter(l *lane) bool {
 	defer l.waiting.Add(-1)
 	if l.waiting.Add(1) > laneLength || !l.limiter.Allow() {
 		return false
 	}
-	c.lane, c.turn = l, l.begin
-	c.turn <- struct{}{}
-	return true
+	select {
+	case l.begin <- struct{}{}:
+		c.lane, c.turn = l, l.begin
+		return true
+	case <-time.After(laneWait):
+		return false
+	}
 }
 
 // conn is an accepted socket.

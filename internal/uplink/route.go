@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Retries start at firstBackoff and double up to maxBackoff for each five aggregators. Each waits a
+	// Retries start at firstBackoff and double up to maxBackoff. Each waits a
 	// random half or more of that, since a whole fleet loses an aggregator at once.
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
@@ -75,6 +75,13 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	return wait
 }
 
+// crowding stretches the backoff in a cluster of over seven aggregators. Its
+// fleet is larger by more than its size, and a refusal is not free: at the pace
+// that suits five aggregators, twenty did nothing but refuse.
+func (u *Uplink) crowding() time.Duration {
+	return time.Duration(max(1, len(u.routes)*len(u.routes)/25))
+}
+
 // strandedFor returns for how many timeouts there has been no link at all.
 func (u *Uplink) strandedFor(now time.Time) int {
 	for range u.links {
@@ -122,7 +129,7 @@ func (u *Uplink) ended(r *route, failed bool) bool {
 	if !failed {
 		return false
 	}
-	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff*time.Duration(max(1, len(u.routes)/5)))
+	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff) * u.crowding()
 	r.retry = time.Now().Add(backoff - rand.N(backoff/2))
 	r.failures++
 	return r.failures == 1
