@@ -13,7 +13,7 @@ None of these alternatives was built, so none has numbers.
 | Power loss | Marks of what was synced, and truncation after the kill | Holding writes in memory until a sync | A plain kill must keep unsynced writes. |
 | Collectors | A script of its own | The simulator's fleet | The checker needs the time of each report, and both stories of a two-faced liar. |
 | Size | A dozen small clusters | One large one | Faults on one cluster come one after another. A cluster takes about 25 a minute. |
-| Between faults | Wait until all serve | Wait until the windows have caught up | Three of the findings below need a fault during a backlog. |
+| Between faults | Wait until all serve | Wait until the windows have caught up | The first finding below needs faults during a backlog. |
 
 ## What it found
 
@@ -26,9 +26,10 @@ Every finding was in the leader's wait for reports, or in its clock.
 | 2, same product | 1,159 | 30 deferred, 13 false latencies, 6 windows that lost clear faults |
 | 3, after the first four fixes | 1,197 | 3 deferred |
 | 4, the same | 1,056 | none |
+| 5 and 6, after the fifth fix | 3,606 | none |
 
 1. **Each election gave an overdue window a new cutoff.** With one dark committee in the backlog and an election every few seconds,
-   nothing was decided for 80 s. The cutoff now counts from the end of the outage, which aggregators pass on to each other.
+   nothing was decided for over 80 s. The cutoff now counts from the end of the outage, which aggregators pass on to each other.
 2. **Two kinds of window got no time for reports to be sent again**: one that was 12 to 14 s old when an outage ended, and one whose leader
    was frozen while gathering it. The frozen leader woke past its cutoff and decided every line blind. The limits now follow the same
    end of the outage, and are computed again as the wait goes on.
@@ -42,7 +43,7 @@ The fifth shows a limit that remains. A window that waits for its cutoff has 5 s
 Enough leader failures inside those seconds will defer it, and the windows behind it.
 
 Run 4 also had 16 deferred windows with every line blind, which no rule had flagged: power failed 0.3 s after an epoch was scheduled, and the
-collectors reported under the old one. Keeping a second report for the announced epoch would cure it. That is not built, and the checker now counts such windows.
+collectors reported under the old one. The product's collector now reports such windows again. The audit's collectors do not, and the checker counts them.
 
 ## Mistakes
 
