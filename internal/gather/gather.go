@@ -127,6 +127,7 @@ func (r *run) carry(ctx context.Context, order Order) {
 		if loans, err := call(ctx, r.Mesh, shard.LendCall, order.Shard, selection, orderTimeout); err == nil {
 			r.Own.Adopt(r.key, loans)
 		}
+		r.tell(ctx, func() { r.tally.Lent(order) })
 		return
 	}
 	views, err := call(ctx, r.Mesh, shard.MergeCall, order.Shard, selection, orderTimeout)

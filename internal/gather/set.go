@@ -2,6 +2,7 @@ package gather
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -35,10 +36,11 @@ func (t *Tally) rank() *Set {
 		}
 	}
 	candidates := make([]evidence.Candidate, 0, size)
+	blind := make(bitmap, t.term.Inventory.Len()/64+1)
 	for i, c := range t.committees {
 		lines := t.term.Committees[i].Lines
 		if c.view == nil {
-			set.Blind = append(set.Blind, lines...)
+			blind.add(lines...)
 			set.Degraded += len(lines)
 			continue
 		}
@@ -46,12 +48,12 @@ func (t *Tally) rank() *Set {
 			candidates = append(candidates, evidence.Candidate{Line: lines[candidate.Line], E: candidate.E})
 		}
 		for _, position := range c.view.Blind {
-			set.Blind = append(set.Blind, lines[position])
+			blind.add(lines[position])
 		}
 		set.Degraded += c.view.Degraded
 		set.Reports += count(c.view.Seats)
 	}
-	slices.Sort(set.Blind)
+	set.Blind = blind.lines()
 	ranked := t.term.Merger.Rank(candidates)
 	set.Alerts = make([]wire.Alert, len(ranked))
 	for i, alert := range ranked {
@@ -59,4 +61,27 @@ func (t *Tally) rank() *Set {
 	}
 	t.set = set
 	return set
+}
+
+// bitmap orders line ids far sooner than a sort, when an outage has blinded millions.
+type bitmap []uint64
+
+func (b bitmap) add(lines ...uint32) {
+	for _, line := range lines {
+		b[line/64] |= 1 << (line % 64)
+	}
+}
+
+func (b bitmap) lines() []uint32 {
+	size := 0
+	for _, word := range b {
+		size += bits.OnesCount64(word)
+	}
+	lines := make([]uint32, 0, size)
+	for i, word := range b {
+		for ; word != 0; word &= word - 1 {
+			lines = append(lines, uint32(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return lines
 }

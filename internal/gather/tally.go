@@ -24,6 +24,8 @@ type Tally struct {
 	held map[uint64][]uint64
 	// untold has the shards that may yet tell of a report that came by the cutoff.
 	untold map[uint64]bool
+	// lending has the shards whose loan is on its way.
+	lending map[uint64]bool
 	// ripe says that the grace is over.
 	ripe bool
 	// set ranks the current views. It is nil when they have changed.
@@ -58,7 +60,7 @@ type Order struct {
 
 // NewTally starts on a window of the given epoch, on the leader self.
 func NewTally(head *state.Head, term *state.Term, self uint64, limits Limits) *Tally {
-	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}}
+	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}, lending: map[uint64]bool{}}
 	for _, aggregator := range head.Aggregators {
 		t.untold[aggregator.ID] = true
 	}
@@ -104,6 +106,9 @@ func (t *Tally) Merged(order Order, views []shard.View) {
 	}
 }
 
+// Lent says that a lend order has ended, well or not.
+func (t *Tally) Lent(order Order) { delete(t.lending, order.Shard) }
+
 // Orders returns what to ask of the shards now.
 func (t *Tally) Orders(now time.Time) []Order {
 	t.ripe = t.ripe || !now.Before(t.limits.Cutoff) ||
@@ -118,6 +123,7 @@ func (t *Tally) Orders(now time.Time) []Order {
 		if most := count(best); most > c.most {
 			c.most, c.movedAt = most, now
 		}
+		best, union = t.usable(best), t.usable(union)
 		if c.worth(best) <= c.worth(c.merged()) {
 			c.current = t.ripe
 		} else if t.worthMerging(i, best, now) {
@@ -136,6 +142,7 @@ func (t *Tally) Orders(now time.Time) []Order {
 		orders = append(orders, Order{Shard: id, Ripe: t.ripe, Picks: picks})
 	}
 	for id, picks := range loans {
+		t.lending[id] = true
 		orders = append(orders, Order{Shard: id, Lend: true, Picks: picks})
 	}
 	return orders
@@ -159,7 +166,7 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		if !t.doubtful(i) {
 			continue
 		}
-		if _, union := t.holdings(i); over && c.worth(union) <= c.worth(c.merged()) {
+		if _, union := t.holdings(i); over && c.worth(t.usable(union)) <= c.worth(c.merged()) {
 			continue
 		}
 		if t.dark(i, c.merged()) || t.curable(i) {
@@ -256,6 +263,15 @@ func (t *Tally) holdings(i int) (best, union uint64) {
 	return best, union
 }
 
+// usable returns no seats if they are too few for any verdict. The committee
+// is then blind, and its reports need be neither moved nor merged.
+func (t *Tally) usable(seats uint64) uint64 {
+	if count(seats) < t.term.Merger.Need() {
+		return 0
+	}
+	return seats
+}
+
 // merger picks, of the shards not yet asked, the one that holds most, unless a recent request is still out.
 func (t *Tally) merger(i int, now time.Time) (id uint64, ok bool) {
 	c := &t.committees[i]
@@ -278,7 +294,7 @@ func (t *Tally) borrow(i int, loans map[uint64][]shard.Pick) {
 		lacking &^= own[i]
 	}
 	for id, held := range t.held {
-		if seats := held[i] & lacking; seats != 0 {
+		if seats := held[i] & lacking; seats != 0 && !t.lending[id] {
 			loans[id] = append(loans[id], shard.Pick{Committee: i, Seats: seats})
 		}
 	}

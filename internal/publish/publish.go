@@ -54,7 +54,7 @@ func (p *Publisher) follow(ctx context.Context) error {
 	defer cancel()
 	head := p.Head()
 	// Windows are gathered side by side, so that one that waits for its cutoff does not start the next late.
-	queue := make(chan *gathering, max(16, wire.Deadline/head.Schedule.Window))
+	queue := make(chan *gathering, max(4, wire.Deadline/head.Schedule.Window))
 	go p.start(ctx, head.Last+1, queue)
 	for g := range queue {
 		if <-g.done; g.set == nil {
