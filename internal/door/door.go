@@ -84,6 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 var (
 	errClosed = errors.New("closed")
 	errBusy   = errors.New("busy")
+	errFull   = errors.New("out_of_files")
 	errNoisy  = errors.New("noisy_address")
 )
 
@@ -95,6 +96,9 @@ func (d *door) greet(c *conn, server *tls.Config) {
 			c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(hello.SupportedProtos, r.Protocol) }))
 			if open := d.Routes[c.route].Open; open != nil && !open() {
 				return nil, errClosed
+			}
+			if d.Routes[c.route].Role == identity.Collector && !d.guests.roomForCollector() {
+				return nil, errFull
 			}
 			lane, full := d.lanes[c.route], errBusy
 			if !d.guests.inCredit(c.debtor) {
@@ -118,7 +122,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 	who, known := identity.Peer(secure.ConnectionState())
 	refusal := ""
 	switch role := d.Routes[c.route].Role; {
-	case errors.Is(err, errClosed), errors.Is(err, errBusy), errors.Is(err, errNoisy):
+	case errors.Is(err, errClosed), errors.Is(err, errBusy), errors.Is(err, errNoisy), errors.Is(err, errFull):
 		refusal = err.Error()
 	case err != nil:
 		refusal = "handshake"

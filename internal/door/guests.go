@@ -36,6 +36,7 @@ const (
 
 // guests tracks every open connection.
 type guests struct {
+	capacity    int
 	connectRate rate.Limit
 	spare       *rate.Limiter
 
@@ -65,6 +66,7 @@ const requestRoute = -1
 
 func newGuests(window time.Duration) *guests {
 	return &guests{
+		capacity:    capacity(),
 		connectRate: rate.Every(min(2*time.Second, window/3)),
 		spare:       rate.NewLimiter(spareRequests, spareRequests),
 		open:        map[*conn]struct{}{},
@@ -78,14 +80,14 @@ func newGuests(window time.Duration) *guests {
 func (g *guests) arrive(c *conn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.crowd >= MaxStrangers {
+	if g.crowd >= MaxStrangers || len(g.open) >= g.capacity {
 		most := g.strangers[c.source]
 		for _, conns := range g.strangers {
 			if len(conns) > len(most) {
 				most = conns
 			}
 		}
-		if most[0].source == c.source {
+		if len(most) == 0 || most[0].source == c.source {
 			return false
 		}
 		g.expel(most[0])
@@ -96,7 +98,8 @@ func (g *guests) arrive(c *conn) bool {
 	return true
 }
 
-// identify admits a connection that has shown a certificate, unless its collector connects too often.
+// identify admits a connection that has shown a certificate, unless it is a collector's
+// that connects too often, or finds no room.
 func (g *guests) identify(c *conn, who identity.Identity) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -109,7 +112,7 @@ func (g *guests) identify(c *conn, who identity.Identity) bool {
 			v = &visits{limiter: rate.NewLimiter(g.connectRate, ConnectBurst)}
 			g.collectors[who] = v
 		}
-		if !v.limiter.Allow() {
+		if !g.hasRoom() || !v.limiter.Allow() {
 			return false
 		}
 		if len(v.conns) == MaxPerCollector {
@@ -181,7 +184,16 @@ func (g *guests) charge(who debtor, amount time.Duration) {
 	g.debts[who] = now.Add(debt)
 }
 
+func (g *guests) roomForCollector() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.hasRoom()
+}
+
 // The rest needs g.mu.
+
+// hasRoom keeps the last places for peers and readers: a collector can go to another aggregator.
+func (g *guests) hasRoom() bool { return len(g.open)-g.crowd < g.capacity-min(g.capacity/4, 200) }
 
 // expel closes the socket without waiting: Close waits for the socket's reader.
 func (g *guests) expel(c *conn) {

@@ -75,3 +75,21 @@ func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
 		}
 	})
 }
+
+func TestCollectorsLeaveFilesForPeersAndTheDisk(t *testing.T) {
+	g := newGuests(time.Second)
+	g.capacity = 100
+	admit := func(role identity.Role) (admitted int) {
+		for i := range 200 {
+			if c := visitor(g, 1); g.arrive(c) && g.identify(c, identity.Identity{Role: role, Name: string(rune(i))}) {
+				admitted++
+			} else {
+				c.Close()
+			}
+		}
+		return admitted
+	}
+	if collectors, peers := admit(identity.Collector), admit(identity.Aggregator); collectors != 75 || peers != 25 {
+		t.Fatalf("%d collectors and %d peers got in", collectors, peers)
+	}
+}
