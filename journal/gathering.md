@@ -1,0 +1,48 @@
+# Who merges, and how reports travel
+
+## The problem
+
+A window is 42 million p-values, held three times over. The first sketch had every owner merge every committee that it holds, push
+its candidates to the leader, and pass missing reports to the other owners. In a 100% storm that is three merges of everything, and six
+million candidates into one 2-core machine.
+
+## The leader pulls
+
+Owners keep reports as bytes and tell the leader only which seats they hold. The leader asks one holder for each committee's view. Split
+reports go to the leader rather than between owners, since the leader is the one node known to reach every shard that matters.
+
+We did not build the push design, so this choice rests on arithmetic and not on a race: pulling costs one more round trip, and does a third
+of the merging and of the shipping. The round trip is 30 ms of a 1 s budget.
+
+What went wrong with it, all found by the audit or by review:
+
+- We treated "the cutoff has passed" as "we know what came by the cutoff". A slow shard, or a leader that woke from a freeze, turned timely
+  reports into blind lines. The leader now waits for a census asked after the cutoff.
+- Each election gave an overdue window a fresh cutoff, and a restarting follower causes an election. One crash loop could hold a
+  window for ever. The cutoff now counts from the end of the outage.
+- We collected split reports only when a clear fault was in doubt, so a split could still blind a line for nothing.
+
+## Transport and owners
+
+`go run ./lab/transport` puts one real 2-core aggregator under a fifth of the full fleet's connections, a tenth of them flooding. The current table is in
+[docs/performance.md](../docs/performance.md). The first run, on a machine at load 30 to 60:
+
+| transport | owners | close to commit, median | core-seconds a window | memory |
+| --- | --- | --- | --- | --- |
+| frames | 1 | 73 ms | 0.24 | 155 MiB |
+| frames | 2 | 122 ms | 0.39 | 268 MiB |
+| frames | 3 | 146 ms | 0.53 | 390 MiB |
+| frames | 5 | 261 ms | 0.99 | 622 MiB |
+| JSON, HTTP/1.1 | 3 | 5,638 ms | 12.2 | 852 MiB |
+| JSON, HTTP/2 | 3 | 7,394 ms | 14.6 | 971 MiB |
+
+Frames are the collector's transport. We did not try gRPC. Three owners is the fewest with which any two aggregators can fail and no report
+need be sent again; each owner beyond that costs about 0.2 core-seconds and 115 MiB an aggregator, and buys nothing that is promised.
+
+We had thought of JSON as a convenience that costs only its users. But liars choose their own transport, and 720 floods took 12 core-seconds
+through `encoding/json` and a map. The parser now reads tokens into an array, and large reports are parsed one at a time.
+
+## Acknowledgements
+
+An acknowledgement for each report would put 7,200 writes on each aggregator just as it gathers. A status one second later acknowledges the report,
+carries the time, and usually says that the window is decided. It is still the largest single cost in a profile, at about an eighth of the CPU.
