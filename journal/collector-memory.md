@@ -12,8 +12,11 @@ about 19 MiB of the program's own pages.
 | Baselines saved a metric at a time; the test's state had grown meanwhile | 40.1 | 49.2 | 1.8% |
 | Series looked up in slices, not a map | 50.5 | 52.0 | 1.4% |
 | Memory returned after each save | 39.4 | 49.7 | 1.4% |
-| Baselines streamed into their file, 128 series at a time (shipped) | 38.9 | 38.9 | 1.5% |
+| Baselines streamed into their file, 128 series at a time | 38.9 | 38.9 | 1.5% |
 | The same, run for 690 s in place of 360 | 39.6 | 40.9 | 1.5% |
+| The same, for 660 s | 38.9 | 40.4 | 1.4% |
+| `GOGC=5` (shipped), for 360 s | 38.5 | 38.5 | 1.4% |
+| The same, twice for 660 s | 38.8, 39.1 | 39.9, 39.8 | 1.4% |
 
 The 50.5 was read a minute after a save. That the runtime had not yet returned the
 save's memory is a guess, which the next row supports. Without `GOMAXPROCS`, on 32
@@ -26,4 +29,5 @@ buffers each value whole, and the file was built in memory too.
 **The price of streaming** is that the test's lock is held while the file is written,
 though not while it is synced. Saves fall between closes, so only a disk that blocks
 plain writes for a quarter of a window delays a report. At 35,000 lines the peak fell
-from 280 to 181 MiB.
+from 280 to 181 MiB. The target is met with almost nothing to spare, and no run was
+longer than 12 minutes.

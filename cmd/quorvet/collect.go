@@ -61,7 +61,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	if os.Getenv("GOGC") == "" {
 		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
-		debug.SetGCPercent(10)
+		debug.SetGCPercent(5)
 	}
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	running, err := collector.New(collector.Config{
