@@ -268,3 +268,39 @@ func TestSplitReportsBlindNoLine(t *testing.T) {
 		}
 	})
 }
+
+// The committee is blind either way, but the one silent seat could not make a clear fault.
+func TestOneSilentSeatOfAThinCommitteeCannotHoldAWindow(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.replica.Must(t, &state.Quarantine{Collectors: r.term.Committees[0].Members[need:]})
+		r.prompt(1)
+		for seat := range need - 1 {
+			r.send(0, seat, 0, r.owners(0))
+		}
+		if set, took := r.gather(); !slices.Equal(set.Blind, r.term.Committees[0].Lines) || took > Grace+2*tick {
+			t.Fatalf("%d blind lines after %v", len(set.Blind), took)
+		}
+	})
+}
+
+func TestSplitReportsOfCollectorsThatHaveSinceGoneAreCollected(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		tally := NewTally(r.replica.Head(), r.term, leader, Limits{})
+		tally.Await(make([]uint64, committees))
+		for id, seats := range map[uint64]uint64{2: 0b0011, 3: 0b1100} {
+			held := make([]uint64, committees)
+			held[0] = seats
+			tally.Counted(id, held, time.Time{})
+		}
+		now := time.Time{}.Add(time.Second)
+		for _, order := range tally.Orders(now) {
+			var view shard.View
+			view.Seats, view.Blind, view.BlindVerdicts = tally.held[order.Shard][0], []uint32{0}, 2
+			tally.Merged(order, []shard.View{view})
+		}
+		orders := tally.Orders(now.Add(stall))
+		if _, done := tally.Done(now.Add(stall)); done || !slices.ContainsFunc(orders, func(o Order) bool { return o.Lend }) {
+			t.Fatalf("done is %v, after the orders %+v", done, orders)
+		}
+	})
+}

@@ -123,7 +123,7 @@ func (t *Tally) Orders(now time.Time) []Order {
 		if most := count(best); most > c.most {
 			c.most, c.movedAt = most, now
 		}
-		best, union = t.usable(best), t.usable(union)
+		best, union = t.usable(i, best), t.usable(i, union)
 		if c.worth(best) <= c.worth(c.merged()) {
 			c.current = t.ripe
 		} else if t.worthMerging(i, best, now) {
@@ -166,7 +166,7 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		if !t.doubtful(i) {
 			continue
 		}
-		if _, union := t.holdings(i); over && c.worth(t.usable(union)) <= c.worth(c.merged()) {
+		if _, union := t.holdings(i); over && c.worth(t.usable(i, union)) <= c.worth(c.merged()) {
 			continue
 		}
 		if t.dark(i, c.merged()) || t.curable(i) {
@@ -263,10 +263,11 @@ func (t *Tally) holdings(i int) (best, union uint64) {
 	return best, union
 }
 
-// usable returns no seats if they are too few for any verdict. The committee
-// is then blind, and its reports need be neither moved nor merged.
-func (t *Tally) usable(seats uint64) uint64 {
-	if count(seats) < t.term.Merger.Need() {
+// usable returns no seats if they are too few for any verdict, and would leave the
+// committee dark. Its reports then need be neither moved nor merged. Otherwise
+// even a blind view is wanted: it can show that the rest are not worth waiting for.
+func (t *Tally) usable(i int, seats uint64) uint64 {
+	if count(seats) < t.term.Merger.Need() && t.dark(i, seats) {
 		return 0
 	}
 	return seats
