@@ -22,6 +22,8 @@ func TestObviousFaults(t *testing.T) {
 	type story struct {
 		healthy, faulty func(b *bench, second int) float64
 		counter         bool
+		// alone is set where one line's history is too little evidence for a clear fault.
+		alone float64
 	}
 	chance := func(b *bench, p, v float64) float64 {
 		if b.random.Float64() < p {
@@ -35,6 +37,7 @@ func TestObviousFaults(t *testing.T) {
 			faulty:  func(b *bench, _ int) float64 { return math.Round(30+5*b.random.NormFloat64()) / 10 },
 		},
 		"delay rises among spikes": {
+			alone: holdAt,
 			healthy: func(b *bench, _ int) float64 {
 				return 20 + b.random.NormFloat64() + chance(b, 0.02, 500*b.random.ExpFloat64())
 			},
@@ -51,6 +54,7 @@ func TestObviousFaults(t *testing.T) {
 			faulty:  func(b *bench, _ int) float64 { return float64(6+b.random.IntN(4)) / 10 },
 		},
 		"every single probe is lost": {
+			alone:   holdAt,
 			healthy: func(b *bench, _ int) float64 { return chance(b, 0.005, 1) },
 			faulty:  func(*bench, int) float64 { return 1 },
 		},
@@ -90,8 +94,8 @@ func TestObviousFaults(t *testing.T) {
 				if story.counter {
 					s = running(s)
 				}
-				if lines == 1 { // One line's history is little evidence, and a fleet of one needs little.
-					b.alert = holdAt
+				if lines == 1 && story.alone > 0 {
+					b.alert = story.alone
 				}
 				b.quiet(200, s)
 				for range 2 {

@@ -35,18 +35,31 @@ func TestSamplesDependOnlyOnSeedLineAndWindow(t *testing.T) {
 }
 
 func TestObviousFaultsAlertAfterWarming(t *testing.T) {
-	for source, level := range map[Source]float64{
-		{Seed: 2, Window: 10 * time.Second}:                        1e-10, // enough for a lone alert among 2,000,000 lines
-		{Seed: 3, Window: 200 * time.Millisecond, OneMetric: true}: 1e-12, // the demo's clear faults
+	ten, five := Source{Seed: 2, Window: 10 * time.Second}, Source{Seed: 2, Window: 10 * time.Second, Samples: 5}
+	for _, c := range []struct {
+		source  Source
+		healthy int64 // windows between the warm-up and the faults
+		level   float64
+	}{
+		{ten, 0, 1e-10}, // Young pools give enough for a lone alert among 2,000,000 lines, but not always a clear fault.
+		{five, 0, 1e-10},
+		{ten, 200, 1e-12},
+		{five, 200, 1e-12},
+		{Source{Seed: 3, Window: 200 * time.Millisecond, OneMetric: true}, 0, 1e-12}, // the demo's clear faults
 	} {
+		source, level, since := c.source, c.level, firstWindow+c.healthy
 		d, lines := warmed(source, 3000)
+		for window := int64(firstWindow); window < since; window++ {
+			source.Feed(d, lines, window, nil)
+			d.Close(window)
+		}
 		state := func(line uint32) Fault {
 			if line%10 != 0 {
 				return Fault{}
 			}
-			return Fault{Kind: Obvious[int(line/10)%len(Obvious)], Since: firstWindow}
+			return Fault{Kind: Obvious[int(line/10)%len(Obvious)], Since: since}
 		}
-		for window := int64(firstWindow); window < firstWindow+5; window++ {
+		for window := since; window < since+5; window++ {
 			source.Feed(d, lines, window, state)
 			missed, alarms := 0, 0
 			for line, p := range d.Close(window) {
@@ -57,7 +70,7 @@ func TestObviousFaultsAlertAfterWarming(t *testing.T) {
 				}
 			}
 			if missed > 3 || alarms > 0 {
-				t.Errorf("%+v: missed %d of 300 faults; %d healthy lines alarmed or had no verdict", source, missed, alarms)
+				t.Errorf("%+v: missed %d of 300 faults; %d healthy lines alarmed or had no verdict", c, missed, alarms)
 			}
 		}
 	}
