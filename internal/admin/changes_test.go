@@ -119,8 +119,14 @@ func TestARotationWaitsForAFault(t *testing.T) {
 	stayed := func(c int) int {
 		return len(slices.DeleteFunc(d.committees()[c].Members, func(m client.Member) bool { return !slices.Contains(before[c].Members, m) }))
 	}
-	if home, _, _ := d.firstEpoch().Position(7); stayed(home) < 10 {
+	home, _, _ := d.firstEpoch().Position(7)
+	if stayed(home) < 10 {
 		t.Errorf("only %d of 13 members have seen the line healthy", stayed(home))
+	}
+	for c := range before {
+		if c != home && stayed(c) == 13 {
+			t.Errorf("committee %d waits for another's fault", c)
+		}
 	}
 
 	d.faults.Clear()
