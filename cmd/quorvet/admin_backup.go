@@ -59,8 +59,8 @@ type restoreCommand struct {
 
 func (restoreCommand) Help() string {
 	return `Use this only when a majority of voters have lost their data. Stop every aggregator, move its
-data away, restore the same file on each, and start them all. The windows between the backup
-and the restart answer 410.
+data away, restore on one voter, and start them all: the others copy it. The windows between
+the backup and the restart answer 410.
 
 Example:
 

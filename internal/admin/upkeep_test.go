@@ -60,6 +60,11 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
+	t.Run("restored on one voter", func(t *testing.T) { restoreAndExpire(t, 1) })
+	t.Run("restored on each", func(t *testing.T) { restoreAndExpire(t, 3) })
+}
+
+func restoreAndExpire(t *testing.T, restored int) {
 	d := newDrill(t, 300, 15, 5)
 	kept := d.collapse("line-1")
 	past, file := must.Get(d.raw(kept)), filepath.Join(t.TempDir(), "backup")
@@ -78,7 +83,9 @@ func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
 		d.refused("already holds data", "restore", file, home)
 		must.Do(os.RemoveAll(filepath.Join(home, "data")))
 		d.refused("backup", "restore", file+".cut", home)
-		d.run("restore", file, home)
+		if index < restored {
+			d.run("restore", file, home)
+		}
 	}
 	down := d.now()
 	must.Do(d.StartAll())

@@ -128,11 +128,11 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 }
 
 // Restore fills an aggregator's empty data folder from a backup, and returns
-// the state that it holds. Doing so on every aggregator gives the same result.
+// the state that it holds. One voter is enough: the others copy it.
 // With ownMembers, the aggregators are those of the folder, not the backup's.
 func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
 	store := state.NewStore(nil) // Only its head is read.
-	options := ledger.RestoreOptions{Cluster: home.ID, Machine: store, Commands: func(ledger.Reader) ([][]byte, error) {
+	options := ledger.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(ledger.Reader) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}

@@ -3,12 +3,13 @@ package ledger
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
 )
 
 // Backup writes this replica's applied state, with all its history, while the
@@ -37,11 +38,12 @@ func (h haltingWriter) Write(p []byte) (int, error) {
 	return h.w.Write(p)
 }
 
-// Restore writes, from a backup, the data folder of one member of a cluster
+// Restore writes, from a backup, the data folder of one voter of a cluster
 // that is founded anew. The folder must hold no data. The other members start
-// with empty folders, or with copies of this one; the cluster serves once all
-// its voters are up. Replicas from before the restore are ignored, and never
-// become members again until their folders are emptied.
+// with empty folders; the cluster serves once all its voters are up. If several
+// voters are restored, the latest restore wins and the others copy it. Replicas
+// that ran before the restore are ignored, and never become members again until
+// their folders are emptied.
 func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	image, err := openImage(bufio.NewReader(backup), options.Cluster)
 	if err != nil {
@@ -52,6 +54,10 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	}
 	if err := checkMembers(options.Members); err != nil {
 		return err
+	}
+	// A restored cluster starts from what its voters hold.
+	if slices.ContainsFunc(options.Members, func(m Member) bool { return m.ID == options.ID && !m.Voter }) {
+		return errors.New("this member does not vote: restore on a voter, and start this one with an empty data folder")
 	}
 	f, err := openFolder(options.FS, dir, options.Cluster)
 	if err != nil {
@@ -94,13 +100,15 @@ func (s *store) refound(image *imageReader, options RestoreOptions) error {
 			return fmt.Errorf("apply a command to the restored state: %w", t.outcome(err))
 		}
 	}
-	// A lineage counts restores in its top 16 bits. The rest is a digest of the
-	// first state, so that folders which were restored differently do not mix.
-	if err := json.NewEncoder(image.digest).Encode([]any{options.Members, commands}); err != nil {
-		return err
-	}
-	lineage := (image.header.Head.Lineage>>48+1)<<48 | binary.BigEndian.Uint64(image.digest.Sum(nil))>>16
-	return s.found(t.batch, lineage, options.Members)
+	return s.found(t.batch, lineageAfter(image.header.Head.Lineage, time.Now()), options.Members)
+}
+
+// lineageAfter draws a lineage that no other restore has, even of the same backup.
+// Its top bits are the time, so that it also supersedes restores that the backup knows nothing of.
+func lineageAfter(backup uint64, now time.Time) uint64 {
+	const randomBits = 22
+	ms := max(now.UnixMilli(), int64(backup>>randomBits)+1)
+	return uint64(ms)<<randomBits | rand.Uint64N(1<<randomBits)
 }
 
 func (s *store) restoreCommands(options RestoreOptions) (commands [][]byte, err error) {

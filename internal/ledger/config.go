@@ -77,6 +77,8 @@ var (
 type RestoreOptions struct {
 	// Cluster must be the id of the cluster that the backup came from.
 	Cluster string
+	// ID, if set, names the member whose folder this is. A learner is refused.
+	ID uint64
 	// Members are those of the new cluster. Nil keeps the backup's.
 	Members []Member
 	// Machine is loaded with the backup's state, and applies Commands to it.

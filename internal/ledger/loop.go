@@ -15,7 +15,7 @@ const (
 	reminderInterval = 5 * time.Second
 )
 
-var errDiscarded = fmt.Errorf("%w, or was founded anew beside a restored cluster", ErrDamaged)
+var errDiscarded = fmt.Errorf("%w, or has never run and gives way to a later restore", ErrDamaged)
 
 // loop owns the node until the replica stops.
 func (r *replica) loop(ctx context.Context) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -146,7 +147,7 @@ func (c *cluster) backup() []byte {
 
 func (n *node) restore(backup []byte, commands ...[]byte) error {
 	return Restore(n.dir, bytes.NewReader(backup), RestoreOptions{
-		Cluster: testCluster, Machine: &journal{}, FS: n.disk,
+		Cluster: testCluster, ID: n.id, Machine: &journal{}, FS: n.disk,
 		Commands: func(Reader) ([][]byte, error) { return commands, nil },
 	})
 }
@@ -187,6 +188,64 @@ func TestRestoreFoundsAClusterThatOldDisksCannotJoin(t *testing.T) {
 	kept.disk = vfs.NewCrashableMem()
 	kept.start()
 	c.agree()
+}
+
+func TestADiskFromAnEarlierRestoreOfTheSameBackupCannotJoin(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	backup, kept := c.backup(), c.nodes[1]
+	restore := func(nodes ...*node) {
+		c.cutPower(c.running()...)
+		clear(c.acknowledged)
+		for _, n := range nodes {
+			n.disk = vfs.NewCrashableMem()
+			check(t, n.restore(backup))
+		}
+		c.startAll()
+	}
+	restore(c.running()...) // On every member, of which one is enough.
+	c.proposeMany(20)
+	c.agree()
+
+	restore(c.nodes[2], c.nodes[3])
+	c.eventually("the old disk is dealt with", func() bool {
+		return kept.status().Phase == PhaseSuperseded || kept.status().Serving
+	})
+	if kept.status().Serving {
+		t.Fatal("a disk from the first restore serves in the second")
+	}
+	kept.stop()
+	kept.disk = vfs.NewCrashableMem()
+	kept.start()
+	c.agree()
+}
+
+func TestAnyVoterCanBeTheOneRestored(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.proposeMany(20)
+	c.agree()
+	backup := c.backup()
+	c.cutPower(c.running()...)
+	for _, n := range c.nodes {
+		n.disk = vfs.NewCrashableMem()
+	}
+	if err := c.nodes[4].restore(backup); err == nil || !strings.Contains(err.Error(), "does not vote") {
+		t.Fatalf("restoring a learner gave %v", err)
+	}
+	check(t, c.nodes[3].restore(backup))
+	c.members = slices.Delete(c.members, 2, 3) // It was added after the others' seeds were written.
+	c.startAll()
+	c.agree()
+}
+
+func TestLineagesGrowWhateverTheClockSays(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	first := lineageAfter(0, now)
+	if again := lineageAfter(0, now.Add(time.Millisecond)); again <= first {
+		t.Errorf("a later restore of the same backup has lineage %d, after %d", again, first)
+	}
+	if next := lineageAfter(first, time.Unix(0, 0)); next <= first {
+		t.Errorf("a clock that was reset gives lineage %d, after %d", next, first)
+	}
 }
 
 func TestRestoreRefusesABadBackupAndLeavesNoStore(t *testing.T) {

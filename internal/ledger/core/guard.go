@@ -164,12 +164,20 @@ func (g *guard) sameLineage(m Message) bool {
 	case g.n.log.empty():
 		head.Lineage, g.roster = m.Lineage, m.Answer.Roster
 		g.begin(listen, 0)
-	case head.Lineage == 0 && g.n.log.last().Term == FoundingTerm:
-		g.n.out.Discard = true // It was founded by a token, and holds nothing.
+	case g.n.log.last().Term == FoundingTerm && (head.Lineage == 0 || m.Answer.Last.Term == FoundingTerm):
+		// It has never run: it was founded by a token, or is one of several restored together.
+		g.n.out.Discard = true
 	default:
 		g.supersededAt = new(g.n.now)
 	}
 	return false
+}
+
+// meet has an empty node poll a restored replica that has polled it, since its seeds may not name that one.
+func (g *guard) meet(m Message) {
+	if n := g.n; n.log.empty() && m.Lineage > n.log.head.Lineage && !slices.Contains(n.cfg.Seeds, m.From) {
+		n.cfg.Seeds = append(slices.Clone(n.cfg.Seeds), m.From)
+	}
 }
 
 // superseded says that a replica of a later lineage has answered lately.

@@ -46,6 +46,9 @@ func (n *Node) receivePoll(m Message) {
 			n.guard.accept(m.Poll.Voucher)
 		}
 	}
+	if n.guard != nil {
+		n.guard.meet(m)
+	}
 	n.collect()
 	n.out.Writes = append(n.out.Writes, Write{polls: []Message{m}})
 }
