@@ -23,3 +23,9 @@ TLS session resumption would make a reconnection cheaper, but an aggregator that
 Two owners would cut the connections by a third, and give up riding out two failures at no cost.
 
 We had to give the machines to another test before a fifth attempt. [docs/performance.md](../docs/performance.md) says what has been measured since.
+
+## Left open
+
+On real machines a killed leader costs two to three times what a frozen one does, probably because its 7,200 collectors shake hands with their
+next choice while the new leader gathers. We wrote a pause of 1.5 to 3 s before a broken link is replaced, and took it out again unmeasured: the collector
+promises to replace a failed aggregator at once, and a test holds it to that. Having the aggregator hold new handshakes back while it gathers would keep that promise.
