@@ -82,7 +82,7 @@ func overHTTP(http2 bool) func(collector) (sender, error) {
 		}
 		p, err := json.Marshal(values)
 		if err == nil {
-			err = call(http.MethodGet, "/healthz", nil)
+			err = call(http.MethodGet, "/v1/assignment", nil)
 		}
 		return sender{close: transport.CloseIdleConnections, prepare: func(window int64) func() error {
 			body := fmt.Appendf(nil, `{"epoch":1,"window":%d,"p":%s}`, window, p)
