@@ -107,7 +107,11 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return wire.Refuse(0, http.StatusUnsupportedMediaType, "send reports uncompressed")
 	}
-	limit := c.jsonLimit()
+	// The exact limit takes a walk through every name, which a short report does not need.
+	limit := jsonOverhead + jsonPerLine*c.mostLines()
+	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
+		limit = c.jsonLimit()
+	}
 	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
 	if r.ContentLength > int64(limit) {
 		return tooLarge

@@ -29,8 +29,13 @@ type jsonReport struct {
 // Repeated lines are found by their position, which is cheaper than the library's check.
 var repeats = jsontext.AllowDuplicateNames(true)
 
-// jsonLimit is the largest JSON report of the caller: 4 KiB, and for each line
-// 40 bytes and its name. A byte that encoders may escape counts as six.
+const (
+	jsonOverhead = 4096
+	jsonPerLine  = 40
+)
+
+// jsonLimit is the largest JSON report of the caller: the overhead, and for each
+// line its share and its name. A byte that encoders may escape counts as six.
 func (c caller) jsonLimit() (limit int) {
 	for _, term := range []*state.Term{c.head.Current, c.head.Next} {
 		committee, size := c.committee(term), 0
@@ -38,7 +43,7 @@ func (c caller) jsonLimit() (limit int) {
 			continue
 		}
 		for _, line := range term.Committees[committee].Lines {
-			size += 40
+			size += jsonPerLine
 			for _, b := range []byte(term.Inventory.Name(line)) {
 				if size++; b < '0' && b != '-' && b != '.' || b == '<' || b == '>' || b == '\\' || b > '~' {
 					size += 5
@@ -47,7 +52,7 @@ func (c caller) jsonLimit() (limit int) {
 		}
 		limit = max(limit, size)
 	}
-	return limit + 4096
+	return limit + jsonOverhead
 }
 
 func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.Refusal) {
