@@ -16,5 +16,5 @@ One run of each, on a shared 32-core virtual machine under other load (load aver
 | `--windows 50 --kill leader` (10 kills between close and commit) | 0.64% | 750 of 750 | 0 | 708 ms | 732 ms |
 | `--lines 2000000 --collectors 12000 --window 10s --source p-values --windows 8 --readers 40 --aggregator-cores 2` | 0.22% | 6,970 of 6,970 | 0 | 722 ms | 751 ms |
 
-No replica's bytes differed from another's in any run. At full size the five aggregators used 6.2 core-seconds a window, and at most
+The demo had 60 collectors by default then; pass `--collectors 60` to compare. No replica's bytes differed from another's in any run. At full size the five aggregators used 6.2 core-seconds a window, and at most
 561 MiB each. Pinned to two cores, the built demo showed its first alerts 5.3 s after it started.

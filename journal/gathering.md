@@ -39,8 +39,9 @@ What went wrong with it, all found by the audit or by review:
 Frames are the collector's transport. We did not try gRPC. Three owners is the fewest with which any two aggregators can fail and no report
 need be sent again; each owner beyond that costs about 0.2 core-seconds and 115 MiB an aggregator, and buys nothing that is promised.
 
-We had thought of JSON as a convenience that costs only its users. But liars choose their own transport, and 720 floods took 12 core-seconds
-through `encoding/json` and a map. The parser now reads tokens into an array, and large reports are parsed one at a time.
+We had thought of JSON as a convenience that costs only its users, but liars choose their own transport. We blamed the 12 core-seconds on parsing floods
+with `encoding/json` and a map, and rewrote the parser to read tokens. Measured again, it cost 12.5: no gain that we could see. The cost was in working out each
+collector's size limit, a walk through 3,500 names on every request, however small. Skipping that for short reports brought it to 2.1.
 
 ## Acknowledgements
 

@@ -22,7 +22,10 @@ Each of these could have happened at full size, in a long enough outage or with 
 TLS session resumption would make a reconnection cheaper, but an aggregator that restarts loses its tickets unless the key is shared and rotated.
 Two owners would cut the connections by a third, and give up riding out two failures at no cost.
 
-We had to give the machines to another test before a fifth attempt. [docs/performance.md](../docs/performance.md) says what has been measured since.
+Skipping sparse committees was itself wrong at first: one silent seat in a depleted committee then held every window to the cutoff. It now applies only to committees that are dark anyway.
+
+A fifth attempt had all 20 aggregators and started the fleet over a minute. It connected, and its figures are in [docs/performance.md](../docs/performance.md). That
+changed two things besides the code, so it does not show that a start all at once now works. On one machine it does not.
 
 ## Left open
 
