@@ -32,8 +32,9 @@ const (
 	// linger is the most that merging the reports which came by the cutoff may
 	// take. It outlasts the deadline: a deferred set is better than a hidden fault.
 	linger = 10 * time.Second
-	// reserve is the part of the deadline that is kept for that merging and the commit.
-	reserve = 2500 * time.Millisecond
+	// reserve is the part of the deadline that is kept for that merging and the commit,
+	// and for a leader that fails silently just then: its successor waits countTimeout for it.
+	reserve = 4 * time.Second
 )
 
 // Limits are the moments at which a window's wait changes.
