@@ -50,3 +50,11 @@ collectors reported under the old one. The product's collector now reports such 
 - The first old disks were made by killing all five just after their start. That wiped `no-fsync` before anything was recorded, so it went
   uncaught. They are now made after a clean stop.
 - A run with no finding says little: runs 3 and 4 were of the same fixes.
+
+## The last runs
+
+A run of `all` on nearly final code passed, with 2,013 faults. The next, seed 359789, deferred one window by 0.3 s with a majority connected: the limit above. Elections had
+moved its cutoff to 12.5 s, the leader lost power at that moment, and the next was wiped 2 s later. We gave up 1.5 s of the time for re-sending, so
+that 4 s are kept rather than 2.5. The same seed then passed, and its slowest window with a majority took 11.9 s, against 15.0 and 15.3 s in the two runs before.
+
+The price is that an outage which ends 6 to 7.5 s after a close now gives that window a cutoff beyond its deadline. The limit is narrower, and not gone.

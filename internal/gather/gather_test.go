@@ -209,7 +209,7 @@ func TestQuarantinedReportsAreMissingAndNotAwaited(t *testing.T) {
 func TestANewLeaderWaitsAsLongAsTheDeadlineAllows(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for elected, want := range map[time.Duration]time.Duration{
-		-time.Hour: wire.Cutoff, time.Second: 11 * time.Second, 9 * time.Second: 11 * time.Second,
+		-time.Hour: wire.Cutoff, 500 * time.Millisecond: 10500 * time.Millisecond, time.Second: 11 * time.Second, 9 * time.Second: 11 * time.Second,
 		13 * time.Second: 13*time.Second + dwell, time.Minute: time.Minute + dwell,
 	} {
 		if got := LimitsFor(closed, closed.Add(-time.Hour), closed.Add(elected), closed.Add(max(0, elected))).Cutoff.Sub(closed); got != want {
@@ -221,7 +221,8 @@ func TestANewLeaderWaitsAsLongAsTheDeadlineAllows(t *testing.T) {
 func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for resumed, want := range map[time.Duration]time.Duration{
-		4 * time.Second: 11 * time.Second, 12 * time.Second: 22 * time.Second, time.Minute: time.Minute + wire.Cutoff,
+		4 * time.Second: 11 * time.Second, 6 * time.Second: 11 * time.Second, 7 * time.Second: 17 * time.Second,
+		12 * time.Second: 22 * time.Second, time.Minute: time.Minute + wire.Cutoff,
 	} {
 		for elected := resumed; elected < want-dwell; elected += 2 * time.Second {
 			if got := LimitsFor(closed, closed.Add(resumed), closed.Add(elected), closed.Add(elected)).Cutoff.Sub(closed); got != want {
