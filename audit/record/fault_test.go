@@ -15,7 +15,7 @@ func TestFaultsReadBackAsWritten(t *testing.T) {
 }
 
 func TestBadFaultsAreRefused(t *testing.T) {
-	for _, row := range []string{"1 2 kill", "2 1 kill down 0", "1 2 kill dead 0", "1 2 kill down", "1 2 x cut 0", "1 2 x down node0", "13:00 2 x none", "1799155000000 never x none"} {
+	for _, row := range []string{"1 2 kill", "2 1 kill down 0", "1 2 kill dead 0", "1 2 kill down", "1 2 x cut 0", "1 2 x down first", "13:00 2 x none", "1799155000000 never x none"} {
 		if _, err := ParseFault(row); err == nil {
 			t.Errorf("%q was taken", row)
 		}
