@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/state"
 )
 
@@ -23,7 +24,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 	certified := func(dir string) caller {
 		node := reader.with("Authorization", "")
 		node.tls = node.tls.Clone()
-		node.tls.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))(t)}
+		node.tls.Certificates = []tls.Certificate{must.Get(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))}
 		return node
 	}
 	former := identity.Identity{Role: identity.Operator, Name: "former"}

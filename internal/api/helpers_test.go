@@ -14,22 +14,13 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 )
-
-func must[T any](value T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
 
 func all[T any](t *testing.T, items iter.Seq2[T, error]) (list []T) {
 	t.Helper()
 	for item, err := range items {
-		list = append(list, must(item, err)(t))
+		list = append(list, must.Get(item, err))
 	}
 	return list
 }
@@ -58,7 +49,7 @@ type caller struct {
 
 func newCaller(t *testing.T, c *apitest.Cluster, replica int, role identity.Role) caller {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(must(folder.LoadClient(c.Dir, identity.Reader))(t).CA)
+	roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA)
 	return caller{t, c.Replicas[replica].Address, http.Header{"Authorization": {"Bearer " + c.Token(role)}}, &tls.Config{RootCAs: roots}}
 }
 
@@ -70,18 +61,18 @@ func (c caller) with(header, value string) caller {
 
 func (c caller) open(method, path, body string) *http.Response {
 	c.t.Helper()
-	request := must(http.NewRequestWithContext(c.t.Context(), method, "https://"+c.address+path, strings.NewReader(body)))(c.t)
+	request := must.Get(http.NewRequestWithContext(c.t.Context(), method, "https://"+c.address+path, strings.NewReader(body)))
 	request.Header = c.header
 	transport := &http.Transport{TLSClientConfig: c.tls, DisableCompression: true, ForceAttemptHTTP2: true}
 	c.t.Cleanup(transport.CloseIdleConnections)
-	return must(transport.RoundTrip(request))(c.t) //nolint:bodyclose // The caller does.
+	return must.Get(transport.RoundTrip(request)) //nolint:bodyclose // The caller does.
 }
 
 func (c caller) do(method, path, body string) (int, string) {
 	c.t.Helper()
 	response := c.open(method, path, body)
 	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body))(c.t))
+	return response.StatusCode, string(must.Get(io.ReadAll(response.Body)))
 }
 
 // expect sends a request, checks the status, and returns the body.

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -37,7 +38,7 @@ func (d *onDisk) Barrier(ctx context.Context) error  { return d.log.Barrier(ctx)
 
 func (d *onDisk) commit(b *testing.B, commands ...state.Command) {
 	for _, command := range commands {
-		must(state.Outcome(must(d.log.Propose(b.Context(), must(state.Encode(command))(b)))(b)))(b)
+		must.Get(state.Outcome(must.Get(d.log.Propose(b.Context(), must.Get(state.Encode(command))))))
 	}
 }
 
@@ -45,35 +46,35 @@ func newOnDisk(b *testing.B) *onDisk {
 	d, dir := new(onDisk), b.TempDir()
 	d.store = state.NewStore(func(read func(ledger.Reader) error) error { return d.log.Read(read) })
 	token := filepath.Join(dir, "token")
-	must(0, os.WriteFile(token, []byte("bench"), 0o600))(b)
-	d.log = must(ledger.Open(ledger.Config{
+	must.Do(os.WriteFile(token, []byte("bench"), 0o600))
+	d.log = must.Get(ledger.Open(ledger.Config{
 		Dir: filepath.Join(dir, "data"), Cluster: "bench", ID: 1, Members: []ledger.Member{{ID: 1, Voter: true}},
 		TokenPath: token, Machine: d.store, Logger: slog.New(slog.DiscardHandler),
 		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, errors.New("it has no peers") },
-	}))(b)
+	}))
 	var running sync.WaitGroup
 	running.Go(func() { _ = d.log.Run(b.Context()) }) // Any failure shows in a commit.
 	b.Cleanup(running.Wait)
-	must(d.log.Lead(b.Context()))(b)
-	epoch := must(must(placement.Synthetic(2_000_000, 210, 21, placement.Key{}))(b).MarshalBinary())(b)
+	must.Get(d.log.Lead(b.Context()))
+	epoch := must.Get(must.Get(placement.Synthetic(2_000_000, 210, 21, placement.Key{})).MarshalBinary())
 	d.commit(b, &state.Found{Cluster: "bench", Schedule: wire.Schedule{Window: 10 * time.Second}},
 		&state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: first})
 
 	key := identity.NewTokenKey()
 	server := httptest.NewTLSServer(api.New(api.Config{Store: d.store, Cluster: d, Tokens: key}))
 	b.Cleanup(server.Close)
-	d.reader = must(client.New(client.Config{
+	d.reader = must.Get(client.New(client.Config{
 		Addresses: []string{server.Listener.Addr().String()}, Token: key.Issue(identity.Identity{Role: identity.Reader, Name: "ana"}),
 		CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
-	}))(b)
+	}))
 	return d
 }
 
 func (d *onDisk) verify(contents int64) func(*testing.B) {
 	return func(b *testing.B) {
 		for b.Loop() {
-			found := must(d.reader.Verify(b.Context(), client.VerifyOptions{Contents: contents}))(b)
-			b.ReportMetric(float64(must(found.Windows, found.Err())(b)), "windows")
+			found := must.Get(d.reader.Verify(b.Context(), client.VerifyOptions{Contents: contents}))
+			b.ReportMetric(float64(must.Get(found.Windows, found.Err())), "windows")
 		}
 	}
 }
@@ -100,7 +101,7 @@ func BenchmarkHistoryOfADay(b *testing.B) {
 	b.Run("one-line", func(b *testing.B) {
 		for b.Loop() {
 			for _, err := range d.reader.Spells(b.Context(), "line-1999999", client.Period{}) {
-				must(0, err)(b)
+				must.Do(err)
 			}
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 )
@@ -65,20 +66,20 @@ func TestOperatorsActsAreRecordedWithWhoAndWhen(t *testing.T) {
 	c := withIncidents(t)
 	c.Replicas[1].Set(apitest.Behind)
 	operator, ctx := c.Client(identity.Operator).Pin(c.Replicas[1].Address), t.Context()
-	window := must(operator.Raw(ctx, "/v1/windows/latest"))(t)
+	window := must.Get(operator.Raw(ctx, "/v1/windows/latest"))
 	stamp := client.Stamp{By: "ana", At: c.Now()}
 
-	same(t, "acknowledged", must(operator.Acknowledge(ctx, 1))(t).Acknowledged, &stamp)
-	cut := must(operator.AddNote(ctx, 1, "crew <sent>"))(t)
+	same(t, "acknowledged", must.Get(operator.Acknowledge(ctx, 1)).Acknowledged, &stamp)
+	cut := must.Get(operator.AddNote(ctx, 1, "crew <sent>"))
 	same(t, "notes", cut.Notes, []client.Note{{Stamp: stamp, Text: "crew <sent>"}})
 
-	silence := must(operator.AddSilence(ctx, client.SilenceRequest{Place: cut.Place, Seconds: 3600, Reason: "splicing"}))(t)
+	silence := must.Get(operator.AddSilence(ctx, client.SilenceRequest{Place: cut.Place, Seconds: 3600, Reason: "splicing"}))
 	same(t, "silence", silence, client.Silence{ID: 1, State: "active", Place: cut.Place, From: stamp.At, Until: stamp.At.Add(time.Hour), Reason: "splicing", Created: stamp})
-	same(t, "silenced", must(operator.Incident(ctx, 1))(t).SilencedBy, 1)
-	same(t, "elsewhere", must(operator.Incident(ctx, 2))(t).SilencedBy, 0)
-	same(t, "the window", must(operator.Raw(ctx, "/v1/windows/latest"))(t), window)
+	same(t, "silenced", must.Get(operator.Incident(ctx, 1)).SilencedBy, 1)
+	same(t, "elsewhere", must.Get(operator.Incident(ctx, 2)).SilencedBy, 0)
+	same(t, "the window", must.Get(operator.Raw(ctx, "/v1/windows/latest")), window)
 
-	same(t, "lifted", must(operator.LiftSilence(ctx, 1))(t).Lifted, &stamp)
+	same(t, "lifted", must.Get(operator.LiftSilence(ctx, 1)).Lifted, &stamp)
 	same(t, "in force", len(all(t, operator.Silences(ctx, false))), 0)
 	same(t, "kept", all(t, operator.Silences(ctx, true))[0].State, "lifted")
 
@@ -107,10 +108,10 @@ func TestTheEventStreamResumesAndEndsOnRevocation(t *testing.T) {
 	}
 	operator := c.Client(identity.Operator)
 	same(t, "first", nextID(), "2")
-	must(operator.Acknowledge(t.Context(), 1))(t)
+	must.Get(operator.Acknowledge(t.Context(), 1))
 	same(t, "live", nextID(), "3")
 	c.Commit(&state.Revoke{Role: identity.Reader, Name: "ana"})
-	must(operator.Acknowledge(t.Context(), 2))(t)
+	must.Get(operator.Acknowledge(t.Context(), 2))
 	same(t, "after revocation", nextID(), "the end")
 }
 

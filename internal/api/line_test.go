@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/suspect"
 )
 
@@ -58,7 +59,7 @@ func TestEvidenceNamesCollectorsOnlyToOperators(t *testing.T) {
 	c := withIncidents(t)
 	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
 		caller := c.Client(role)
-		recent := must(caller.Evidence(t.Context(), "line-900", client.FromLatest))(t)
+		recent := must.Get(caller.Evidence(t.Context(), "line-900", client.FromLatest))
 		for _, evidence := range append(all(t, caller.IncidentEvidence(t.Context(), 1)), recent) {
 			var verdicts []string
 			for _, said := range evidence.Testimonies {
@@ -76,7 +77,7 @@ func TestOnlyOpeningEvidenceOutlivesItsReports(t *testing.T) {
 		c.Decide(nil, nil)
 	}
 	reader := c.Client(identity.Reader)
-	same(t, "opening", len(must(reader.Evidence(t.Context(), "line-500", first+1))(t).Testimonies), 5)
+	same(t, "opening", len(must.Get(reader.Evidence(t.Context(), "line-500", first+1)).Testimonies), 5)
 	_, err := reader.Evidence(t.Context(), "line-500", first+2)
 	fails(t, "a later window", err, client.ErrGone)
 	_, err = reader.Evidence(t.Context(), "line-500", first+99)
@@ -94,7 +95,7 @@ func TestQuarantineAsksBeforeItBlindsLines(t *testing.T) {
 	quarantine := func(accept int, names ...string) (client.QuarantineResult, error) {
 		return operator.Quarantine(ctx, client.QuarantineRequest{Collectors: names, Reason: "lying", AcceptBlindLines: accept})
 	}
-	same(t, "one of five", must(quarantine(0, seats[0]))(t), client.QuarantineResult{Quarantined: 1})
+	same(t, "one of five", must.Get(quarantine(0, seats[0])), client.QuarantineResult{Quarantined: 1})
 
 	c.Suspect(suspect.Finding{Collector: seats[4], Behaviour: suspect.Withholding, Stance: suspect.Silent},
 		suspect.Finding{Collector: seats[0], Behaviour: suspect.Flooding, Stance: suspect.Contradicting})
@@ -107,7 +108,7 @@ func TestQuarantineAsksBeforeItBlindsLines(t *testing.T) {
 	_, err = quarantine(len(committee.Lines)-1, seats[1], seats[2])
 	fails(t, "three of five", err, client.ErrConflict)
 	same(t, "so far", all(t, operator.Quarantined(ctx)), []client.Quarantined{{Collector: seats[0], Stamp: client.Stamp{By: "ana", At: c.Now()}, Reason: "lying"}})
-	same(t, "accepted", must(quarantine(len(committee.Lines), seats[1], seats[2]))(t), client.QuarantineResult{Quarantined: 3, BlindLines: len(committee.Lines)})
-	same(t, "released", must(operator.Release(ctx, seats[0], seats[1]))(t).Quarantined, 1)
-	same(t, "status", must(operator.Status(ctx))(t).Quarantined, 1)
+	same(t, "accepted", must.Get(quarantine(len(committee.Lines), seats[1], seats[2])), client.QuarantineResult{Quarantined: 3, BlindLines: len(committee.Lines)})
+	same(t, "released", must.Get(operator.Release(ctx, seats[0], seats[1])).Quarantined, 1)
+	same(t, "status", must.Get(operator.Status(ctx)).Quarantined, 1)
 }

@@ -12,12 +12,13 @@ import (
 
 	"github.com/quorvet/quorvet/internal/api"
 	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/must"
 )
 
 var specification = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.yaml") })
 
 func TestOpenAPIListsEveryRouteWithItsRole(t *testing.T) {
-	spec := must(specification())(t)
+	spec := must.Get(specification())
 	if err := spec.Validate(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +40,7 @@ func TestOpenAPIListsEveryRouteWithItsRole(t *testing.T) {
 // start returns a cluster whose plain JSON answers are all held to openapi.yaml.
 func start(t *testing.T, options apitest.Options) *apitest.Cluster {
 	t.Helper()
-	spec := must(specification())(t)
+	spec := must.Get(specification())
 	options.Wrap = func(handler http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			answer := &tee{ResponseWriter: w, code: http.StatusOK}

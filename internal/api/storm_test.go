@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 )
 
@@ -21,7 +22,7 @@ func BenchmarkDelivery(b *testing.B) {
 		readers := make([]*client.Client, load.readers)
 		for i := range readers {
 			readers[i] = c.Client(identity.Reader)
-			must(readers[i].Status(b.Context()))(b)
+			must.Get(readers[i].Status(b.Context()))
 		}
 		b.Run(fmt.Sprintf("alerts=%d/readers=%d", load.alerts, load.readers), func(b *testing.B) {
 			for b.Loop() {

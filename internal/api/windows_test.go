@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -24,7 +25,7 @@ func windowPath(window int64) string { return fmt.Sprintf("/v1/windows/%d", wind
 func inventory(t *testing.T, names ...string) *placement.Inventory {
 	builder := placement.NewBuilder(nil)
 	for _, name := range names {
-		must(builder.Add(name, placement.Place{}))(t)
+		must.Get(builder.Add(name, placement.Place{}))
 	}
 	return builder.Build()
 }
@@ -52,9 +53,9 @@ func TestAnOutsiderCanRecomputeEveryDigest(t *testing.T) {
 	last := c.Decide(nil, apitest.Lines(0, 960))
 
 	reader := c.Client(identity.Reader)
-	cluster, previous := must(reader.Status(t.Context()))(t).Cluster, strings.Repeat("0", 64)
+	cluster, previous := must.Get(reader.Status(t.Context())).Cluster, strings.Repeat("0", 64)
 	for number := first; number <= last; number++ {
-		window, blind := must(reader.Window(t.Context(), number))(t), must(reader.Blind(t.Context(), number))(t)
+		window, blind := must.Get(reader.Window(t.Context(), number)), must.Get(reader.Blind(t.Context(), number))
 		same(t, "digest", window.Sum(cluster, blind), window.Digest)
 		same(t, "link", window.Previous, previous)
 		same(t, "blind lines", len(blind.Lines), window.BlindLines)
@@ -73,10 +74,10 @@ func TestEveryEncodingGivesTheSameBytes(t *testing.T) {
 	if err := json.Unmarshal([]byte(plain), &window); err != nil || len(window.Alerts) != lines {
 		t.Fatalf("%d alerts, error %v", len(window.Alerts), err)
 	}
-	unzipper := must(gzip.NewReader(strings.NewReader(curl.with("Accept-Encoding", "deflate, gzip").get(200, path))))(t)
+	unzipper := must.Get(gzip.NewReader(strings.NewReader(curl.with("Accept-Encoding", "deflate, gzip").get(200, path))))
 	unzipper.Multistream(false)
-	same(t, "gzip", string(must(io.ReadAll(unzipper))(t)) == plain, true)
-	same(t, "zstd", string(must(c.Client(identity.Reader).Raw(t.Context(), path))(t)) == plain, true)
+	same(t, "gzip", string(must.Get(io.ReadAll(unzipper))) == plain, true)
+	same(t, "zstd", string(must.Get(c.Client(identity.Reader).Raw(t.Context(), path))) == plain, true)
 	same(t, "zstd is smaller", len(curl.with("Accept-Encoding", "zstd").get(200, path)) < len(plain)/4, true)
 }
 
@@ -116,7 +117,7 @@ func TestLatestNeverGoesBackwards(t *testing.T) {
 	for range 3 {
 		decided := c.Decide(nil, nil)
 		for _, address := range reader.Addresses() {
-			same(t, address, must(reader.Pin(address).Latest(t.Context()))(t).Number, decided)
+			same(t, address, must.Get(reader.Pin(address).Latest(t.Context())).Number, decided)
 		}
 	}
 }
@@ -176,7 +177,7 @@ func TestPagesOfWindowsAndAlerts(t *testing.T) {
 	for i, summary := range summaries {
 		same(t, "window", summary.Number, storm-int64(i))
 	}
-	window := must(reader.Window(t.Context(), storm))(t)
+	window := must.Get(reader.Window(t.Context(), storm))
 	same(t, "count", len(summaries), 1101)
 	same(t, "newest", summaries[0], window.Summary)
 	same(t, "a period", all(t, reader.Summaries(t.Context(), client.Period{From: summaries[9].Start, To: summaries[7].End})), summaries[7:10])

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/lineset"
 )
 
 // Candidate is a line with its merged e-value.
@@ -120,22 +122,17 @@ func ascending(candidates []Candidate, least E, size int) []Candidate {
 		slices.SortFunc(alerts, func(a, b Candidate) int { return cmp.Compare(a.Line, b.Line) })
 		return alerts
 	}
-	bitmap := make([]uint64, last/64+1)
+	lines := lineset.NewBitmap(int(last) + 1)
 	for _, c := range candidates {
 		if c.E >= least {
-			bitmap[c.Line/64] |= 1 << (c.Line % 64)
+			lines.Add(c.Line)
 		}
 	}
-	before, total := make([]uint32, len(bitmap)), 0
-	for i, word := range bitmap {
-		before[i] = uint32(total)
-		total += bits.OnesCount64(word)
-	}
-	alerts = alerts[:total]
+	positions := lines.Positions()
+	alerts = alerts[:positions.Len()]
 	for _, c := range candidates {
 		if c.E >= least {
-			lower := bitmap[c.Line/64] & (1<<(c.Line%64) - 1)
-			alerts[int(before[c.Line/64])+bits.OnesCount64(lower)] = c
+			alerts[positions.Of(c.Line)] = c
 		}
 	}
 	return alerts

@@ -2,10 +2,10 @@ package gather
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -36,11 +36,11 @@ func (t *Tally) rank() *Set {
 		}
 	}
 	candidates := make([]evidence.Candidate, 0, size)
-	blind := make(bitmap, t.term.Inventory.Len()/64+1)
+	blind := lineset.NewBitmap(t.term.Inventory.Len())
 	for i, c := range t.committees {
 		lines := t.term.Committees[i].Lines
 		if c.view == nil {
-			blind.add(lines...)
+			blind.Add(lines...)
 			set.Degraded += len(lines)
 			continue
 		}
@@ -48,12 +48,12 @@ func (t *Tally) rank() *Set {
 			candidates = append(candidates, evidence.Candidate{Line: lines[candidate.Line], E: candidate.E})
 		}
 		for _, position := range c.view.Blind {
-			blind.add(lines[position])
+			blind.Add(lines[position])
 		}
 		set.Degraded += c.view.Degraded
 		set.Reports += count(c.view.Seats)
 	}
-	set.Blind = blind.lines()
+	set.Blind = blind.IDs()
 	ranked := t.term.Merger.Rank(candidates)
 	set.Alerts = make([]wire.Alert, len(ranked))
 	for i, alert := range ranked {
@@ -61,27 +61,4 @@ func (t *Tally) rank() *Set {
 	}
 	t.set = set
 	return set
-}
-
-// bitmap orders line ids far sooner than a sort, when an outage has blinded millions.
-type bitmap []uint64
-
-func (b bitmap) add(lines ...uint32) {
-	for _, line := range lines {
-		b[line/64] |= 1 << (line % 64)
-	}
-}
-
-func (b bitmap) lines() []uint32 {
-	size := 0
-	for _, word := range b {
-		size += bits.OnesCount64(word)
-	}
-	lines := make([]uint32, 0, size)
-	for i, word := range b {
-		for ; word != 0; word &= word - 1 {
-			lines = append(lines, uint32(64*i+bits.TrailingZeros64(word)))
-		}
-	}
-	return lines
 }

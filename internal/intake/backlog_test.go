@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
@@ -29,10 +30,10 @@ type backlog struct {
 
 // newBacklog starts a collector that cannot connect before a moment.
 func newBacklog(t *testing.T, reachable time.Time) *backlog {
-	epoch := must(placement.Synthetic(3500, 3, 3, placement.Key{}))
+	epoch := must.Get(placement.Synthetic(3500, 3, 3, placement.Key{}))
 	b := &backlog{schedule: wire.Schedule{Window: 10 * time.Second}}
 	b.first = b.schedule.At(time.Now())
-	b.rig = rig{t: t, replica: statetest.New(t, b.schedule, epoch, b.first), authority: must(identity.NewAuthority("test"))}
+	b.rig = rig{t: t, replica: statetest.New(t, b.schedule, epoch, b.first), authority: must.Get(identity.NewAuthority("test"))}
 	b.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "only"}}})
 	b.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	b.own, b.shard = epoch.Inventory.Name(0), shard.New(b.replica.Head, time.Now)

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/door"
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
@@ -38,24 +39,17 @@ type rig struct {
 	own, foreign string
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newRig(t *testing.T) *rig {
 	schedule := wire.Schedule{Window: 10 * time.Second}
-	epoch := must(placement.Synthetic(8000, 6, 3, placement.Key{}))
-	r := &rig{t: t, replica: statetest.New(t, schedule, epoch, window-80), authority: must(identity.NewAuthority("test"))}
+	epoch := must.Get(placement.Synthetic(8000, 6, 3, placement.Key{}))
+	r := &rig{t: t, replica: statetest.New(t, schedule, epoch, window-80), authority: must.Get(identity.NewAuthority("test"))}
 	r.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	r.own, r.foreign = epoch.Inventory.Name(epoch.Committees[0].Lines[0]), epoch.Inventory.Name(epoch.Committees[1].Lines[0])
 	now := func() time.Time { return schedule.Close(window) }
 	r.shard = shard.New(r.replica.Head, now)
 	in := New(Config{Shard: r.shard, Head: r.replica.Head, Now: now, Ready: func() bool { return true }, Answered: func(int) {}})
 
-	mux, web, socket := http.NewServeMux(), door.NewListener(), must(net.Listen("tcp", "127.0.0.1:0"))
+	mux, web, socket := http.NewServeMux(), door.NewListener(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	in.Routes(mux)
 	r.address = socket.Addr().String()
 	go http.Serve(web, mux) //nolint:errcheck // It ends by Close.
@@ -69,18 +63,18 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) credentials(who identity.Identity) *identity.Credentials {
-	return must(identity.New(must(r.authority.Issue(who, time.Hour)), r.authority.Cert))
+	return must.Get(identity.New(must.Get(r.authority.Issue(who, time.Hour)), r.authority.Cert))
 }
 
 func (r *rig) request(who identity.Identity, method, path, body string) (int, string) {
 	transport := &http.Transport{TLSClientConfig: r.credentials(who).ClientTLS("")}
 	defer transport.CloseIdleConnections()
-	response, err := transport.RoundTrip(must(http.NewRequest(method, "https://"+r.address+path, strings.NewReader(body))))
+	response, err := transport.RoundTrip(must.Get(http.NewRequest(method, "https://"+r.address+path, strings.NewReader(body))))
 	if err != nil {
 		r.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	return response.StatusCode, string(must.Get(io.ReadAll(response.Body)))
 }
 
 func (r *rig) post(body string) (int, string) {
@@ -90,7 +84,7 @@ func (r *rig) post(body string) (int, string) {
 // said returns what the shard holds from me about my first line.
 func (r *rig) said(w int64) wire.Testimony {
 	line, _ := r.replica.Head().Current.Inventory.Lookup(r.own)
-	answers := must(r.shard.Testify(context.Background(), shard.Question{Key: shard.Key{Window: w, Epoch: 1}, Line: line}))
+	answers := must.Get(r.shard.Testify(context.Background(), shard.Question{Key: shard.Key{Window: w, Epoch: 1}, Line: line}))
 	if answers == nil {
 		return wire.Testimony{Verdict: wire.Missing}
 	}
@@ -175,16 +169,16 @@ func TestRequestsInALoopAreRefused(t *testing.T) {
 
 // refusalOf sends frames, and returns the first refusal.
 func (r *rig) refusalOf(frames ...[]byte) *wire.Refusal {
-	conn := must(tls.Dial("tcp", r.address, r.credentials(r.me).ClientTLS(wire.ReportProtocol)))
+	conn := must.Get(tls.Dial("tcp", r.address, r.credentials(r.me).ClientTLS(wire.ReportProtocol)))
 	defer conn.Close()
-	must(conn.Write(slices.Concat(frames...)))
+	must.Get(conn.Write(slices.Concat(frames...)))
 	for {
 		kind, body, err := wire.ReadFrame(conn, 1<<20)
 		if err != nil {
 			r.t.Fatal(err)
 		}
 		if kind == wire.KindRefusal {
-			return must(wire.DecodeRefusal(body))
+			return must.Get(wire.DecodeRefusal(body))
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/door"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state/statetest"
@@ -23,13 +24,13 @@ import (
 
 func TestMain(m *testing.M) {
 	// The compressor makes its channels at its first use, which must not be in a synctest bubble.
-	must(wire.EncodeAssignment(&wire.Assignment{}))
+	must.Get(wire.EncodeAssignment(&wire.Assignment{}))
 	m.Run()
 }
 
 // bare returns an intake with no door before it, and one of its collectors.
 func bare(t *testing.T) (*Intake, identity.Identity) {
-	epoch := must(placement.Synthetic(100, 6, 3, placement.Key{}))
+	epoch := must.Get(placement.Synthetic(100, 6, 3, placement.Key{}))
 	head := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, window).Head
 	in := New(Config{Shard: shard.New(head, time.Now), Head: head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
 	return in, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[0].Name}

@@ -1,6 +1,6 @@
-// Package lineset encodes ascending sets of line ids or positions.
+// Package lineset orders, compares and encodes sets of line ids or positions.
 //
-// A set is its size followed by its runs of consecutive ids. A run is the
+// An encoded set is its size followed by its runs of consecutive ids. A run is the
 // varint gap<<1|long, where gap counts the ids skipped since the last run; a
 // long run is followed by its length less two. Scattered ids cost a byte or
 // two each, and a storm or a flood a few bytes in all.

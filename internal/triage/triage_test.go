@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/triage"
 	"github.com/quorvet/quorvet/internal/triage/triagetest"
@@ -17,13 +18,6 @@ import (
 )
 
 var port = triagetest.Lines(48, 48, 1)
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // story plays faults, flaps and an outage, calling between before each window.
 func story(c *triagetest.Cluster, between func()) []incident.Event {
@@ -40,7 +34,7 @@ func story(c *triagetest.Cluster, between func()) []incident.Event {
 		}
 	}
 	c.Lead()
-	return must(c.Events(0, 10_000))
+	return must.Get(c.Events(0, 10_000))
 }
 
 func TestFailoversChangeNoEvent(t *testing.T) {
@@ -75,7 +69,7 @@ func TestFailoversChangeNoEvent(t *testing.T) {
 					return sure(ctx, command)
 				}
 				if random.IntN(2) == 0 {
-					must(sure(ctx, command))
+					must.Get(sure(ctx, command))
 				}
 				return nil, errors.New("in doubt")
 			}
@@ -106,7 +100,7 @@ func TestARestartForgetsNothing(t *testing.T) {
 		c.Runner.Store = c.Store
 		c.Lead()
 		c.Play(2, port...)
-		all := must(c.Current(time.Time{}))
+		all := must.Get(c.Current(time.Time{}))
 		if len(all) != 1 || all[0].Lines != 48 || all[0].Acknowledged.By != "ada" || len(all[0].Notes) != 1 {
 			t.Errorf("%+v", all)
 		}
@@ -123,13 +117,13 @@ func TestANewLeaderKeepsTheEvidenceThatTheLastDidNot(t *testing.T) {
 		}
 		stop := c.Lead()
 		c.Play(1, port...)
-		if must(c.Incident(1, time.Now())).Lines != 48 || must(c.OpeningEvidence(1)) != nil {
+		if must.Get(c.Incident(1, time.Now())).Lines != 48 || must.Get(c.OpeningEvidence(1)) != nil {
 			t.Fatal("the incident should be open, though its evidence is stuck")
 		}
 		stop()
 		c.Runner.Evidence = working
 		c.Lead()
-		if kept := must(c.OpeningEvidence(1)); len(kept) != 8 || kept[0].Testimonies[0].Collector != kept[0].Line {
+		if kept := must.Get(c.OpeningEvidence(1)); len(kept) != 8 || kept[0].Testimonies[0].Collector != kept[0].Line {
 			t.Errorf("%+v", kept)
 		}
 	})
@@ -147,7 +141,7 @@ func TestSteadyWindowsStoreNothing(t *testing.T) {
 		}
 		c.Lead()
 		c.Play(300, port...)
-		if through := must(c.Tracking()).Through; commits != 1 || c.Head().Last-through >= 30 {
+		if through := must.Get(c.Tracking()).Through; commits != 1 || c.Head().Last-through >= 30 {
 			t.Errorf("%d commits had changes, and the last was %d windows ago", commits, c.Head().Last-through)
 		}
 	})
@@ -166,14 +160,14 @@ func TestHistoryOutlivesTheWindowsAndThenExpires(t *testing.T) {
 			c.Play(31, 9000)
 		}
 		skip(36 * 24 * time.Hour)
-		if len(must(c.OpeningEvidence(1))) == 0 || len(must(c.IncidentEvents(1))) != 3 {
+		if len(must.Get(c.OpeningEvidence(1))) == 0 || len(must.Get(c.IncidentEvents(1))) != 3 {
 			t.Error("the evidence or the history did not last 35 days")
 		}
 		skip(triage.Retention + time.Hour)
-		if _, err := c.Incident(1, time.Now()); !errors.Is(err, state.ErrNoIncident) || must(c.OpeningEvidence(1)) != nil {
+		if _, err := c.Incident(1, time.Now()); !errors.Is(err, state.ErrNoIncident) || must.Get(c.OpeningEvidence(1)) != nil {
 			t.Errorf("the resolved incident is still there: %v", err)
 		}
-		if len(must(c.Events(0, 10))) != 0 || len(must(c.IncidentEvents(2))) != 1 {
+		if len(must.Get(c.Events(0, 10))) != 0 || len(must.Get(c.IncidentEvents(2))) != 1 {
 			t.Error("old events should leave the stream, and stay with an incident that is live")
 		}
 	})

@@ -36,23 +36,14 @@ func main() {
 }
 
 func run(ctx context.Context, p past) error {
-	scratch, err := os.MkdirTemp("", "history")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	binary, err := cluster.Build(scratch)
-	if err != nil {
-		return err
-	}
-	c, err := cluster.Create(cluster.Config{Binary: binary, Cores: 2, Options: folder.Options{
+	c, err := cluster.Create(cluster.Config{Cores: 2, Options: folder.Options{
 		Inventory: placement.SyntheticInventory(2_000_000), Collectors: placement.SyntheticCollectors(12_000),
 	}})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	first, alerts, err := p.write(ctx, c, scratch)
+	first, alerts, err := p.write(ctx, c, c.Dir)
 	if err != nil {
 		return err
 	}

@@ -44,9 +44,6 @@ func (c *liveCommand) Run(f *fleet) error {
 	}
 	config.Scenario.Seed, config.Scenario.Source, config.Scenario.Attack, config.Scenario.Liars = f.Seed, scenario.PValues, c.Attack, f.Liars
 	config.Scenario.StormEvery, config.Scenario.StormShare = c.StormEvery, 1
-	if config.Binary, err = cluster.Build(scratch); err != nil {
-		return err
-	}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

@@ -11,7 +11,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"os"
 	"slices"
 	"time"
 
@@ -37,30 +36,21 @@ func main() {
 }
 
 func compare(ctx context.Context, windows int) error {
-	scratch, err := os.MkdirTemp("", "transport")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	binary, err := cluster.Build(scratch)
-	if err != nil {
-		return err
-	}
 	fmt.Println("| transport | owners | close to commit, median (worst) | core-seconds a window | memory |\n| --- | --- | --- | --- | --- |")
 	for _, t := range []trial{
 		{"frames", frames, 3}, {"JSON, HTTP/1.1", overHTTP(false), 3}, {"JSON, HTTP/2", overHTTP(true), 3},
 		{"frames", frames, 1}, {"frames", frames, 2}, {"frames", frames, 5},
 	} {
-		if err := t.run(ctx, binary, windows); err != nil {
+		if err := t.run(ctx, windows); err != nil {
 			return fmt.Errorf("%s, %d owners: %w", t.transport, t.owners, err)
 		}
 	}
 	return nil
 }
 
-func (t trial) run(ctx context.Context, binary string, windows int) error {
+func (t trial) run(ctx context.Context, windows int) error {
 	committees := 571 * t.owners / 5
-	c, err := cluster.Create(cluster.Config{Binary: binary, Aggregators: 1, Cores: 2, Options: folder.Options{
+	c, err := cluster.Create(cluster.Config{Aggregators: 1, Cores: 2, Options: folder.Options{
 		Inventory: placement.SyntheticInventory(3500 * committees), Collectors: placement.SyntheticCollectors(21 * committees), PerLine: 21,
 	}})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/suspect"
@@ -71,15 +72,15 @@ func New(t testing.TB, options Options) *Cluster {
 	var listeners []net.Listener
 	var addresses []string
 	for range options.Replicas {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
 	}
-	c.check(folder.Init(c.Dir, folder.Options{
+	must.Do(folder.Init(c.Dir, folder.Options{
 		Inventory: options.Inventory, Collectors: placement.SyntheticCollectors(10), PerLine: 5,
 		Aggregators: addresses, Key: &placement.Key{},
 	}))
 	for i, listener := range listeners {
-		node := must(folder.LoadAggregator(folder.AggregatorDir(c.Dir, i)))(t)
+		node := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, i)))
 		c.Replicas, c.Tokens = append(c.Replicas, newReplica(c, i)), node.TokenKey
 		c.Replicas[i].serve(listener, node, options.Wrap)
 	}
@@ -88,31 +89,16 @@ func New(t testing.TB, options Options) *Cluster {
 }
 
 func (c *Cluster) found() {
-	node := must(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 0)))(c.t)
-	epoch := must(must(node.FirstEpoch())(c.t).MarshalBinary())(c.t)
+	node := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 0)))
+	epoch := must.Get(must.Get(node.FirstEpoch()).MarshalBinary())
 	c.Commit(&state.Found{Cluster: node.ID, Schedule: node.Schedule}, &state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: First})
 	c.tracker = incident.NewTracker(incident.DefaultPolicy(), node.Schedule)
 }
 
-func must[T any](value T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
-
-func (c *Cluster) check(err error) {
-	c.t.Helper()
-	must(0, err)(c.t)
-}
-
 // Client returns a client of all the replicas, with the token of "ana" in a role.
 func (c *Cluster) Client(role identity.Role) *client.Client {
-	access := must(folder.LoadClient(c.Dir, identity.Reader))(c.t)
-	reader := must(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(role), Timeout: time.Minute}))(c.t)
+	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	reader := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: c.Token(role), Timeout: time.Minute}))
 	c.t.Cleanup(reader.Close)
 	return reader
 }
@@ -137,7 +123,7 @@ func (c *Cluster) Stall(d time.Duration) { c.stall.Store(int64(d)) }
 func (c *Cluster) Commit(commands ...state.Command) {
 	c.t.Helper()
 	for _, command := range commands {
-		must(c.submit(command))(c.t)
+		must.Get(c.submit(command))
 	}
 }
 
@@ -178,7 +164,7 @@ func (c *Cluster) Track() {
 	c.t.Helper()
 	head := c.Head()
 	for window := max(c.tracked+1, head.Oldest); window <= head.Last; window++ {
-		changes := must(c.tracker.Step(must(c.primary.store.Record(window))(c.t), head.Current.Epoch))(c.t)
+		changes := must.Get(c.tracker.Step(must.Get(c.primary.store.Record(window)), head.Current.Epoch))
 		c.Commit(state.NewTrack(c.tracked, window, changes))
 		c.tracked = window
 		for _, change := range changes {

@@ -20,7 +20,7 @@ import (
 
 // Config describes a local cluster.
 type Config struct {
-	// Binary is the quorvet program. Tests get one from Build.
+	// Binary is the quorvet program. If it is empty, Create calls Build.
 	Binary string
 	// Dir, if set, must be empty or absent, and is kept. The default is a
 	// temporary folder, which is removed.
@@ -97,6 +97,11 @@ func (c *Cluster) initialise() (err error) {
 		return err
 	}
 	c.config.Options = folder.Options{} // The inventory can be large.
+	if c.config.Binary == "" {
+		if c.config.Binary, err = Build(c.Dir); err != nil {
+			return err
+		}
+	}
 	if c.Cluster, err = folder.LoadCluster(c.Dir); err != nil {
 		return err
 	}

@@ -38,8 +38,8 @@ func FreeAddresses(count int) ([]string, error) {
 	return addresses, nil
 }
 
-// Build compiles quorvet into dir, and returns its path. It is for tests, and
-// must run inside the module.
+// Build compiles quorvet into dir, and returns its path. It is for tests and
+// lab programs, and must run inside the module.
 func Build(dir string) (string, error) {
 	binary := filepath.Join(dir, "quorvet")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/quorvet/quorvet/cmd/quorvet").CombinedOutput()

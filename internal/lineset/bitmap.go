@@ -1,0 +1,51 @@
+package lineset
+
+import "math/bits"
+
+// Bitmap is a set of ids that come in any order. When a storm or an outage
+// involves millions, it puts them in order far sooner than a sort.
+type Bitmap []uint64
+
+// NewBitmap returns an empty set with room for the ids below limit.
+func NewBitmap(limit int) Bitmap { return make(Bitmap, (limit+63)/64) }
+
+// Add puts ids in the set.
+func (b Bitmap) Add(ids ...uint32) {
+	for _, id := range ids {
+		b[id/64] |= 1 << (id % 64)
+	}
+}
+
+// IDs lists the set in ascending order.
+func (b Bitmap) IDs() []uint32 {
+	ids := make([]uint32, 0, b.Positions().Len())
+	for i, word := range b {
+		for ; word != 0; word &= word - 1 {
+			ids = append(ids, uint32(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return ids
+}
+
+// Positions tells where each of a Bitmap's ids comes in ascending order.
+type Positions struct {
+	set    Bitmap
+	before []uint32 // the ids in earlier words, and last the ids in all
+}
+
+// Positions indexes the set, which must not change afterwards.
+func (b Bitmap) Positions() Positions {
+	before := make([]uint32, len(b)+1)
+	for i, word := range b {
+		before[i+1] = before[i] + uint32(bits.OnesCount64(word))
+	}
+	return Positions{b, before}
+}
+
+// Len returns the size of the set.
+func (p Positions) Len() int { return int(p.before[len(p.set)]) }
+
+// Of returns how many of the set's ids are below id.
+func (p Positions) Of(id uint32) int {
+	return int(p.before[id/64]) + bits.OnesCount64(p.set[id/64]&(1<<(id%64)-1))
+}
