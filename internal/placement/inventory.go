@@ -38,11 +38,6 @@ func (p Place) upTo(level Level) (Place, bool) {
 	}
 }
 
-type group struct {
-	place uint32 // any place inside the group
-	size  int    // active lines
-}
-
 // Inventory is an immutable registry of lines. Each inventory extends the one
 // before it: an id is never reused or renamed, and a retired line keeps its
 // name, so that old windows can be read with the newest inventory.
@@ -54,7 +49,7 @@ type Inventory struct {
 
 	count    int
 	groupsOf [][levels]GroupID // by place
-	groups   [levels][]group
+	sizes    [levels][]int     // active lines, by group
 
 	indexOnce sync.Once
 	index     nameIndex
@@ -82,10 +77,10 @@ func (v *Inventory) summarise() {
 			if !known {
 				id = GroupID(len(ids))
 				ids[prefix] = id
-				v.groups[level] = append(v.groups[level], group{place: uint32(i)})
+				v.sizes[level] = append(v.sizes[level], 0)
 			}
 			v.groupsOf[i][level] = id
-			v.groups[level][id].size += sizes[i]
+			v.sizes[level][id] += sizes[i]
 		}
 	}
 }
@@ -118,13 +113,5 @@ func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {
 	return g, g != noGroup
 }
 
-// GroupPath returns a group's names from the region down to its own level:
-// one for a region, two for a node, three for a port. A level that the
-// inventory leaves out is an empty string.
-func (v *Inventory) GroupPath(level Level, id GroupID) []string {
-	p := v.places[v.groups[level][id].place]
-	return []string{p.Region, p.Node, p.Port}[:levels-level]
-}
-
 // GroupSize returns the number of active lines in a group.
-func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.groups[level][id].size }
+func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.sizes[level][id] }

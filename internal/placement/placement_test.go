@@ -149,8 +149,8 @@ func TestInventoryNeverReusesAnID(t *testing.T) {
 		t.Error("a later inventory changed the first")
 	}
 	node, _ := second.Group(1, Node)
-	if was, _ := first.Group(2, Node); node != was || second.GroupSize(Node, node) != 2 || !slices.Equal(second.GroupPath(Node, node), []string{"south", "n1"}) {
-		t.Errorf("b's node is %v, of %d lines", second.GroupPath(Node, node), second.GroupSize(Node, node))
+	if was, _ := first.Group(2, Node); node != was || second.GroupSize(Node, node) != 2 || second.Place(1).Region != "south" || second.Place(1).Node != "n1" {
+		t.Errorf("b's node is %v, of %d lines", second.Place(1), second.GroupSize(Node, node))
 	}
 	if _, ok := second.Group(2, Port); ok {
 		t.Error("c has a port")
