@@ -159,7 +159,7 @@ func (d *Detector) gather(end int64) {
 	for _, m := range d.metrics {
 		for line := range m.Series {
 			if s := &m.Series[line]; s.P > 0 && end <= s.Until && end > s.LastTime {
-				d.p[line] = min(d.p[line], float64(s.P))
+				d.p[line] = min(d.p[line], s.tell())
 				d.tests[line]++
 			}
 		}

@@ -29,12 +29,14 @@ type series struct {
 	Events     eventSize
 	Slack      float32 // doubt about the baseline after a silence, in scales
 	P          float32 // the last verdict; 0 is none
+	Before     float32 // the verdict before P
 	Age        uint16  // windows learned from, up to memory
 	Steps      uint8   // healthy windows that had a step, up to trustedSteps
 	Rises      uint8
 	Falls      uint8
 	Voted      bool // on its metric's kind
 	Counter    bool
+	Told       bool // P has been a window's verdict
 	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
 	Held bool
 }
@@ -60,7 +62,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	s.classify(m, samples)
 	r := s.read(samples, at, buffers)
 	s.noteTiming(samples, at)
-	s.P = 0
+	s.Before, s.P, s.Told = s.P, 0, false
 	if len(r.values) == 0 {
 		return
 	}
@@ -126,7 +128,7 @@ func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 // silence, in which the line may have drifted.
 //
 // A line that is polled, or delivered, less often than once a window keeps its
-// verdict until the next is overdue by half. Repeating a p-value leaves it valid.
+// verdict, as Repeated allows, until the next is overdue by half.
 func (s *series) noteTiming(samples []sample, at moment) {
 	last := samples[len(samples)-1]
 	if s.LastTime != 0 {
