@@ -15,7 +15,7 @@ func TestCompletion(t *testing.T) {
 	}
 	for line, want := range map[string][]string{
 		"quorvet completion ":  {"bash", "zsh", "fish"},
-		"quorvet completion -": {"--help"},
+		"quorvet completion -": {"--help", "--log-level"},
 		"quorvet version ":     nil,
 	} {
 		words := strings.Split(line, " ")

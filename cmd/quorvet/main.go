@@ -15,6 +15,8 @@ import (
 // commands is the whole command line. A command's Run method may ask for a
 // context.Context, which ends on SIGINT or SIGTERM, and a *slog.Logger.
 type commands struct {
+	LogLevel slog.Level `default:"info" env:"QUORVET_LOG_LEVEL" placeholder:"LEVEL" help:"Least level to log: debug, info, warn or error."`
+
 	Sim      simCommands      `embed:""`
 	Setup    setupCommands    `embed:""`
 	Serve    serveCommands    `embed:""`
@@ -32,9 +34,11 @@ func main() {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
-	parser := newParser(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	var level slog.LevelVar
+	parser := newParser(ctx, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: &level})))
 	parsed, err := parser.Parse(withHelpFlag(os.Args[1:]))
 	parser.FatalIfErrorf(err)
+	level.Set(parser.Model.Target.Interface().(commands).LogLevel)
 	parser.FatalIfErrorf(parsed.Run())
 }
 
