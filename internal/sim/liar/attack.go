@@ -36,6 +36,9 @@ const (
 	Creep Attack = "creep"
 	// Sleeper is honest, except that all liars invert together for 5 windows in 25.
 	Sleeper Attack = "sleeper"
+	// Fickle floods at once in every other window and is silent in the rest, so
+	// that the aggregators keep expecting it.
+	Fickle Attack = "fickle"
 	// AllKnowing inverts, but backs as many faults as makes the FDP largest.
 	AllKnowing Attack = "all-knowing"
 	// Mixed gives each liar one of the attacks that need no Oracle.
@@ -44,7 +47,7 @@ const (
 
 // Attacks lists every attack.
 func Attacks() []Attack {
-	return append(mixture(), AllKnowing, Mixed, None)
+	return append(mixture(), Fickle, AllKnowing, Mixed, None)
 }
 
 func mixture() []Attack {
@@ -135,6 +138,11 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 		if window%25 >= 20 {
 			return Move{Report: floodExcept(c, c.Faulty)}
 		}
+	case Fickle:
+		if (window+int64(collector))%2 == 0 {
+			return Move{}
+		}
+		return Move{Report: floodExcept(c, nil)}
 	case AllKnowing:
 		return Move{Report: floodExcept(c, g.Oracle.Hidden(c))}
 	}
