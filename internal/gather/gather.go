@@ -87,6 +87,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		clear(r.heard)
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
+			set.Timeline = r.tally.timeline
 			return set, nil
 		}
 		for _, order := range orders {
@@ -110,6 +111,7 @@ func (r *run) count(ctx context.Context, id uint64) {
 		}
 		r.tell(ctx, func() {
 			r.tally.Counted(id, census.Held, asked)
+			r.tally.Expect(census.Punctual)
 			for committee, seats := range census.Heard {
 				r.heard[committee] |= seats
 			}

@@ -46,6 +46,56 @@ func TestAMinorityCannotHoldAWindowPastTheGrace(t *testing.T) {
 	})
 }
 
+// Seat 0 of committee 0 reports when its case says, and all others at once.
+func TestTheGraceIsKeptOnlyForCollectorsThatAreUsuallyPunctual(t *testing.T) {
+	const late, slow = 2 * time.Second, 300 * time.Millisecond
+	scenario(t, func(t *testing.T, r *rig) {
+		for i, c := range []struct {
+			sent, took time.Duration
+			counted    bool
+		}{
+			{late, Grace, false}, // No habits are known yet.
+			{late, 0, false},
+			{slow, 0, false}, // Too late for the set, but punctual from now on.
+			{slow, slow, true},
+			{late, Grace, false}, {late, Grace, false}, {late, Grace, false},
+			{late, 0, false},
+		} {
+			r.prompt(1)
+			r.send(0, 0, c.sent, r.owners(0))
+			for seat := 1; seat < seats; seat++ {
+				r.send(0, seat, 0, r.owners(0))
+			}
+			set, took := r.gather()
+			if took < c.took || took > c.took+3*tick || (set.Reports == seats*committees) != c.counted {
+				t.Errorf("window %d, %+v: %d reports after %v", i, c, set.Reports, took)
+			}
+		}
+	})
+}
+
+// The four honest seats of a committee are always late, and its three liars prompt.
+func TestCollectorsThatAreNeverPunctualStillRaiseTheirClearFault(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		for _, prompt := range []int{0, 0, 0, 0, need - 1, need - 1} {
+			r.prompt(1)
+			for seat := range seats {
+				switch {
+				case seat >= need:
+					r.send(0, seat, 0, r.owners(0))
+				case seat < prompt:
+					r.send(0, seat, 0, r.owners(0), 5)
+				default:
+					r.send(0, seat, 9*time.Second, r.owners(0), 5)
+				}
+			}
+			if set, took := r.gather(); len(set.Alerts) != 1 {
+				t.Fatalf("%+v after %v", set, took)
+			}
+		}
+	})
+}
+
 // Liars answer first, last or never, and tell shards different things. Honest
 // reports come at any time up to the cutoff, each to any shards, of which two stall.
 func TestNoScheduleHidesAClearFault(t *testing.T) {

@@ -6,22 +6,29 @@
 // So a window ends as soon as every awaited report is merged. Failing that, it
 // ends after a grace, unless the reports still missing could make some line
 // outside the set a clear fault. A minority cannot keep that true by itself.
+//
+// The grace exists for weak faults, and is cut short once nearly all of the
+// collectors that are usually punctual have reported.
 package gather
 
 import (
 	"time"
 
+	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
-	// Grace is how long after the close stragglers are awaited in any case.
-	Grace = 500 * time.Millisecond
+	// Grace is how long after the close stragglers are awaited when no clear fault is in doubt.
+	Grace = shard.Grace
 	// Patience replaces Grace while fewer than Turnout of the awaited reports
 	// have come. The delay is then more than a lying minority's doing, and
 	// stopping would lose most weak faults.
 	Patience = 2 * time.Second
 	Turnout  = 0.8
+	// The grace is cut short when the punctual collectors that are missing are at
+	// most one in fewOverall of them all, and one in fewInCommittee of any committee.
+	fewOverall, fewInCommittee = 100, 10
 
 	// dwell lets every shard answer a leader that starts on a window late.
 	dwell = 150 * time.Millisecond

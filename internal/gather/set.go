@@ -15,7 +15,8 @@ type Set struct {
 	Blind    []uint32
 	Degraded int
 	// Reports is how many reports it rests on.
-	Reports int
+	Reports  int
+	Timeline Timeline
 }
 
 // Has reports whether a line is among the alerts.

@@ -26,8 +26,9 @@ type Tally struct {
 	untold map[uint64]bool
 	// lending has the shards whose loan is on its way.
 	lending map[uint64]bool
-	// ripe says that the grace is over.
-	ripe bool
+	// ripe says that the grace is over, and habitual that enough collectors are known to be punctual to go by them.
+	ripe, habitual bool
+	timeline       Timeline
 	// set ranks the current views. It is nil when they have changed.
 	set *Set
 }
@@ -36,6 +37,8 @@ type committee struct {
 	owners []uint64 // all shards, in order of preference
 	// counted are the seats that are not excluded, and awaited those of them that are not gone.
 	counted, awaited uint64
+	// punctual are the seats that some shard knows to report within the grace.
+	punctual uint64
 
 	view *shard.View
 	// current says that view holds all that one shard was known to have at some moment after the grace.
@@ -111,8 +114,7 @@ func (t *Tally) Lent(order Order) { delete(t.lending, order.Shard) }
 
 // Orders returns what to ask of the shards now.
 func (t *Tally) Orders(now time.Time) []Order {
-	t.ripe = t.ripe || !now.Before(t.limits.Cutoff) ||
-		!now.Before(t.limits.Grace) && (!now.Before(t.limits.Patience) || t.turnout() >= Turnout)
+	t.ripen(now)
 	merges, loans := map[uint64][]shard.Pick{}, map[uint64][]shard.Pick{}
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -192,7 +194,7 @@ func (t *Tally) worthMerging(i int, seats uint64, now time.Time) bool {
 	case t.suffice(i, seats):
 		return true
 	case !t.ripe:
-		return false
+		return t.habitual && c.view == nil && c.expected()&^seats == 0 && count(seats) >= t.term.Merger.Need()
 	case c.current && !t.doubtful(i):
 		return count(seats) >= count(c.merged())+3
 	}
@@ -306,17 +308,6 @@ func (t *Tally) stall(now time.Time) time.Duration {
 		return stall
 	}
 	return dwell
-}
-
-// turnout is the share of awaited reports that have reached some shard.
-func (t *Tally) turnout() float64 {
-	arrived, awaited := 0, 0
-	for i := range t.committees {
-		_, union := t.holdings(i)
-		arrived += count((union | t.committees[i].merged()) & t.committees[i].awaited)
-		awaited += count(t.committees[i].awaited)
-	}
-	return float64(arrived) / float64(max(1, awaited))
 }
 
 func (c *committee) merged() uint64 {

@@ -13,6 +13,9 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
+// slow is the latency over which a window's timeline is logged as information.
+const slow = time.Second
+
 // Publisher publishes for one term of leadership, on a cluster that has an epoch.
 type Publisher struct {
 	Gatherer *gather.Gatherer
@@ -67,12 +70,26 @@ func (p *Publisher) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		p.Published(label, g.set, g.took, p.now().Sub(head.Schedule.Close(g.window)))
+		p.report(ctx, g, label, head.Schedule.Close(g.window))
 		if head.Schedule.LastClosed(p.now())-g.window > 2*head.Schedule.Horizon() {
 			return nil
 		}
 	}
 	return ctx.Err()
+}
+
+// report tells of a window that has just become readable, and of what it waited for.
+func (p *Publisher) report(ctx context.Context, g *gathering, label wire.Label, closed time.Time) {
+	readable, level := p.now().Sub(closed), slog.LevelDebug
+	p.Published(label, g.set, g.took, readable)
+	if readable > slow {
+		level = slog.LevelInfo
+	}
+	after := func(moment time.Time) int64 { return max(0, moment.Sub(closed).Milliseconds()) }
+	line := g.set.Timeline
+	p.Logger.Log(ctx, level, "window readable", "window", g.window, "reports", g.set.Reports, "alerts", len(g.set.Alerts),
+		"half_in_ms", after(line.Half), "most_in_ms", after(line.Most), "grace_ms", after(line.Ripe),
+		"ranked_ms", g.took.Milliseconds(), "readable_ms", readable.Milliseconds())
 }
 
 // catchUp labels a set that an earlier leader left, and defers the windows whose reports are gone.

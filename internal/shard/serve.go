@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -44,6 +43,9 @@ type Census struct {
 	Version uint64
 	// Held are the seats whose reports are here, and Heard those of Shard.Heard.
 	Held, Heard []uint64
+	// Punctual are the seats that reported one of the last few windows within the grace.
+	// It never changes, so only the first census of a window has it.
+	Punctual []uint64
 }
 
 // Count implements CountCall.
@@ -70,30 +72,13 @@ func (s *Shard) Count(ctx context.Context, count Count) (Census, error) {
 		s.mu.Lock()
 	}
 	census := Census{Version: w.version + 1, Held: make([]uint64, len(w.slots)), Heard: s.heard(term)}
+	if count.Version == 0 {
+		census.Punctual = s.punctual(term, count.Window)
+	}
 	for c, slot := range w.slots {
 		census.Held[c] = slot.seats
 	}
 	return census, nil
-}
-
-// Heard returns, for each committee, the seats that have shown life in the last window or so.
-func (s *Shard) Heard(term *state.Term) []uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.heard(term)
-}
-
-func (s *Shard) heard(term *state.Term) []uint64 {
-	lately := s.now().Add(-s.head().Schedule.Window - wire.LinkTimeout).UnixMilli()
-	seats := make([]uint64, len(term.Committees))
-	for c, committee := range term.Committees {
-		for seat, collector := range committee.Members {
-			if s.account(collector).heardMS >= lately {
-				seats[c] |= 1 << seat
-			}
-		}
-	}
-	return seats
 }
 
 // Selection picks some seats of some committees in one window.

@@ -48,6 +48,8 @@ type account struct {
 	heardMS int64 // when it last reported, however late, or connected
 	held    int   // bytes of its undecided reports
 	taken   uint64
+	// punctual has the last two windows that it reported within the grace, decided or not, newest first.
+	punctual [2]int64
 }
 
 type window struct {
@@ -77,7 +79,7 @@ func New(head func() *state.Head, now func() time.Time) *Shard {
 // Admit returns the epoch and committee in which a collector may report on a window.
 func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, seat int, refusal *wire.Refusal) {
 	head, now := s.head(), s.now()
-	s.Hear(collector)
+	s.attend(collector, key.Window, head.Schedule, now)
 	refuse := func(code int, format string, args ...any) (*state.Term, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
@@ -139,14 +141,6 @@ func (s *Shard) Taken(collector uint32) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.account(collector).taken
-}
-
-// Hear notes that a collector is alive.
-func (s *Shard) Hear(collector uint32) {
-	now := s.now().UnixMilli()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.account(collector).heardMS = now
 }
 
 // Sweep frees the allowance of decided windows, forgets what is no longer

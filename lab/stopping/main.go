@@ -27,7 +27,7 @@ type options struct {
 	PerLine    int       `default:"21" help:"Collectors that test each line."`
 	Windows    int       `default:"200" help:"Windows in each cell."`
 	Seed       uint64    `default:"1" help:"Seed of everything."`
-	Stragglers []float64 `default:"0.01,0.05,0.1" help:"Shares of honest reports that are over 0.8 s late."`
+	Stragglers []float64 `default:"0.001,0.01,0.05,0.1" help:"Shares of honest reports that are over 0.8 s late."`
 }
 
 func main() {

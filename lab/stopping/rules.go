@@ -17,6 +17,7 @@ type rule struct {
 
 var rules = []rule{
 	{"content", byContent},
+	{"content, whole grace", func(s *scene) (time.Duration, []uint32) { return s.tally(nil) }},
 	{"wait the grace", fixedWait(gather.Grace)},
 	{"wait 3 s", fixedWait(3 * time.Second)},
 	{"count 80%", byCount(0.8)},
@@ -38,13 +39,16 @@ func byCount(share float64) func(*scene) (time.Duration, []uint32) {
 	}
 }
 
-// byContent drives the leader's own Tally, with one shard that holds every
-// report. Silent liars keep their connections alive, so they are always awaited.
-func byContent(s *scene) (time.Duration, []uint32) {
+func byContent(s *scene) (time.Duration, []uint32) { return s.tally(s.punctual) }
+
+// tally drives the leader's own Tally, with one shard that holds every report.
+// Silent liars keep their connections alive, so they are always awaited.
+func (s *scene) tally(punctual []uint64) (time.Duration, []uint32) {
 	const self, tick = 1, 20 * time.Millisecond
 	closed := time.Unix(1e9, 0)
 	head := &state.Head{Setup: state.Setup{Aggregators: []state.Aggregator{{ID: self}}}}
 	tally := gather.NewTally(head, s.term, self, gather.LimitsFor(closed, closed.Add(-time.Hour), closed.Add(-time.Hour), closed))
+	tally.Expect(punctual)
 	for wait := time.Duration(0); ; wait += tick {
 		now, held := closed.Add(wait), s.held(wait)
 		tally.Counted(self, held, now)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -75,6 +76,8 @@ type scene struct {
 	reports [][]*evidence.Report
 	// arrivals are in order of time.
 	arrivals []arrival
+	// punctual has each committee's seats that came within the grace in the window before.
+	punctual []uint64
 }
 
 // play returns one window's result for each cell and rule.
@@ -84,6 +87,7 @@ func (l *lab) play(number int64) (results []result) {
 		reports := l.reports(window, timing.attack)
 		for _, w := range l.worlds {
 			s := &scene{term: l.term, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay)}
+			s.punctual = (&scene{reports: reports, arrivals: l.arrivals(w, number-1, reports, timing.delay)}).held(gather.Grace)
 			patient := s.alerts(wire.Cutoff)
 			found := l.haul(window, patient)
 			for _, rule := range rules {
