@@ -13,9 +13,6 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// clockCheck bounds a wait for a window's close, since the cluster's time may be corrected meanwhile.
-const clockCheck = 2 * time.Second
-
 // Config describes a collector.
 type Config struct {
 	// Uplink says how to reach the cluster. The collector logs to its Logger,
@@ -26,9 +23,9 @@ type Config struct {
 	Test   detect.Config
 	// Data is the folder for what should survive a restart. If empty, nothing does.
 	Data string
-	// Poll, if set, is a feed within the process. It is called just before each
-	// window is tested, and may use the detector until it returns. lines are the
-	// detector's lines.
+	// Poll, if set, is a feed within the process. It is called once for each
+	// window, at some time before the close, and may use the detector until it
+	// returns. lines are the detector's lines.
 	Poll func(window int64, lines []string, d *detect.Detector)
 	// OnReport, if set, sees each report just before it is sent.
 	OnReport func(wire.Report)
@@ -104,31 +101,6 @@ func (c *Collector) Run(ctx context.Context) error {
 		background.Go(func() { c.saveRegularly(ctx) })
 	}
 	return c.reportWindows(ctx)
-}
-
-// reportWindows starts with the first window still open. An earlier one may
-// have been reported by this collector's last run, and has no samples in this one.
-func (c *Collector) reportWindows(ctx context.Context) error {
-	next := c.schedule().LastClosed(c.uplink.Now()) + 1
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-c.assigned:
-			if err := c.adopt(c.uplink.Assignment()); err != nil {
-				return err
-			}
-		case <-timer.C:
-		}
-		schedule := c.schedule()
-		closed := schedule.LastClosed(c.uplink.Now())
-		for next = max(next, closed-schedule.Horizon()+1); next <= closed && ctx.Err() == nil; next++ {
-			c.report(next)
-		}
-		timer.Reset(min(schedule.Close(next).Sub(c.uplink.Now()), clockCheck))
-	}
 }
 
 func (c *Collector) schedule() wire.Schedule { return c.currentRoster().assignment.Schedule() }

@@ -26,10 +26,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
-	if c.config.Poll != nil {
-		c.config.Poll(window, c.roster.lines, c.detector)
-	}
-	values := c.detector.Close(window)
+	values := c.detector.Seal(window)
 	c.rehearse(window, values)
 	c.keep(window, values)
 	duty := c.roster.assignment.For(window)
@@ -54,10 +51,12 @@ func (r roster) findings(duty *wire.Duty, values []float64) (found evidence.Repo
 		} else if line, tested := r.index[name]; tested {
 			value = values[line]
 		}
-		switch p, err := evidence.ParseP(value); {
-		case err != nil: // NaN stands for no verdict.
+		if value > duty.Cut {
+			continue
+		}
+		if p, err := evidence.ParseP(value); err != nil { // NaN stands for no verdict.
 			found.NoData = append(found.NoData, uint32(position))
-		case value <= duty.Cut:
+		} else {
 			found.Lines, found.P = append(found.Lines, uint32(position)), append(found.P, p)
 		}
 	}

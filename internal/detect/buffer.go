@@ -152,10 +152,27 @@ func (b *buffer) close(window int64) []*batch {
 	return due
 }
 
+// oldest returns a window's batch if it is open and no earlier one is, and otherwise nil.
+func (b *buffer) oldest(window int64) *batch {
+	for number := range b.open {
+		if number < window {
+			return nil
+		}
+	}
+	return b.open[window]
+}
+
+// recycle keeps a batch's memory. If the next window has begun to fill, it takes
+// over the larger arrays, so that only one batch ever grows to a window's size.
 func (b *buffer) recycle(done *batch) {
+	next := b.open[done.window+1]
 	for metric, samples := range done.samples {
 		b.waiting -= len(samples)
-		done.samples[metric] = samples[:0]
+		samples = samples[:0]
+		if next != nil && metric < len(next.samples) && cap(next.samples[metric]) < cap(samples) {
+			samples, next.samples[metric] = next.samples[metric][:0], append(samples, next.samples[metric]...)
+		}
+		done.samples[metric] = samples
 	}
 	b.spare = done
 }
@@ -188,22 +205,27 @@ type scratch struct {
 func (s *scratch) byLine(samples []sample, lines int) iter.Seq2[int, []sample] {
 	return func(yield func(int, []sample) bool) {
 		if !inLineOrder(samples) {
-			samples = s.group(samples, lines)
+			samples = s.group(samples, lines, nil)
 		}
 		for len(samples) > 0 {
-			n, ordered := 1, true
-			for ; n < len(samples) && samples[n].line == samples[0].line; n++ {
-				ordered = ordered && samples[n].offset > samples[n-1].offset
-			}
-			group := samples[:n]
-			if samples = samples[n:]; !ordered {
-				group = inTimeOrder(group)
-			}
-			if !yield(int(group[0].line), group) {
+			var group []sample
+			if group, samples = firstLine(samples); !yield(int(group[0].line), group) {
 				return
 			}
 		}
 	}
+}
+
+// firstLine splits off the first line's samples, and puts them in time order.
+func firstLine(samples []sample) (group, rest []sample) {
+	n, ordered := 1, true
+	for ; n < len(samples) && samples[n].line == samples[0].line; n++ {
+		ordered = ordered && samples[n].offset > samples[n-1].offset
+	}
+	if !ordered {
+		return inTimeOrder(samples[:n]), samples[n:]
+	}
+	return samples[:n], samples[n:]
 }
 
 func inLineOrder(samples []sample) bool {
@@ -215,19 +237,23 @@ func inLineOrder(samples []sample) bool {
 	return true
 }
 
-// group is a stable counting sort by line.
-func (s *scratch) group(samples []sample, lines int) []sample {
+// group is a stable counting sort by line. It keeps only the wanted lines, or all if that is nil.
+func (s *scratch) group(samples []sample, lines int, wanted []bool) []sample {
 	s.ends = append(s.ends[:0], make([]uint32, lines+1)...)
-	s.grouped = slices.Grow(s.grouped[:0], len(samples))[:len(samples)]
 	for _, one := range samples {
-		s.ends[one.line+1]++
+		if wanted == nil || wanted[one.line] {
+			s.ends[one.line+1]++
+		}
 	}
 	for line := range lines {
 		s.ends[line+1] += s.ends[line]
 	}
+	s.grouped = slices.Grow(s.grouped[:0], int(s.ends[lines]))[:s.ends[lines]]
 	for _, one := range samples {
-		s.grouped[s.ends[one.line]] = one
-		s.ends[one.line]++
+		if wanted == nil || wanted[one.line] {
+			s.grouped[s.ends[one.line]] = one
+			s.ends[one.line]++
+		}
 	}
 	return s.grouped
 }

@@ -7,6 +7,7 @@ import (
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
 func (d *Detector) Clone() *Detector {
+	d.Settle()
 	clone := New(d.config, time.Duration(d.buffer.length))
 	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
 	for id, m := range d.metrics {

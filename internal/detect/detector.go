@@ -9,6 +9,8 @@
 //     own baseline.
 //   - pool.go and tail.go turn the score into a p-value, by how often the
 //     collector's other lines have reached it.
+//
+// forecast.go takes most of that work away from the moment of a close.
 package detect
 
 import (
@@ -39,8 +41,10 @@ type Detector struct {
 	unnamed int // metrics that the config does not name exactly
 	buffer  buffer
 	scratch scratch
-	p       []float64
-	tests   []int32
+
+	verdicts verdicts
+	forecast forecast
+	sealed   *batch // whose window is closed, and not yet learnt from
 }
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
@@ -53,6 +57,7 @@ func (d *Detector) Lines() []string { return d.lines }
 
 // SetLines replaces the lines. Those that stay keep their baselines and waiting samples.
 func (d *Detector) SetLines(names []string) {
+	d.beforeChange()
 	position := make(map[string]int, len(names))
 	for i, name := range names {
 		position[name] = i
@@ -116,30 +121,35 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 // window's p-value for each line, NaN where there is no verdict. The slice is
 // valid until the next Close. A window that is already closed has no verdicts.
 func (d *Detector) Close(window int64) []float64 {
-	d.p = slices.Grow(d.p[:0], len(d.lines))[:len(d.lines)]
-	d.tests = slices.Grow(d.tests[:0], len(d.lines))[:len(d.lines)]
-	for i := range d.p {
-		d.p[i], d.tests[i] = 1, 0
-	}
-	due := d.buffer.close(window)
+	d.Settle()
+	d.conclude(window, d.buffer.close(window)...)
+	return d.verdicts.p
+}
+
+// conclude tests the batches that a window's close made due, and learns from them.
+func (d *Detector) conclude(window int64, due ...*batch) {
+	d.forecast.batch = nil
 	for _, b := range due {
 		for id, samples := range b.samples {
 			d.test(d.metrics[id], b, samples)
 		}
 		d.buffer.recycle(b)
 	}
+	v := &d.verdicts
+	v.resize(len(d.lines))
+	for line := range d.lines {
+		v.reset(line)
+	}
 	if window == d.buffer.closed {
-		d.gather((window + 1) * d.buffer.length)
-	}
-	// Bonferroni's bound holds however a line's metrics depend on each other.
-	for i, tests := range d.tests {
-		if tests == 0 {
-			d.p[i] = math.NaN()
-			continue
+		for _, m := range d.metrics {
+			for line := range m.Series {
+				v.add(line, &m.Series[line], (window+1)*d.buffer.length)
+			}
 		}
-		d.p[i] = min(1, d.p[i]*float64(tests)*margin)
 	}
-	return d.p
+	for line := range d.lines {
+		v.finish(line)
+	}
 }
 
 // test gives each line's samples of one metric, in one window, to its series.
@@ -147,28 +157,30 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 	if len(samples) == 0 {
 		return
 	}
-	m.begin(len(d.lines))
-	at := moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+	m.grow(len(d.lines))
+	at := d.moment(b)
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
 		m.Series[line].step(m, group, at, &d.scratch)
 	}
+	for _, p := range m.Pools {
+		p.advance()
+	}
 }
 
-// gather collects, for each line, the verdicts that stand at the end of a window.
-func (d *Detector) gather(end int64) {
-	for _, m := range d.metrics {
-		for line := range m.Series {
-			if s := &m.Series[line]; s.P > 0 && end <= s.Until && end > s.LastTime {
-				d.p[line] = min(d.p[line], s.tell())
-				d.tests[line]++
-			}
-		}
-	}
+func (d *Detector) moment(b *batch) moment {
+	return moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+}
+
+// beforeChange finishes what depends on the lines and baselines as they are.
+func (d *Detector) beforeChange() {
+	d.Settle()
+	d.forecast.batch = nil
 }
 
 // Accept makes a line's present state its baseline, after a harmless change.
 // Each of its metrics that is alerting warms up again.
 func (d *Detector) Accept(line int) {
+	d.beforeChange()
 	for _, m := range d.metrics {
 		if line < len(m.Series) && m.Series[line].Held {
 			m.Series[line].forget()

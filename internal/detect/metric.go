@@ -18,13 +18,10 @@ func newMetric(name string, config MetricConfig) *metric {
 	return &metric{Name: name, Config: config, CounterName: counterName.MatchString(name) && !gaugeName.MatchString(name)}
 }
 
-// begin readies the metric for a window that has samples of it.
-func (m *metric) begin(lines int) {
+// grow gives every line a series.
+func (m *metric) grow(lines int) {
 	if missing := lines - len(m.Series); missing > 0 {
 		m.Series = append(m.Series, make([]series, missing)...)
-	}
-	for _, p := range m.Pools {
-		p.advance()
 	}
 }
 

@@ -52,7 +52,7 @@ type pool struct {
 	ended          int // episodes admitted in this window
 }
 
-// advance starts a window. The tails change only here, so the order in which
+// advance ends a window. The tails change only here, so the order in which
 // lines are tested does not matter to them.
 func (p *pool) advance() {
 	p.ended = 0

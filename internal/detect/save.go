@@ -30,6 +30,7 @@ type heading struct {
 
 // Save writes the lines, their baselines and the pools, but no waiting samples.
 func (d *Detector) Save(w io.Writer) error {
+	d.Settle()
 	sum := crc32.NewIEEE()
 	summed := io.MultiWriter(w, sum)
 	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
@@ -76,6 +77,7 @@ func (d *Detector) Load(data []byte) error {
 	if window := time.Duration(d.buffer.length); s.Window != window {
 		return fmt.Errorf("load baselines: they are for windows of %v, not %v", s.Window, window)
 	}
+	d.beforeChange()
 	d.lines, d.buffer = s.Lines, newBuffer(s.Window)
 	for id, m := range d.metrics {
 		d.metrics[id] = newMetric(m.Name, m.Config)

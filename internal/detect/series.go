@@ -48,8 +48,33 @@ type reading struct {
 	step           float64 // smallest nonzero difference between values; +Inf if there is none
 }
 
+// A judgement is what a series made of one window.
+type judgement struct {
+	reading
+	findings [2]finding // by side
+}
+
 // step tests one window's samples, which are in time order, and then learns from them.
 func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
+	var j judgement
+	if s.judge(&j, m, samples, at, buffers); len(j.values) == 0 {
+		return
+	}
+	wasCalm := s.calm()
+	first, last := sidesOf(m.Config.Bad)
+	for side := first; side <= last; side++ {
+		s.Tracks[side].learn(&j.findings[side], s)
+	}
+	if !s.Held {
+		s.learn(&j.reading, wasCalm && s.calm())
+	} else {
+		s.Events.learn(&j.reading, false)
+	}
+}
+
+// judge gives the series its verdict. Forecasts run it on a copy, so outside s
+// it must change nothing but the vote on the metric's kind.
+func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buffers *scratch) {
 	if s.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		s.LastTime = 0
 	}
@@ -60,21 +85,20 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		return
 	}
 	s.classify(m, samples)
-	r := s.read(samples, at, buffers)
+	j.reading = s.read(samples, at, buffers)
 	s.noteTiming(samples, at)
 	s.Before, s.P, s.Told = s.P, 0, false
-	if len(r.values) == 0 {
+	if len(j.values) == 0 {
 		return
 	}
 	if s.Held && at.acceptAfter > 0 && at.start-s.HeldSince >= int64(at.acceptAfter) {
 		s.forget()
 	}
 	first, last := sidesOf(m.Config.Bad)
-	var findings [2]finding
 	p := 1.0
 	for side := first; side <= last; side++ {
-		f := &findings[side]
-		s.Tracks[side].judge(f, s, m, side, &r)
+		f := &j.findings[side]
+		s.Tracks[side].judge(f, s, m, side, &j.reading)
 		p = min(p, f.p)
 	}
 	if s.Age >= WarmUp {
@@ -83,15 +107,6 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.HeldSince = at.start
 		}
 		s.Held = p <= holdAt || s.Held && p <= releaseAbove
-	}
-	wasCalm := s.calm()
-	for side := first; side <= last; side++ {
-		s.Tracks[side].learn(&findings[side], s)
-	}
-	if !s.Held {
-		s.learn(&r, wasCalm && s.calm())
-	} else {
-		s.Events.learn(&r, false)
 	}
 }
 

@@ -1,0 +1,88 @@
+package collector
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile.
+const clockCheck = 2 * time.Second
+
+// A chore is work that each window needs, in the time from earliest to latest
+// before its close, as shares of a window. The moment is drawn at random, so
+// that collectors on one machine take turns.
+type chore struct {
+	earliest, latest float64
+	do               func(c *Collector, window int64)
+}
+
+// chores leave as little as possible to the close, and keep clear of the second
+// after it, in which the cluster decides.
+var chores = []chore{
+	{0.9, 0.7, (*Collector).settle},
+	{0.7, 0.15, (*Collector).poll},
+	{0.05, 0.02, (*Collector).foresee},
+	{0, 0, (*Collector).report},
+}
+
+// reportWindows starts with the first window still open. An earlier one may
+// have been reported by this collector's last run, and has no samples in this one.
+func (c *Collector) reportWindows(ctx context.Context) error {
+	for window := c.schedule().LastClosed(c.uplink.Now()) + 1; ; window++ {
+		schedule := c.schedule()
+		window = max(window, schedule.LastClosed(c.uplink.Now())-schedule.Horizon()+1)
+		for _, next := range chores {
+			share := next.latest + rand.Float64()*(next.earliest-next.latest)
+			due := schedule.Close(window).Add(-time.Duration(share * float64(schedule.Window)))
+			if err := c.await(ctx, due); err != nil || ctx.Err() != nil {
+				return err
+			}
+			next.do(c, window)
+		}
+	}
+}
+
+// await adopts new assignments until a moment of the cluster's time, or the end of ctx.
+func (c *Collector) await(ctx context.Context, due time.Time) error {
+	for {
+		var elapsed <-chan time.Time
+		wait := due.Sub(c.uplink.Now())
+		if wait > 0 {
+			elapsed = time.After(min(wait, clockCheck))
+		} else if len(c.assigned) == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.assigned:
+			if err := c.adopt(c.uplink.Assignment()); err != nil {
+				return err
+			}
+		case <-elapsed:
+		}
+	}
+}
+
+// settle learns from the window before.
+func (c *Collector) settle(int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.detector.Settle()
+}
+
+func (c *Collector) poll(window int64) {
+	if c.config.Poll == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config.Poll(window, c.roster.lines, c.detector)
+}
+
+func (c *Collector) foresee(window int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.detector.Foresee(window)
+}
