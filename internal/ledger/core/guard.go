@@ -23,8 +23,8 @@ import (
 // can commit anything more, and all that such leaders did commit is in the most
 // up-to-date log reported, the floor.
 //
-// The node then follows Raft as usual, but until its own log reaches the floor
-// it does not stand, stays suspect, and votes as if the floor were its log.
+// The node then copies that log. Until its own disk reaches the floor it stays
+// suspect and takes no part in Raft: it neither votes, stands nor acknowledges.
 type guard struct {
 	n *Node
 
@@ -46,7 +46,10 @@ type guard struct {
 	supersededAt *int
 
 	// floor is nil until the fence has been answered.
-	floor *Point
+	floor  *Point
+	copier copier
+	// held is the latest message from a leader, which is answered once the guard lifts.
+	held *pb.Message
 }
 
 type stage int
@@ -72,22 +75,16 @@ const (
 
 func newGuard(n *Node) *guard {
 	g := &guard{n: n, roster: n.log.committedRoster(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
+	g.copier = copier{n: n, nonce: n.nonce()}
 	g.begin(listen, 0)
 	return g
 }
 
-// admits says whether a message may reach Raft. A nil guard admits all.
-func (g *guard) admits(m *pb.Message) bool {
-	if g == nil {
-		return true
+// hold keeps a message from Raft.
+func (g *guard) hold(m *pb.Message) {
+	if kind := m.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= g.held.GetTerm() {
+		g.held = m
 	}
-	if g.floor == nil || m.GetType() == pb.MsgTimeoutNow {
-		return false
-	}
-	if m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote {
-		return !Point{Term: m.GetLogTerm(), Index: m.GetIndex()}.Before(*g.floor)
-	}
-	return true
 }
 
 func (g *guard) begin(s stage, raise uint64) {
@@ -106,9 +103,6 @@ func (g *guard) poll() {
 		targets = append(append(targets, g.roster.ids(false)...), g.n.cfg.Seeds...)
 	}
 	poll := &Poll{Nonce: g.nonce, Raise: g.raise}
-	if g.floor != nil {
-		poll.Roster = new(g.roster)
-	}
 	if len(g.vouchers) > 0 {
 		poll.Voucher = g.vouchers[len(g.vouchers)-1]
 	}
@@ -125,10 +119,15 @@ func (g *guard) tick() {
 	case g.stage != rest && age%pollTicks == 0:
 		g.poll()
 	}
+	g.catchUp()
 }
 
 func (g *guard) receive(m Message) {
 	a := *m.Answer
+	if a.Nonce == g.copier.nonce && m.Lineage == g.n.log.head.Lineage {
+		g.copier.receive(m.From, a, *g.floor)
+		return
+	}
 	if a.Nonce != g.nonce || !g.sameLineage(m) {
 		return
 	}
@@ -199,17 +198,27 @@ func (g *guard) advance() {
 		if floor := g.tally().last; g.floor == nil || floor.Before(*g.floor) {
 			g.floor = &floor
 		}
+		g.copier.choose(g.answers, *g.floor)
 		g.begin(rest, g.raise)
-		g.checkCaughtUp()
+		g.catchUp()
 	}
 }
 
-// checkCaughtUp lifts the guard once the durable log has reached the floor.
-func (g *guard) checkCaughtUp() {
-	if n := g.n; g.floor != nil && !n.log.last().Before(*g.floor) {
-		n.guard = nil
-		if n.election.campaignAt < n.now+retryTicks {
-			n.campaignIn(retryTicks)
-		}
+// catchUp copies more of the log, or lifts the guard if the durable log has reached the floor.
+func (g *guard) catchUp() {
+	n := g.n
+	if g.floor == nil {
+		return
+	}
+	if n.log.last().Before(*g.floor) {
+		g.copier.ask()
+		return
+	}
+	n.guard = nil
+	if n.election.campaignAt < n.now+retryTicks {
+		n.campaignIn(retryTicks)
+	}
+	if g.held != nil {
+		n.receiveRaft(g.held)
 	}
 }

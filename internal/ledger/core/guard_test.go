@@ -3,9 +3,11 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // scripted is voter 1 of five, on a disk that stores at once. The test plays its peers.
@@ -17,12 +19,10 @@ type scripted struct {
 	poll Poll
 }
 
-func newScripted(t *testing.T) *scripted { return newScriptedAs(t, true) }
-
-func newScriptedAs(t *testing.T, voter bool) *scripted {
+func newScripted(t *testing.T) *scripted {
 	var members []Member
 	for id := range uint64(5) {
-		members = append(members, Member{ID: id + 1, Voter: voter || id > 0})
+		members = append(members, Member{ID: id + 1, Voter: true})
 	}
 	cfg := Config{ID: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
 	node, err := New(cfg, foundingImage(members).Stored)
@@ -38,7 +38,7 @@ func (s *scripted) settle() {
 	for more := true; more; {
 		out := s.Drain()
 		for _, m := range out.Messages {
-			if s.sent = append(s.sent, m); m.Poll != nil {
+			if s.sent = append(s.sent, m); m.Poll != nil && m.Poll.After == 0 {
 				s.poll = *m.Poll
 			}
 		}
@@ -77,10 +77,31 @@ func (s *scripted) grants(kind pb.MessageType, term uint64, last Point) bool {
 
 var peerLog = Point{Term: 7, Index: 40}
 
-func (s *scripted) recover() {
+// pass answers all three rounds, from peers whose logs end at last.
+func (s *scripted) pass(last Point) {
 	for range 3 {
-		s.answer(Answer{Start: 1, Term: 7, Last: peerLog}, 2, 3, 4)
+		s.answer(Answer{Start: 1, Term: 7, Last: last}, 2, 3, 4)
 	}
+}
+
+func (s *scripted) recover() { s.pass(s.log.last()) }
+
+// give answers the last request for entries with those of peerLog up to an index.
+func (s *scripted) give(sourceLast Point, through uint64) {
+	var request Message
+	for _, m := range s.sent {
+		if m.Poll != nil && m.Poll.After > 0 {
+			request = m
+		}
+	}
+	term, _ := s.log.Term(request.Poll.After)
+	stretch := &pb.Message{Index: new(request.Poll.After), LogTerm: new(term)}
+	for index := request.Poll.After + 1; index <= through; index++ {
+		stretch.Entries = append(stretch.Entries, &pb.Entry{Term: new(peerLog.Term), Index: new(index)})
+	}
+	data, _ := proto.Marshal(stretch)
+	s.Receive(Message{From: request.To, Answer: &Answer{Nonce: request.Poll.Nonce, Term: 9, Last: sourceLast, Stretch: data}})
+	s.settle()
 }
 
 func TestGuardLevelsBeforeItFences(t *testing.T) {
@@ -120,11 +141,36 @@ func TestGuardCountsOnlySuspectsThatRanBeforeTheRound(t *testing.T) {
 	s.expectRaise(9)
 }
 
-func TestNodeBehindTheFloorVotesAsIfItHeldIt(t *testing.T) {
+func TestNodeIsSilentUntilItHoldsTheFloor(t *testing.T) {
 	s := newScripted(t)
-	s.recover()
+	s.pass(peerLog)
+	s.give(peerLog, 39)
+	for _, kind := range []pb.MessageType{pb.MsgPreVote, pb.MsgVote, pb.MsgHeartbeat, pb.MsgApp} {
+		s.Receive(Message{From: 2, Raft: &pb.Message{Type: kind.Enum(), From: new(uint64(2)), Term: new(uint64(8))}})
+	}
+	s.settle()
+	if i := slices.IndexFunc(s.sent, func(m Message) bool { return m.Raft != nil }); i >= 0 || s.log.last().Index != 39 {
+		t.Fatalf("at %+v it has sent %+v", s.log.last(), s.sent)
+	}
+	s.give(peerLog, 40)
 	if s.grants(pb.MsgVote, 10, Point{Term: 7, Index: 39}) || !s.grants(pb.MsgVote, 10, peerLog) {
-		t.Fatal("its vote did not follow the floor")
+		t.Fatal("its vote did not follow the log that it copied")
+	}
+}
+
+func TestNodeBehindTheFloorRefusesEvenACandidateThatHoldsIt(t *testing.T) {
+	s := newScripted(t)
+	s.pass(peerLog)
+	if s.grants(pb.MsgPreVote, 10, peerLog) || s.grants(pb.MsgVote, 10, peerLog) {
+		t.Fatal("it voted")
+	}
+}
+
+func TestNothingIsCopiedFromALogBelowTheFloor(t *testing.T) {
+	s := newScripted(t)
+	s.pass(peerLog)
+	if s.give(Point{Term: 7, Index: 39}, 39); s.log.last().Index != 1 {
+		t.Fatalf("the log ends at %+v", s.log.last())
 	}
 }
 
@@ -154,22 +200,5 @@ func TestAnswerNamesARosterThatIsCommittedButNotApplied(t *testing.T) {
 	s.settle()
 	if roster := s.sent[len(s.sent)-1].Answer.Roster; len(roster.Members) != 4 {
 		t.Fatalf("it answered with %+v", roster)
-	}
-}
-
-func TestLearnerStandsOnceItHearsThatItsPromotionIsCommitted(t *testing.T) {
-	s, promoted := newScriptedAs(t, false), newScripted(t).log.head.Roster.Members
-	s.recover()
-	s.receiveChange(pb.ConfChangeAddNode, 1, promoted, 1)
-	stands := func(heard Roster) bool {
-		s.Receive(Message{From: 3, Poll: &Poll{Nonce: 1, Roster: &heard}})
-		s.settle()
-		s.sent = nil
-		s.campaign()
-		s.settle()
-		return len(s.sent) > 0
-	}
-	if stands(s.log.head.Roster) || stands(Roster{Index: 2, Members: promoted[1:]}) || !stands(Roster{Index: 2, Members: promoted}) {
-		t.Fatal("it must stand after the last poll, and only then")
 	}
 }

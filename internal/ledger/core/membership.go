@@ -103,23 +103,6 @@ func (n *Node) change(proposal, id uint64, decide edit) error {
 	return nil
 }
 
-// anticipatePromotion lets a learner stand as soon as it hears that its promotion,
-// the next change in its log, is committed. Its log may be the only one that
-// reaches the others' floor, and then no leader can come to tell it.
-func (n *Node) anticipatePromotion(committed Roster) {
-	if n.fetching {
-		return
-	}
-	changes := n.log.changes(min(committed.Index, n.log.last().Index))
-	if len(changes) != 1 || changes[0].GetIndex() != committed.Index {
-		return
-	}
-	change, roster := decodeChange(changes[0])
-	if change.GetType() == pb.ConfChangeAddNode && change.GetNodeId() == n.cfg.ID && slices.Equal(roster.Members, committed.Members) {
-		n.raft.ApplyConfChange(change) // Applying it again, in its turn, changes nothing.
-	}
-}
-
 func decodeChange(e *pb.Entry) (*pb.ConfChange, Roster) {
 	change, roster := new(pb.ConfChange), Roster{Index: e.GetIndex()}
 	must(proto.Unmarshal(e.GetData(), change))

@@ -156,7 +156,10 @@ func (n *Node) Receive(m Message) {
 		if n.survey != nil {
 			n.receiveSurvey(m)
 		}
-	case m.Raft != nil && m.Lineage == n.log.head.Lineage && n.guard.admits(m.Raft):
+	case m.Raft == nil || m.Lineage != n.log.head.Lineage:
+	case n.guard != nil:
+		n.guard.hold(m.Raft)
+	default:
 		n.receiveRaft(m.Raft)
 	}
 }

@@ -6,9 +6,8 @@ type Poll struct {
 	Nonce uint64 `json:"nonce"`
 	// Raise is a term that the replica must durably reach before it answers.
 	Raise uint64 `json:"raise,omitempty"`
-	// Roster is the latest known to be committed. Only a replica that waits for
-	// a leader to bring it up to its floor sends it.
-	Roster *Roster `json:"roster,omitempty"`
+	// After, if not 0, asks for the entries that follow that index.
+	After uint64 `json:"after,omitempty"`
 	// Voucher passes on an operator's word.
 	Voucher Voucher `json:"voucher,omitempty"`
 }
@@ -30,6 +29,8 @@ type Answer struct {
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
 	Damaged bool `json:"damaged,omitempty"`
+	// Stretch holds the first of the entries that the poll asked for.
+	Stretch []byte `json:"stretch,omitempty"`
 }
 
 func (a Answer) empty() bool { return a.Last.Index == 0 }
@@ -39,9 +40,6 @@ func (a Answer) empty() bool { return a.Last.Index == 0 }
 func (n *Node) receivePoll(m Message) {
 	if m.Lineage == n.log.head.Lineage || n.log.empty() {
 		n.fence(m.Poll.Raise)
-		if m.Poll.Roster != nil {
-			n.anticipatePromotion(*m.Poll.Roster)
-		}
 		if n.guard != nil && m.Poll.Voucher != nil {
 			n.guard.accept(m.Poll.Voucher)
 		}
@@ -54,7 +52,7 @@ func (n *Node) receivePoll(m Message) {
 }
 
 func (n *Node) answer(poll Message) {
-	n.send(Message{To: poll.From, Answer: &Answer{
+	a := &Answer{
 		Nonce:   poll.Poll.Nonce,
 		Start:   n.start,
 		Term:    n.log.hard.GetTerm(),
@@ -62,5 +60,9 @@ func (n *Node) answer(poll Message) {
 		Roster:  n.log.committedRoster(),
 		Suspect: n.guard != nil,
 		Damaged: n.survey != nil,
-	}})
+	}
+	if poll.Poll.After > 0 && poll.Lineage == n.log.head.Lineage {
+		a.Stretch = n.stretchAfter(poll.Poll.After)
+	}
+	n.send(Message{To: poll.From, Answer: a})
 }

@@ -49,6 +49,14 @@ func (d *disk) cutPower(r *rand.Rand) {
 	d.put(d.sinceSync[r.IntN(len(d.sinceSync))*r.IntN(2)], true)
 }
 
+func (i image) holds(p Point) bool {
+	if p.Index <= i.Compacted.Index {
+		return true
+	}
+	at := p.Index - i.Compacted.Index - 1
+	return at < uint64(len(i.Entries)) && i.Entries[at].GetTerm() == p.Term
+}
+
 func (i image) write(w Write, staged image) image {
 	if w.Install != nil {
 		i.Head, i.state, i.Compacted, i.Entries = *w.Install, staged.state, w.Install.Applied, nil

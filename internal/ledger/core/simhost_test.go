@@ -31,6 +31,10 @@ type host struct {
 	owed map[uint64]uint64
 	// fenceOwed is the world's, as of this start.
 	fenceOwed uint64
+	// mustHold is the last entry that the disk may have lost: it was committed
+	// before this start, or by a leader of termBefore, the highest term stored until then.
+	mustHold   Point
+	termBefore uint64
 	// highestTerm and votes outlive the disk.
 	highestTerm uint64
 	votes       map[uint64]uint64
@@ -51,7 +55,7 @@ func (h *host) start() {
 	if h.w.flaw == noGuard {
 		node.guard = nil
 	}
-	h.fenceOwed = h.w.fenceOwed
+	h.fenceOwed, h.mustHold, h.termBefore = h.w.fenceOwed, h.w.committed, h.highestTerm
 	h.node, h.owed = node, map[uint64]uint64{1: h.w.lastApplied}
 }
 
@@ -157,11 +161,13 @@ func (h *host) drain() {
 	if h.node.guard == nil && h.w.flaw != noGuard {
 		h.forgetful = false
 	}
+	h.w.noteCommit(h)
 	h.w.checkFence(h)
 	h.w.checkStatus(h)
 	promised := false
 	for _, m := range out.Messages {
 		h.w.checkMessage(h, m)
+		h.w.checkCaughtUp(h, m)
 		h.w.send(m)
 		promised = promised || m.Answer != nil || m.Raft.GetType() == pb.MsgVoteResp || m.Raft.GetType() == pb.MsgAppResp
 	}

@@ -47,6 +47,7 @@ type record struct {
 	leaders     map[uint64]uint64
 	commands    map[uint64][]byte
 	lastApplied uint64
+	committed   Point
 	roster      Roster
 	// fenceOwed is the lowest term that is below none that exists, and above every candidacy.
 	fenceOwed uint64
@@ -194,6 +195,32 @@ func (w *world) checkFence(h *host) {
 			w.failf("host %d passes the guard in term %d, below %d", h.id, term, h.fenceOwed)
 		}
 		h.fenceOwed = 0
+	}
+}
+
+// noteCommit records how far a leader has committed.
+func (w *world) noteCommit(h *host) {
+	status := h.node.raft.BasicStatus()
+	term, err := h.node.log.Term(status.GetCommit())
+	if err != nil || term != status.GetTerm() || !h.node.leads() {
+		return
+	}
+	commit := Point{Term: term, Index: status.GetCommit()}
+	if w.committed.Index < commit.Index {
+		w.committed = commit
+	}
+	for _, other := range w.hosts {
+		if term <= other.termBefore && other.mustHold.Index < commit.Index {
+			other.mustHold = commit
+		}
+	}
+}
+
+// checkCaughtUp holds that a host says nothing in Raft, be it a vote, a pre-vote
+// or an acknowledgement, until its disk durably holds all that it may have lost.
+func (w *world) checkCaughtUp(h *host, m Message) {
+	if m.Raft != nil && w.flaw == noFlaw && !h.disk.sinceSync[0].holds(h.mustHold) {
+		w.failf("host %d sends %v before it holds entry %+v", h.id, m.Raft.GetType(), h.mustHold)
 	}
 }
 

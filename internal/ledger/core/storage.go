@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/json"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,9 @@ import (
 // responses that it carries, votes and acknowledgements, wait for Written.
 func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
 	w := Write{Entries: m.GetEntries(), Sync: mustSync, responses: m.GetResponses(), queuedAt: n.now}
+	if n.guard != nil {
+		w.responses = slices.DeleteFunc(w.responses, func(m *pb.Message) bool { return m.GetTo() != n.cfg.ID })
+	}
 	for _, e := range w.Entries {
 		w.bytes += len(e.GetData())
 	}
@@ -39,7 +43,10 @@ func (n *Node) Written(w Write) {
 		n.sendRaft(m)
 	}
 	if n.guard != nil {
-		n.guard.checkCaughtUp()
+		if w.endsStretch || w.Install != nil {
+			n.guard.copier.stored()
+		}
+		n.guard.catchUp()
 	}
 	for _, poll := range w.polls {
 		n.answer(poll)
@@ -103,19 +110,23 @@ func (n *Node) Fetched(head Head, peerTerm uint64) {
 // offerFetched gives Raft the state as if today's leader had sent it, so that
 // an election does not waste a long transfer. That leader holds all that was
 // committed up to its own term, so acknowledging the state to it is truthful.
+// A guarded node acknowledges nothing, and so needs no leader.
 func (n *Node) offerFetched() {
 	status := n.raft.BasicStatus()
-	if status.RaftState != raft.StateFollower || status.Lead == raft.None || status.GetTerm() < n.fetched.peerTerm {
+	following := status.RaftState == raft.StateFollower && status.Lead != raft.None && status.GetTerm() >= n.fetched.peerTerm
+	if n.guard == nil && !following {
 		return
 	}
 	head, before := n.fetched.head, n.installed
-	if head.Lineage == n.log.head.Lineage {
-		snapshot := snapshotAt(head.Applied, head.Roster)
-		snapshot.Data = mustJSON(head)
-		n.step(&pb.Message{
-			Type: pb.MsgSnap.Enum(), From: new(status.Lead), To: new(n.cfg.ID), Term: new(status.GetTerm()),
-			Snapshot: snapshot,
-		})
+	offer := &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: snapshotAt(head.Applied, head.Roster)}
+	offer.Snapshot.Data = mustJSON(head)
+	switch {
+	case head.Lineage != n.log.head.Lineage:
+	case n.guard != nil:
+		n.guard.copier.store(offer, n.guard.copier.source, head.Applied.Term)
+	default:
+		offer.From, offer.To, offer.Term = new(status.Lead), new(n.cfg.ID), new(status.GetTerm())
+		n.step(offer)
 		n.collect()
 	}
 	n.fetched, n.fetching = nil, n.installed != before

@@ -58,7 +58,9 @@ type Message struct {
 }
 
 // Bulk says that the message may be large, or must keep its place among those that are.
-func (m Message) Bulk() bool { return m.Raft != nil && m.Raft.GetType() == pb.MsgApp }
+func (m Message) Bulk() bool {
+	return m.Raft.GetType() == pb.MsgApp || m.Answer != nil && m.Answer.Stretch != nil
+}
 
 // Write is one change to the stored log. Writes are stored atomically and in
 // order, and each is then passed to Node.Written.
@@ -77,6 +79,7 @@ type Write struct {
 	responses       []*pb.Message
 	polls           []Message
 	bytes, queuedAt int
+	endsStretch     bool
 }
 
 // Step is one committed entry. Steps are applied in order, and each is then
