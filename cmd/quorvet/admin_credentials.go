@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/api"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/placement"
@@ -137,6 +138,46 @@ func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	if err := cluster.Revoke(ctx, client.Revocation{Role: string(holder.Role), Name: holder.Name, Reason: c.Reason}); err != nil {
 		return err
 	}
-	fmt.Printf("Revoked the %s token named %s.\n", holder.Role, holder.Name)
+	fmt.Printf("Revoked the %s token named %s. An aggregator that is cut off stops serving it within %.0f minutes.\n",
+		holder.Role, holder.Name, api.RevocationBound.Minutes())
+	return nil
+}
+
+type rekeyCommand struct {
+	Dir    string `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
+	Finish bool   `help:"End the old key, and with it every token that was not issued again."`
+}
+
+func (rekeyCommand) Help() string {
+	return `Every aggregator's folder holds this key, and whoever has it can make an operator's token.
+After each of the two steps, copy token.key to every aggregator. None needs a restart. If the
+key was stolen, take both steps before you copy it.
+
+Examples:
+
+	quorvet admin rekey fleet
+	quorvet admin rekey fleet --finish`
+}
+
+func (c rekeyCommand) Run() error {
+	home, err := folder.LoadOperator(c.Dir)
+	if err != nil {
+		return err
+	}
+	if !c.Finish {
+		tokens, err := home.Rekey()
+		if err == nil {
+			fmt.Printf("Issued %d tokens again, under a new key; revoked ones stay revoked. Copy token.key to each aggregator,\n"+
+				"hand out the new tokens, and then run this with --finish. Until then the old tokens work too.\n", tokens)
+		}
+		return err
+	}
+	if !home.Rekeying() {
+		return errors.New("no change of key is under way: run this without --finish first")
+	}
+	if err := home.DropOldKey(); err != nil {
+		return err
+	}
+	fmt.Println("Dropped the old key. Copy token.key to each aggregator, which then refuses the old tokens.")
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -51,6 +52,8 @@ func newParser(ctx context.Context, logger *slog.Logger) *kong.Kong {
 		kong.Bind(logger),
 		readWith(parseDuration),
 		readWith(parseTime),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(readWhole)),
+		kong.KindMapper(reflect.Uint64, kong.MapperFunc(readWhole)),
 	)
 }
 

@@ -95,6 +95,8 @@ func TestReadingAndOnCallCommands(t *testing.T) {
 		{"history line-900 --since 7", `error: --since: "7" is not a duration`},
 		{"history line-900 --from 2027-01-01", `error: --from: "2027-01-01" is not a time with its zone`},
 		{"history fleet line-900", `error: there is no folder "line-900"`},
+		{"incident fleet 1", `error: <id>: "fleet" is not a whole number; the cluster's folder comes last`},
+		{"admin evacuate fleet 1", `error: <committee>: "fleet" is not a whole number; the cluster's folder comes last`},
 		{"silence --for 1h --reason work", "error: give --region"},
 		{"silence --node node-0 --for 1h --reason work", "active"},
 		{"incidents", "silenced"},
@@ -118,6 +120,33 @@ func TestFlagsAndEnvironmentReplaceTheFolder(t *testing.T) {
 	c.expect("ack 1"+flags, "", "error: this needs an operator's token")
 	c.Replicas[2].Kill()
 	c.expect("verify"+flags, "", "error: replica "+c.Replicas[2].Address+" was not verified")
+}
+
+func TestTheTokenKeyChangesWithoutARestart(t *testing.T) {
+	c := newTerminal(t)
+	old := filepath.Join(t.TempDir(), "old.token")
+	if err := os.WriteFile(old, []byte(c.run("admin token bo", "")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.run("admin token cy", "")
+	c.expect("admin revoke-token cy", "", "Revoked")
+	renewed := func(name string) string {
+		return "alerts --token-file " + filepath.Join(c.Dir, "tokens", name+".token")
+	}
+	for _, step := range [][2]string{
+		{"admin rekey --finish", "error: no change of key"},
+		{"admin rekey", "Issued 4 tokens again"},
+		{"admin rekey", "Issued 4 tokens again"},
+		{"alerts --token-file " + old, "48 alerts"},
+		{renewed("bo"), "48 alerts"},
+		{"admin rekey --finish", "Dropped"},
+		{"alerts --token-file " + old, "error: the token was not issued by this cluster"},
+		{renewed("bo"), "48 alerts"},
+		{renewed("cy"), `error: the token of reader "cy" is revoked`},
+		{"ack 1", "by operator"},
+	} {
+		c.expect(step[0], "", step[1])
+	}
 }
 
 func TestRiskyCommandsAskFirst(t *testing.T) {

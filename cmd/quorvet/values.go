@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -45,4 +46,32 @@ func parseTime(text string) (time.Time, error) {
 		return t, fmt.Errorf("%q is not a time with its zone, such as 2027-01-05T22:00:00Z or 2027-01-05T23:00:00+01:00", text)
 	}
 	return t, nil
+}
+
+// readWhole reads a whole number in decimal. Where an argument is not one, the
+// likeliest cause is a folder that was named too early.
+func readWhole(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	text := token.String()
+	if target.CanInt() {
+		var n int64
+		n, err = strconv.ParseInt(text, 10, target.Type().Bits())
+		target.SetInt(n)
+	} else {
+		var n uint64
+		n, err = strconv.ParseUint(text, 10, target.Type().Bits())
+		target.SetUint(n)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, strconv.ErrRange):
+		return fmt.Errorf("%s is too large", text)
+	case ctx.Value.Flag == nil:
+		return fmt.Errorf("%q is not a whole number; the cluster's folder comes last, after the command's own arguments", text)
+	}
+	return fmt.Errorf("%q is not a whole number such as 12000", text)
 }

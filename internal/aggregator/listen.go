@@ -89,7 +89,7 @@ func (s *Server) publicHandler() http.Handler {
 
 func (s *Server) hasToken(r *http.Request) bool {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	who, err := s.Folder.TokenKey.Verify(strings.TrimSpace(token))
+	who, err := s.Folder.Tokens.Verify(strings.TrimSpace(token))
 	return err == nil && !s.store.Head().IsRevoked(who)
 }
 
@@ -107,7 +107,7 @@ func (s *Server) readersHandler() http.Handler {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s.Folder.TokenKey, Logger: s.Logger}))
+	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s.Folder.Tokens, InContact: s.contact.within, Logger: s.Logger}))
 	return mux
 }
 

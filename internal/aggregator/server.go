@@ -51,6 +51,7 @@ type Server struct {
 	streak  gather.Streak
 	metrics *metrics
 	admin   administration
+	contact contact
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
 
@@ -112,6 +113,8 @@ func open(config Config) (*Server, error) {
 	submitCall.Serve(s.mesh, s.submitted)
 	s.chores = []func(context.Context){s.listen, s.keepTime, s.sweep, s.lead}
 	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
+	s.contact.aloneFile = s.Folder.AlonePath
+	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.wireIncidents()
 	s.wireAdmin()
 	return s, nil

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"regexp"
@@ -59,6 +60,28 @@ func TestARevokedOperatorCannotUseAReplicaThatIsBehind(t *testing.T) {
 	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
 	newCaller(t, c, 0, identity.Operator).expect(401, http.MethodPost, "/v1/quarantine?stale=true", `{"collectors":["collector-1"]}`)
 	same(t, "quarantined", len(c.Head().Quarantined), 0)
+}
+
+func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide(nil, nil)
+	replica, ana := c.Replicas[0], newCaller(t, c, 0, identity.Operator)
+	window := fmt.Sprint("/v1/windows/", c.Head().Latest)
+	replica.Set(apitest.CutOff)
+	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	ana.get(200, window)
+
+	replica.LongAlone.Store(true)
+	for _, path := range []string{window, window + "/blind", "/v1/chain", "/v1/incidents?stale=true", "/v1/committees?stale=true", "/v1/backup?stale=true"} {
+		if body := ana.get(503, path); !strings.Contains(body, "which tokens are revoked") {
+			t.Errorf("%s: %s", path, body)
+		}
+	}
+	ana.get(200, "/v1/status")
+
+	replica.Set(apitest.Behind)
+	ana.get(401, window)
+	newCaller(t, c, 0, identity.Reader).get(200, window)
 }
 
 func TestBadRequestsAreRefusedWithAReason(t *testing.T) {

@@ -42,13 +42,21 @@ type Cluster interface {
 	Vouch() error
 }
 
+// Verifier says whom a token was issued to.
+type Verifier interface {
+	Verify(token string) (identity.Identity, error)
+}
+
 // Config joins the API to an aggregator.
 type Config struct {
 	Store   *state.Store
 	Cluster Cluster
 	Admin   Admin
-	Tokens  identity.TokenKey
-	Logger  *slog.Logger
+	Tokens  Verifier
+	// InContact reports whether this replica has lacked nothing committed at some
+	// moment within a limit. If nil, it is taken to.
+	InContact func(limit time.Duration) bool
+	Logger    *slog.Logger
 }
 
 type server struct {

@@ -30,6 +30,7 @@ type call struct {
 	*http.Request
 	writer  http.ResponseWriter
 	query   url.Values
+	token   string
 	who     identity.Identity
 	invalid error
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -96,8 +97,10 @@ func (s *server) run(r route, c *call) (any, error) {
 			return nil, err
 		}
 	}
-	if r.need != running && !s.Cluster.Serving() {
-		return nil, errRecovering
+	if r.need != running {
+		if err := s.mayServe(c); err != nil {
+			return nil, err
+		}
 	}
 	if r.need == fresh {
 		if err := s.freshen(c); err != nil {
@@ -105,6 +108,25 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	return r.handle(c)
+}
+
+// RevocationBound is how long after its revocation a token can still read from a
+// replica that is cut off. Such a replica cannot tell that from an outage, in
+// which readers still want history, so the bound outlasts a reboot.
+const RevocationBound = 10 * time.Minute
+
+// mayServe refuses all readers of a replica that is recovering, or that may have missed a revocation for too long.
+func (s *server) mayServe(c *call) error {
+	switch {
+	case !s.Cluster.Serving():
+		return errRecovering
+	case s.InContact == nil || s.InContact(RevocationBound):
+		return nil
+	case s.barrier(c.Context()) != nil:
+		return unavailable(fmt.Sprintf("this aggregator has reached no majority for %.0f minutes, so it cannot know which tokens are revoked; "+
+			"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day", RevocationBound.Minutes()))
+	}
+	return s.unrevoked(c)
 }
 
 func (s *server) freshen(c *call) error {
@@ -124,16 +146,12 @@ func (s *server) authenticate(c *call, allowed access) error {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return refuse(http.StatusUnauthorized, "send a reader's or an operator's token as Authorization: Bearer TOKEN")
 	}
-	who, err := s.Tokens.Verify(strings.TrimSpace(token))
-	if err != nil {
-		return refuse(http.StatusUnauthorized, "%v", err)
-	}
-	c.who = who
+	c.token = strings.TrimSpace(token)
 	if err := s.unrevoked(c); err != nil {
 		return err
 	}
 	switch {
-	case who.Role == identity.Operator, who.Role == identity.Reader && allowed == readers:
+	case c.who.Role == identity.Operator, c.who.Role == identity.Reader && allowed == readers:
 		return nil
 	case allowed == readers:
 		return refuse(http.StatusForbidden, "this needs a reader's or an operator's token")
@@ -141,7 +159,11 @@ func (s *server) authenticate(c *call, allowed access) error {
 	return refuse(http.StatusForbidden, "this needs an operator's token")
 }
 
-func (s *server) unrevoked(c *call) error {
+// unrevoked checks the caller's token against the present keys and revocations.
+func (s *server) unrevoked(c *call) (err error) {
+	if c.who, err = s.Tokens.Verify(c.token); err != nil {
+		return refuse(http.StatusUnauthorized, "%v", err)
+	}
 	if s.Store.Head().IsRevoked(c.who) {
 		return refuse(http.StatusUnauthorized, "the token of %s %q is revoked", c.who.Role, c.who.Name)
 	}

@@ -15,6 +15,8 @@ import (
 
 const tokensDir = "tokens"
 
+var errNoToken = errors.New("no token")
+
 var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
 
 // TokenPath returns where the operator's folder keeps the token with a name.
@@ -37,8 +39,16 @@ func (o *Operator) IssueToken(id identity.Identity) (string, error) {
 	if _, err := os.Stat(path); err == nil {
 		return "", fmt.Errorf("the name %q has been used: see %s", id.Name, path)
 	}
-	token := o.TokenKey.Issue(id)
-	return token, writeFiles(filepath.Dir(path), file{filepath.Base(path), []byte(token + "\n"), secret})
+	return o.writeToken(id)
+}
+
+func (o *Operator) writeToken(id identity.Identity) (string, error) {
+	path, err := o.TokenPath(id.Name)
+	if err != nil {
+		return "", err
+	}
+	token := o.Tokens.Issue(id)
+	return token, replaceFile(filepath.Dir(path), file{filepath.Base(path), []byte(token + "\n"), secret})
 }
 
 // TokenHolder returns whom the token with a name was issued to.
@@ -49,11 +59,11 @@ func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
 	}
 	token, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return identity.Identity{}, fmt.Errorf("no token named %q was issued from %s", name, o.Dir)
+		return identity.Identity{}, fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
 	} else if err != nil {
 		return identity.Identity{}, err
 	}
-	return o.TokenKey.Verify(strings.TrimSpace(string(token)))
+	return o.Tokens.Verify(strings.TrimSpace(string(token)))
 }
 
 // CollectorNames lists the collectors that have folders.
@@ -95,11 +105,6 @@ func (o *Operator) SetAggregators(members []Member) error {
 	return err
 }
 
-// replaceCluster never lets a reader see half of cluster.json.
 func (o *Operator) replaceCluster(dir string) error {
-	const draft = clusterFile + ".new"
-	if err := writeFiles(dir, file{draft, o.encode(), public}); err != nil {
-		return err
-	}
-	return os.Rename(filepath.Join(dir, draft), filepath.Join(dir, clusterFile))
+	return replaceFile(dir, file{clusterFile, o.encode(), public})
 }

@@ -30,6 +30,7 @@ const (
 	privateDir      = "private"
 	caKeyFile       = "ca.key"
 	tokenKeyFile    = "token.key"
+	aloneFile       = "alone"
 	createTokenFile = "create.token"
 	firstEpochFile  = "first.epoch"
 )

@@ -42,7 +42,7 @@ func TestEachFolderIsAllThatItsNodeNeeds(t *testing.T) {
 		if a.Index != index || a.Schedule.Lag != time.Second || !a.Aggregators[4].Voter || a.Aggregators[5].Voter {
 			t.Errorf("aggregator %d: %+v", index, a.Cluster)
 		}
-		if who := must.Get(a.TokenKey.Verify(client.Token)); who.Role != identity.Operator {
+		if who := must.Get(a.Tokens.Verify(client.Token)); who.Role != identity.Operator {
 			t.Errorf("the operator's token is %v's", who)
 		}
 		if k := must.Get(a.FirstEpoch()).Rule.PerLine; k != 7 {

@@ -78,7 +78,7 @@ func (o Options) firstEpoch() ([]byte, error) {
 // Init creates a cluster's folders and credentials in dir, which must be empty
 // or absent. If it fails, it leaves no files there.
 func Init(dir string, options Options) error {
-	o := &Operator{Cluster: options.cluster(), Dir: dir, TokenKey: identity.NewTokenKey()}
+	o := &Operator{Cluster: options.cluster(), Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{identity.NewTokenKey()}}}
 	if err := o.check(); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func empty(dir string) error {
 // found writes everything. cluster.json comes last, so an interrupted run
 // leaves nothing that passes for an operator's folder.
 func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
-	if err := writeFiles(filepath.Join(o.Dir, privateDir), keyFile(o.TokenKey), file{caKeyFile, o.authority.Key, secret}); err != nil {
+	if err := writeFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
 		return err
 	}
 	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, epoch, secret}}
@@ -142,7 +142,7 @@ func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
 	}
 	var tokens []file
 	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
-		token := o.TokenKey.Issue(identity.Identity{Role: role, Name: string(role)})
+		token := o.Tokens.Issue(identity.Identity{Role: role, Name: string(role)})
 		tokens = append(tokens, file{tokenFile(role), []byte(token + "\n"), secret})
 	}
 	return writeFiles(o.Dir, append(tokens, o.publicFiles()...)...)

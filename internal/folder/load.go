@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +16,9 @@ type Aggregator struct {
 	Cluster
 	Index       int
 	Credentials *identity.Credentials
-	TokenKey    identity.TokenKey
+	Tokens      *Keyring
+	// AlonePath is a file that an administrator touches to say that the majority is down.
+	AlonePath string
 	// TokenPath is the one-use token that lets an empty disk found the cluster.
 	// The file is absent once used, and from aggregators that were added later.
 	TokenPath string
@@ -35,6 +36,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 	a := &Aggregator{
 		Cluster:        cluster,
 		Credentials:    credentials,
+		AlonePath:      filepath.Join(dir, aloneFile),
 		TokenPath:      filepath.Join(dir, createTokenFile),
 		FirstEpochPath: filepath.Join(dir, firstEpochFile),
 	}
@@ -42,7 +44,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 	if _, listed := cluster.Member(a.Index); err != nil || !listed {
 		return nil, fmt.Errorf("%s does not list %v", filepath.Join(dir, clusterFile), credentials.Identity())
 	}
-	a.TokenKey, err = loadTokenKey(dir)
+	a.Tokens, err = loadKeyring(dir)
 	return a, err
 }
 
@@ -120,24 +122,3 @@ func LoadClient(dir string, role identity.Role) (*Client, error) {
 }
 
 func tokenFile(role identity.Role) string { return string(role) + ".token" }
-
-// A key's file holds keyPrefix, which gives the format's version, and the key in hex.
-const keyPrefix = "qvkey1:"
-
-func keyFile(key identity.TokenKey) file {
-	return file{tokenKeyFile, []byte(keyPrefix + hex.EncodeToString(key[:]) + "\n"), secret}
-}
-
-func loadTokenKey(dir string) (identity.TokenKey, error) {
-	path := filepath.Join(dir, tokenKeyFile)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return identity.TokenKey{}, err
-	}
-	text, known := strings.CutPrefix(strings.TrimSpace(string(data)), keyPrefix)
-	key, err := hex.DecodeString(text)
-	if !known || err != nil || len(key) != len(identity.TokenKey{}) {
-		return identity.TokenKey{}, fmt.Errorf("%s is damaged, or in a format that this build does not know", path)
-	}
-	return identity.TokenKey(key), nil
-}

@@ -20,7 +20,7 @@ import (
 type Operator struct {
 	Cluster
 	Dir       string
-	TokenKey  identity.TokenKey
+	Tokens    *Keyring
 	authority *identity.Authority
 }
 
@@ -44,7 +44,7 @@ func LoadOperator(dir string) (*Operator, error) {
 	if o.authority, err = identity.ParseAuthority(ca); err != nil {
 		return nil, err
 	}
-	o.TokenKey, err = loadTokenKey(private)
+	o.Tokens, err = loadKeyring(private)
 	return o, err
 }
 
@@ -70,6 +70,22 @@ func writeFiles(dir string, files ...file) error {
 		}
 	}
 	return nil
+}
+
+// replaceFile never lets a reader, or a crash, leave half of a file.
+func replaceFile(dir string, f file) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	draft, err := os.OpenFile(filepath.Join(dir, f.name+".new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, f.mode)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(f.data)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), filepath.Join(dir, f.name))
 }
 
 func (o *Operator) publicFiles() []file {
@@ -114,5 +130,5 @@ func (o *Operator) writeAggregator(member Member, extra ...file) error {
 		hosts = append(hosts, host)
 	}
 	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
-	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, keyFile(o.TokenKey))...)
+	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, keyFile(o.Tokens.current()))...)
 }

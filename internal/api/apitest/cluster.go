@@ -45,7 +45,7 @@ type Cluster struct {
 	// Dir is the folder that init made.
 	Dir      string
 	Replicas []*Replica
-	Tokens   identity.TokenKey
+	Tokens   *folder.Keyring
 
 	t       testing.TB
 	tracker *incident.Tracker
@@ -81,7 +81,7 @@ func New(t testing.TB, options Options) *Cluster {
 	}))
 	for i, listener := range listeners {
 		node := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, i)))
-		c.Replicas, c.Tokens = append(c.Replicas, newReplica(c, i)), node.TokenKey
+		c.Replicas, c.Tokens = append(c.Replicas, newReplica(c, i)), node.Tokens
 		c.Replicas[i].serve(listener, node, options.Wrap)
 	}
 	c.found()

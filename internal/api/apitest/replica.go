@@ -42,6 +42,8 @@ type Replica struct {
 	Address string
 	// Barriers counts the barriers that it was asked for.
 	Barriers atomic.Int64
+	// LongAlone says that it has passed no barrier for longer than api.RevocationBound.
+	LongAlone atomic.Bool
 
 	cluster   *Cluster
 	index     int
@@ -65,7 +67,7 @@ func newReplica(c *Cluster, index int) *Replica {
 }
 
 func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, wrap func(http.Handler) http.Handler) {
-	handler := api.New(api.Config{Store: r.store, Cluster: r, Tokens: node.TokenKey})
+	handler := api.New(api.Config{Store: r.store, Cluster: r, Tokens: node.Tokens, InContact: func(time.Duration) bool { return !r.LongAlone.Load() }})
 	if wrap != nil {
 		handler = wrap(handler)
 	}

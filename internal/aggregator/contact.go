@@ -1,0 +1,46 @@
+package aggregator
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
+)
+
+const (
+	// contactEvery is how often an aggregator makes sure that it has missed nothing.
+	contactEvery = 5 * time.Second
+	// aloneFor is how long an administrator's word that the majority is down holds.
+	aloneFor = 24 * time.Hour
+)
+
+// contact records when this aggregator last had all that was committed.
+type contact struct {
+	last atomic.Pointer[time.Time]
+	// aloneFile is touched by an administrator to say that no majority is running elsewhere.
+	aloneFile string
+}
+
+// keep passes a barrier now and then, until ctx ends.
+func (c *contact) keep(ctx context.Context, barrier func(context.Context) error) {
+	for ctx.Err() == nil {
+		asked := time.Now()
+		attempt, cancel := context.WithTimeout(ctx, contactEvery)
+		if barrier(attempt) == nil {
+			c.last.Store(&asked)
+		}
+		cancel()
+		_ = clock.Sleep(ctx, contactEvery-time.Since(asked)) // The loop's condition sees its error.
+	}
+}
+
+// within reports whether no revocation older than limit can have been missed.
+func (c *contact) within(limit time.Duration) bool {
+	if last := c.last.Load(); last != nil && time.Since(*last) < limit {
+		return true
+	}
+	word, err := os.Stat(c.aloneFile)
+	return err == nil && time.Since(word.ModTime()).Abs() < aloneFor
+}
