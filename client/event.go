@@ -10,7 +10,7 @@ import (
 
 // Event is one entry of the history of incidents and silences, which all replicas share.
 type Event struct {
-	// Seq counts from 1, without gaps.
+	// Seq counts from 1. It skips numbers only at a restore.
 	Seq uint64 `json:"seq"`
 	// Type is "opened", "grew", "escalated", "recovering", "relapsed", "flapping",
 	// "resolved", "merged", "acknowledged", "noted", "silenced" or "unsilenced".

@@ -136,8 +136,9 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
-		command, err := state.Encode(&state.Restore{})
-		return [][]byte{command}, err
+		restore, restoreErr := state.Encode(&state.Restore{})
+		renumber, err := state.Encode(&state.Renumber{Through: home.Schedule.At(clock.Wall())})
+		return [][]byte{restore, renumber}, errors.Join(restoreErr, err)
 	}}
 	if ownMembers {
 		options.Members = ledgerMembers(home)

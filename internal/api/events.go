@@ -51,17 +51,30 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 	if err != nil {
 		return found, err
 	}
-	first := found.Last + 1
 	if len(events) > 0 {
-		first, found.Last = events[0].Seq, max(found.Last, events[len(events)-1].Seq)
-	}
-	if after > 0 && first > after+1 {
-		gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, first-1)
-		gone.Next = int64(first)
-		return found, gone
+		found.Last = max(found.Last, events[len(events)-1].Seq)
 	}
 	found.Items = convert(events, publicEvent)
-	return found, nil
+	return found, s.unexpired(after, found.Last)
+}
+
+// unexpired refuses to resume before the oldest event that is kept. A later
+// gap is no loss: a restore skips numbers.
+func (s *server) unexpired(after, last uint64) error {
+	oldest, err := s.Store.Events(0, 1)
+	if err != nil {
+		return err
+	}
+	first := last + 1
+	if len(oldest) > 0 {
+		first = oldest[0].Seq
+	}
+	if after == 0 || first <= after+1 {
+		return nil
+	}
+	gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, first-1)
+	gone.Next = int64(first)
+	return gone
 }
 
 func publicEvent(e incident.Event) client.Event {

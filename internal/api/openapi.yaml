@@ -681,7 +681,7 @@ components:
       type: object
       required: [seq, type, at, text]
       properties:
-        seq: {type: integer, format: int64, description: "From 1, without gaps, the same on every replica."}
+        seq: {type: integer, format: int64, description: "From 1, the same on every replica. Only a restore skips numbers."}
         type: {type: string, enum: [opened, grew, escalated, recovering, relapsed, flapping, resolved, merged, acknowledged, noted, silenced, unsilenced]}
         at: {type: string, format: date-time}
         window: {type: integer, format: int64}

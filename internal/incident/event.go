@@ -23,7 +23,7 @@ const (
 
 // Event is one entry of the history that all replicas share.
 type Event struct {
-	Seq      uint64    `json:"seq"` // from 1, without gaps
+	Seq      uint64    `json:"seq"` // from 1; only a restore skips numbers
 	Type     EventType `json:"type"`
 	At       time.Time `json:"at"`
 	Window   int64     `json:"window,omitempty"`   // the window that caused it, unless a person did

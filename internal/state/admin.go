@@ -3,6 +3,7 @@ package state
 var adminCommands = []func() Command{
 	func() Command { return new(Restore) },
 	func() Command { return new(Resume) },
+	func() Command { return new(Renumber) },
 }
 
 // Restore marks a state that came from a backup. Nothing is decided or served

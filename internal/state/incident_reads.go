@@ -60,7 +60,7 @@ func (s *Store) OpeningEvidence(id incident.ID) ([]LineEvidence, error) {
 }
 
 // Events returns up to limit events that follow a sequence number, in order.
-// If the first is not numbered after+1, those before it have expired.
+// Numbers may be missing before the oldest that is kept, and where a restore skipped them.
 func (s *Store) Events(after uint64, limit int) ([]incident.Event, error) {
 	if after >= math.MaxUint64-1 || limit <= 0 {
 		return nil, nil
