@@ -129,21 +129,6 @@ func (o *Office) submit(ctx context.Context, head *state.Head, next *placement.E
 	return nil
 }
 
-// await returns the first head that satisfies a condition.
-func (o *Office) await(ctx context.Context, holds func(*state.Head) bool) (*state.Head, error) {
-	for {
-		head, changed := o.store.Watch()
-		if holds(head) {
-			return head, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
 func names[T any](items []T, name func(T) string) client.Names {
 	list := client.Names{Count: len(items)}
 	for _, item := range items[:min(len(items), 100)] {

@@ -21,7 +21,7 @@ const (
 func (o *Office) Run(ctx context.Context) error {
 	var looked int64
 	for {
-		head, err := o.await(ctx, func(h *state.Head) bool {
+		head, err := o.store.Await(ctx, func(h *state.Head) bool {
 			if h.Last < looked+lookEvery || h.Pending {
 				return false
 			}

@@ -77,17 +77,7 @@ func (p *pass) follow(ctx context.Context) error {
 
 // await returns once the cluster has an epoch and has decided a window.
 func (p *pass) await(ctx context.Context, window int64) (*state.Head, error) {
-	for ctx.Err() == nil {
-		head, changed := p.Store.Watch()
-		if head.Current != nil && head.Last >= window {
-			return head, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return nil, ctx.Err()
+	return p.Store.Await(ctx, func(head *state.Head) bool { return head.Current != nil && head.Last >= window })
 }
 
 // resume rebuilds the Tracker that made the committed changes.
