@@ -22,6 +22,8 @@ type ChangeRequest struct {
 	// Trust declares that no collector, new or old, is a liar who left a seat
 	// and came back. Without it a committee takes at most one who might be.
 	Trust bool `json:"trust,omitempty"`
+	// PerLine raises the size of every committee to this.
+	PerLine int `json:"per_line,omitempty"`
 	// Rotate draws every seat again under a new key, in Batch committees at a time.
 	Rotate bool `json:"rotate,omitempty"`
 	Batch  int  `json:"batch,omitempty"`
@@ -74,6 +76,7 @@ type ChangePlan struct {
 	Seats   int   `json:"seats_changed"`
 
 	Committees int `json:"committees"`
+	PerLine    int `json:"per_line"`
 	Spares     int `json:"spares"`
 	// Doubtful counts the spares that get no seat only because they are not trusted.
 	Doubtful           int      `json:"doubtful_spares"`
@@ -101,6 +104,8 @@ type ChangeProgress struct {
 	Leaving     Names `json:"leaving"`
 	StaleSeats  int   `json:"stale_seats"`
 	LinesToMove Names `json:"lines_to_move"`
+	// PerLine is the size to which committees are being widened, if they are.
+	PerLine int `json:"per_line,omitempty"`
 	// Holding are the alerting or blind lines for whose sake it waits.
 	Holding Names `json:"holding"`
 }

@@ -92,6 +92,7 @@ func awaitChanges(ctx context.Context, cluster *client.Client) error {
 type applyCommand struct {
 	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node and port."`
 	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
+	PerLine    int         `placeholder:"K" help:"Raise the number of collectors that test each line. See quorvet plan."`
 	Trust      bool        `help:"Declare that no collector is one that left a seat and came back under a new name."`
 	Change     changeFlags `embed:""`
 }
@@ -103,19 +104,20 @@ of the one named in its replaces column, or else of one that leaves the same hos
 Examples:
 
 	quorvet apply fleet --lines lines.csv --dry-run
-	quorvet apply fleet --lines lines.csv --collectors collectors.csv --wait`
+	quorvet apply fleet --lines lines.csv --collectors collectors.csv --wait
+	quorvet apply fleet --collectors many-more.csv --per-line 21`
 }
 
 func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if c.Lines == "" && c.Collectors == "" && !c.Trust {
-		return errors.New("give --lines, --collectors or both")
+	if c.Lines == "" && c.Collectors == "" && c.PerLine == 0 && !c.Trust {
+		return errors.New("give --lines, --collectors, --per-line or --trust")
 	}
 	lines, linesErr := readZipped(c.Lines)
 	collectors, err := readZipped(c.Collectors)
 	if err := errors.Join(linesErr, err); err != nil {
 		return err
 	}
-	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, Trust: c.Trust})
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, PerLine: c.PerLine, Trust: c.Trust})
 }
 
 // readZipped returns a file's content gzipped once, or nil if path is empty.

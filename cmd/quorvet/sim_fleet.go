@@ -31,9 +31,14 @@ Examples:
 func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ReconnectEvery: c.Fleet.ReconnectEvery, LogDir: c.Fleet.LogSent}
 	if config.Span.Len() == 0 {
-		stage, err := c.Scenario.Load(c.Dir, false)
+		stage, err := c.Scenario.Load(c.Dir, true)
 		if err != nil {
 			return err
+		}
+		for line := range uint32(stage.Epoch.Inventory.Len()) {
+			if _, err := scenario.LineID(stage.Epoch.Inventory.Name(line)); err != nil {
+				return err
+			}
 		}
 		if config.Span, err = fleet.ParsePart(c.Part, len(stage.Epoch.Collectors)); err != nil {
 			return err

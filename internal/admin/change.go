@@ -39,6 +39,9 @@ func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark 
 }
 
 func (o *Office) attempt(ctx context.Context, head *state.Head, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
+	if request.PerLine != 0 && !head.Allows(new(state.StageWider).Kind()) {
+		return client.ChangePlan{}, Invalid{errors.New("some aggregator runs a build that cannot widen committees: finish the upgrade first")}
+	}
 	situation, err := o.situation(head)
 	if err != nil {
 		return client.ChangePlan{}, err
@@ -115,7 +118,7 @@ func describe(r client.ChangeRequest) string {
 		asked bool
 	}{
 		{"lines", r.Lines != nil}, {"collectors", r.Collectors != nil || len(r.Enrol)+len(r.Remove) > 0 || r.Trust},
-		{"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
+		{"wider committees", r.PerLine != 0}, {"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
 	} {
 		if part.asked {
 			parts = append(parts, part.name)
@@ -141,8 +144,11 @@ func edit(draft *placement.Draft, current *placement.Epoch, request client.Chang
 	if request.Trust {
 		draft.Trust()
 	}
+	if request.PerLine != 0 {
+		err = draft.Widen(request.PerLine)
+	}
 	if request.Rotate {
-		err = draft.Rotate(placement.NewKey(), request.Batch)
+		err = errors.Join(err, draft.Rotate(placement.NewKey(), request.Batch))
 	}
 	for _, c := range request.Evacuate {
 		err = errors.Join(err, draft.Evacuate(c))

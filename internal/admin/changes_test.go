@@ -70,6 +70,23 @@ func TestFaultsOutliveAMoveOfLines(t *testing.T) {
 	}
 }
 
+func TestCommitteesAreWidenedUnderAFault(t *testing.T) {
+	d := newDrill(t, 300, 21, 7)
+	d.run("apply", "--per-line", "9")
+	d.progressUntil("a committee has given up its lines", func(p client.ChangeProgress) bool { return p.Epoch > 1 })
+	since := d.collapse("line-7")
+	d.settle()
+	d.pass(50)
+	d.sound(since, "line-7")
+	d.collapse("line-8")
+	d.sound(d.first)
+	if status := must.Get(d.operator.Status(t.Context())); status.Committees != 2 || status.PerLine != 9 || status.CollectorsHeard != 18 {
+		t.Errorf("%d collectors heard, in %d committees of %d", status.CollectorsHeard, status.Committees, status.PerLine)
+	}
+	d.refused("can only be raised", "apply", "--per-line", "7")
+	d.run("verify")
+}
+
 func TestASeatWaitsForItsNewCollector(t *testing.T) {
 	d := newDrill(t, 200, 6, 3)
 	d.run("admin", "replace", "collector-0", "heir")

@@ -23,7 +23,7 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 		Steps:      1 + steps,
 		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
 		LinesMoved: names(slices.Concat(d.LinesMoved, d.LinesEvacuated), line), LinesRewired: names(d.LinesRewired, line),
-		Retired: collectorNames(end, d.Retired), Seats: d.Seats,
+		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
 		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
 	}
 	for _, committee := range end.Committees {
@@ -34,7 +34,9 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 	}
 	before := latest(head)
 	for _, c := range end.Collectors[min(len(before.Collectors), len(end.Collectors)):] {
-		plan.Enrolled = append(plan.Enrolled, c.Name)
+		if !c.Retired {
+			plan.Enrolled = append(plan.Enrolled, c.Name)
+		}
 	}
 	for id, c := range end.Collectors {
 		if _, _, seated := end.Seat(uint32(id)); c.Doubtful && !seated {
@@ -64,7 +66,11 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	}
 	old, _ := was.Size(before.Rule.PerLine, before.Compromised) // A fleet that is in use has a size.
 	if size, err := will.Size(end.Rule.PerLine, end.Compromised); err == nil && size.Capture > max(placement.SafeCapture, 1.05*old.Capture) {
-		risks = append(risks, fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture))
+		risk := fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture)
+		if safe, err := will.SafeSize(end.Compromised); err == nil && safe.PerLine > size.PerLine {
+			risk += fmt.Sprintf(", which `apply --per-line %d` would keep at %.3g%%", safe.PerLine, 100*safe.Capture)
+		}
+		risks = append(risks, risk)
 	}
 	return risks
 }

@@ -40,6 +40,7 @@ func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
 	for _, committee := range next.Committees {
 		p.StaleSeats += bits.OnesCount64(committee.Stale)
 	}
+	p.PerLine = next.Change.PerLine
 	p.Holding = names(placement.Holding(current, next, situation), current.Inventory.Name)
 	return p, nil
 }

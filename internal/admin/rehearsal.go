@@ -170,7 +170,8 @@ func (r *reviewer) await(c int, unready []int, degraded int) {
 		}
 	}
 	for _, seat := range unready {
-		if _, _, seated := r.current.Seat(after[seat]); !silent(before[seat]) && (!seated || lost >= degraded) {
+		displaces := seat >= len(before) || !silent(before[seat]) // A seat that is added raises what an alert needs.
+		if _, _, seated := r.current.Seat(after[seat]); displaces && (!seated || lost >= degraded) {
 			r.awaited = append(r.awaited, after[seat])
 		}
 	}

@@ -911,6 +911,7 @@ components:
           items: {type: object, required: [name], properties: {name: {type: string}, host: {type: string}, replaces: {type: string}}}
         remove: {type: array, items: {type: string}}
         trust: {type: boolean, description: "No collector is one that left a seat and came back."}
+        per_line: {type: integer, description: "Raises the size of every committee to this."}
         rotate: {type: boolean}
         batch: {type: integer, description: "How many committees each step of a rotation touches."}
         evacuate: {type: array, items: {type: integer}}
@@ -921,7 +922,7 @@ components:
         accept_risks: {type: boolean}
     ChangePlan:
       type: object
-      required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, retired, skipped, seats_changed, committees, spares, capture_probability]
+      required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, retired, skipped, seats_changed, committees, per_line, spares, capture_probability]
       properties:
         epoch: {type: integer, format: int64, description: "The staged epoch, or 0 if nothing was changed."}
         steps: {type: integer, format: int64}
@@ -935,6 +936,7 @@ components:
         skipped: {$ref: '#/components/schemas/Names'}
         seats_changed: {type: integer, format: int64}
         committees: {type: integer, format: int64}
+        per_line: {type: integer, format: int64}
         spares: {type: integer, format: int64}
         doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
@@ -953,6 +955,7 @@ components:
         waiting_for: {$ref: '#/components/schemas/Names'}
         cold_lines: {$ref: '#/components/schemas/Names'}
         leaving: {$ref: '#/components/schemas/Names'}
+        per_line: {type: integer, format: int64, description: "The size to which committees are being widened."}
         stale_seats: {type: integer, format: int64}
         lines_to_move: {$ref: '#/components/schemas/Names'}
         holding: {$ref: '#/components/schemas/Names'}

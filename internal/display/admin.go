@@ -33,7 +33,11 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	some(w, "collectors retired", p.Retired)
 	some(w, "skipped as retired", p.Skipped)
 	fmt.Fprintf(w, "%-20s %d\n", "seats changed", p.Seats)
-	fmt.Fprintf(w, "%-20s %s, %s, %.2g%% chance of capture\n", "result", count(p.Committees, "committee"), count(p.Spares, "spare"), 100*p.CaptureProbability)
+	committees := count(p.Committees, "committee")
+	if p.PerLine != 0 {
+		committees += " of " + number(p.PerLine)
+	}
+	fmt.Fprintf(w, "%-20s %s, %s, %.2g%% chance of capture\n", "result", committees, count(p.Spares, "spare"), 100*p.CaptureProbability)
 	if p.Doubtful > 0 {
 		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "doubtful spares", p.Doubtful)
 	}
@@ -70,6 +74,9 @@ func ChangeProgress(w io.Writer, p client.ChangeProgress) {
 	some(w, "collectors to leave", p.Leaving)
 	if p.StaleSeats > 0 {
 		fmt.Fprintf(w, "%-20s %d\n", "seats to draw", p.StaleSeats)
+	}
+	if p.PerLine != 0 {
+		fmt.Fprintf(w, "%-20s %d seats\n", "widening to", p.PerLine)
 	}
 	some(w, "held up by lines", p.Holding)
 }

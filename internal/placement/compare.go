@@ -40,7 +40,9 @@ func Compare(before, after *Epoch) (d Difference) {
 	}
 	for id, collector := range after.Collectors {
 		if id >= len(before.Collectors) {
-			d.Enrolled = append(d.Enrolled, uint32(id))
+			if !collector.Retired {
+				d.Enrolled = append(d.Enrolled, uint32(id))
+			}
 		} else if collector.Retired && !before.Collectors[id].Retired {
 			d.Retired = append(d.Retired, uint32(id))
 		} else if collector != before.Collectors[id] {
@@ -72,7 +74,7 @@ func Holding(current, next *Epoch, situation Situation) (lines []uint32) {
 	unwitnessed := current.unwitnessed(situation)
 	for c, committee := range current.Committees {
 		wanted := next.Committees[c]
-		seatsWait := wanted.Stale != 0 || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
+		seatsWait := wanted.Stale != 0 || next.Widening() || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
 		for _, line := range committee.Lines {
 			if (seatsWait && unwitnessed[line] != 0) || (wanted.Closed && !wanted.Evacuated && situation.troubled(line)) {
 				lines = append(lines, line)

@@ -27,20 +27,27 @@ func NewDraft(current, staged *Epoch) *Draft {
 	d := &Draft{current: current, next: staged.successor(), homes: staged.homes()}
 	// Force lasts only as long as the work that it was given for.
 	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
+	if d.next.Change.PerLine <= current.Rule.PerLine {
+		d.next.Change.PerLine = 0
+	}
 	return d
 }
 
 // successor returns a copy that may be changed, but for its lists of lines.
 func (e *Epoch) successor() *Epoch {
-	next := &Epoch{
+	return &Epoch{
 		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
-		Collectors: slices.Clone(e.Collectors), Committees: slices.Clone(e.Committees),
+		Collectors: slices.Clone(e.Collectors), Committees: cloneCommittees(e.Committees),
 		Compromised: e.Compromised, Departed: e.Departed, Unwitnessed: maps.Clone(e.Unwitnessed), Change: e.Change,
 	}
-	for c := range next.Committees {
-		next.Committees[c].Members = slices.Clone(next.Committees[c].Members)
+}
+
+func cloneCommittees(committees []Committee) []Committee {
+	committees = slices.Clone(committees)
+	for c := range committees {
+		committees[c].Members = slices.Clone(committees[c].Members)
 	}
-	return next
+	return committees
 }
 
 // SetInventory replaces the lines with an inventory that was built on the

@@ -19,10 +19,12 @@ import (
 //	placeOf each line's place, as a signed step from the line before
 //	homes   each line's committee plus one, or 0 if it is retired
 //
-// Numbers are varints.
+// Numbers are varints. An epoch with a Change.PerLine has widerVersion, and the
+// same layout: a build that knows only epochVersion could not carry its work on.
 const (
 	epochMagic   = "QVEP"
 	epochVersion = 1
+	widerVersion = 2
 )
 
 // MarshalBinary encodes the epoch with its whole inventory.
@@ -55,7 +57,11 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return packer.EncodeAll(body, append([]byte(epochMagic), epochVersion)), nil
+	version := byte(epochVersion)
+	if e.Change.PerLine != 0 {
+		version = widerVersion
+	}
+	return packer.EncodeAll(body, append([]byte(epochMagic), version)), nil
 }
 
 func appendText(b []byte, text string) []byte {
@@ -68,8 +74,8 @@ func UnmarshalEpoch(data []byte) (*Epoch, error) {
 	if !ok || len(data) == 0 {
 		return nil, errors.New("not an encoded epoch")
 	}
-	if data[0] != epochVersion {
-		return nil, fmt.Errorf("the epoch has format version %d, and this build reads only %d", data[0], epochVersion)
+	if data[0] != epochVersion && data[0] != widerVersion {
+		return nil, fmt.Errorf("the epoch has format version %d, and this build reads up to %d", data[0], widerVersion)
 	}
 	e, err := decodeEpoch(data[1:])
 	if err != nil {

@@ -59,6 +59,8 @@ type Change struct {
 	WarmUp int64 `json:"warm_up,omitempty"`
 	// Batch is how many committees a rotation touches at a time.
 	Batch int `json:"batch,omitempty"`
+	// PerLine is the size to which committees are being widened, or were in this epoch.
+	PerLine int `json:"per_line,omitempty"`
 	// Forced says that lines and seats move even while lines alert or are blind.
 	Forced bool `json:"forced,omitempty"`
 	// Unfinished says that more steps must follow this epoch.

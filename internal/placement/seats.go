@@ -165,15 +165,25 @@ func (s *step) swap(a, b seat) {
 	s.put(b, first)
 }
 
+// closing reports whether some closed committee had lines before this step.
+func (s *step) closing() bool {
+	for c, committee := range s.Committees {
+		if committee.Closed && !s.idle[c] {
+			return true
+		}
+	}
+	return false
+}
+
 // shrink closes enough committees for their members to fill the seats that
 // nobody can take. It first lets any that are closing give up their lines.
 func (s *step) shrink(short []int) {
+	if s.closing() {
+		return
+	}
 	needed := 0
-	for c, committee := range s.Committees {
-		if committee.Closed && !s.idle[c] {
-			return
-		}
-		needed += short[c]
+	for _, seats := range short {
+		needed += seats
 	}
 	open := s.open()
 	shuffle(s.random, open)

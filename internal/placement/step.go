@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -94,7 +95,11 @@ func newStep(e *Epoch, homes []uint32, situation Situation) *step {
 func (s *step) advance() {
 	s.heirOf = s.heirs()
 	s.retireSpares()
-	if !s.handOver() {
+	switch leavers := s.handOver(); {
+	case leavers:
+	case s.Widening():
+		s.widen()
+	default:
 		s.grow()
 	}
 	s.rotate()
@@ -126,7 +131,7 @@ func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {
 // newcomers counts a member who only changes seats, so that the masks never lose track of one.
 func newcomers(before, after Committee) (seats uint64) {
 	for seat, id := range after.Members {
-		if id != before.Members[seat] {
+		if seat >= len(before.Members) || id != before.Members[seat] {
 			seats |= 1 << seat
 		}
 	}
@@ -171,6 +176,9 @@ func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 	}
 	if slices.ContainsFunc(s.Collectors, func(c Collector) bool { return c.Leaving }) {
 		return nil, 0, errors.New("too few collectors would be left to fill a committee: enrol others first, and say which ones they replace")
+	}
+	if s.Widening() {
+		return nil, 0, fmt.Errorf("too few collectors can sit together in a committee of %d: enrol others on more hosts, or trust the doubtful ones", s.Change.PerLine)
 	}
 	s.setLines(s.homes)
 	return s.Epoch, steps, nil

@@ -4,6 +4,7 @@ var adminCommands = []func() Command{
 	func() Command { return new(Restore) },
 	func() Command { return new(Resume) },
 	func() Command { return new(Renumber) },
+	func() Command { return new(StageWider) },
 }
 
 // Restore marks a state that came from a backup. Nothing is decided or served

@@ -17,7 +17,7 @@ import (
 type Kind uint16
 
 // KnownLevel is the highest level of commands that this build can apply.
-const KnownLevel = 1
+const KnownLevel = 2
 
 // Level is the first KnownLevel that has the kind. Each level has 256 kinds.
 func (k Kind) Level() int { return int(k>>8) + 1 }
