@@ -1,14 +1,11 @@
 package door
 
 import (
-	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/quorvet/quorvet/internal/identity"
 )
 
 const (
@@ -19,6 +16,8 @@ const (
 	laneWait = 8 * time.Second
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
+	// sparePoll is how often the spare link at the front looks whether it may go.
+	sparePoll = 10 * time.Millisecond
 )
 
 // lane bounds how many handshakes compute at once. Without it, a fleet that
@@ -28,66 +27,59 @@ const (
 // turn to finish, so that it does not queue behind all that have yet to begin.
 type lane struct {
 	begin, finish chan struct{}
-	waiting       atomic.Int32
-	limiter       *rate.Limiter
+	// nextSpare is held by the spare link at the front of their queue.
+	nextSpare       chan struct{}
+	waiting, spares atomic.Int32
+	limiter         *rate.Limiter
 }
 
 func newLane() *lane {
 	turns := max(1, runtime.GOMAXPROCS(0)/4)
-	return &lane{begin: make(chan struct{}, turns), finish: make(chan struct{}, turns), limiter: rate.NewLimiter(rate.Inf, 0)}
+	return &lane{
+		begin: make(chan struct{}, turns), finish: make(chan struct{}, turns),
+		nextSpare: make(chan struct{}, 1), limiter: rate.NewLimiter(rate.Inf, 0),
+	}
 }
 
 func newSlowLane() *lane {
 	turn := make(chan struct{}, 1)
-	return &lane{begin: turn, finish: turn, limiter: rate.NewLimiter(slowRate, slowRate)}
+	return &lane{begin: turn, finish: turn, nextSpare: make(chan struct{}, 1), limiter: rate.NewLimiter(slowRate, slowRate)}
 }
 
-// enter waits for a turn, or returns false if the lane is full or too slow.
-func (c *conn) enter(l *lane) bool {
+// enter waits for a turn to begin, or returns false if the lane is full or too slow.
+func (l *lane) enter(timeout <-chan time.Time) bool {
 	defer l.waiting.Add(-1)
-	if l.waiting.Add(1) > laneLength || !l.limiter.Allow() {
+	return l.waiting.Add(1) <= laneLength && l.limiter.Allow() && take(l.begin, timeout)
+}
+
+// enterLast is enter for a spare link. It waits until no other handshake does
+// and hold, if set, is false, and gives up its place when the lane is full.
+func (l *lane) enterLast(timeout <-chan time.Time, hold func() bool) bool {
+	defer l.spares.Add(-1)
+	if l.spares.Add(1); l.overfull() || !l.limiter.Allow() || !take(l.nextSpare, timeout) {
 		return false
 	}
+	defer func() { <-l.nextSpare }()
+	for l.waiting.Load() > 0 || hold != nil && hold() {
+		if l.overfull() {
+			return false
+		}
+		select {
+		case <-time.After(sparePoll):
+		case <-timeout:
+			return false
+		}
+	}
+	return take(l.begin, timeout)
+}
+
+func (l *lane) overfull() bool { return l.waiting.Load()+l.spares.Load() > laneLength }
+
+func take(turn chan<- struct{}, timeout <-chan time.Time) bool {
 	select {
-	case l.begin <- struct{}{}:
-		c.lane, c.turn = l, l.begin
+	case turn <- struct{}{}:
 		return true
-	case <-time.After(laneWait):
+	case <-timeout:
 		return false
 	}
-}
-
-// conn is an accepted socket.
-type conn struct {
-	net.Conn
-	guests *guests
-	debtor
-	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
-	lane *lane
-	turn chan struct{}
-	// who is set once a collector is identified. guests.mu guards it.
-	who identity.Identity
-}
-
-func (c *conn) Read(b []byte) (int, error) {
-	if c.lane == nil {
-		return c.Conn.Read(b)
-	}
-	<-c.turn
-	n, err := c.Conn.Read(b)
-	c.turn = c.lane.finish
-	c.turn <- struct{}{}
-	return n, err
-}
-
-func (c *conn) leaveLane() {
-	if c.lane != nil {
-		<-c.turn
-		c.lane = nil
-	}
-}
-
-func (c *conn) Close() error {
-	c.guests.leave(c)
-	return c.Conn.Close()
 }

@@ -62,6 +62,15 @@ func New(config Config) *Intake { return &Intake{Config: config} }
 // Links returns how many collectors' frame connections are open.
 func (in *Intake) Links() int { return int(in.links.Load()) }
 
+// Gathering reports whether a window is in its lull, or about to be: its
+// reports and its decision then need the processor more than spare links do.
+func (in *Intake) Gathering() bool {
+	head, now := in.Head(), in.Now()
+	lull := head.Schedule.Lull()
+	window := head.Schedule.LastClosed(now.Add(lull / 10))
+	return window > head.Last && now.Before(head.Schedule.Close(window).Add(lull))
+}
+
 // caller is an enrolled collector, as of one head.
 type caller struct {
 	id    uint32

@@ -21,7 +21,12 @@ type clock struct {
 
 func (c *clock) local() time.Time { return c.origin.Round(0).Add(time.Since(c.origin)) }
 
-func (c *clock) now() time.Time { return c.local().Add(time.Duration(c.offset.Load())) }
+func (c *clock) now() time.Time { return c.at(time.Now()) }
+
+// at returns the cluster's time at a moment of this machine's.
+func (c *clock) at(t time.Time) time.Time {
+	return c.origin.Round(0).Add(t.Sub(c.origin) + time.Duration(c.offset.Load()))
+}
 
 // offsetOf returns the offset that a timestamp implies if it took no time to arrive.
 func (c *clock) offsetOf(unixMilli int64) time.Duration {

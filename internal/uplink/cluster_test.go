@@ -22,6 +22,8 @@ type cluster struct {
 	uplink *Uplink
 	tls    *tls.Config
 
+	order []string
+
 	mu       sync.Mutex
 	nodes    map[string]*node
 	revision uint64
@@ -35,6 +37,7 @@ type node struct {
 	ahead        time.Duration
 	refuse       int // the code for the next report
 	dials        int
+	hinted       []bool // whether each handshake was for a spare link
 	conns        []net.Conn
 	windows      []int64 // of the reports taken
 }
@@ -59,13 +62,11 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
 	}}
-	for _, name := range order {
-		c.nodes[name] = &node{}
-	}
+	c.resize(len(order))
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: anyServer{}, Seeds: order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: anyServer{}, Seeds: c.order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	var running sync.WaitGroup
@@ -76,6 +77,14 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	})
 	time.Sleep(10 * time.Second)
 	return c
+}
+
+// resize gives the cluster so many aggregators, named from a.
+func (c *cluster) resize(aggregators int) {
+	for i := len(c.order); i < aggregators; i++ {
+		name := string(rune('a' + i))
+		c.order, c.nodes[name] = append(c.order, name), &node{}
+	}
 }
 
 func (c *cluster) locked(do func()) {
@@ -119,7 +128,10 @@ func (c *cluster) waitWhileFrozen(n *node) {
 func (c *cluster) serve(n *node, raw net.Conn) {
 	defer raw.Close()
 	c.waitWhileFrozen(n)
-	conn := tls.Server(raw, c.tls)
+	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c.locked(func() { n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)) })
+		return c.tls, nil
+	}})
 	if conn.Handshake() != nil {
 		return
 	}
@@ -152,7 +164,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 	switch kind {
 	case wire.KindFetch:
 		c.fetches++
-		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: order}, WindowMS: 10_000, Revision: c.revision})
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision})
 		return wire.Frame(wire.KindAssignment, body)
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)

@@ -46,7 +46,7 @@ type link struct {
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.
-func (u *Uplink) connect(ctx context.Context, r *route) error {
+func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	raw, err := u.config.Dial(dialCtx, "tcp", r.address)
 	cancel()
@@ -57,7 +57,7 @@ func (u *Uplink) connect(ctx context.Context, r *route) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
-	conn, err := u.handshake(raw)
+	conn, err := u.handshake(raw, spare)
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		return fmt.Errorf("turned away, as happens while an aggregator starts or is busy: %w", err)
 	} else if err != nil {
@@ -84,8 +84,12 @@ func (u *Uplink) connect(ctx context.Context, r *route) error {
 }
 
 // handshake leaves a read deadline in place for the first Status.
-func (u *Uplink) handshake(raw net.Conn) (*tls.Conn, error) {
-	conn := tls.Client(raw, u.config.Credentials.ClientTLS(wire.ReportProtocol))
+func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
+	config := u.config.Credentials.ClientTLS(wire.ReportProtocol)
+	if spare {
+		config.NextProtos = append(config.NextProtos, wire.SpareHint)
+	}
+	conn := tls.Client(raw, config)
 	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}

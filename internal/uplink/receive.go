@@ -47,6 +47,9 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	}
 	opened := l.route.link == nil
 	if opened {
+		if !u.hasLink() {
+			u.stagger()
+		}
 		l.route.link, l.resendFrom = l, u.decided+1
 		u.nudge()
 	} else {

@@ -2,7 +2,8 @@ package uplink
 
 import (
 	"context"
-	"math/rand/v2"
+	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -11,10 +12,6 @@ import (
 )
 
 const (
-	// Retries start at firstBackoff and double up to maxBackoff. Each waits a
-	// random half or more of that, since a whole fleet loses an aggregator at once.
-	firstBackoff = 250 * time.Millisecond
-	maxBackoff   = 2 * time.Second
 	// seedPatience is how long a collector with no assignment waits for one seed
 	// before it tries another as well.
 	seedPatience = 2 * time.Second
@@ -59,9 +56,13 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 			}
 		case r.link != nil:
 			linked++
-		case linked+expected >= wanted || rank >= reach:
-		case r.hangUp == nil && now.Before(r.retry):
-			wait = min(wait, r.retry.Sub(now))
+		case rank >= reach:
+			if u.stranded.IsZero() { // It was dialled for want of any link.
+				r.close()
+			}
+		case linked+expected >= wanted:
+		case r.hangUp == nil && u.delay(r, now) > 0:
+			wait = min(wait, u.delay(r, now))
 		default:
 			if r.hangUp == nil {
 				u.dial(ctx, r, links)
@@ -75,21 +76,15 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	return wait
 }
 
-// crowding stretches the backoff in a cluster of over seven aggregators. Its
-// fleet is larger by more than its size, and a refusal is not free: at the pace
-// that suits five aggregators, twenty did nothing but refuse.
-func (u *Uplink) crowding() time.Duration {
-	return time.Duration(max(1, len(u.routes)*len(u.routes)/25))
-}
-
 // strandedFor returns for how many timeouts there has been no link at all.
 func (u *Uplink) strandedFor(now time.Time) int {
-	for range u.links {
+	if u.hasLink() {
 		u.stranded = time.Time{}
 		return 0
 	}
 	if u.stranded.IsZero() {
 		u.stranded = now
+		u.forgetBackoff()
 	}
 	return int(now.Sub(u.stranded) / wire.LinkTimeout)
 }
@@ -97,10 +92,11 @@ func (u *Uplink) strandedFor(now time.Time) int {
 func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 	ctx, hangUp := context.WithCancel(ctx)
 	r.hangUp, r.dialled = hangUp, time.Now()
+	spare := !u.claimFirst(r)
 	links.Go(func() {
 		defer hangUp()
-		err := u.connect(ctx, r)
-		if u.ended(r, ctx.Err() == nil) {
+		err := u.connect(ctx, r, spare)
+		if u.ended(ctx, r, err) {
 			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
 		}
 	})
@@ -115,22 +111,29 @@ func (r *route) close() {
 }
 
 // ended makes a route idle, and reports whether this is the first of a run of failures.
-func (u *Uplink) ended(r *route, failed bool) bool {
+func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	defer u.nudge()
+	// A sound link that was cut is dialled again, rather than replaced and then moved back.
+	cut := r.link != nil && time.Since(r.dialled) > wire.LinkTimeout && !errors.Is(why, os.ErrDeadlineExceeded)
+	if r.link != nil {
+		u.stagger()
+	}
 	r.link, r.hangUp = nil, nil
+	if u.first == r {
+		u.first = nil
+	}
 	if u.fetching != nil && u.fetching.route == r {
 		u.fetching = nil
 		for l := range u.links {
 			u.fetchIfStale(l)
 		}
 	}
-	if !failed {
+	if ctx.Err() != nil || cut && r.failures == 0 {
 		return false
 	}
-	backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff) * u.crowding()
-	r.retry = time.Now().Add(backoff - rand.N(backoff/2))
+	r.retry = u.retryTime(r)
 	r.failures++
 	return r.failures == 1
 }

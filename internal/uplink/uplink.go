@@ -44,15 +44,20 @@ type Uplink struct {
 	clock      clock
 	assignment atomic.Pointer[wire.Assignment]
 	refused    atomic.Uint64
+	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
 
-	mu       sync.Mutex // guards what follows, and every route and link; never held during I/O
-	routes   []*route   // in order of preference
-	pending  []pending  // undecided reports, oldest first
-	decided  int64
-	stranded time.Time // since when there has been no link
-	fetching *link     // the one link that has been asked for the assignment
-	behind   time.Time // since when every Status has named an older revision than ours
+	mu        sync.Mutex // guards what follows, and every route and link; never held during I/O
+	routes    []*route   // in order of preference
+	pending   []pending  // undecided reports, oldest first
+	decided   int64
+	stranded  time.Time // since when there has been no link
+	first     *route    // the one that is being dialled for a first link
+	round     time.Time // when a collector with no link tries again
+	failed    time.Time // when a route last did
+	staggered time.Time // no spare link is dialled before this
+	fetching  *link     // the one link that has been asked for the assignment
+	behind    time.Time // since when every Status has named an older revision than ours
 }
 
 type pending struct {
@@ -69,7 +74,7 @@ func New(config Config) *Uplink {
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
 	}
-	u := &Uplink{config: config, wake: make(chan struct{}, 1)}
+	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1)}
 	u.clock.origin = time.Now()
 	for _, i := range rand.Perm(len(config.Seeds)) {
 		u.routes = append(u.routes, &route{address: config.Seeds[i]})

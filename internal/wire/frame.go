@@ -27,6 +27,11 @@ import (
 // connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
 
+// SpareHint follows ReportProtocol in the ALPN list of a collector that has
+// another link, or is about to. It is never chosen: it lets the aggregator serve
+// the collectors that have none first.
+const SpareHint = "quorvet-spare"
+
 // The protocol's timers.
 const (
 	StatusDelay  = time.Second

@@ -40,3 +40,7 @@ func (s Schedule) LastClosed(t time.Time) int64 { return s.At(t.Add(-s.Lag)) - 1
 // 90 windows, or five minutes if that is more. Older windows are deferred with
 // every line blind.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
+
+// Lull is how long after its close an undecided window keeps spare links from
+// being made. It covers a failover, and leaves most of any window to them.
+func (s Schedule) Lull() time.Duration { return min(3*time.Second, 3*s.Window/10) }

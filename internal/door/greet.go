@@ -1,0 +1,117 @@
+package door
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// handshakeTimeout is allowed for the client's hello, and again once the handshake has had its turn.
+const handshakeTimeout = 10 * time.Second
+
+const httpsHint = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n" +
+	"This is a Quorvet aggregator, which speaks only TLS: use https:// instead of http://.\n"
+
+// A refusal is why a connection is turned away, as Config.Refused is told it.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// greet shakes hands with a new connection, and passes it to its route.
+func (d *door) greet(c *conn, server *tls.Config) {
+	spent := false
+	secure := tls.Server(c, &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			began := time.Now()
+			if err := d.queue(c, hello.SupportedProtos); err != nil {
+				return nil, err
+			}
+			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+			// A client that gives up after a long wait for its turn is not to blame.
+			spent = time.Since(began) < time.Second
+			return server, nil
+		},
+	})
+	_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+	err := secure.Handshake()
+	c.leaveLane()
+
+	who, known := identity.Peer(secure.ConnectionState())
+	reason, _ := errors.AsType[refusal](err)
+	switch role := d.Routes[c.route].Role; {
+	case reason != "":
+	case isPlainHTTP(err):
+		reason = "plain_http"
+		c.hint()
+	case err != nil:
+		reason = "handshake"
+	case role != "" && who.Role != role:
+		reason = "role"
+	case known && !d.guests.identify(c, who):
+		reason = "too_often"
+	}
+	if good := known && reason == ""; good || spent {
+		d.guests.settle(c.debtor, good)
+	}
+	if reason != "" {
+		d.Refused(string(reason))
+		c.Close()
+		return
+	}
+	_ = c.SetDeadline(time.Time{})
+	// A new goroutine, since the handshake has grown this one's stack for good.
+	go d.Routes[c.route].Serve(secure, who)
+}
+
+// queue picks the route of a client that has offered some protocols, and waits
+// for its turn at the key exchange.
+func (d *door) queue(c *conn, protocols []string) error {
+	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
+	route := d.Routes[c.route]
+	if route.Open != nil && !route.Open() {
+		return refusal("closed")
+	}
+	if route.Role == identity.Collector && !d.guests.roomForCollector() {
+		return refusal("out_of_files")
+	}
+	lane, full := d.lanes[c.route], refusal("busy")
+	if !d.guests.inCredit(c.debtor) {
+		lane, full = d.slow, "noisy_address"
+	}
+	var entered bool
+	if timeout := time.After(laneWait); slices.Contains(protocols, wire.SpareHint) {
+		entered = lane.enterLast(timeout, route.Hold)
+	} else {
+		entered = lane.enter(timeout)
+	}
+	if !entered {
+		return full
+	}
+	if c.lane, c.turn = lane, lane.begin; c.abandoned() {
+		return refusal("abandoned")
+	}
+	return nil
+}
+
+func isPlainHTTP(err error) bool {
+	record, ok := errors.AsType[tls.RecordHeaderError](err)
+	method, _, _ := strings.Cut(string(record.RecordHeader[:]), " ")
+	return ok && record.Conn != nil && slices.Contains([]string{"GET", "HEAD", "POST", "PUT", "DELET", "OPTIO", "PATCH"}, method)
+}
+
+// hint tells a client of plain HTTP what to do. It reads on for a moment, since
+// closing a socket with a request unread resets it, and can lose the answer.
+func (c *conn) hint() {
+	_ = c.SetDeadline(time.Now().Add(time.Second))
+	_, _ = io.WriteString(c, httpsHint)
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil {
+		_, _ = io.CopyN(io.Discard, c, 64<<10)
+	}
+}

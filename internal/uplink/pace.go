@@ -1,0 +1,109 @@
+package uplink
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// This file says when a route may be dialled. A whole fleet loses its links at
+// once, and one link is enough for a report to count. So a collector hurries for
+// its first link, and leaves the rest until they cost nobody anything.
+// Everything here needs u.mu.
+
+const (
+	// Retries start at firstBackoff and double up to maxBackoff. Each waits a random half or more of that.
+	firstBackoff = 250 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// headStart is how long the dial for a first link runs alone.
+	headStart = 500 * time.Millisecond
+)
+
+// crowding stretches the waits in a large cluster, where each aggregator has more
+// collectors, and a refusal is not free. It is 1 up to nine aggregators, and 4 from twenty.
+func (u *Uplink) crowding() time.Duration { return time.Duration(min(max(1, len(u.routes)/5), 4)) }
+
+// delay returns how long an idle route must still wait.
+func (u *Uplink) delay(r *route, now time.Time) time.Duration {
+	delay := r.retry.Sub(now)
+	if u.hasLink() {
+		return max(delay, u.staggered.Sub(now), u.lull(now))
+	}
+	if u.first != nil {
+		delay = max(delay, u.first.dialled.Add(headStart*u.crowding()).Sub(now))
+	}
+	// A far route goes at the end of a round, never between two.
+	if u.far(r) && (r.retry.After(u.failed) || now.Sub(u.failed) > firstBackoff) {
+		delay = max(delay, u.round.Sub(now))
+	}
+	return delay
+}
+
+// far reports whether a route is one that only a collector long without any link tries.
+func (u *Uplink) far(r *route) bool { return slices.Index(u.routes, r) >= wire.Owners+spares }
+
+// lull returns how much longer the newest report's window should be left to be
+// decided. The owners that remain hold the report, and a handshake would only slow them.
+func (u *Uplink) lull(now time.Time) time.Duration {
+	a := u.Assignment()
+	if a == nil || len(u.pending) == 0 {
+		return 0
+	}
+	schedule := a.Schedule()
+	lull := schedule.Lull() + time.Duration(u.luck*float64(schedule.Lull())/3)
+	left := schedule.Close(u.pending[len(u.pending)-1].window).Add(lull).Sub(u.clock.at(now))
+	if left > lull+schedule.Lull()/10 { // The window has yet to close.
+		return 0
+	}
+	return left
+}
+
+// stagger spreads a large fleet's next spare links over some seconds.
+func (u *Uplink) stagger() {
+	u.staggered = time.Now().Add(time.Duration(u.luck * float64((u.crowding()-1)*maxBackoff)))
+}
+
+// claimFirst reports whether a dial that starts now is the one for a first link.
+func (u *Uplink) claimFirst(r *route) bool {
+	if u.hasLink() || u.first != nil && time.Since(u.first.dialled) < wire.LinkTimeout {
+		return false
+	}
+	u.first = r
+	return true
+}
+
+// retryTime returns when to dial a route that has just failed. A collector with
+// no link tries its nearest routes in rounds, at most 4 s apart and in order, so that
+// after an outage a committee's reports are in time and meet at one owner.
+func (u *Uplink) retryTime(r *route) time.Time {
+	now := time.Now()
+	u.failed = now
+	after := func(stretch time.Duration) time.Time {
+		backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff) * stretch
+		return now.Add(backoff - rand.N(backoff/2))
+	}
+	switch {
+	case u.hasLink():
+		return after(u.crowding())
+	case u.far(r):
+		return after(u.crowding() * u.crowding())
+	case !now.Before(u.round):
+		u.round = after(min(u.crowding(), 2))
+	}
+	return u.round
+}
+
+// forgetBackoff is called when the last link is lost. The waits that suit spare links are then too long.
+func (u *Uplink) forgetBackoff() {
+	for _, r := range u.routes {
+		if r.retry.After(u.round) {
+			r.retry = u.round
+		}
+	}
+}
+
+func (u *Uplink) hasLink() bool {
+	return slices.ContainsFunc(u.routes, func(r *route) bool { return r.link != nil })
+}
