@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/publish"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // lead does the leader's duties whenever this aggregator leads.
@@ -102,6 +103,16 @@ func (s *Server) publish(leading context.Context) error {
 		Head:     s.store.Head, Commit: s.commit, Published: s.metrics.published, Logger: s.Logger,
 	}
 	return errors.Join(publisher.Run(leading), leading.Err())
+}
+
+// deciding says that the next window is about to close, or has closed and can still be published.
+func (s *Server) deciding() bool {
+	head := s.store.Head()
+	if head.Current == nil {
+		return false
+	}
+	late := s.Now().Sub(head.Schedule.Close(head.Last + 1))
+	return -min(500*time.Millisecond, head.Schedule.Window/4) < late && late < wire.Deadline
 }
 
 // mirrorMembers keeps the state's list of aggregators equal to the log's.

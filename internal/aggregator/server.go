@@ -96,7 +96,7 @@ func open(config Config) (*Server, error) {
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
-		Machine: s.store, Logger: s.Logger,
+		Machine: s.store, Busy: s.deciding, Logger: s.Logger,
 		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {

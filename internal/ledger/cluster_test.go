@@ -76,6 +76,8 @@ type cluster struct {
 	t       testing.TB
 	members []Member
 	nodes   map[uint64]*node
+	// network, if set, stands between each replica and its connections.
+	network atomic.Pointer[func(net.Conn) net.Conn]
 	// acknowledged holds each command whose Propose returned, by its place.
 	mu           sync.Mutex
 	acknowledged map[uint64][]byte
@@ -157,7 +159,8 @@ func (n *node) accept() {
 			var from [1]byte
 			_, err := io.ReadFull(conn, from[:])
 			if l := n.ledger.Load(); err == nil && l != nil {
-				l.Serve(severable{conn, n}, uint64(from[0]))
+				l.Serve(n.connect(conn), uint64(from[0]))
+				return
 			}
 			_ = conn.Close()
 		}()
@@ -170,7 +173,14 @@ func (n *node) dial(ctx context.Context, m Member) (net.Conn, error) {
 		return nil, err
 	}
 	_, err = conn.Write([]byte{byte(n.id)})
-	return severable{conn, n}, err
+	return n.connect(conn), err
+}
+
+func (n *node) connect(conn net.Conn) net.Conn {
+	if network := n.c.network.Load(); network != nil {
+		conn = (*network)(conn)
+	}
+	return severable{conn, n}
 }
 
 // severable loses everything while its node is cut off.

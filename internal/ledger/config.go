@@ -31,6 +31,9 @@ type Config struct {
 	Machine   Machine
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
+	// Busy, if set, says that an election would delay urgent work. A replica that starts
+	// causes one, and waits up to 2 s for the leader not to be busy. It must not block.
+	Busy func() bool
 	// FS holds Dir. Nil means the operating system's.
 	FS     vfs.FS
 	Logger *slog.Logger

@@ -2,19 +2,24 @@ package core
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // barriers are numbered from 1. The answer to one serves all before it, since
 // it was asked for after them, so a single read index covers any number.
 type barriers struct {
-	issued, asked, answered, done uint64
+	issued, asked, done uint64
 	// askedAt and askedOf are the tick of the last request, and the leader then.
 	askedAt int
 	askedOf uint64
 	// waiting holds the answers whose entries are not applied yet.
 	waiting []barrierAnswer
+	// proposed ends a leader's log, and is 0 on others. Followers may know that
+	// much to be committed before the leader does: see Receipt.
+	proposed uint64
 	// start is in every request, so that an answer to an earlier run is not taken.
 	start uint64
 }
@@ -31,9 +36,10 @@ func (n *Node) Barrier() uint64 {
 	return n.barriers.issued
 }
 
+// askBarrier asks again until the barrier is passed, since a leader that fails can leave an answer's entries uncommitted.
 func (n *Node) askBarrier() {
 	b := &n.barriers
-	if b.answered == b.issued {
+	if b.done == b.issued {
 		return
 	}
 	leader := n.raft.BasicStatus().Lead
@@ -56,17 +62,23 @@ func (b *barriers) learn(states []raft.ReadState) {
 		if len(state.RequestCtx) != 16 || binary.BigEndian.Uint64(state.RequestCtx) != b.start {
 			continue
 		}
-		if barrier := binary.BigEndian.Uint64(state.RequestCtx[8:]); barrier > b.answered {
-			b.answered = barrier
-			b.waiting = append(b.waiting, barrierAnswer{barrier, state.Index})
-		}
+		b.waiting = append(b.waiting, barrierAnswer{binary.BigEndian.Uint64(state.RequestCtx[8:]), max(state.Index, b.proposed)})
 	}
 }
 
-// passed returns the latest barrier whose entries have been applied.
-func (b *barriers) passed(applied uint64) uint64 {
-	for len(b.waiting) > 0 && b.waiting[0].index <= applied {
-		b.done, b.waiting = b.waiting[0].barrier, b.waiting[1:]
+// cover extends an answer to a follower's barrier over all that the leader has proposed.
+func (b *barriers) cover(m *pb.Message) {
+	if m.GetType() == pb.MsgReadIndexResp {
+		m.Index = new(max(m.GetIndex(), b.proposed))
 	}
-	return b.done
+}
+
+// pass moves past the barriers whose entries have been applied.
+func (b *barriers) pass(applied uint64) {
+	for _, answer := range b.waiting {
+		if answer.index <= applied {
+			b.done = max(b.done, answer.barrier)
+		}
+	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(answer barrierAnswer) bool { return answer.barrier <= b.done })
 }

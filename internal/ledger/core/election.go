@@ -15,7 +15,7 @@ const (
 	// leaseTicks of silence let a follower support another's election.
 	leaseTicks = 45
 	// staggerTicks separate the voters' campaigns, so that votes seldom split.
-	staggerTicks = 5
+	staggerTicks = 3
 	// retryTicks separate pre-votes, which cost nothing and disturb nobody.
 	retryTicks = 15
 	// ballotTicks are allowed for a vote, besides the time of a few writes. They
@@ -40,23 +40,63 @@ type election struct {
 	// campaignAt is the tick at which to stand.
 	campaignAt int
 	// ballots counts the votes held since there was a leader.
-	ballots int
+	ballots   int
+	deference deference
+	// unheard is a candidate's request that came while the leader seemed alive.
+	unheard *pb.Message
 
 	// A leader's disk must store the committed entry owed by the tick owedBy.
 	owed   uint64
 	owedBy int
 }
 
+// deference keeps votes from splitting where a trip takes longer than the
+// stagger: a voter lets a better candidate go first. It does so once for each
+// leader lost, so that one who cannot win holds up nobody for long.
+type deference int
+
+const (
+	mayDefer deference = iota
+	deferring
+	deferred
+)
+
 func (n *Node) tickElection() {
 	if n.now-n.election.heardAt == leaseTicks {
-		_ = n.raft.ForgetLeader()
+		n.forgetLeader()
 	}
 	if n.now >= n.election.campaignAt {
 		n.campaign()
 	}
 }
 
+// forgetLeader lets the node support a candidate, even one that has asked already.
+func (n *Node) forgetLeader() {
+	_ = n.raft.ForgetLeader()
+	if m := n.election.unheard; m != nil {
+		n.election.unheard = nil
+		n.receiveRaft(m)
+	}
+}
+
+// weighCandidate takes a request for support in a term that this node has not entered.
+func (n *Node) weighCandidate(m *pb.Message, status raft.BasicStatus) {
+	n.collect()
+	e, own, theirs := &n.election, n.appended, Point{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	ahead := m.GetFrom() < n.cfg.ID || status.RaftState == raft.StateFollower
+	switch {
+	case status.Lead != raft.None:
+		e.unheard = m
+	case e.deference == mayDefer && (own.Before(theirs) || own == theirs && ahead):
+		e.deference = deferring
+		e.campaignAt = max(e.campaignAt, n.now+retryTicks+n.cfg.Rand.IntN(retryTicks))
+	}
+}
+
 func (n *Node) campaign() {
+	if n.election.deference == deferring {
+		n.election.deference = deferred
+	}
 	n.campaignIn(retryTicks + n.cfg.Rand.IntN(retryTicks))
 	if n.guard == nil {
 		_ = n.raft.Campaign() // Raft keeps a learner from standing.
@@ -100,8 +140,14 @@ func (n *Node) observe(m *pb.Message, led bool) {
 		n.awaitBallot()
 	case led && status.RaftState != raft.StateLeader:
 		n.campaign()
+	case (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote) && m.GetTerm() > status.GetTerm():
+		n.weighCandidate(m, status)
 	}
 }
+
+// SetBusy says whether an election would delay urgent work. While a leader says
+// so, a starting replica puts off its fence, for up to busyTicks.
+func (n *Node) SetBusy(busy bool) { n.busy = busy }
 
 // fence moves to a later term for a recovering replica. A leader that this
 // deposes stands again at once, and the others give it time to.
@@ -123,8 +169,9 @@ func (n *Node) fence(term uint64) {
 // majority has lost the leader too.
 func (n *Node) Disconnected(peer uint64) {
 	if status := n.raft.BasicStatus(); status.Lead == peer {
-		_ = n.raft.ForgetLeader()
-		n.campaignIn(2)
+		n.campaignIn(0)
+		n.forgetLeader()
+		n.tickElection()
 	}
 	n.Unreachable(peer)
 }

@@ -45,6 +45,10 @@ type guard struct {
 	// supersededAt is the tick at which a later lineage last answered.
 	supersededAt *int
 
+	// busy is the leader that last asked for the fence to wait, at the tick busyAt.
+	busy   uint64
+	busyAt int
+
 	// floor is nil until the fence has been answered.
 	floor  *Point
 	copier copier
@@ -71,6 +75,8 @@ type sighting struct {
 const (
 	pollTicks = 5
 	restTicks = 30
+	// busyTicks is the longest that a fence waits for a busy leader.
+	busyTicks = 200
 )
 
 func newGuard(n *Node) *guard {
@@ -127,6 +133,11 @@ func (g *guard) receive(m Message) {
 	if a.Nonce == g.copier.nonce && m.Lineage == g.n.log.head.Lineage {
 		g.copier.receive(m.From, a, *g.floor)
 		return
+	}
+	if a.Busy {
+		g.busy, g.busyAt = m.From, g.n.now
+	} else if m.From == g.busy {
+		g.busy = 0
 	}
 	if a.Nonce != g.nonce || !g.sameLineage(m) {
 		return
@@ -193,7 +204,9 @@ func (g *guard) advance() {
 		}
 		g.begin(level, highest)
 	case level:
-		g.begin(fence, g.raise+2)
+		if now := g.n.now; g.busy == 0 || now-g.busyAt > restTicks || now-g.began >= busyTicks {
+			g.begin(fence, g.raise+2)
+		}
 	case fence:
 		if floor := g.tally().last; g.floor == nil || floor.Before(*g.floor) {
 			g.floor = &floor

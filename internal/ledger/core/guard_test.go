@@ -117,6 +117,27 @@ func TestGuardLevelsBeforeItFences(t *testing.T) {
 	}
 }
 
+func TestFenceWaitsForABusyLeaderButNotForEver(t *testing.T) {
+	idle := Answer{Start: 1, Term: 7, Last: peerLog}
+	busy := Answer{Start: 1, Term: 7, Last: peerLog, Busy: true}
+	for name, release := range map[string]func(*scripted){
+		"it is done":      func(s *scripted) { s.answer(idle, 2) },
+		"it falls silent": func(s *scripted) { s.now += restTicks + 1; s.answer(idle, 3) },
+		"time is up":      func(s *scripted) { s.now += busyTicks; s.answer(busy, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			for range 3 {
+				s.answer(busy, 2)
+				s.answer(idle, 3, 4)
+			}
+			s.expectRaise(7)
+			release(s)
+			s.expectRaise(9)
+		})
+	}
+}
+
 func TestGuardIgnoresAnswersToEarlierPolls(t *testing.T) {
 	s := newScripted(t)
 	for _, peer := range []uint64{2, 3, 4, 5} {

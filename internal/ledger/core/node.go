@@ -53,6 +53,12 @@ type Node struct {
 	// unwritten counts the bytes of entries that wait for the disk, and
 	// writeTicks is how long the latest sync took.
 	unwritten, writeTicks int
+	// appended is the last entry that Raft has asked to store.
+	appended Point
+	// receipts holds each voter's latest, and this node's own.
+	receipts map[uint64]Receipt
+	// busy is the driver's word that an election would come at a bad time.
+	busy bool
 	// reached is the last entry that Raft knows to be applied.
 	reached Point
 	// installed is the index of the last fetched state that Raft took.
@@ -95,7 +101,8 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
-	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}}
+	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}}
+	n.appended = log.last()
 	n.start = n.nonce()
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
 	n.Barrier()
@@ -132,7 +139,7 @@ func (n *Node) Tick() {
 func (n *Node) Idle() int {
 	e := n.election
 	switch {
-	case n.guard != nil || n.survey != nil || n.fetched != nil || n.barriers.answered < n.barriers.issued:
+	case n.guard != nil || n.survey != nil || n.fetched != nil || n.barriers.done < n.barriers.issued:
 		return 1
 	case n.leads() && n.log.last().Index < e.owed:
 		return 1
@@ -156,7 +163,10 @@ func (n *Node) Receive(m Message) {
 		if n.survey != nil {
 			n.receiveSurvey(m)
 		}
-	case m.Raft == nil || m.Lineage != n.log.head.Lineage:
+	case m.Lineage != n.log.head.Lineage:
+	case m.Receipt != nil:
+		n.countReceipt(m.From, *m.Receipt)
+	case m.Raft == nil || n.overtook(m.Raft):
 	case n.guard != nil:
 		n.guard.hold(m.Raft)
 	default:
@@ -177,6 +187,9 @@ func (n *Node) receiveRaft(m *pb.Message) {
 		return
 	}
 	if m.GetType() == pb.MsgReadIndex && !n.mayReadIndex() {
+		return
+	}
+	if m.GetType() == pb.MsgPreVoteResp && n.election.deference == deferring {
 		return
 	}
 	n.step(m)
@@ -213,6 +226,7 @@ func (n *Node) send(m Message) {
 func (n *Node) Drain() Output {
 	n.askBarrier()
 	n.collect()
+	n.barriers.pass(n.reached.Index)
 	out := n.out
 	n.out = Output{}
 	return out
@@ -236,16 +250,25 @@ func (n *Node) collect() {
 				n.sendRaft(m)
 			}
 		}
+		if n.barriers.proposed = 0; n.leads() {
+			n.barriers.proposed = n.appended.Index
+		}
 	}
 }
 
 func (n *Node) sendRaft(m *pb.Message) {
 	if m.GetTo() == n.cfg.ID {
 		n.step(m)
-		return
+	} else {
+		n.barriers.cover(m)
+		n.send(Message{To: m.GetTo(), Raft: m})
 	}
-	n.send(Message{To: m.GetTo(), Raft: m})
-	if m.GetType() == pb.MsgSnap {
+	switch m.GetType() {
+	case pb.MsgApp:
+		n.sendSpare(m)
+	case pb.MsgAppResp:
+		n.acknowledged(m)
+	case pb.MsgSnap:
 		// The message is only an offer. Raft repeats it at each heartbeat
 		// until the peer has fetched the state and acknowledged it.
 		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
@@ -267,7 +290,7 @@ func (n *Node) Status() Status {
 		status.Superseded = n.guard.superseded()
 		return status
 	}
-	status.Barrier = n.barriers.passed(n.reached.Index)
+	status.Barrier = n.barriers.done
 	status.Current = status.Barrier > 0
 	return status
 }

@@ -29,6 +29,8 @@ type Answer struct {
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
 	Damaged bool `json:"damaged,omitempty"`
+	// Busy says that the replica leads, and would rather not be deposed just now.
+	Busy bool `json:"busy,omitempty"`
 	// Stretch holds the first of the entries that the poll asked for.
 	Stretch []byte `json:"stretch,omitempty"`
 }
@@ -60,6 +62,7 @@ func (n *Node) answer(poll Message) {
 		Roster:  n.log.committedRoster(),
 		Suspect: n.guard != nil,
 		Damaged: n.survey != nil,
+		Busy:    n.busy && n.leads(),
 	}
 	if poll.Poll.After > 0 && poll.Lineage == n.log.head.Lineage {
 		a.Stretch = n.stretchAfter(poll.Poll.After)

@@ -17,6 +17,9 @@ func (w *world) storm() {
 	if h := pick(w.rand, w.hosts...); w.chance(0.1) {
 		h.disk.backups = append(h.disk.backups, h.disk.current())
 	}
+	if h := w.leading(); h != nil && w.chance(0.05) {
+		h.node.SetBusy(w.chance(0.2))
+	}
 	if w.chance(w.changeRate) {
 		w.changeMembers()
 	}

@@ -143,7 +143,7 @@ func (w *world) tick() {
 		case until > w.now:
 		case h.awake():
 			if w.trace != nil {
-				w.tracef("%d->%d %v %+v %+v", m.From, m.To, m.Raft, m.Poll, m.Answer)
+				w.tracef("%d->%d %v %+v %+v %+v", m.From, m.To, m.Raft, m.Poll, m.Answer, m.Receipt)
 			}
 			h.node.Receive(m)
 			h.drain()
@@ -198,11 +198,11 @@ func (w *world) checkFence(h *host) {
 	}
 }
 
-// noteCommit records how far a leader has committed.
+// noteCommit records how far the entries of a host's term are committed.
 func (w *world) noteCommit(h *host) {
 	status := h.node.raft.BasicStatus()
 	term, err := h.node.log.Term(status.GetCommit())
-	if err != nil || term != status.GetTerm() || !h.node.leads() {
+	if err != nil || term != status.GetTerm() {
 		return
 	}
 	commit := Point{Term: term, Index: status.GetCommit()}
@@ -219,7 +219,7 @@ func (w *world) noteCommit(h *host) {
 // checkCaughtUp holds that a host says nothing in Raft, be it a vote, a pre-vote
 // or an acknowledgement, until its disk durably holds all that it may have lost.
 func (w *world) checkCaughtUp(h *host, m Message) {
-	if m.Raft != nil && w.flaw == noFlaw && !h.disk.sinceSync[0].holds(h.mustHold) {
+	if (m.Raft != nil || m.Receipt != nil) && w.flaw == noFlaw && !h.disk.sinceSync[0].holds(h.mustHold) {
 		w.failf("host %d sends %v before it holds entry %+v", h.id, m.Raft.GetType(), h.mustHold)
 	}
 }

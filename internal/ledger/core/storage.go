@@ -26,6 +26,11 @@ func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
 		w.Install, w.Sync = new(Head), true
 		must(json.Unmarshal(m.GetSnapshot().GetData(), w.Install))
 		n.installed, n.pieces = w.Install.Applied.Index, assembler{}
+		n.appended = w.Install.Applied
+	}
+	if len(w.Entries) > 0 {
+		last := w.Entries[len(w.Entries)-1]
+		n.appended = Point{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
 	n.out.Writes = append(n.out.Writes, w)
 }

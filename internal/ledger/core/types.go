@@ -46,7 +46,7 @@ type Stored struct {
 	Entries   []*pb.Entry
 }
 
-// Message crosses the network with one of Raft, Poll and Answer set. It may be
+// Message crosses the network with one of Raft, Poll, Answer and Receipt set. It may be
 // lost, repeated, or delayed for any time.
 type Message struct {
 	From    uint64      `json:"-"`
@@ -55,11 +55,12 @@ type Message struct {
 	Raft    *pb.Message `json:"-"`
 	Poll    *Poll       `json:"poll,omitempty"`
 	Answer  *Answer     `json:"answer,omitempty"`
+	Receipt *Receipt    `json:"receipt,omitempty"`
 }
 
 // Bulk says that the message may be large, or must keep its place among those that are.
 func (m Message) Bulk() bool {
-	return m.Raft.GetType() == pb.MsgApp || m.Answer != nil && m.Answer.Stretch != nil
+	return m.Raft.GetType() == pb.MsgApp && !isSpare(m.Raft) || m.Answer != nil && m.Answer.Stretch != nil
 }
 
 // Write is one change to the stored log. Writes are stored atomically and in

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/ledger/core"
@@ -27,11 +28,12 @@ const (
 // link keeps one outgoing connection open, and writes its queue to it.
 type link struct {
 	route
-	mesh   *Mesh
-	ctx    context.Context
-	cancel context.CancelFunc
-	queue  chan core.Message
-	woken  chan struct{}
+	mesh      *Mesh
+	ctx       context.Context
+	cancel    context.CancelFunc
+	queue     chan core.Message
+	woken     chan struct{}
+	connected atomic.Bool
 }
 
 func newLink(m *Mesh, r route) *link {
@@ -56,7 +58,9 @@ func (l *link) run() {
 		conn, err := l.mesh.dial(l.ctx, l.route, timeout)
 		opened := time.Now()
 		if err == nil {
+			l.connected.Store(true)
 			err = l.write(conn)
+			l.connected.Store(false)
 		}
 		if l.ctx.Err() != nil {
 			return

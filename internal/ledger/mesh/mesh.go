@@ -184,6 +184,17 @@ func (m *Mesh) Serve(conn net.Conn, from uint64) {
 		return
 	}
 	m.cfg.Logger.Debug("a peer's connection ended", "peer", from, "error", m.read(conn, from))
+	// A dead leader's last messages can be read after its death was reported, and make it seem alive.
+	if !m.connected(from) {
+		m.cfg.Lost(from, true)
+	}
+}
+
+func (m *Mesh) connected(peer uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[route{peer, control}]
+	return l != nil && l.connected.Load()
 }
 
 // greeted notes a peer's address, and redials it at once: it is evidently up.

@@ -1,0 +1,109 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Receipt tells every member what a voter tells the leader of Term: that it has
+// stored that leader's log up to Index. A follower that counts a majority of them
+// knows of a commit as soon as the leader does, and not one trip later.
+//
+// A reader may then see an entry that the leader does not know to be committed,
+// so a leader that sends receipts makes barriers wait for all of its log.
+type Receipt struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// acknowledged takes an acknowledgement that this node sends, to the leader or to itself.
+func (n *Node) acknowledged(m *pb.Message) {
+	receipt := Receipt{Term: m.GetTerm(), Index: m.GetIndex()}
+	if m.GetReject() || receipt.Index == 0 || !n.countReceipt(n.cfg.ID, receipt) {
+		return
+	}
+	roster := n.log.head.Roster
+	if self, _ := roster.Member(n.cfg.ID); !self.Voter {
+		return
+	}
+	for _, member := range roster.Members {
+		if member.ID != n.cfg.ID && member.ID != m.GetTo() {
+			n.send(Message{To: member.ID, Receipt: &receipt})
+		}
+	}
+}
+
+// countReceipt reports whether a receipt is news, and commits what it proves.
+func (n *Node) countReceipt(from uint64, r Receipt) bool {
+	if !Point(n.receipts[from]).Before(Point(r)) {
+		return false
+	}
+	n.receipts[from] = r
+	status := n.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || status.Lead == raft.None || n.receipts[status.Lead].Term != status.GetTerm() {
+		return true
+	}
+	if index := n.provenCommit(status.GetTerm()); index > status.GetCommit() {
+		n.step(&pb.Message{
+			Type: pb.MsgHeartbeat.Enum(), From: new(status.Lead), To: new(n.cfg.ID), Term: new(status.GetTerm()), Commit: new(index),
+		})
+	}
+	return true
+}
+
+// provenCommit returns the last entry of a term that this node and a majority have
+// stored, or 0. Past a change of members, only the leader knows what a majority is.
+func (n *Node) provenCommit(term uint64) uint64 {
+	stored := func(id uint64) uint64 {
+		if r := n.receipts[id]; r.Term == term {
+			return r.Index
+		}
+		return 0
+	}
+	roster := n.log.head.Roster
+	indexes := roster.Voters()
+	if len(indexes) == 0 {
+		return 0
+	}
+	for i, id := range indexes {
+		indexes[i] = stored(id)
+	}
+	slices.Sort(indexes)
+	index := min(indexes[len(indexes)-roster.majority()], stored(n.cfg.ID))
+	if entryTerm, err := n.log.Term(index); err != nil || entryTerm != term || len(n.log.changes(index)) > 0 {
+		return 0
+	}
+	return index
+}
+
+// spareBytes is the most that entries may hold and be sent twice.
+const spareBytes = 32 << 10
+
+// sendSpare repeats small entries on the connection for heartbeats. TCP takes
+// over 200 ms to replace a lost packet that no other follows.
+func (n *Node) sendSpare(m *pb.Message) {
+	const perEntry = 16
+	size := 0
+	for _, e := range m.GetEntries() {
+		size += perEntry + len(e.GetData())
+	}
+	if size > 0 && size <= spareBytes {
+		n.send(Message{To: m.GetTo(), Raft: &pb.Message{
+			Type: m.Type, From: m.From, To: m.To, Term: m.Term,
+			LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: m.Entries, Context: []byte("spare"),
+		}})
+	}
+}
+
+func isSpare(m *pb.Message) bool { return m.GetType() == pb.MsgApp && len(m.GetContext()) > 0 }
+
+// overtook says that a spare has come before larger entries. Raft would take it for a sign that those were lost.
+func (n *Node) overtook(m *pb.Message) bool {
+	if !isSpare(m) {
+		return false
+	}
+	n.collect()
+	return m.GetIndex() > n.appended.Index
+}
