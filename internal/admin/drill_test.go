@@ -63,6 +63,7 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 	}
 	d := &drill{T: t, Cluster: must.Get(cluster.Create(config))}
 	t.Cleanup(d.Close)
+	t.Cleanup(d.explain)
 	must.Do(d.StartAll())
 	must.Get(d.Ready(t.Context()))
 	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))
@@ -72,6 +73,17 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 	d.first = d.until("every line has a verdict", func(w *client.Window) bool { return w.BlindLines == 0 }).Number
 	d.pass(45) // So that the lines no longer count as lately blind.
 	return d
+}
+
+// explain shows the end of each aggregator's log if the test has failed.
+func (d *drill) explain() {
+	if !d.T.Failed() {
+		return
+	}
+	for _, path := range must.Get(filepath.Glob(d.LogPath("*"))) {
+		text := must.Get(os.ReadFile(path))
+		d.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-8000):])
+	}
 }
 
 // collect runs a collector from its folder until the test ends.
