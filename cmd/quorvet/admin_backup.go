@@ -46,6 +46,9 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := os.Rename(draft.Name(), c.File); err != nil {
 		return err
 	}
+	if err := folder.Sync(filepath.Dir(c.File)); err != nil {
+		return err
+	}
 	fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -71,8 +72,16 @@ func (r roster) add(ctx context.Context, address string) (folder.Member, error) 
 	if at < 0 {
 		at, members = len(members), append(members, folder.Member{Index: r.home.NextIndex(), Address: address})
 	}
+	ask := func() error {
+		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address})
+	}
+	err := ask()
+	// Only the cluster remembers an aggregator whose folder was wiped after its removal.
+	for ; errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "index cannot be used again"); err = ask() {
+		members[at].Index++
+	}
 	member := members[at]
-	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: member.Index, Address: address}); err != nil {
+	if err != nil {
 		return member, err
 	}
 	if err := errors.Join(r.home.SetAggregators(members), r.home.WriteAggregator(member)); err != nil {

@@ -41,7 +41,7 @@ func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50) // Most of the heap is connections, which live long.
 	}
-	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.Address()))
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.ListenAddress(net.LookupIP)))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ scrape_configs:
     scrape_interval: 2s
     http_sd_configs:
       - url: http://127.0.0.1:9480/targets
+        refresh_interval: 20s
     metrics_path: /probe
+    params: {module: [icmp]} # for the blackbox exporter, where a line is named by its address
     relabel_configs:
       - source_labels: [__address__]
         target_label: __param_target

@@ -57,6 +57,13 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 	if out := d.run("status"); strings.Count(out, "serving") != 3 || must.Get(d.raw(since)) != past {
 		t.Error("the three new aggregators do not hold the past")
 	}
+
+	d.run("admin", "remove-aggregator", "6")
+	d.Aggregator(6).Kill()
+	must.Do(os.RemoveAll(folder.AggregatorDir(d.Dir, 6)))
+	if out := d.run("admin", "add-aggregator", fresh[3]); !strings.Contains(out, "Added aggregator 7") {
+		t.Error("the index of a wiped folder was offered again")
+	}
 }
 
 func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {

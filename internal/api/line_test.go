@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/suspect"
 )
 
@@ -111,4 +112,18 @@ func TestQuarantineAsksBeforeItBlindsLines(t *testing.T) {
 	same(t, "accepted", must.Get(quarantine(len(committee.Lines), seats[1], seats[2])), client.QuarantineResult{Quarantined: 3, BlindLines: len(committee.Lines)})
 	same(t, "released", must.Get(operator.Release(ctx, seats[0], seats[1])).Quarantined, 1)
 	same(t, "status", must.Get(operator.Status(ctx)).Quarantined, 1)
+}
+
+func TestALineIsBlindInLostWindows(t *testing.T) {
+	c := start(t, apitest.Options{Replicas: 1})
+	first := c.Decide(nil, nil)
+	c.Commit(&state.Lose{Through: first + 5})
+	c.Decide(nil, nil)
+	c.Commit(&state.Lose{Through: first + 9})
+	var got [][2]int64
+	for _, spell := range all(t, c.Client(identity.Reader).Spells(t.Context(), "line-100", client.Period{})) {
+		same(t, "state", spell.State, "blind")
+		got = append(got, [2]int64{spell.From - first, spell.Through - first})
+	}
+	same(t, "spells", got, [][2]int64{{7, 9}, {1, 5}})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -108,5 +109,15 @@ func TestRefusalsLeaveNothingBehind(t *testing.T) {
 	must.Do(os.WriteFile(path, bytes.Replace(before, []byte(`"version": 1`), []byte(`"version": 2`), 1), 0o644))
 	if _, err := LoadCluster(dir); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("a later format: %v", err)
+	}
+}
+
+func TestANameThatIsLoopbackOnlyHereMeansEveryInterface(t *testing.T) {
+	hosts := map[string][]net.IP{"own": {net.IPv4(127, 0, 1, 1)}, "localhost": {net.IPv6loopback}, "dns": {net.IPv4(192, 0, 2, 7)}}
+	for address, want := range map[string]string{"own:7400": ":7400", "localhost:7400": "localhost:7400", "dns:7400": "dns:7400", "127.0.0.1:7400": "127.0.0.1:7400"} {
+		a := Aggregator{Cluster: Cluster{Aggregators: []Member{{Address: address}}}}
+		if got := a.ListenAddress(func(host string) ([]net.IP, error) { return hosts[host], nil }); got != want {
+			t.Errorf("%s listens on %s", address, got)
+		}
 	}
 }

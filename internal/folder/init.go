@@ -124,7 +124,7 @@ func empty(dir string) error {
 // found writes everything. cluster.json comes last, so an interrupted run
 // leaves nothing that passes for an operator's folder.
 func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
-	if err := writeFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
+	if err := replaceFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
 		return err
 	}
 	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, epoch, secret}}
@@ -145,5 +145,5 @@ func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
 		token := o.Tokens.Issue(identity.Identity{Role: role, Name: string(role)})
 		tokens = append(tokens, file{tokenFile(role), []byte(token + "\n"), secret})
 	}
-	return writeFiles(o.Dir, append(tokens, o.publicFiles()...)...)
+	return replaceFiles(o.Dir, append(tokens, o.publicFiles()...)...)
 }

@@ -2,8 +2,10 @@ package folder
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +54,20 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 func (a *Aggregator) Address() string {
 	self, _ := a.Member(a.Index)
 	return self.Address
+}
+
+// ListenAddress returns where to listen so that Address can be dialled. Debian
+// and others resolve a machine's own name to loopback, which nobody else
+// reaches, so such a name means every interface.
+func (a *Aggregator) ListenAddress(lookUp func(host string) ([]net.IP, error)) string {
+	host, port, _ := net.SplitHostPort(a.Address()) // LoadCluster checked it.
+	if net.ParseIP(host) != nil || strings.HasSuffix("."+strings.ToLower(host), ".localhost") {
+		return a.Address()
+	}
+	if ips, _ := lookUp(host); slices.ContainsFunc(ips, net.IP.IsLoopback) { // Listening reports a name that is unknown.
+		return ":" + port
+	}
+	return a.Address()
 }
 
 // FirstEpoch reads the epoch that `init` drew.

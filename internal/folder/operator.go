@@ -85,7 +85,29 @@ func replaceFile(dir string, f file) error {
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), filepath.Join(dir, f.name))
+	if err := os.Rename(draft.Name(), filepath.Join(dir, f.name)); err != nil {
+		return err
+	}
+	return Sync(dir)
+}
+
+// replaceFiles is for what could not be made again after a power cut.
+func replaceFiles(dir string, files ...file) error {
+	for _, f := range files {
+		if err := replaceFile(dir, f); err != nil {
+			return err
+		}
+	}
+	return Sync(filepath.Dir(dir))
+}
+
+// Sync makes the names in a folder survive a power cut.
+func Sync(dir string) error {
+	opened, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
 }
 
 func (o *Operator) publicFiles() []file {
@@ -100,7 +122,11 @@ func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, e
 		return err
 	}
 	credentials := []file{{identity.KeyFile, pair.Key, secret}, {identity.CertFile, pair.Cert, public}}
-	return writeFiles(dir, slices.Concat(o.publicFiles(), extra, credentials)...)
+	write := replaceFiles
+	if id.Role == identity.Collector {
+		write = writeFiles // There are thousands, and a renewal makes any of them again.
+	}
+	return write(dir, slices.Concat(o.publicFiles(), extra, credentials)...)
 }
 
 // WriteCollectors makes or renews the folders of the named collectors.

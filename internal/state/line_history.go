@@ -17,7 +17,8 @@ type Sighting struct {
 }
 
 // Sightings visits the windows in [from, to), newest first, until visit returns
-// false. The ids are those that one name has had. It decodes no list.
+// false. The ids are those that one name has had. A lost window counts as
+// blind. It decodes no list.
 func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) bool) error {
 	head := s.Head()
 	from, to = max(from, head.Oldest), min(to, head.Last+1)
@@ -29,13 +30,28 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 		for i, id := range ids {
 			finders[i] = lineFinder{reader: r, line: id}
 		}
+		next, more := to-1, true
+		// Only lost windows lack a record, and nobody can say that a line was well in those.
+		lostAbove := func(window int64) bool {
+			for ; more && next > window; next-- {
+				more = head.Absent(next) == nil || visit(Sighting{Window: next, Blind: true})
+			}
+			return more
+		}
 		scanErr := r.Items(streamRecords, uint64(from), uint64(to), true, func(seq uint64, record []byte) bool {
+			if !lostAbove(int64(seq)) {
+				return false
+			}
 			sighting := Sighting{Window: int64(seq)}
 			for i := range finders {
 				err = errors.Join(err, finders[i].look(record, &sighting))
 			}
-			return err == nil && visit(sighting)
+			more = err == nil && visit(sighting)
+			return more
 		})
+		if scanErr == nil {
+			lostAbove(from - 1)
+		}
 		return errors.Join(scanErr, err)
 	})
 }
