@@ -111,7 +111,7 @@ func open(config Config) (*Server, error) {
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = []func(context.Context){s.listen, s.keepTime, s.sweep, s.lead}
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.sweep, s.lead, s.collectGarbage}
 	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
