@@ -38,6 +38,12 @@ import (
 // The feeders keep their own batching. Windows and polls are sped up, unless -window=10s.
 var window = flag.Duration("window", 500*time.Millisecond, "the cluster's window")
 
+// Debian has neither of these programs, so their tests run only if a flag names one.
+var (
+	telegrafPath    = flag.String("telegraf", "", "a Telegraf to test with")
+	prometheus3Path = flag.String("prometheus3", "", "a Prometheus 3 to test with")
+)
+
 const (
 	lines      = 40
 	collectors = 3
@@ -161,28 +167,77 @@ func (s *site) feedInflux(poll time.Duration, options *influx.Options) {
 	}
 }
 
-// feedPrometheus runs a Prometheus for each collector, with the shipped configuration.
-func (s *site) feedPrometheus(poll time.Duration) {
+// feedPrometheus runs a Prometheus for each collector, with the shipped configuration and more after it.
+func (s *site) feedPrometheus(program string, poll time.Duration, more string) {
 	exporter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "dsl_snr %v\ndsl_errors_total 12\n", s.snr(r.FormValue("target")))
 	}))
 	s.t.Cleanup(exporter.Close)
 	shipped := string(must.Get(os.ReadFile(deploy + "prometheus/feed.yml")))
 	for _, address := range s.addresses {
-		dir := s.t.TempDir()
 		config := strings.NewReplacer("127.0.0.1:9480", address, "127.0.0.1:9115", exporter.Listener.Addr().String(),
 			"interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
-		if err := os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600); err != nil {
-			s.t.Fatal(err)
+		s.launch(config+more, program, "--config.file=config", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=warn")
+	}
+}
+
+// feedTelegraf runs a Telegraf for each collector. Its lines have a tag in Latin-1, and fields of every type.
+func (s *site) feedTelegraf(output string, poll time.Duration) {
+	devices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for n := range lines {
+			line := fmt.Sprint("line-", n)
+			fmt.Fprintf(w, "dsl,line=%s,town=K\xf6ln\\ 1 snr=%v,errors=0i,octets=7u,trained=true,state=\"show\\\"time\"\n", line, s.snr(line))
 		}
-		s.run(func(ctx context.Context) error {
-			prometheus := exec.CommandContext(ctx, "prometheus", "--config.file=prometheus.yml",
-				"--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=warn")
-			prometheus.Dir, prometheus.Stderr = dir, s.t.Output()
-			return prometheus.Run()
+	}))
+	s.t.Cleanup(devices.Close)
+	const config = "[agent]\ninterval = %q\n[[inputs.http]]\nurls = [%q]\ndata_format = \"influx\"\n[[outputs.%s]]\nurls = [%q]\n"
+	for _, address := range s.addresses {
+		s.launch(fmt.Sprintf(config, poll, devices.URL, output, "http://"+address), *telegrafPath, "--config=config", "--quiet")
+	}
+}
+
+// launch runs a program in a folder that holds a file called config.
+func (s *site) launch(config, program string, args ...string) {
+	dir := s.t.TempDir()
+	must.Do(os.WriteFile(filepath.Join(dir, "config"), []byte(config), 0o600))
+	s.run(func(ctx context.Context) error {
+		cmd := exec.CommandContext(ctx, program, args...)
+		cmd.Dir, cmd.Stderr = dir, s.t.Output()
+		return cmd.Run()
+	})
+	s.t.Cleanup(s.running.Wait) // Before the folder goes.
+}
+
+func TestTelegraf(t *testing.T) {
+	if *telegrafPath == "" {
+		t.Skip("no -telegraf")
+	}
+	t.Parallel()
+	for _, output := range []string{"influxdb", "influxdb_v2"} {
+		for _, lag := range []time.Duration{0, 12 * time.Second} {
+			t.Run(fmt.Sprint(output, " with a lag of ", lag), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t, lag)
+				s.feedTelegraf(output, *window)
+				s.drill(10 * time.Second) // It flushes that often.
+			})
+		}
+	}
+}
+
+func TestPrometheus3(t *testing.T) {
+	if *prometheus3Path == "" {
+		t.Skip("no -prometheus3")
+	}
+	t.Parallel()
+	for _, message := range []string{"prometheus.WriteRequest", "io.prometheus.write.v2.Request"} {
+		t.Run(message, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 0)
+			s.feedPrometheus(*prometheus3Path, *window/5, "    protobuf_message: "+message+"\n")
+			s.drill(*window)
 		})
 	}
-	s.t.Cleanup(s.running.Wait) // Before the folders go.
 }
 
 func TestRealFeeders(t *testing.T) {
@@ -206,7 +261,7 @@ func TestRealFeeders(t *testing.T) {
 			if c.influx != nil {
 				s.feedInflux(c.poll, c.influx)
 			} else {
-				s.feedPrometheus(c.poll)
+				s.feedPrometheus("prometheus", c.poll, "")
 			}
 			s.drill(c.poll)
 		})

@@ -37,6 +37,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("/", requireToken(feeds.Token, guarded))
+	feed.RegisterProbes(mux)
 	mux.Handle("GET /metrics", c.metricsHandler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", c.withRoster(func(w http.ResponseWriter, _ roster) {
@@ -79,7 +80,8 @@ func (r roster) targets(lineLabels []string) []targetGroup {
 	return groups
 }
 
-// requireToken takes the token as Prometheus (Bearer), Influx 2 (Token) and Influx 1 (a password) send it.
+// requireToken takes the token as Prometheus (Bearer), Influx 2 (Token) and Influx 1
+// (a password, in a header or the query) send it.
 func requireToken(token string, next http.Handler) http.Handler {
 	if token == "" {
 		return next
@@ -88,6 +90,9 @@ func requireToken(token string, next http.Handler) http.Handler {
 		_, given, basic := r.BasicAuth()
 		if !basic {
 			_, given, _ = strings.Cut(r.Header.Get("Authorization"), " ")
+		}
+		if given == "" {
+			given = r.URL.Query().Get("p")
 		}
 		if subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
 			http.Error(w, "this collector needs its feed token", http.StatusUnauthorized)

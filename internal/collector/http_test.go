@@ -3,9 +3,12 @@ package collector
 import (
 	"encoding/base64"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"testing"
+
+	influx "github.com/influxdata/influxdb-client-go/v2"
 
 	"github.com/quorvet/quorvet/internal/feed"
 	"github.com/quorvet/quorvet/internal/uplink"
@@ -71,8 +74,26 @@ func TestWhoMayWrite(t *testing.T) {
 	if got := request(h, http.MethodPost, "/write", "", "Authorization", "Token s3cret", "Sec-Fetch-Site", "cross-site").Code; got != 403 {
 		t.Errorf("a web page's write: %d, want 403", got)
 	}
+	for target, want := range map[string]int{"/write?u=any&p=s3cret": 204, "/write?p=wrong": 401} {
+		if got := request(h, http.MethodPost, target, "").Code; got != want {
+			t.Errorf("%s: %d, want %d", target, got, want)
+		}
+	}
 	if _, err := c.Listen(":0", Feeds{}); err == nil {
 		t.Error("listened on every interface with no token")
+	}
+}
+
+func TestInfluxClientsFindItHealthy(t *testing.T) {
+	server := httptest.NewServer(idle(t, "").Handler(Feeds{Token: "s3cret"}))
+	defer server.Close()
+	client := influx.NewClient(server.URL, "")
+	defer client.Close()
+	if up, err := client.Ping(t.Context()); !up {
+		t.Errorf("ping: %v", err)
+	}
+	if health, err := client.Health(t.Context()); err != nil || health.Status != "pass" {
+		t.Errorf("health: %+v, %v", health, err)
 	}
 }
 

@@ -17,6 +17,7 @@ type batch struct {
 	samples []Sample
 	names   []byte // backs the samples' Line and Metric
 	dropped [Ignored + 1]tally
+	symbols [][]byte // room for those of a remote write 2.0
 }
 
 type tally struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -43,7 +44,7 @@ func (w *workspace) body(r *http.Request, encoding string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch encoding {
+	switch strings.ToLower(encoding) {
 	case "", "identity":
 		return sent, nil
 	case "gzip":

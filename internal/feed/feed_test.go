@@ -69,9 +69,23 @@ func promSeries(value float64, millis int64, labelPairs ...string) []byte {
 	for pair := range slices.Chunk(labelPairs, 2) {
 		series = nested(series, 1, nested(nested(nil, 1, []byte(pair[0])), 2, []byte(pair[1])))
 	}
+	return nested(nil, 1, nested(series, 2, promSample(value, millis)))
+}
+
+func promSample(value float64, millis int64) []byte {
 	sample := protowire.AppendFixed64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), math.Float64bits(value))
-	sample = protowire.AppendVarint(protowire.AppendTag(sample, 2, protowire.VarintType), uint64(millis))
-	return nested(nil, 1, nested(series, 2, sample))
+	return protowire.AppendVarint(protowire.AppendTag(sample, 2, protowire.VarintType), uint64(millis))
+}
+
+// The header and the symbols of a remote write 2.0.
+var (
+	second  = []string{"Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request"}
+	symbols = []byte("\x22\x00\x22\x08__name__\x22\x03snr\x22\x04line\x22\x01A")
+)
+
+// promSeries2 encodes a series of remote write 2.0, with one sample.
+func promSeries2(value float64, refs ...byte) []byte {
+	return nested(nil, 5, nested(nested(nil, 1, refs), 2, promSample(value, 5000)))
 }
 
 func TestWrites(t *testing.T) {
@@ -130,10 +144,32 @@ func TestWrites(t *testing.T) {
 		"gzip bomb":         {target: "/write", body: gzipped(huge), header: []string{"Content-Encoding", "gzip"}, status: 413, reason: "smaller"},
 		"snappy bomb":       {target: "/api/v1/write", body: protowire.AppendVarint(nil, 1<<30), status: 413, reason: "smaller"},
 		"not snappy":        {target: "/api/v1/write", body: point, status: 400, reason: "Snappy"},
-		"remote write 2.0": {
-			target: "/api/v1/write", body: remote(good), status: 415, reason: "1.0",
-			header: []string{"Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request"},
+		"an unknown message": {
+			target: "/api/v1/write", body: remote(good), status: 415, reason: remoteWrite2,
+			header: []string{"Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request"},
 		},
+		"stray bytes in a device's descriptions": {
+			target: "/write", body: []byte("dsl,alias=K\xf6ln\x00,line=Köln snr=1,vendor=\"\xb5\""), status: 204,
+			samples: []string{"Köln dsl_snr 1 now"}, dropped: [...]int{Ignored: 1},
+		},
+		"a stray byte in a number": {target: "/write", body: []byte("dsl,line=A snr=1\x002"), status: 400, reason: "line 1"},
+		"native histograms and metadata": {
+			target: "/api/v1/write", body: remote(good, nested(nil, 1, nested(nil, 4, nil)), nested(nil, 3, nil)), status: 204,
+			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Ignored: 1},
+		},
+		"remote write 2.0": {
+			target: "/api/v1/write", header: second, status: 204,
+			body:    remote(promSeries2(31.5, 1, 2, 3, 4), symbols, promSeries2(math.NaN(), 1, 2, 3, 4), promSeries2(1, 1, 2)),
+			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Unnamed: 1, Ignored: 1},
+		},
+		"bad references spoil only their series": {
+			target: "/api/v1/write", header: second, status: 400, reason: "symbol 5 of 5",
+			body:    remote(symbols, promSeries2(1, 1, 5), promSeries2(2, 1, 2, 3), promSeries2(3, 1, 2, 3, 4)),
+			samples: []string{"A snr 3 5000"}, dropped: [...]int{Malformed: 2, Ignored: 0},
+		},
+		"too many symbols": {target: "/api/v1/write", header: second, body: remote(bytes.Repeat(symbols, maxSymbols/5+1)), status: 400, reason: "smaller"},
+		"1.0 sent as 2.0":  {target: "/api/v1/write", header: second, body: remote(good), status: 400, reason: "series of 1.0"},
+		"2.0 sent as 1.0":  {target: "/api/v1/write", body: remote(symbols, promSeries2(1, 1, 2, 3, 4)), status: 400, reason: "content type"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.naming.Line == nil {
@@ -151,6 +187,18 @@ func TestWrites(t *testing.T) {
 				t.Errorf("took %q and dropped %v, want %q and %v", sink.samples, sink.dropped, c.samples, c.dropped)
 			}
 		})
+	}
+}
+
+func TestASenderOfVersion2IsToldWhatWasWritten(t *testing.T) {
+	// Two histograms and an exemplar, with references that are not packed.
+	histograms := nested(nil, 5, []byte("\x08\x01\x08\x02\x1a\x00\x1a\x00\x22\x00"))
+	body := slices.Concat(symbols, histograms, bytes.Repeat(promSeries2(1, 1, 2, 3, 4), 3), promSeries2(1, 9, 9))
+	header := post(&recorder{}, DefaultNaming(), "/api/v1/write", snappy.Encode(nil, body), second...).Header()
+	for kind, want := range map[string]string{"Samples": "3", "Histograms": "2", "Exemplars": "1"} {
+		if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
+			t.Errorf("%s written: %q, want %s", kind, got, want)
+		}
 	}
 }
 
@@ -201,7 +249,7 @@ func fuzz(f *testing.F, seed []byte, parse func([]byte, *batch)) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		b := batch{sink: checker{t}, naming: DefaultNaming()}
-		parse(body, &b)
+		parse(slices.Clone(body), &b)
 		_ = b.finish()
 	})
 }
@@ -212,6 +260,10 @@ func FuzzInflux(f *testing.F) {
 
 func FuzzRemoteWrite(f *testing.F) {
 	fuzz(f, promSeries(1, 2, "__name__", "snr", "line", "A"), parseRemoteWrite)
+}
+
+func FuzzRemoteWrite2(f *testing.F) {
+	fuzz(f, slices.Concat(symbols, promSeries2(1, 1, 2, 3, 4)), func(body []byte, b *batch) { parseRemoteWrite2(body, b) })
 }
 
 func BenchmarkParse(b *testing.B) {

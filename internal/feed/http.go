@@ -1,13 +1,14 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"mime"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -17,6 +18,12 @@ const (
 	concurrentWrites = 8
 	// patience is how long a write waits for its turn before it is told to retry.
 	patience = 2 * time.Second
+)
+
+// The messages of remote write's two versions.
+const (
+	remoteWrite1 = "prometheus.WriteRequest"
+	remoteWrite2 = "io.prometheus.write.v2.Request"
 )
 
 type receiver struct {
@@ -33,15 +40,11 @@ func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	mux.HandleFunc("POST /write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v2/write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v1/write", answer(rc.remoteWrite))
-	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	// Telegraf creates its database before it writes.
-	mux.HandleFunc("POST /query", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_, _ = io.WriteString(w, `{"results":[{"statement_id":0}]}`+"\n")
-	})
+	mux.HandleFunc("POST /query", fixedJSON(`{"results":[{"statement_id":0}]}`))
 }
 
-func (rc *receiver) influx(r *http.Request) error {
+func (rc *receiver) influx(_ http.ResponseWriter, r *http.Request) error {
 	precision := r.URL.Query().Get("precision")
 	unit, ok := precisions[precision]
 	if !ok {
@@ -50,18 +53,24 @@ func (rc *receiver) influx(r *http.Request) error {
 	return rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) { parseInflux(body, unit, b) })
 }
 
-func (rc *receiver) remoteWrite(r *http.Request) error {
+func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
+	encoding := cmp.Or(r.Header.Get("Content-Encoding"), "snappy")
 	// A content type that is absent or unreadable names no version, which means 1.0.
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
-	if message := params["proto"]; message != "" && message != "prometheus.WriteRequest" {
+	switch message := params["proto"]; message {
+	case "", remoteWrite1:
+		return rc.write(r, encoding, parseRemoteWrite)
+	case remoteWrite2:
+		var count written
+		err := rc.write(r, encoding, func(body []byte, b *batch) { count = parseRemoteWrite2(body, b) })
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
+		return err
+	default:
 		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType,
-			fmt.Sprintf("message %.60q: only remote write 1.0 (prometheus.WriteRequest) is taken", message)})
+			fmt.Sprintf("message %.60q: send %s or %s", message, remoteWrite1, remoteWrite2)})
 	}
-	encoding := r.Header.Get("Content-Encoding")
-	if encoding == "" {
-		encoding = "snappy"
-	}
-	return rc.write(r, encoding, parseRemoteWrite)
 }
 
 func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) error {
@@ -94,9 +103,9 @@ func (rc *receiver) refuseWhole(err error) error {
 }
 
 // answer replies 204, or with an error that clients of either Influx version can show.
-func answer(handle func(*http.Request) error) http.HandlerFunc {
+func answer(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		err := handle(r)
+		err := handle(w, r)
 		if err == nil {
 			w.WriteHeader(http.StatusNoContent)
 			return

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 )
@@ -39,6 +40,7 @@ type field struct {
 }
 
 func parseInflux(body []byte, unit time.Duration, b *batch) {
+	maskStrayBytes(body)
 	decoder := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
 	p := point{labels: labels{
 		nameIndex:        {name: []byte(NameLabel)},
@@ -51,6 +53,25 @@ func parseInflux(body []byte, unit time.Duration, b *batch) {
 			continue
 		}
 		p.emit(b)
+	}
+}
+
+// maskStrayBytes turns control characters, and bytes that are not UTF-8, into
+// question marks. Telegraf passes them on from a device's descriptions and
+// InfluxDB takes them, while the decoder would refuse the point's readings too.
+func maskStrayBytes(body []byte) {
+	for i := 0; i < len(body); i++ {
+		switch c := body[i]; {
+		case c >= ' ' && c <= '~', c == '\n', c == '\r', c == '\t':
+		case c < utf8.RuneSelf:
+			body[i] = '?'
+		default:
+			if _, size := utf8.DecodeRune(body[i:]); size > 1 {
+				i += size - 1
+			} else {
+				body[i] = '?'
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -14,6 +15,7 @@ const (
 	requestSeries   = 1
 	seriesLabel     = 1
 	seriesSample    = 2
+	seriesHistogram = 4
 	labelName       = 1
 	labelValue      = 2
 	sampleValue     = 1
@@ -74,9 +76,12 @@ func walk(message []byte, visit func(protoField) error) error {
 
 // A timeSeries is read whole before any of it is used, so that a malformed one yields nothing.
 type timeSeries struct {
-	labels   labels
-	readings []reading
+	labels     labels
+	readings   []reading
+	histograms int // native ones, which are not tested
 }
+
+func (t *timeSeries) reset() { t.labels, t.readings, t.histograms = t.labels[:0], t.readings[:0], 0 }
 
 type reading struct {
 	millis int64
@@ -89,10 +94,13 @@ func parseRemoteWrite(body []byte, b *batch) {
 	}
 	var series timeSeries
 	err := walk(body, func(f protoField) error {
+		if f.is(request2Series, protowire.BytesType) {
+			return errors.New("it has the series of 2.0, which its content type must name")
+		}
 		if !f.is(requestSeries, protowire.BytesType) {
 			return nil
 		}
-		series.labels, series.readings = series.labels[:0], series.readings[:0]
+		series.reset()
 		if err := walk(f.bytes, series.readField); err != nil {
 			malformed(err)
 		} else {
@@ -114,10 +122,16 @@ func (t *timeSeries) readField(f protoField) error {
 		t.labels = append(t.labels, label{})
 		return walk(f.bytes, t.labels[len(t.labels)-1].readField)
 	case f.is(seriesSample, protowire.BytesType):
-		t.readings = append(t.readings, reading{})
-		return walk(f.bytes, t.readings[len(t.readings)-1].readField)
+		return t.addReading(f.bytes)
+	case f.is(seriesHistogram, protowire.BytesType):
+		t.histograms++
 	}
 	return nil
+}
+
+func (t *timeSeries) addReading(message []byte) error {
+	t.readings = append(t.readings, reading{})
+	return walk(message, t.readings[len(t.readings)-1].readField)
 }
 
 func (l *label) readField(f protoField) error {
@@ -142,6 +156,12 @@ func (r *reading) readField(f protoField) error {
 
 func (t *timeSeries) emit(b *batch) {
 	name := t.labels.get(NameLabel)
+	if t.histograms > 0 {
+		b.drop(Ignored, t.histograms, func() string { return fmt.Sprintf("%.80q is a native histogram", name) })
+	}
+	if len(t.readings) == 0 {
+		return
+	}
 	if bookkeeping[string(name)] {
 		b.drop(Ignored, len(t.readings), func() string { return fmt.Sprintf("%q describes the poller", name) })
 		return
