@@ -52,7 +52,7 @@ func (s *Server) listen(ctx context.Context) {
 		Routes: []door.Route{
 			{Protocol: "h2", Serve: public.Admit},
 			{Protocol: "http/1.1", Serve: public.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.intake.Gathering, Serve: s.intake.ServeLink},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.intake.Gathering, TicketKey: s.Folder.Tokens.Newest, Serve: s.intake.ServeLink},
 			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromPeer(s.ledger.Serve)},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(opaque{conn}, identity.Identity{})

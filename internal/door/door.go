@@ -5,6 +5,7 @@ package door
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -24,6 +25,8 @@ type Route struct {
 	Open func() bool
 	// Hold, if set, keeps the handshakes of spare links waiting while it is true.
 	Hold func() bool
+	// TicketKey, if set, lets clients resume sessions that began at any door with the same key.
+	TicketKey func() identity.TokenKey
 	// Serve takes over the connection. who is zero if there was no certificate.
 	Serve func(conn net.Conn, who identity.Identity)
 }
@@ -41,9 +44,10 @@ type Config struct {
 
 type door struct {
 	Config
-	lanes  []*lane // by route
-	slow   *lane
-	guests *guests
+	lanes   []*lane       // by route
+	servers []*tls.Config // by route
+	slow    *lane
+	guests  *guests
 }
 
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
@@ -51,10 +55,15 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	d := &door{Config: config, slow: newSlowLane(), guests: newGuests(config.Window)}
 	var protocols []string
 	for _, route := range config.Routes {
-		d.lanes = append(d.lanes, newLane())
 		protocols = append(protocols, route.Protocol)
 	}
-	server := config.Credentials.ServerTLS(protocols...)
+	for _, route := range config.Routes {
+		server := config.Credentials.ServerTLS(protocols...)
+		if route.TicketKey != nil {
+			server = config.Credentials.ResumingTLS(route.Protocol, route.TicketKey)
+		}
+		d.lanes, d.servers = append(d.lanes, newLane()), append(d.servers, server)
+	}
 	defer d.guests.closeAll()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for ctx.Err() == nil {
@@ -73,6 +82,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 			socket.Close()
 			continue
 		}
-		go d.greet(c, server)
+		go d.greet(c)
 	}
 }

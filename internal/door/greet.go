@@ -24,10 +24,11 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 
 // greet shakes hands with a new connection, and passes it to its route.
-func (d *door) greet(c *conn, server *tls.Config) {
+func (d *door) greet(c *conn) {
 	spent := false
 	secure := tls.Server(c, &tls.Config{
-		MinVersion: tls.VersionTLS13,
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true, // Or each connection would make a key that it never uses.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			began := time.Now()
 			if err := d.queue(c, hello.SupportedProtos); err != nil {
@@ -36,7 +37,7 @@ func (d *door) greet(c *conn, server *tls.Config) {
 			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
-			return server, nil
+			return d.servers[c.route], nil
 		},
 	})
 	_ = c.SetDeadline(time.Now().Add(handshakeTimeout))

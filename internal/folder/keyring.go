@@ -72,8 +72,11 @@ func (k *Keyring) current() []identity.TokenKey {
 	return k.keys
 }
 
+// Newest returns the key that signs new tokens.
+func (k *Keyring) Newest() identity.TokenKey { return k.current()[0] }
+
 // Issue returns a token under the newest key.
-func (k *Keyring) Issue(id identity.Identity) string { return k.current()[0].Issue(id) }
+func (k *Keyring) Issue(id identity.Identity) string { return k.Newest().Issue(id) }
 
 // Verify returns whom a token was issued to, under any of the keys.
 func (k *Keyring) Verify(token string) (who identity.Identity, err error) {

@@ -106,7 +106,7 @@ func (c *Credentials) ServerTLS(protos ...string) *tls.Config {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
 		ClientAuth:     tls.VerifyClientCertIfGiven,
 		ClientCAs:      c.roots,
-		// Connections are long-lived, so tickets would only add to a reconnection storm.
+		// A peer must show which aggregator it is, and a ticket would not: see ResumingTLS.
 		SessionTicketsDisabled: true,
 	}
 }
@@ -116,7 +116,7 @@ func (c *Credentials) ServerTLS(protos ...string) *tls.Config {
 func (c *Credentials) ClientTLS(proto string) *tls.Config {
 	config := &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		CurvePreferences:     []tls.CurveID{tls.X25519},
+		CurvePreferences:     []tls.CurveID{tls.CurveP256}, // The cheapest in lab/handshake.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
 		// verifyAggregator checks the chain and the role instead of the host name.
 		InsecureSkipVerify: true,

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +23,8 @@ type cluster struct {
 	uplink *Uplink
 	tls    *tls.Config
 
-	order []string
+	certificate atomic.Pointer[tls.Certificate] // the collector's
+	order       []string
 
 	mu       sync.Mutex
 	nodes    map[string]*node
@@ -34,6 +36,7 @@ type cluster struct {
 
 type node struct {
 	down, frozen bool
+	starting     bool // it turns every hello away
 	ahead        time.Duration
 	refuse       int // the code for the next report
 	dials        int
@@ -44,16 +47,17 @@ type node struct {
 
 var order = []string{"a", "b", "c", "d", "e"}
 
-type anyServer struct{}
-
-func (anyServer) ClientTLS(protocol string) *tls.Config {
-	return &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}}
+func (c *cluster) ClientTLS(protocol string) *tls.Config {
+	return &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{protocol},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+	}
 }
 
 // start runs an Uplink, after prepare has set the scene, and gives it time to settle.
 func start(t *testing.T, prepare func(*cluster)) *cluster {
 	public, key, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().AddDate(1, 0, 0)}
 	certificate, err := x509.CreateCertificate(nil, template, template, public, key)
 	if err != nil {
 		t.Fatal(err)
@@ -63,10 +67,11 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
 	}}
 	c.resize(len(order))
+	c.certificate.Store(&tls.Certificate{})
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: anyServer{}, Seeds: c.order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	var running sync.WaitGroup
@@ -129,7 +134,11 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 	defer raw.Close()
 	c.waitWhileFrozen(n)
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		c.locked(func() { n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)) })
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)); n.starting {
+			return nil, errors.New("starting")
+		}
 		return c.tls, nil
 	}})
 	if conn.Handshake() != nil {

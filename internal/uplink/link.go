@@ -89,6 +89,7 @@ func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
 	if spare {
 		config.NextProtos = append(config.NextProtos, wire.SpareHint)
 	}
+	slot := u.offerTicket(config)
 	conn := tls.Client(raw, config)
 	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -99,7 +100,9 @@ func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
 	if err := <-done; err != nil {
 		return nil, err
 	}
-	if conn.ConnectionState().NegotiatedProtocol != wire.ReportProtocol {
+	state := conn.ConnectionState()
+	slot.resumed = state.DidResume // A ticket is not read before the first frame is.
+	if state.NegotiatedProtocol != wire.ReportProtocol {
 		return nil, fmt.Errorf("the server does not speak %s", wire.ReportProtocol)
 	}
 	return conn, raw.SetWriteDeadline(time.Time{})

@@ -104,6 +104,4 @@ func (u *Uplink) forgetBackoff() {
 	}
 }
 
-func (u *Uplink) hasLink() bool {
-	return slices.ContainsFunc(u.routes, func(r *route) bool { return r.link != nil })
-}
+func (u *Uplink) hasLink() bool { return u.linked() > 0 }

@@ -67,6 +67,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	if opened {
 		l.send(pingFrame) // The first Status may have queued behind handshakes: ask the time again.
 	}
+	u.renewTicket(l)
 	return opened
 }
 

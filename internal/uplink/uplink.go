@@ -43,6 +43,7 @@ type Uplink struct {
 	config     Config
 	clock      clock
 	assignment atomic.Pointer[wire.Assignment]
+	ticket     atomic.Pointer[ticket]
 	refused    atomic.Uint64
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
@@ -118,7 +119,10 @@ func (u *Uplink) Now() time.Time { return u.clock.now() }
 func (u *Uplink) Linked() int {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	n := 0
+	return u.linked()
+}
+
+func (u *Uplink) linked() (n int) {
 	for range u.links {
 		n++
 	}

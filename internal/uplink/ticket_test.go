@@ -1,0 +1,52 @@
+package uplink
+
+import (
+	"crypto/tls"
+	"testing"
+	"time"
+)
+
+// issueTickets has the aggregators give and take tickets, and counts their full handshakes.
+func (c *cluster) issueTickets(full *int) {
+	c.tls.SessionTicketsDisabled = false
+	c.tls.ClientAuth = tls.RequestClientCert // So that a ticket follows the handshake, as a real one does.
+	c.tls.SetSessionTicketKeys([][32]byte{{1}})
+	c.tls.VerifyConnection = func(state tls.ConnectionState) error {
+		if !state.DidResume {
+			c.locked(func() { *full++ })
+		}
+		return nil
+	}
+}
+
+func TestOneTicketServesEveryAggregatorAndIsKeptFresh(t *testing.T) {
+	full := 0
+	scenario(t, func(c *cluster) { c.issueTickets(&full) }, func(t *testing.T, c *cluster) {
+		want := func(least, most int) {
+			t.Helper()
+			c.locked(func() {
+				if full < least || full > most {
+					t.Errorf("%d full handshakes, want %d to %d", full, least, most)
+				}
+				full = 0
+			})
+		}
+		want(1, 1)
+		c.locked(func() { c.nodes["d"].starting = true })
+		c.kill("a")
+		time.Sleep(time.Minute)
+		c.wantLinks("bce")
+		c.locked(func() { c.nodes["a"].down = false })
+		time.Sleep(time.Minute)
+		want(0, 0)
+
+		time.Sleep(2*ticketAge + time.Minute)
+		c.wantLinks("abc")
+		want(1, 2)
+
+		c.certificate.Store(&tls.Certificate{}) // A renewal.
+		c.kill("a")
+		time.Sleep(time.Minute)
+		want(1, 1)
+	})
+}
