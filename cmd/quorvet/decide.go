@@ -47,7 +47,7 @@ func (c *decideCommand) Run(ctx context.Context) error {
 	}
 	// The rows hold no pointers, so collecting often is cheap, and it keeps the
 	// peak close to what is live.
-	debug.SetGCPercent(20)
+	debug.SetGCPercent(10)
 	result, err := decide.Window(ctx, c.File, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)

@@ -53,46 +53,63 @@ func (l *nameList) at(id uint32) string {
 	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 
-// nameIndex is an open-addressed table from a name to its latest id in a
-// nameList. A slot holds id+1, or 0 if it is free; at least half are free.
+// names is a list that only grows, and numbers its names from 0.
+type names interface {
+	len() int
+	add(name string) uint32
+	at(id uint32) string
+}
+
+// nameIndex is an open-addressed table from a name to its latest id in a list.
+// At least a quarter of its slots are free, and hold 0. The others hold id+1
+// under four bits of the name's hash, which spare most looks at other names.
 type nameIndex struct {
 	seed  maphash.Seed
 	slots []uint32
 }
 
-func indexNames(l *nameList) nameIndex {
-	index := nameIndex{seed: maphash.MakeSeed(), slots: make([]uint32, 1<<bits.Len(uint(2*l.len())))}
+// idMask has room for MaxLines.
+const idMask = 1<<28 - 1
+
+func indexNames(l names) nameIndex {
+	index := nameIndex{seed: maphash.MakeSeed(), slots: make([]uint32, 1<<bits.Len(uint(4*l.len()/3)))}
 	for id := range uint32(l.len()) {
-		*index.slot(l, l.at(id)) = id + 1
+		index.enter(l, id)
 	}
 	return index
 }
 
-// slot returns the slot that holds name, or the free one where it belongs.
-func (x *nameIndex) slot(l *nameList, name string) *uint32 {
-	mask := uint64(len(x.slots) - 1)
-	for i := maphash.String(x.seed, name); ; i++ {
-		if slot := &x.slots[i&mask]; *slot == 0 || l.at(*slot-1) == name {
-			return slot
+// slot returns the slot that holds name, or the free one where it belongs, and the name's bits of hash.
+func (x *nameIndex) slot(l names, name string) (slot *uint32, tag uint32) {
+	hash, mask := maphash.String(x.seed, name), uint64(len(x.slots)-1)
+	tag = uint32(hash>>32) &^ idMask
+	for i := hash; ; i++ {
+		if slot = &x.slots[i&mask]; *slot == 0 || *slot&^idMask == tag && l.at(*slot&idMask-1) == name {
+			return slot, tag
 		}
 	}
 }
 
-func (x *nameIndex) find(l *nameList, name string) (uint32, bool) {
-	slot := *x.slot(l, name)
-	if slot == 0 {
+func (x *nameIndex) enter(l names, id uint32) {
+	slot, tag := x.slot(l, l.at(id))
+	*slot = tag | (id + 1)
+}
+
+func (x *nameIndex) find(l names, name string) (uint32, bool) {
+	slot, _ := x.slot(l, name)
+	if *slot == 0 {
 		return 0, false
 	}
-	return slot - 1, true
+	return *slot&idMask - 1, true
 }
 
 // add appends name to l, and makes it the id that find returns.
-func (x *nameIndex) add(l *nameList, name string) uint32 {
+func (x *nameIndex) add(l names, name string) uint32 {
 	id := l.add(name)
-	if 2*l.len() > len(x.slots) {
+	if 4*l.len() > 3*len(x.slots) {
 		*x = indexNames(l)
 	} else {
-		*x.slot(l, name) = id + 1
+		x.enter(l, id)
 	}
 	return id
 }

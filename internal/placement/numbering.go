@@ -1,15 +1,15 @@
 package placement
 
 import (
-	"errors"
-	"math"
+	"bytes"
+	"fmt"
 )
 
 // Numbering gives names the numbers 0, 1, 2... in the order in which it first
 // meets them, at little more than the cost of their text. The zero value is
 // ready to use.
 type Numbering struct {
-	list  nameList
+	list  pagedNames
 	index nameIndex
 }
 
@@ -23,8 +23,8 @@ func (n *Numbering) Number(name string) (uint32, error) {
 	if err := checkName(name); err != nil {
 		return 0, err
 	}
-	if uint64(len(n.list.text))+uint64(len(name)) > math.MaxUint32 {
-		return 0, errors.New("the names take more than 4 GiB")
+	if n.list.len() == MaxLines {
+		return 0, fmt.Errorf("there are more than %d different names", MaxLines)
 	}
 	return n.index.add(&n.list, name), nil
 }
@@ -34,3 +34,29 @@ func (n *Numbering) Name(number uint32) string { return n.list.at(number) }
 
 // Len returns how many names have a number.
 func (n *Numbering) Len() int { return n.list.len() }
+
+const namesPerPage = 1 << 14
+
+// pagedNames never copies more than a page in order to grow, so that tens of
+// millions of names need no room for a second copy.
+type pagedNames struct {
+	pages []nameList
+	count uint32
+}
+
+func (p *pagedNames) len() int { return int(p.count) }
+
+func (p *pagedNames) add(name string) uint32 {
+	id := p.count
+	if id%namesPerPage == 0 {
+		p.pages = append(p.pages, nameList{ends: make([]uint32, 0, namesPerPage)})
+	}
+	page := &p.pages[id/namesPerPage]
+	if page.add(name); page.len() == namesPerPage {
+		page.text = bytes.Clone(page.text) // It needs no spare capacity now.
+	}
+	p.count++
+	return id
+}
+
+func (p *pagedNames) at(id uint32) string { return p.pages[id/namesPerPage].at(id % namesPerPage) }
