@@ -89,12 +89,25 @@ func (r *run) start(ctx context.Context) (err error) {
 	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, r.PerProcess); err != nil {
 		return err
 	}
+	return r.announce()
+}
+
+// announce says where the running demo can be looked at, and for how long.
+func (r *run) announce() error {
 	operator, err := r.cluster.Access(identity.Operator)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(r.Progress, "Console  https://%s/#token=%s\n         The link signs you in. Expect a warning: the demo signs its own certificates.\nFolder   %s\n\n",
-		operator.Addresses[0], operator.Token, r.cluster.Dir)
+	length := "until Ctrl-C"
+	if r.Windows > 0 {
+		length = fmt.Sprintf("for %d windows of %v. To keep the console up, add --windows 0", r.Windows, r.Window)
+	}
+	fmt.Fprintf(r.Progress, `Console  https://%s/#token=%s
+         The link signs you in. Expect a warning: the demo signs its own certificates.
+Folder   %s
+It runs %s.
+
+`, operator.Addresses[0], operator.Token, r.cluster.Dir, length)
 	return nil
 }
 

@@ -25,9 +25,10 @@ func Table(out io.Writer) func(score.Row) {
 // Print writes the result for a person to read.
 func (r Result) Print(out io.Writer) {
 	fmt.Fprintf(out, "\nWindows       %d, of which %d deferred or missing\n", r.Windows, r.Deferred)
-	fmt.Fprintf(out, "Mean FDP      %.2f%% (%d false among %d alerts; the bound is %.0f%%)\n", 100*r.MeanFDP, r.False, r.Alerts, 100*score.MaxFDP)
+	fmt.Fprintf(out, "Mean FDP      %.2f%% of a window's alerts were false (%d of %d in all; the bound is %.0f%%)\n",
+		100*r.MeanFDP, r.False, r.Alerts, 100*score.MaxFDP)
 	fmt.Fprintf(out, "Clear faults  %.2f%% of %d found\n", 100*r.ClearRecall, r.ClearFaults)
-	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found\n", 100*r.WeakRecall, r.Faults-r.ClearFaults)
+	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found (they are near the noise, and not promised)\n", 100*r.WeakRecall, r.Faults-r.ClearFaults)
 	fmt.Fprintf(out, "Latency       p50 %.0f ms, p99 %.0f ms, worst %.0f ms, from the close to each of %d readers\n",
 		r.LatencyP50MS, r.LatencyP99MS, r.LatencyMaxMS, r.Readers)
 	fmt.Fprintf(out, "Replicas      %d copies compared, %d unreachable, %d conflicts\n", r.Compared, r.NotCompared, len(r.Conflicts))
