@@ -16,6 +16,9 @@ func (b Bitmap) Add(ids ...uint32) {
 	}
 }
 
+// Has reports whether an id is in the set. One beyond its room is not.
+func (b Bitmap) Has(id uint32) bool { return int(id/64) < len(b) && b[id/64]&(1<<(id%64)) != 0 }
+
 // IDs lists the set in ascending order.
 func (b Bitmap) IDs() []uint32 {
 	ids := make([]uint32, 0, b.Positions().Len())

@@ -15,8 +15,6 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-const maxCollectors = 1_000_000
-
 // Config describes a run. The demo command's help explains each field.
 type Config struct {
 	Scenario scenario.Scenario
@@ -49,8 +47,8 @@ func (c Config) check() error {
 	switch {
 	case c.Lines < 1 || c.Lines > placement.MaxLines:
 		return fmt.Errorf("the number of lines must be from 1 to %d", placement.MaxLines)
-	case c.Collectors < placement.MinPerLine || c.Collectors > maxCollectors:
-		return fmt.Errorf("the number of collectors must be from %d to %d", placement.MinPerLine, maxCollectors)
+	case c.Collectors < placement.MinPerLine || c.Collectors > placement.MaxCollectors:
+		return fmt.Errorf("the number of collectors must be from %d to %d", placement.MinPerLine, placement.MaxCollectors)
 	case c.PerProcess < 1 || c.PerProcess > fleet.MaxPerProcess:
 		return fmt.Errorf("a process hosts from 1 to %d collectors", fleet.MaxPerProcess)
 	case c.Window <= 0:

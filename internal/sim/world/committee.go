@@ -22,7 +22,7 @@ type Committee struct {
 func (w *Window) Committee(lines []uint32) *Committee {
 	c := &Committee{Window: w, Lines: lines}
 	for position, line := range lines {
-		if !w.marked.has(line) {
+		if !w.marked.Has(line) {
 			continue
 		}
 		if w.world.Off(line) {
@@ -63,7 +63,7 @@ func (c *Committee) Honest(collector uint32) *evidence.Report {
 	tailKey := w.tailKey.At(uint64(c.Lines[0])).At(uint64(collector))
 	for position, key := range tailKey.Sample(len(c.Lines), w.tailRate) {
 		addHotBefore(position)
-		if line := c.Lines[position]; !w.marked.has(line) {
+		if line := c.Lines[position]; !w.marked.Has(line) {
 			own := chance.Sigmas(w.tailRate * key.Uniform())
 			add(uint32(position), w.pValue(w.side(collector)*w.shared(line)+w.ownPart*own))
 		}

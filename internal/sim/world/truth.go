@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -136,14 +137,14 @@ func (w *World) Faults(window int64) Faults {
 func (w *World) Scatter(window int64, count int, shift float64) Faults {
 	key := w.key.Named("scatter").At(uint64(window))
 	count = min(count, w.config.Lines)
-	taken := newLineSet(w.config.Lines)
+	taken := lineset.NewBitmap(w.config.Lines)
 	faults := make(Faults, 0, count)
 	for last := w.config.Lines - count; last < w.config.Lines; last++ { // Floyd's sampling
 		line := uint32(key.At(uint64(last)).Below(last + 1))
-		if taken.has(line) {
+		if taken.Has(line) {
 			line = uint32(last)
 		}
-		taken.add(line)
+		taken.Add(line)
 		faults = append(faults, Fault{Line: line, Shift: float32(shift)})
 	}
 	slices.SortFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Line, b.Line) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -31,9 +32,9 @@ type Window struct {
 	sharedPart, ownPart float64
 	cutAt, hotAt        float64 // in sigmas
 	hotRate, tailRate   float64
-	unitLines           int     // consecutive lines that have one shared error
-	hotUnits            lineSet // units whose shared error exceeds hotAt
-	marked              lineSet // lines that are hot or off
+	unitLines           int            // consecutive lines that have one shared error
+	hotUnits            lineset.Bitmap // units whose shared error exceeds hotAt
+	marked              lineset.Bitmap // lines that are hot or off
 }
 
 // Window returns a window as collectors that report p-values at or under cut see it.
@@ -72,15 +73,15 @@ func (w *World) WindowWith(number int64, cut evidence.P, faults Faults) *Window 
 func (w *Window) mark(key chance.Key) {
 	lines := w.world.config.Lines
 	units := (lines + w.unitLines - 1) / w.unitLines
-	w.hotUnits, w.marked = newLineSet(units), slices.Clone(w.world.off)
+	w.hotUnits, w.marked = lineset.NewBitmap(units), slices.Clone(w.world.off)
 	for unit := range key.Sample(units, w.hotRate) {
-		w.hotUnits.add(uint32(unit))
+		w.hotUnits.Add(uint32(unit))
 		for line := unit * w.unitLines; line < min(lines, (unit+1)*w.unitLines); line++ {
-			w.marked.add(uint32(line))
+			w.marked.Add(uint32(line))
 		}
 	}
 	for _, fault := range w.Faults {
-		w.marked.add(fault.Line)
+		w.marked.Add(fault.Line)
 	}
 }
 
@@ -92,7 +93,7 @@ func (w *Window) shared(line uint32) float64 {
 	unit := line / uint32(w.unitLines)
 	key := w.sharedKey.At(uint64(unit))
 	tail := w.hotRate * key.Uniform()
-	if !w.hotUnits.has(unit) {
+	if !w.hotUnits.Has(unit) {
 		tail = w.hotRate + (1-w.hotRate)*key.Uniform()
 	}
 	if w.world.config.Noise != Negative {

@@ -6,15 +6,18 @@ package world
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/quorvet/quorvet/internal/lineset"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
 // The topology of a synthetic inventory: consecutive lines share a port, and
 // consecutive ports a node.
 const (
-	PortLines = 48
-	NodeLines = 20 * PortLines
+	PortLines = placement.LinesPerPort
+	NodeLines = placement.PortsPerNode * PortLines
 )
 
 // Noise says how honest collectors' errors depend on each other. Under each
@@ -79,7 +82,7 @@ func Default(seed uint64, lines int) Config {
 type World struct {
 	config Config
 	key    chance.Key
-	off    lineSet
+	off    lineset.Bitmap
 	broken []Episode
 }
 
@@ -88,9 +91,9 @@ func New(config Config) (*World, error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
-	w := &World{config: config, key: chance.Key(config.Seed).Named("world"), off: newLineSet(config.Lines)}
+	w := &World{config: config, key: chance.Key(config.Seed).Named("world"), off: lineset.NewBitmap(config.Lines)}
 	for line := range w.key.Named("off").Sample(config.Lines, config.Off) {
-		w.off.add(uint32(line))
+		w.off.Add(uint32(line))
 	}
 	for line := range w.key.Named("broken").Sample(config.Lines, config.Broken) {
 		w.broken = append(w.broken, Episode{First: uint32(line), Lines: 1, Shift: ClearShift})
@@ -108,12 +111,9 @@ func (c Config) check() error {
 			return fmt.Errorf("%s must be from 0 to 1, not %g", name, share)
 		}
 	}
-	switch c.Noise {
-	case Independent, WithinLine, AcrossPort, Negative:
-	default:
-		return fmt.Errorf("unknown noise %q: choose from %v", c.Noise, Noises())
-	}
 	switch {
+	case !slices.Contains(Noises(), c.Noise):
+		return fmt.Errorf("unknown noise %q: choose from %v", c.Noise, Noises())
 	case c.Lines < 1:
 		return errors.New("a world needs at least one line")
 	case !(c.Faults >= 0 && c.Faults <= float64(c.Lines)):
@@ -128,15 +128,4 @@ func (c Config) check() error {
 func (w *World) Config() Config { return w.config }
 
 // Off reports whether a line never has data.
-func (w *World) Off(line uint32) bool { return w.off.has(line) }
-
-// lineSet is a set of line ids. It holds no id beyond the size it was made for.
-type lineSet []uint64
-
-func newLineSet(lines int) lineSet { return make(lineSet, (lines+63)/64) }
-
-func (s lineSet) add(line uint32) { s[line/64] |= 1 << (line % 64) }
-
-func (s lineSet) has(line uint32) bool {
-	return int(line/64) < len(s) && s[line/64]&(1<<(line%64)) != 0
-}
+func (w *World) Off(line uint32) bool { return w.off.Has(line) }
