@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // pulse is how often aggregators ask each other for the time, and how long they wait for an answer.
@@ -68,14 +69,23 @@ func (s *Server) keepTime(ctx context.Context) {
 		for _, m := range members {
 			go s.askTime(ctx, m, voters)
 		}
-		pause := pulse
-		if !s.clock.Known() {
-			pause /= 10
-		}
-		if clock.Sleep(ctx, pause) != nil {
+		if clock.Sleep(ctx, s.pulsePause()) != nil {
 			return
 		}
 	}
+}
+
+// pulsePause is short while the time is unknown. It is also while a window nears its
+// deadline, so that a new leader knows early which aggregators are too silent to wait for.
+func (s *Server) pulsePause() time.Duration {
+	head := s.store.Head()
+	switch age := s.Now().Sub(head.Schedule.Close(head.Last + 1)); {
+	case !s.clock.Known():
+		return pulse / 10
+	case wire.Cutoff-2*pulse < age && age < wire.Deadline:
+		return pulse / 4
+	}
+	return pulse
 }
 
 func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {

@@ -100,7 +100,7 @@ func (s *Server) found(ctx context.Context) error {
 func (s *Server) publish(leading context.Context) error {
 	publisher := publish.Publisher{
 		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now()},
-		Head:     s.store.Head, Commit: s.commit, Published: s.metrics.published, Logger: s.Logger,
+		Head:     s.store.Head, Commit: s.commitAll, Published: s.metrics.published, Logger: s.Logger,
 	}
 	return errors.Join(publisher.Run(leading), leading.Err())
 }

@@ -62,11 +62,21 @@ func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error)
 
 // commit is Submit for the leader's duties, which must end with the leadership.
 func (s *Server) commit(ctx context.Context, command state.Command) ([]byte, error) {
-	encoded, err := state.Encode(command)
-	if err != nil {
-		return nil, err
+	return s.commitAll(ctx, []state.Command{command})
+}
+
+// commitAll commits commands in one round trip, and returns the last one's outcome.
+func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byte, error) {
+	var newest state.Kind
+	encoded := make([][]byte, len(commands))
+	for i, command := range commands {
+		var err error
+		if encoded[i], err = state.Encode(command); err != nil {
+			return nil, err
+		}
+		newest = max(newest, command.Kind())
 	}
-	outcome, err := s.propose(ctx, command.Kind(), encoded)
+	outcome, err := s.propose(ctx, newest, encoded[0], encoded[1:]...)
 	if err != nil {
 		return nil, err
 	}
@@ -74,9 +84,9 @@ func (s *Server) commit(ctx context.Context, command state.Command) ([]byte, err
 }
 
 // propose keeps out of the log any command that would stop an aggregator of an older build.
-func (s *Server) propose(ctx context.Context, kind state.Kind, command []byte) ([]byte, error) {
+func (s *Server) propose(ctx context.Context, kind state.Kind, command []byte, further ...[]byte) ([]byte, error) {
 	if !s.store.Head().Allows(kind) {
 		return nil, fmt.Errorf("this needs every aggregator to run a build with commands of level %d: finish the upgrade first", kind.Level())
 	}
-	return s.ledger.Propose(ctx, command)
+	return s.ledger.Propose(ctx, command, further...)
 }

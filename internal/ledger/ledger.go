@@ -66,8 +66,19 @@ func (l *Ledger) lost(peer uint64, disconnected bool) {
 // Propose adds a command of any size to the log, and returns its result once it
 // has been applied here. ErrNotLeader means that it was not added. After any
 // other error it may still take effect. The command must not be changed afterwards.
-func (l *Ledger) Propose(ctx context.Context, command []byte) ([]byte, error) {
-	return l.replica.Load().propose(ctx, func(n *core.Node, id uint64) error { return n.Propose(id, command) })
+//
+// Any further commands follow it in the log without a wait, and the result is the
+// last one's. A leader that fails can leave only the first few committed.
+func (l *Ledger) Propose(ctx context.Context, command []byte, further ...[]byte) ([]byte, error) {
+	return l.replica.Load().propose(ctx, func(n *core.Node, id uint64) error {
+		for _, next := range further {
+			if err := n.Propose(0, command); err != nil {
+				return err
+			}
+			command = next
+		}
+		return n.Propose(id, command)
+	})
 }
 
 // Barrier returns once this replica has applied all that was committed before

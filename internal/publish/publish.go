@@ -20,20 +20,11 @@ const slow = time.Second
 type Publisher struct {
 	Gatherer *gather.Gatherer
 	Head     func() *state.Head
-	// Commit returns once a command is applied on this node.
-	Commit func(context.Context, state.Command) ([]byte, error)
+	// Commit returns once the commands are applied on this node, in order. It fails if the last is refused.
+	Commit func(context.Context, []state.Command) ([]byte, error)
 	// Published is told of each window, and how long after its close it was gathered and readable.
 	Published func(label wire.Label, set *gather.Set, gathered, readable time.Duration)
 	Logger    *slog.Logger
-}
-
-// gathering is a window on its way. set is nil if it was given up.
-type gathering struct {
-	window int64
-	epoch  uint64
-	set    *gather.Set
-	took   time.Duration
-	done   chan struct{}
 }
 
 // Run publishes until ctx ends or a command fails. Everything that it needs to
@@ -56,48 +47,88 @@ func (p *Publisher) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	head := p.Head()
-	// Windows are gathered side by side, so that one that waits for its cutoff does not start the next late.
-	queue := make(chan *gathering, max(4, wire.Deadline/head.Schedule.Window))
-	go p.start(ctx, head.Last+1, queue)
-	for g := range queue {
-		if <-g.done; g.set == nil {
+	schedule, line := head.Schedule, p.gatherFrom(ctx, head)
+	for last := (round{}); schedule.LastClosed(p.now())-p.Head().Last <= 2*schedule.Horizon(); {
+		next := p.plan(schedule, line, last.unlabelled)
+		if len(next.commands) == 0 {
+			return ctx.Err()
+		}
+		if _, err := p.Commit(ctx, next.commands); err != nil {
+			return err
+		}
+		for _, g := range next.labelled {
+			p.report(ctx, g, schedule.Close(g.window))
+		}
+		last = next
+	}
+	return nil
+}
+
+// round is what one trip through the log commits.
+type round struct {
+	commands []state.Command
+	labelled []*gathering
+	// unlabelled is a window whose set is in this round, and whose label depends on when that commits.
+	unlabelled *gathering
+}
+
+// roundLines is about the most alerts and blind lines that one round gathers from several windows.
+const roundLines = 500_000
+
+// plan labels the set that the last round committed, if any, and adds the sets that
+// are ready. Only one that can still be on time needs a further round for its label,
+// so a backlog clears in a few. plan waits only while it has nothing to commit.
+func (p *Publisher) plan(schedule wire.Schedule, line *line, committed *gathering) (r round) {
+	settle := func(g *gathering) *state.Settle {
+		command := &state.Settle{Window: g.window, NowMS: p.now().UnixMilli()}
+		g.label = command.Label(schedule)
+		return command
+	}
+	if committed != nil {
+		r.commands, r.labelled = append(r.commands, settle(committed)), append(r.labelled, committed)
+	}
+	for lines := 0; lines < roundLines; {
+		g := line.next(len(r.commands) == 0)
+		if g == nil {
 			break
 		}
-		if _, err := p.Commit(ctx, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded)); err != nil {
-			return err
+		lines += len(g.set.Alerts) + len(g.set.Blind)
+		r.commands = append(r.commands, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded))
+		command := settle(g)
+		if g.label != wire.Deferred {
+			r.unlabelled = g
+			break
 		}
-		label, err := p.settle(ctx, g.window)
-		if err != nil {
-			return err
-		}
-		p.report(ctx, g, label, head.Schedule.Close(g.window))
-		if head.Schedule.LastClosed(p.now())-g.window > 2*head.Schedule.Horizon() {
-			return nil
-		}
+		r.commands, r.labelled = append(r.commands, command), append(r.labelled, g)
 	}
-	return ctx.Err()
+	return r
 }
 
 // report tells of a window that has just become readable, and of what it waited for.
-func (p *Publisher) report(ctx context.Context, g *gathering, label wire.Label, closed time.Time) {
+func (p *Publisher) report(ctx context.Context, g *gathering, closed time.Time) {
 	readable, level := p.now().Sub(closed), slog.LevelDebug
-	p.Published(label, g.set, g.took, readable)
+	p.Published(g.label, g.set, g.took, readable)
+	if g.label == wire.Deferred {
+		p.Logger.Warn("window deferred", "window", g.window)
+	}
 	if readable > slow {
 		level = slog.LevelInfo
 	}
 	after := func(moment time.Time) int64 { return max(0, moment.Sub(closed).Milliseconds()) }
-	line := g.set.Timeline
+	times := g.set.Timeline
 	p.Logger.Log(ctx, level, "window readable", "window", g.window, "reports", g.set.Reports, "alerts", len(g.set.Alerts),
-		"half_in_ms", after(line.Half), "most_in_ms", after(line.Most), "grace_ms", after(line.Ripe),
+		"half_in_ms", after(times.Half), "most_in_ms", after(times.Most), "grace_ms", after(times.Ripe),
 		"ranked_ms", g.took.Milliseconds(), "readable_ms", readable.Milliseconds())
 }
 
 // catchUp labels a set that an earlier leader left, and defers the windows whose reports are gone.
 func (p *Publisher) catchUp(ctx context.Context) error {
 	if head := p.Head(); head.Pending {
-		if _, err := p.settle(ctx, head.Last+1); err != nil {
+		settle := &state.Settle{Window: head.Last + 1, NowMS: p.now().UnixMilli()}
+		if _, err := p.Commit(ctx, []state.Command{settle}); err != nil {
 			return err
 		}
+		p.Logger.Info("labelled a set that was already committed", "window", settle.Window, "status", settle.Label(head.Schedule))
 	}
 	for {
 		head, now := p.Head(), p.now()
@@ -107,43 +138,9 @@ func (p *Publisher) catchUp(ctx context.Context) error {
 		}
 		through := min(beyond, head.Last+state.MaxAbandoned)
 		p.Logger.Warn("deferring windows whose reports are gone", "from", head.Last+1, "through", through)
-		if _, err := p.Commit(ctx, &state.Abandon{Through: through, NowMS: now.UnixMilli()}); err != nil {
+		if _, err := p.Commit(ctx, []state.Command{&state.Abandon{Through: through, NowMS: now.UnixMilli()}}); err != nil {
 			return err
 		}
-	}
-}
-
-// settle must be called after the window's set is known to be committed.
-func (p *Publisher) settle(ctx context.Context, window int64) (wire.Label, error) {
-	result, err := p.Commit(ctx, &state.Settle{Window: window, NowMS: p.now().UnixMilli()})
-	if err != nil {
-		return 0, err
-	}
-	label := wire.Label(result[0])
-	if label == wire.Deferred {
-		p.Logger.Warn("window deferred", "window", window)
-	}
-	return label, nil
-}
-
-// start begins to gather each window at its close.
-func (p *Publisher) start(ctx context.Context, window int64, queue chan<- *gathering) {
-	defer close(queue)
-	schedule := p.Head().Schedule
-	for ; p.clock().SleepUntil(ctx, schedule.Close(window)) == nil; window++ {
-		g := &gathering{window: window, done: make(chan struct{})}
-		select {
-		case queue <- g:
-		case <-ctx.Done():
-			return
-		}
-		head := p.Head()
-		g.epoch = head.TermFor(window).Number
-		go func() {
-			defer close(g.done)
-			g.set, _ = p.Gatherer.Gather(ctx, head, g.window)
-			g.took = p.now().Sub(schedule.Close(g.window))
-		}()
 	}
 }
 

@@ -58,12 +58,21 @@ func (d *Decide) apply(c *change) ([]byte, error) {
 // committed can say whether that was in time. Its result is the label.
 type Settle struct {
 	Window int64 `json:"window"`
-	// NowMS is the cluster's time at a moment when the set was known to be committed.
+	// NowMS is the cluster's time at a moment when the set was known to be
+	// committed, or to be too late.
 	NowMS int64 `json:"now_ms"`
 }
 
 // Kind implements Command.
 func (*Settle) Kind() Kind { return 2 }
+
+// Label returns the label that s gives.
+func (s *Settle) Label(schedule wire.Schedule) wire.Label {
+	if s.NowMS-schedule.Close(s.Window).UnixMilli() <= wire.Deadline.Milliseconds() {
+		return wire.Published
+	}
+	return wire.Deferred
+}
 
 func (s *Settle) apply(c *change) ([]byte, error) {
 	h := c.head
@@ -87,9 +96,7 @@ func (s *Settle) apply(c *change) ([]byte, error) {
 	if record.BlindLines == h.Current.Inventory.Count() {
 		record.AllBlind, record.Blind = true, nil
 	}
-	if record.LatencyMS <= wire.Deadline.Milliseconds() {
-		record.Status = wire.Published
-	}
+	record.Status = s.Label(h.Schedule)
 	return []byte{byte(record.Status)}, c.extend(record)
 }
 
