@@ -3,6 +3,7 @@ package suspect
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 )
@@ -43,9 +44,13 @@ const (
 type panel struct {
 	rule     *evidence.Rule
 	lines    int
+	tallies  []tally     // by position
 	verdicts []consensus // by position
 	total    struct{ seen, faulty, beyondDoubt int }
 }
+
+// panels lends its tables, which would otherwise be a quarter of an aggregator's garbage.
+var panels = sync.Pool{New: func() any { return new(panel) }}
 
 // departures judges each seat, for each Behaviour. It returns nil if too few
 // reported to hold a majority.
@@ -54,7 +59,9 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule) [][b
 	if len(present) < rule.Need() {
 		return nil
 	}
-	p := panel{rule: rule, lines: lines}
+	p := panels.Get().(*panel)
+	defer panels.Put(p)
+	*p = panel{rule: rule, lines: lines, tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
 	p.agree(present)
 
 	conducts := make([]conduct, len(reports))
@@ -76,7 +83,7 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule) [][b
 }
 
 func (p *panel) agree(reports []*evidence.Report) {
-	tallies, cut := make([]tally, p.lines), p.rule.Cut()
+	tallies, cut := p.tallies, p.rule.Cut()
 	for _, report := range reports {
 		for i, line := range report.Lines {
 			t, value := &tallies[line], report.P[i]
@@ -90,7 +97,6 @@ func (p *panel) agree(reports []*evidence.Report) {
 	}
 	need := p.rule.Need()
 	most := need + max(1, need/2) // holds several honest collectors
-	p.verdicts = make([]consensus, p.lines)
 	for line, t := range tallies {
 		verdicts := len(reports) - int(t.noData)
 		c := consensus{
