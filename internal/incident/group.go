@@ -19,7 +19,8 @@ type heap struct {
 	fresh   int     // the lines that are in no incident yet
 	e       float64 // the sum of their e-values in this window
 	alerts  int     // their recent alerts
-	windows past    // the recent windows in which any of them alerted
+	windows past    // the windows in which any of them alerted lately
+	most    int     // the most of those windows that one line accounts for
 }
 
 func (h *heap) add(part heap) {
@@ -31,6 +32,7 @@ func (h *heap) add(part heap) {
 	h.e += part.e
 	h.alerts += part.alerts
 	h.windows |= part.windows
+	h.most = max(h.most, part.most)
 }
 
 // branch is a site with trouble in it.
@@ -47,8 +49,8 @@ type branch struct {
 // upward, for the fresh lines of one kind in one window.
 type grouping struct {
 	topology
+	persistence
 	kind     Kind
-	persist  int
 	decisive float64
 
 	branches map[site]*branch
@@ -93,16 +95,11 @@ func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*clust
 func (g *grouping) lineHeap(t *trace) heap {
 	h := heap{lines: 1, pieces: 1, largest: 1, fresh: 1}
 	if g.kind == Fault {
-		const intermittent = 8 // alerts in Memory windows
-		h.windows = t.alerts.last(recent)
-		h.e, h.alerts = float64(t.strength.Value()), h.windows.count()
-		h.sure = h.e >= g.decisive || g.persistent(h.windows) || t.alerts&1 != 0 && t.alerts.count() >= intermittent
+		h.windows = t.alerts.last(lately)
+		h.e, h.alerts, h.most = float64(t.strength.Value()), t.alerts.last(recent).count(), h.windows.count()
+		h.sure = h.e >= g.decisive || g.keepsAlerting(t.alerts)
 	}
 	return h
-}
-
-func (g *grouping) persistent(windows past) bool {
-	return windows&1 != 0 && windows.count() >= g.persist
 }
 
 // holding returns the branch just above a line.
@@ -180,7 +177,9 @@ func (g *grouping) convincing(h heap, size int) bool {
 	if g.kind == Blind {
 		return dominant(h.fresh, size)
 	}
-	return h.e >= g.decisive || g.persistent(h.windows) && h.alerts >= 3*g.persist
+	// One line's alerts count once, or a weak line would make a fault of its neighbours' noise.
+	return h.e >= g.decisive || g.steady(h.windows) && h.alerts >= 3*g.Persist ||
+		g.recurs(h.windows, h.windows.count()-h.most+1, size, h.alerts)
 }
 
 // oneCause reports whether the trouble in a site is too much to be coincidence.

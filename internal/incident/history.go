@@ -14,8 +14,11 @@ func (p past) last(windows int) past { return p & (1<<windows - 1) }
 func (p past) count() int            { return bits.OnesCount32(uint32(p)) }
 func (p past) streak() int           { return bits.TrailingZeros32(^uint32(p)) }
 
+// runs counts the stretches of set bits.
+func (p past) runs() int { return (p &^ (p >> 1)).count() }
+
 // fitful reports whether the bits have come and gone several times.
-func (p past) fitful() bool { return (p &^ (p >> 1)).count() >= 4 }
+func (p past) fitful() bool { return p.runs() >= 4 }
 
 // trace is the recent past of a line that has one worth keeping.
 type trace struct {

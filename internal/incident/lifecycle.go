@@ -24,6 +24,12 @@ func (c *tracked) note(event EventType) {
 	}
 }
 
+// had reports whether a line was ever part of the incident.
+func (c *tracked) had(line uint32) bool {
+	_, found := slices.BinarySearch(c.ever, line)
+	return found
+}
+
 func (c *tracked) take(lines []*trace) {
 	c.joined = slices.Grow(c.joined, len(lines))
 	for _, trace := range lines {

@@ -1,35 +1,43 @@
 package incident
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // place gives an incident to the troubled lines that have none and deserve one.
 func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
 	var fresh []*trace
+	strays := 0
 	for i := range t.history.traces {
 		if trace := &t.history.traces[i]; trace.owner == nil && troubled(trace) && t.topology.Active(trace.line) {
 			if len(fresh) == 1024 { // A storm: grow once.
 				fresh = slices.Grow(fresh, len(t.history.traces)-i)
 			}
 			fresh = append(fresh, trace)
+			strays += trace.alerts.last(recent).count()
 		}
 	}
 	if len(fresh) == 0 {
 		return
 	}
-	g := grouping{topology: t.topology, kind: kind, persist: t.policy.Persist, decisive: t.decisive}
+	g := grouping{topology: t.topology, kind: kind, decisive: t.decisive, persistence: persistence{
+		Policy: t.policy, lines: t.topology.Count(), strays: strays, budget: t.policy.coincidences(t.schedule.Window),
+	}}
 	clusters, rest := g.clusters(fresh, t.seeds())
 	if kind == Blind {
 		clusters = append(clusters, t.scatteredBlind(rest)...)
 	}
 	homeless := slices.DeleteFunc(clusters, t.house)
 	for _, c := range t.summarise(homeless) {
-		opened := t.open(kind, t.topology.scope(c.site, c.lines[0].line))
-		opened.Sample = t.sample(c)
-		opened.take(c.lines)
+		t.openOn(c)
 	}
+	if kind == Fault && t.policy.GatherFitful {
+		t.gather(slices.DeleteFunc(rest, func(trace *trace) bool { return !g.comesAndGoes(trace.alerts) }))
+	}
+}
+
+func (t *Tracker) openOn(c *cluster) {
+	opened := t.open(c.kind, t.topology.scope(c.site, c.lines[0].line))
+	opened.Sample = t.sample(c)
+	opened.take(c.lines)
 }
 
 func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
@@ -93,6 +101,9 @@ func (t *Tracker) unite(c *cluster) *tracked {
 // host returns the narrowest incident that a cluster continues, or nil.
 func (t *Tracker) host(c *cluster) *tracked {
 	first := c.lines[0]
+	if summary := t.summary(); summary != nil && c.kind == Fault && c.site.tier == tierLine && t.chronic(first, summary) {
+		return summary
+	}
 	for s := c.site; ; s = t.topology.above(s, first.line) {
 		for _, candidate := range slices.Backward(t.at[s]) {
 			if candidate.Kind != Outage && candidate.State != Merged && t.continues(c, candidate) {
@@ -117,41 +128,7 @@ func (t *Tracker) continues(c *cluster, host *tracked) bool {
 		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
 		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host))
 	}
-	if t.policy.GatherFitful && s == network && c.site.tier == tierLine && first.alerts.fitful() {
-		return host.State.Live() && host.Kind == Fault
-	}
-	_, former := slices.BinarySearch(host.ever, first.line)
-	return host.State.Live() && former && (s.tier == tierPort || first.alerts>>recent != 0)
-}
-
-// summarise keeps a burst of new incidents to a number that people can read.
-// The largest stay on their own, and the rest become one across the network.
-func (t *Tracker) summarise(clusters []*cluster) []*cluster {
-	room := burst
-	for _, c := range t.cases {
-		if t.window-c.Window < young && c.State != Merged {
-			room--
-		}
-	}
-	if len(clusters) <= max(room, 0) {
-		return clusters
-	}
-	slices.SortStableFunc(clusters, func(a, b *cluster) int { return cmp.Compare(len(b.lines), len(a.lines)) })
-	kept := 0
-	for kept < min(burstKept, len(clusters)) && len(clusters[kept].lines) >= t.policy.PageLines {
-		kept++
-	}
-	if kept == len(clusters) {
-		return clusters
-	}
-	summary := &cluster{site: network, kind: clusters[0].kind}
-	for _, c := range clusters[kept:] {
-		summary.lines = append(summary.lines, c.lines...)
-	}
-	if t.house(summary) {
-		return clusters[:kept]
-	}
-	return append(clusters[:kept], summary)
+	return host.State.Live() && host.had(first.line) && (s.tier == tierPort || first.alerts>>recent != 0)
 }
 
 // sample picks the strongest of a cluster's lines in this window.

@@ -16,6 +16,8 @@ type Policy struct {
 	FalsePerDay float64
 	// Persist is in how many of six windows weaker evidence must alert.
 	Persist int
+	// Recur is the fewest alerts that open an incident when they come with pauses.
+	Recur int
 	// GatherFitful adds a lone line that comes and goes to the summary of
 	// scattered faults, if there is one. Otherwise it gets its own incident.
 	GatherFitful bool
@@ -23,7 +25,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that docs/incidents.md measures.
 func DefaultPolicy() Policy {
-	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, GatherFitful: true}
+	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3, GatherFitful: true}
 }
 
 // Durations, in windows.
@@ -35,6 +37,7 @@ const (
 	Reopen = 360
 
 	recent       = 6   // for judging persistence; also how long a line must look well
+	lately       = 8   // for judging alerts that come with pauses
 	restless     = 24  // how long a line that comes and goes must look well
 	young        = 30  // how long a new incident can be joined with its neighbours
 	shortestHold = 12  // from Recovering to Resolved, if it never relapsed
@@ -45,6 +48,7 @@ const (
 	sampleLines = 8  // the lines of an incident whose evidence is kept
 	burst       = 50 // more young incidents than this are summarised
 	burstKept   = 10 // the largest of a burst, which stay on their own
+	crowd       = 10 // with so many incidents of single lines, those that come and go are summarised
 )
 
 // decisive returns the e-value that opens an incident at once. The e-values of
@@ -53,4 +57,10 @@ const (
 func (p Policy) decisive(rule *evidence.Rule, window time.Duration) float64 {
 	budget := float64(24*time.Hour) / float64(window) / p.FalsePerDay * float64(rule.Params().Lines)
 	return min(budget, float64(wire.StrengthOf(rule.Clear().Float()).Value()))
+}
+
+// coincidences returns how often in a window false alerts may be expected to
+// pass for persistence. It is a tenth of the budget, as it rests on an estimate.
+func (p Policy) coincidences(window time.Duration) float64 {
+	return p.FalsePerDay / 10 * float64(window) / float64(24*time.Hour)
 }

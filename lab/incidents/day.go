@@ -18,12 +18,14 @@ type dayCommand struct {
 	Windows int         `default:"8640" help:"Windows of 10 s."`
 	Rho     []float64   `default:"0,0.5,0.9,1" help:"Correlations between a line's honest collectors."`
 	Noise   world.Noise `default:"line" help:"'port' makes the lines of a port err together too."`
-	Hold    int64       `default:"1" help:"Windows for which the noise stays the same."`
+	Causes  int         `default:"100" help:"New true incidents a day."`
+	Compare bool        `help:"Score the policies that lost too."`
+	Polling polling     `embed:""`
 }
 
 func (c *dayCommand) Run(f *fleet) error {
-	if c.Windows <= 2*calm || c.Hold < 1 || f.Lines < offWindows {
-		return fmt.Errorf("a day needs over %d windows, a hold of 1 or more, and %d lines", 2*calm, offWindows)
+	if c.Windows <= 2*calm || slices.Min(c.Polling.Poll) < 1 || f.Lines < offWindows {
+		return fmt.Errorf("a day needs over %d windows, polls of 1 or more, and %d lines", 2*calm, offWindows)
 	}
 	for n, rho := range c.Rho {
 		seed := f.Seed*100 + uint64(n)
@@ -33,10 +35,10 @@ func (c *dayCommand) Run(f *fleet) error {
 		if err != nil {
 			return err
 		}
-		d := day{fleet: f, world: w, story: newStory(seed, f.Lines, c.Windows), hold: c.Hold}
+		d := day{fleet: f, world: w, story: newStory(seed, f.Lines, c.Windows, c.Causes), polling: c.Polling}
 		fmt.Printf("\nrho %g, noise %s, seed %d: %d windows, %d causes, %d lines always broken\n",
 			rho, c.Noise, seed, c.Windows, len(d.story.causes), len(d.story.broken))
-		if err := d.run(c.Windows); err != nil {
+		if err := d.run(c.Windows, newJudges(d.story, f.epoch, c.Compare, c.Polling.lag())); err != nil {
 			return err
 		}
 	}
@@ -45,13 +47,12 @@ func (c *dayCommand) Run(f *fleet) error {
 
 type day struct {
 	*fleet
-	world *world.World
-	story *story
-	hold  int64
+	world   *world.World
+	story   *story
+	polling polling
 }
 
-func (d *day) run(windows int) error {
-	judges := newJudges(d.story, d.epoch)
+func (d *day) run(windows int, judges judges) error {
 	batch := make([]*wire.Record, 4*runtime.GOMAXPROCS(0))
 	for first := 0; first < windows; first += len(batch) {
 		batch = batch[:min(len(batch), windows-first)]
@@ -72,19 +73,19 @@ func (d *day) run(windows int) error {
 // decide runs one window through the rule. The liars do both of the things
 // that hurt: they back every normal line, and hide every fault.
 func (d *day) decide(window int64) *wire.Record {
-	truth := d.world.WindowWith(window/d.hold, d.rule.Cut(), d.story.faults(window))
+	polls := polls{day: d, window: window, truths: map[int64]*world.Window{}}
 	gang := liar.Gang{Attack: liar.Invert}
 	var candidates []evidence.Candidate
 	reports := make([]*evidence.Report, d.PerLine)
-	for _, committee := range d.epoch.Committees {
-		view, lie := truth.Committee(committee.Lines), (*evidence.Report)(nil)
+	for n, committee := range d.epoch.Committees {
+		view, lie := polls.of(n, committee.Lines), (*evidence.Report)(nil)
 		for seat, id := range committee.Members {
 			if !d.liars.Has(id) {
-				reports[seat] = view.Honest(id)
+				reports[seat] = view.honest(id)
 				continue
 			}
 			if lie == nil {
-				lie = gang.Play(view, id).Report
+				lie = gang.Play(view.at(window), id).Report
 			}
 			reports[seat] = lie
 		}

@@ -17,19 +17,23 @@ import (
 // judges score each policy on the same windows.
 type judges []*judge
 
-func newJudges(s *story, epoch *placement.Epoch) (all judges) {
+func newJudges(s *story, epoch *placement.Epoch, compare bool, lag int64) (all judges) {
 	add := func(name string, vary func(*incident.Policy)) {
 		policy := incident.DefaultPolicy()
 		vary(&policy)
 		all = append(all, &judge{
-			name: name, story: s, epoch: epoch, outcomes: make([]outcome, len(s.causes)),
+			name: name, story: s, epoch: epoch, lag: lag, troubled: map[incident.ID]int{}, outcomes: make([]outcome, len(s.causes)),
 			paging: map[incident.ID]bool{}, tracker: incident.NewTracker(policy, wire.Schedule{Window: 10 * time.Second}),
 		})
 	}
 	add("shipped", func(*incident.Policy) {})
-	for _, persist := range []int{1, 2, 3, 5} {
-		add(fmt.Sprintf("%d of 6", persist), func(p *incident.Policy) { p.Persist = persist })
+	if !compare {
+		return all
 	}
+	for _, persist := range []int{1, 2, 3, 4, 5} {
+		add(fmt.Sprintf("%d of 6 only", persist), func(p *incident.Policy) { p.Persist, p.Recur = persist, 6 })
+	}
+	add("2 with pauses", func(p *incident.Policy) { p.Recur, p.FalsePerDay = 2, 1000 })
 	add("fitful apart", func(p *incident.Policy) { p.GatherFitful = false })
 	return all
 }
@@ -54,21 +58,23 @@ type judge struct {
 	story   *story
 	epoch   *placement.Epoch
 	tracker *incident.Tracker
+	lag     int64 // windows by which a poll may trail the truth
 
 	outcomes []outcome // by cause
 
-	paging    map[incident.ID]bool
-	untrueIDs []incident.ID
+	paging   map[incident.ID]bool
+	troubled map[incident.ID]int // how many of the lines that joined were truly in trouble
 
-	opened, chronic, pages, untruePages int
-	events, windows, commits            int
-	busy                                time.Duration
+	opened, untrue, chronic, pages, untruePages int
+	events, windows, commits                    int
+	busy                                        time.Duration
 }
 
 // outcome is what became of one cause.
 type outcome struct {
 	signs     []int64 // the windows in which it alerted or was blind, until it had an incident
 	found     int64   // the window that gave it one
+	gathered  bool    // the first was the summary
 	incidents []incident.ID
 }
 
@@ -80,7 +86,7 @@ func (j *judge) see(record *wire.Record) error {
 	j.commits += min(1, len(changes))
 
 	for n, c := range j.story.causes {
-		if c.active(record.Window) {
+		if j.shows(c, record.Window) {
 			j.follow(c, &j.outcomes[n], record, changes)
 		}
 	}
@@ -89,6 +95,9 @@ func (j *judge) see(record *wire.Record) error {
 	}
 	return err
 }
+
+// shows reports whether a cause may be seen in a window.
+func (j *judge) shows(c cause, window int64) bool { return c.Start <= window && window < c.End+j.lag }
 
 // own reports whether a line's trouble can only be this cause's doing.
 func (j *judge) own(c cause, line uint32) bool {
@@ -110,36 +119,38 @@ func (j *judge) follow(c cause, o *outcome, record *wire.Record, changes []incid
 		} else if !slices.Contains(o.incidents, id) && slices.ContainsFunc(change.Joined, func(line uint32) bool { return j.own(c, line) }) {
 			o.incidents = append(o.incidents, id)
 			if o.found == 0 {
-				o.found = record.Window
+				o.found, o.gathered = record.Window, change.Incident.Scope.Level == incident.LevelNetwork
 			}
 		}
 	}
 }
 
-// count calls an incident false if it opens on no line that is truly in trouble.
+// count calls an incident false if it opens on no line that is truly in
+// trouble, and a page false if too few of its lines are.
 func (j *judge) count(change incident.Change, window int64) {
 	i := change.Incident
 	j.events += len(change.Events)
-	opens := slices.Contains(change.Events, incident.EventOpened)
-	if opens {
+	caused, broken := 0, 0
+	for _, line := range change.Joined {
+		if slices.ContainsFunc(j.story.causes, func(c cause) bool { return j.shows(c, window) && c.holds(line) }) {
+			caused++
+		} else if _, is := j.story.broken.Find(line); is && i.Kind == incident.Fault {
+			broken++
+		}
+	}
+	j.troubled[i.ID] += caused + broken
+	if slices.Contains(change.Events, incident.EventOpened) {
 		j.opened++
-		caused := slices.ContainsFunc(j.story.causes, func(c cause) bool {
-			return c.active(window) && slices.ContainsFunc(change.Joined, c.holds)
-		})
-		broken := i.Kind == incident.Fault && slices.ContainsFunc(change.Joined, func(line uint32) bool {
-			_, broken := j.story.broken.Find(line)
-			return broken
-		})
-		if !caused && broken {
+		if caused == 0 && broken > 0 {
 			j.chronic++
-		} else if !caused {
-			j.untrueIDs = append(j.untrueIDs, i.ID)
+		} else if caused == 0 {
+			j.untrue++
 		}
 	}
 	paged := j.paging[i.ID]
 	if j.paging[i.ID] = i.Paging(); i.Paging() && !paged {
 		j.pages++
-		if slices.Contains(j.untrueIDs, i.ID) {
+		if 2*j.troubled[i.ID] < incident.DefaultPolicy().PageLines {
 			j.untruePages++
 		}
 	}
@@ -147,25 +158,32 @@ func (j *judge) count(change incident.Change, window int64) {
 
 // class sums up the causes of one kind that showed any sign.
 type class struct {
-	total, found int
-	worst        int64 // windows from the first sign to the incident
+	total, found, prompt int   // prompt ones had an incident within a minute of their first sign
+	worst                int64 // windows from the first sign to the incident
 }
 
 func (c *class) add(o outcome) {
 	c.total++
-	if o.found != 0 {
-		c.found++
-		c.worst = max(c.worst, o.found-o.signs[0])
+	if o.found == 0 {
+		return
+	}
+	delay := o.found - o.signs[0]
+	c.found, c.worst = c.found+1, max(c.worst, delay)
+	if delay <= 6 {
+		c.prompt++
 	}
 }
 
-func (c class) String() string { return fmt.Sprintf("%d/%d +%ds", c.found, c.total, 10*c.worst) }
+func (c class) String() string {
+	return fmt.Sprintf("%d/%d/%d +%ds", c.prompt, c.found, c.total, 10*c.worst)
+}
 
 func (all judges) print(w io.Writer) {
-	fmt.Fprintln(w, "policy\tincidents\tfalse\talways broken\tpages\tfalse pages\tclear\tweak, steady\tweak, fitful\tcuts\tsplit\tevents\tcommits\tstep")
+	fmt.Fprintln(w, "Causes are counted as: with an incident within a minute / with one at all / that showed, and the longest wait.")
+	fmt.Fprintln(w, "policy\tincidents\tfalse\talways broken\tpages\tfalse pages\tclear\tweak, steady\tweak, fitful\tcuts\tin summary\tsplit\tevents\tcommits\tstep")
 	for _, j := range all {
 		var clear, steady, fitful, cuts class
-		split := 0
+		gathered, split := 0, 0
 		for n, c := range j.story.causes {
 			switch o := j.outcomes[n]; {
 			case len(o.signs) == 0:
@@ -181,8 +199,11 @@ func (all judges) print(w io.Writer) {
 			if len(j.outcomes[n].incidents) > 1 {
 				split++
 			}
+			if j.outcomes[n].gathered {
+				gathered++
+			}
 		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\n", j.name, j.opened, len(j.untrueIDs), j.chronic, j.pages, j.untruePages,
-			clear, steady, fitful, cuts, split, j.events, j.commits, (j.busy / time.Duration(j.windows)).Round(10*time.Microsecond))
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%d\t%v\n", j.name, j.opened, j.untrue, j.chronic, j.pages, j.untruePages,
+			clear, steady, fitful, cuts, gathered, split, j.events, j.commits, (j.busy / time.Duration(j.windows)).Round(10*time.Microsecond))
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 const (
 	windowsPerDay = 8640
-	causesPerDay  = 100
 	brokenShare   = 0.003
 	offShare      = 0.02
 	offWindows    = 2880 // a modem is switched off for eight hours at a time
@@ -32,7 +31,7 @@ type story struct {
 	causes []cause
 }
 
-func newStory(seed uint64, lines, windows int) *story {
+func newStory(seed uint64, lines, windows, causesPerDay int) *story {
 	s := &story{key: chance.Key(seed).Named("story"), lines: lines}
 	for line, key := range s.key.Named("broken").Sample(lines, brokenShare) {
 		shift := float32(world.ClearShift)
