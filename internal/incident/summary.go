@@ -46,14 +46,14 @@ func (t *Tracker) summary() *tracked {
 	return nil
 }
 
-// chronic reports whether a lone line's trouble is old news. A clear fault
-// after a calm is always new, and so is a line that has its own incident.
+// chronic reports whether a lone line's trouble is old news, or came with the
+// summary's. A clear fault after a calm is new, and a line's own incident goes on.
 func (t *Tracker) chronic(line *trace, summary *tracked) bool {
 	if !t.policy.GatherFitful || len(t.at[site{tierLine, line.line}]) > 0 {
 		return false
 	}
 	sudden := float64(line.strength.Value()) >= t.decisive && line.alerts == 1
-	return line.alerts.fitful() || summary.had(line.line) && !sudden
+	return line.alerts.fitful() || !sudden && (summary.had(line.line) || t.young(summary))
 }
 
 // gather adds lone lines that alert now and then to the summary. A line that is
