@@ -17,6 +17,11 @@ type Change struct {
 	Events       []EventType
 }
 
+// Renews reports whether the change makes an incident call for attention anew.
+func (c *Change) Renews(before *Incident) bool {
+	return c.Incident.State.Live() && (before.State == Resolved || before.Severity != c.Incident.Severity)
+}
+
 // Saved is an incident as the changes so far have left it.
 type Saved struct {
 	Incident

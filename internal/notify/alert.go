@@ -2,11 +2,14 @@
 //
 // It keeps no record of what it has sent. An alert's labels follow from the
 // committed incident alone, so a new leader sends the same alerts as the last,
-// and Alertmanager takes them for the ones that it already has.
+// and Alertmanager takes them for the ones that it already has. What else it
+// holds, it is asked.
 package notify
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,6 +24,13 @@ const (
 	lifetime = 4 * time.Hour
 	// afterlife is how long an alert's end is sent again.
 	afterlife = 15 * time.Minute
+)
+
+// The alerts' names.
+const (
+	faultName  = "QuorvetFault"
+	blindName  = "QuorvetBlind"
+	outageName = "QuorvetCannotPublish"
 )
 
 // alert is one element of the body of POST /api/v2/alerts.
@@ -44,7 +54,7 @@ type labels struct {
 // outageLabels name no incident, so that the aggregators that raise an outage
 // without a leader, and the leader that later records it, raise one alert.
 func outageLabels(cluster string) labels {
-	return labels{Name: "QuorvetCannotPublish", Cluster: cluster, Severity: incident.Critical}
+	return labels{Name: outageName, Cluster: cluster, Severity: incident.Critical}
 }
 
 // situation is all that alerts are made from.
@@ -56,7 +66,37 @@ type situation struct {
 	now      time.Time
 }
 
-// alerts returns what Alertmanager should now be told about an incident.
+// bulletin returns what Alertmanager should know of the incidents.
+func (s *situation) bulletin(incidents []incident.Incident) bulletin {
+	// Critical ones go first. Of two outages, which share their labels, the newer counts.
+	slices.SortFunc(incidents, func(a, b incident.Incident) int {
+		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(b.ID, a.ID))
+	})
+	b, known := bulletin{now: s.now}, map[labels]bool{}
+	for _, i := range incidents {
+		for _, a := range s.alerts(&i) {
+			switch age := s.now.Sub(a.EndsAt); {
+			case known[a.Labels] || age > lifetime:
+			case age >= afterlife:
+				b.ended = append(b.ended, a)
+			case a.EndsAt.After(s.now) && i.State.Live() && a.Labels.Severity == i.Severity && taken(&i):
+				b.alerts, b.taken = append(b.alerts, a), append(b.taken, a)
+			default:
+				b.alerts = append(b.alerts, a)
+			}
+			known[a.Labels] = true
+		}
+	}
+	return b
+}
+
+// taken reports whether an incident's pages should stop. An outage's never do:
+// the next has the same labels, and may leave no leader to lift the silence.
+func taken(i *incident.Incident) bool {
+	return i.Kind != incident.Outage && i.Acknowledged != nil && !i.Acknowledged.At.Before(i.Escalated)
+}
+
+// alerts returns an incident's alerts, firing or ended.
 func (s *situation) alerts(i *incident.Incident) []alert {
 	a := alert{
 		Labels: s.labels(i), Annotations: annotations(i), StartsAt: i.Opened, EndsAt: i.Ended,
@@ -71,16 +111,12 @@ func (s *situation) alerts(i *incident.Incident) []alert {
 		}
 		a.EndsAt, a.Annotations["state"] = since, "silenced"
 	}
-	var alerts []alert
-	if !i.Escalated.IsZero() && s.now.Sub(i.Escalated) < afterlife {
-		warning := a
-		warning.Labels.Severity, warning.EndsAt = incident.Warning, i.Escalated
-		alerts = append(alerts, warning)
+	if i.Escalated.IsZero() {
+		return []alert{a}
 	}
-	if s.now.Sub(a.EndsAt) < afterlife {
-		alerts = append(alerts, a)
-	}
-	return alerts
+	warning := a
+	warning.Labels.Severity, warning.EndsAt = incident.Warning, i.Escalated
+	return []alert{warning, a}
 }
 
 // mutedSince returns the start of a silence that holds an incident back. One
@@ -102,12 +138,12 @@ func (s *situation) mutedSince(i *incident.Incident) (since time.Time, muted boo
 }
 
 func (s *situation) labels(i *incident.Incident) labels {
-	name := "QuorvetFault"
+	name := faultName
 	switch i.Kind {
 	case incident.Outage:
 		return outageLabels(s.cluster)
 	case incident.Blind:
-		name = "QuorvetBlind"
+		name = blindName
 	}
 	return labels{
 		Name: name, Cluster: s.cluster, Severity: i.Severity,

@@ -42,7 +42,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	})
 	check(t, err)
 	defer c.Close()
-	first := startManager(t, managers[1])
+	first := startManager(t, managers[1], time.Hour)
 	check(t, c.StartAll())
 	faulty := startCollectors(t, c, 3)
 	leader := func() int {
@@ -125,12 +125,14 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	}
 
 	t.Log("an Alertmanager that starts late is told what is firing")
-	late := startManager(t, managers[2])
+	cut(0, 2)
+	expect(first, "firing QuorvetFault critical 4")
+	late := startManager(t, managers[2], time.Hour)
 	all := want
 	want = nil
-	expect(late, "firing QuorvetFault critical 1")
+	expect(late, "firing QuorvetFault critical 4") // It does not page for the one that is acknowledged.
 	cut()
-	expect(late, "resolved QuorvetFault critical 1")
+	expect(late, "resolved QuorvetFault critical 4")
 	want = all
-	expect(first, "resolved QuorvetFault critical 1")
+	expect(first, "resolved QuorvetFault critical 1", "resolved QuorvetFault critical 4")
 }

@@ -1,15 +1,13 @@
 package notify
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -21,8 +19,8 @@ type Notifier struct {
 	Cluster, Console string
 	Schedule         wire.Schedule
 	Store            *state.Store
-	// Barrier returns once a majority has been heard from. By then a leader that
-	// was deposed knows it, and the context of its Lead has ended.
+	// Barrier returns once the Store shows all that a majority has committed. By
+	// then a leader that was deposed knows it, and the context of its Lead has ended.
 	Barrier func(context.Context) error
 	// Now is the cluster's time.
 	Now       func() time.Time
@@ -31,7 +29,7 @@ type Notifier struct {
 }
 
 // connect starts a receiver for each target, which runs until ctx ends.
-func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) (offer func([]alert), wait func()) {
+func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) (offer func(bulletin), wait func()) {
 	client := &http.Client{
 		Transport:     n.Transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -39,12 +37,15 @@ func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) er
 	var running sync.WaitGroup
 	receivers := make([]*receiver, len(n.Targets))
 	for i, target := range n.Targets {
-		receivers[i] = &receiver{Target: target, client: client, confirm: confirm, logger: n.Logger, latest: make(chan []alert, 1)}
+		receivers[i] = &receiver{
+			manager: manager{Target: target, cluster: n.Cluster, client: client},
+			confirm: confirm, logger: n.Logger, latest: make(chan bulletin, 1), troubles: map[string]bool{},
+		}
 		running.Go(func() { receivers[i].run(ctx) })
 	}
-	return func(alerts []alert) {
+	return func(b bulletin) {
 		for _, r := range receivers {
-			r.offer(alerts)
+			r.offer(b)
 		}
 	}, running.Wait
 }
@@ -52,6 +53,11 @@ func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) er
 // Lead sends the incidents, as they change and again at intervals, until ctx
 // ends. Only the leader runs it: a replica that is behind would revive old ones.
 func (n *Notifier) Lead(ctx context.Context) {
+	for n.Barrier(ctx) != nil { // Until then the store may lack incidents, whose alerts would be ended.
+		if clock.Sleep(ctx, retry) != nil {
+			return
+		}
+	}
 	offer, wait := n.connect(ctx, n.Barrier)
 	defer wait()
 	due := time.NewTimer(0)
@@ -74,9 +80,9 @@ func (n *Notifier) Lead(ctx context.Context) {
 }
 
 // send offers all current alerts, and returns how soon to do so again.
-func (n *Notifier) send(offer func([]alert)) time.Duration {
+func (n *Notifier) send(offer func(bulletin)) time.Duration {
 	s := situation{cluster: n.Cluster, console: n.Console, schedule: n.Schedule, now: n.Now()}
-	incidents, err := n.Store.Current(s.now.Add(-afterlife))
+	incidents, err := n.Store.Current(s.now.Add(-lifetime))
 	if err == nil {
 		s.silences, err = n.Store.Silences()
 	}
@@ -84,20 +90,7 @@ func (n *Notifier) send(offer func([]alert)) time.Duration {
 		n.Logger.Warn("cannot read the incidents to send", "error", err)
 		return retry
 	}
-	// Critical ones go first. Of two outages, which share their labels, the newer counts.
-	slices.SortFunc(incidents, func(a, b incident.Incident) int {
-		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(b.ID, a.ID))
-	})
-	var alerts []alert
-	known := map[labels]bool{}
-	for i := range incidents {
-		for _, a := range s.alerts(&incidents[i]) {
-			if !known[a.Labels] {
-				alerts, known[a.Labels] = append(alerts, a), true
-			}
-		}
-	}
-	offer(alerts)
+	offer(s.bulletin(incidents))
 	return s.untilChange(resend)
 }
 

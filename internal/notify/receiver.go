@@ -1,125 +1,122 @@
 package notify
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 )
 
 const (
-	batchSize      = 256
-	requestTimeout = 10 * time.Second
-	retry          = time.Second
+	batchSize = 256
+	retry     = time.Second
 )
 
-// Target is the address to which one Alertmanager's alerts are posted.
-type Target struct{ url *url.URL }
-
-// UnmarshalText takes an Alertmanager's URL, which may hold a user and password.
-func (t *Target) UnmarshalText(text []byte) error {
-	u, err := url.Parse(string(text))
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return errors.New("an Alertmanager's address must be a URL such as http://alerts.example:9093")
-	}
-	const path = "/api/v2/alerts"
-	u.Path, u.RawPath = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), path)+path, ""
-	t.url = u
-	return nil
+// bulletin is all that an Alertmanager should know at one time.
+type bulletin struct {
+	now time.Time
+	// alerts are firing or have just ended. They are sent every time.
+	alerts []alert
+	// ended are those that an Alertmanager could still be showing, had it missed their end.
+	ended []alert
+	// taken are the firing alerts that someone has acknowledged.
+	taken []alert
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
-	Target
-	client *http.Client
+	manager
 	logger *slog.Logger
-	// confirm, if set, fails or ends its context once the offers are out of date.
+	// confirm is set for a leader. It fails, or ends its context, once the bulletins are out of date.
 	confirm func(context.Context) error
-	latest  chan []alert // holds at most the newest offer
+	latest  chan bulletin // holds at most the newest offer
+
+	caughtUp bool // it has taken every bulletin since it was last told of old ends
+	troubles map[string]bool
 }
 
 // offer replaces whatever the receiver has yet to be told. It never blocks,
 // and has one caller.
-func (r *receiver) offer(alerts []alert) {
+func (r *receiver) offer(b bulletin) {
 	select {
 	case <-r.latest:
 	default:
 	}
-	r.latest <- alerts
+	r.latest <- b
 }
 
 // run delivers each offer, and tries again until it succeeds or a newer comes.
 func (r *receiver) run(ctx context.Context) {
-	var alerts []alert
+	var b bulletin
 	var again <-chan time.Time
-	failing := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case alerts = <-r.latest:
+		case b = <-r.latest:
 		case <-again:
 		}
-		err := r.deliver(ctx, alerts)
+		err := r.deliver(ctx, b)
 		if again = nil; err != nil {
-			again = time.After(retry)
+			again, r.caughtUp = time.After(retry), false
 		}
-		switch {
-		case err != nil && !failing && ctx.Err() == nil:
-			r.logger.Error("cannot deliver to Alertmanager; trying again", "url", r.url.Redacted(), "error", err)
-		case err == nil && failing:
-			r.logger.Info("delivering to Alertmanager again", "url", r.url.Redacted())
-		}
-		failing = err != nil
+		r.note(ctx, "delivering alerts", err)
 	}
 }
 
-func (r *receiver) deliver(ctx context.Context, alerts []alert) error {
+// note logs when a job starts to fail, and when it works again.
+func (r *receiver) note(ctx context.Context, job string, err error) {
+	switch {
+	case err != nil && !r.troubles[job] && ctx.Err() == nil:
+		r.logger.Error("trouble with Alertmanager; trying again", "job", job, "url", r.url.Redacted(), "error", err)
+	case err == nil && r.troubles[job]:
+		r.logger.Info("Alertmanager works again", "job", job, "url", r.url.Redacted())
+	}
+	r.troubles[job] = err != nil
+}
+
+// deliver fails only if alerts were not taken. The rest is tried again with the next bulletin.
+func (r *receiver) deliver(ctx context.Context, b bulletin) error {
+	if r.confirm == nil {
+		return r.raise(ctx, b)
+	}
+	if len(b.taken) > 0 { // First, since an Alertmanager that has restarted notifies at once.
+		r.note(ctx, "silencing acknowledged incidents", r.hush(ctx, b))
+	}
+	if err := r.send(ctx, b.alerts); err != nil {
+		return err
+	}
+	if err := r.endStale(ctx, b); err != nil {
+		return err
+	}
+	r.note(ctx, "lifting silences", r.unhush(ctx, b)) // Last, or an alert that is over could page again.
+	return nil
+}
+
+// raise delivers a watchdog's bulletin.
+func (r *receiver) raise(ctx context.Context, b bulletin) error {
+	if err := r.send(ctx, b.alerts); err != nil || len(b.alerts) == 0 {
+		return err
+	}
+	r.note(ctx, "keeping alerts firing", r.sustain(ctx, b.now))
+	return nil
+}
+
+func (r *receiver) send(ctx context.Context, alerts []alert) error {
 	for batch := range slices.Chunk(alerts, batchSize) {
 		if r.confirm != nil {
 			if err := r.confirm(ctx); err != nil {
 				return err
 			}
 		}
-		if err := r.post(ctx, batch); err != nil {
+		err := r.post(ctx, "alerts", batch)
+		if refused, _ := errors.AsType[refusal](err); refused.status == http.StatusBadRequest { // It has stored the valid ones.
+			r.logger.Error("Alertmanager refused some alerts", "url", r.url.Redacted(), "reason", refused.reason)
+		} else if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (r *receiver) post(ctx context.Context, alerts []alert) error {
-	body, err := json.Marshal(alerts)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url.String(), bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := r.client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // It only explains the status.
-	switch {
-	case response.StatusCode/100 == 2:
-	case response.StatusCode == http.StatusBadRequest: // It has stored the valid ones.
-		r.logger.Error("Alertmanager refused some alerts", "url", r.url.Redacted(), "reason", string(reason))
-	default:
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ import (
 
 // Each alert is a group of its own, so each notification is one page.
 const managerConfig = `
-route: {receiver: pager, group_by: ['...'], group_wait: 0s, group_interval: 500ms, repeat_interval: 1h}
+route: {receiver: pager, group_by: ['...'], group_wait: 0s, group_interval: 500ms, repeat_interval: %.0fs}
 receivers: [{name: pager, webhook_configs: [{url: %q}]}]
 `
 
@@ -59,7 +59,7 @@ func (p *pager) heard() []string {
 }
 
 // startManager runs Alertmanager on an address until the test ends.
-func startManager(t *testing.T, address string) *pager {
+func startManager(t *testing.T, address string, repeat time.Duration) *pager {
 	program, err := exec.LookPath("prometheus-alertmanager") // Debian's name
 	if err != nil {
 		program = "alertmanager"
@@ -68,7 +68,7 @@ func startManager(t *testing.T, address string) *pager {
 	hook := httptest.NewServer(p)
 	t.Cleanup(hook.Close)
 	config := filepath.Join(dir, "config.yml")
-	check(t, os.WriteFile(config, fmt.Appendf(nil, managerConfig, hook.URL), 0o600))
+	check(t, os.WriteFile(config, fmt.Appendf(nil, managerConfig, repeat.Seconds(), hook.URL), 0o600))
 	cmd := exec.CommandContext(t.Context(), program,
 		"--config.file="+config, "--storage.path="+dir, "--web.listen-address="+address, "--cluster.listen-address=")
 	check(t, cmd.Start())

@@ -41,14 +41,14 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 				overdue = next // A window that is not the latest leaves the startup time alone.
 			}
 			last = window
-			offer(nil)
+			offer(bulletin{})
 		}
 		if missed++; time.Now().Before(overdue) {
 			missed = 0
 		}
 		if missed >= strikes && time.Since(sent) >= resend {
 			sent = time.Now()
-			offer([]alert{n.outage(last, time.Since(overdue))})
+			offer(bulletin{now: n.Now(), alerts: []alert{n.outage(last, time.Since(overdue))}})
 		}
 	}
 }

@@ -19,7 +19,13 @@ type Track struct {
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // the joined and the left lines of each change
+	// Renews withdraws the acknowledgement of an incident that escalates, or
+	// comes back after it was resolved. It is stored as the command's kind.
+	Renews bool `json:"-"`
 }
+
+// RenewingTrack is the kind of a Track that renews.
+const RenewingTrack Kind = 288
 
 // trackedChange carries the title too, so that no build words an event differently.
 type trackedChange struct {
@@ -39,7 +45,12 @@ func NewTrack(after, window int64, changes []incident.Change) *Track {
 }
 
 // Kind implements Command.
-func (*Track) Kind() Kind { return 32 }
+func (t *Track) Kind() Kind {
+	if t.Renews {
+		return RenewingTrack
+	}
+	return 32
+}
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
@@ -56,7 +67,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 		return refuse("the incidents of window %d: %v", t.Window, err)
 	}
 	for i, change := range changes {
-		if err := c.track(change, t.Window, t.Changes[i].Title); err != nil {
+		if err := t.track(c, change, t.Changes[i].Title); err != nil {
 			return nil, err
 		}
 	}
@@ -82,7 +93,7 @@ func (t *Track) decode(limit int) (changes []incident.Change, err error) {
 	return changes, nil
 }
 
-func (c *change) track(change incident.Change, window int64, title string) error {
+func (t *Track) track(c *change, change incident.Change, title string) error {
 	id := change.Incident.ID
 	var saved incident.Saved
 	err := load(c.tx, tableIncidents.key(uint64(id)), &saved.Incident)
@@ -99,6 +110,9 @@ func (c *change) track(change incident.Change, window int64, title string) error
 		return err
 	}
 
+	if t.Renews && change.Renews(&saved.Incident) {
+		saved.Acknowledged = nil
+	}
 	ever := len(saved.Ever)
 	saved.Apply(change)
 	if moved {
@@ -110,7 +124,7 @@ func (c *change) track(change incident.Change, window int64, title string) error
 	c.tx.Set(indexKey(&saved.Incident), []byte{valueVersion})
 	for _, what := range change.Events {
 		if err := c.appendEvent(incident.Event{
-			Type: what, At: saved.Updated, Window: window, Incident: id, Severity: saved.Severity, Lines: saved.Lines, Text: title,
+			Type: what, At: saved.Updated, Window: t.Window, Incident: id, Severity: saved.Severity, Lines: saved.Lines, Text: title,
 		}); err != nil {
 			return err
 		}

@@ -154,8 +154,9 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	command := state.NewTrack(p.committed, window, changes)
+	command.Renews = p.Store.Head().Allows(state.RenewingTrack)
 	if window/incident.Reopen != p.committed/incident.Reopen {
-		command.Expire = p.schedule.End(window).Add(-Retention)
+		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
 	if _, err := p.Commit(ctx, command); err != nil {
 		return err

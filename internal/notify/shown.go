@@ -1,0 +1,84 @@
+package notify
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// shownAlert is a firing alert, as Alertmanager lists it.
+type shownAlert struct {
+	alert
+	UpdatedAt time.Time `json:"updatedAt"`
+}
+
+// shown returns the alerts that a leader sent and that still fire. A watchdog's
+// is left out: it ends by itself, and may know what the leader does not.
+func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, err error) {
+	if err := r.list(ctx, "alerts", &alerts); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(alerts, func(a shownAlert) bool {
+		name := a.Labels.Name
+		ours := a.Labels.Cluster == r.cluster && (name == faultName || name == blindName || name == outageName)
+		return !ours || name == outageName && a.EndsAt.Sub(a.UpdatedAt) < 10*outageLifetime
+	}), nil
+}
+
+// endStale ends the alerts that Alertmanager shows and should not, as when it
+// could not be reached at their end. Where it cannot be asked, it is told once
+// of all that it may have missed.
+func (r *receiver) endStale(ctx context.Context, b bulletin) error {
+	shown, err := r.shown(ctx)
+	r.note(ctx, "listing alerts", err)
+	ends := b.ends(shown)
+	if err != nil && !r.caughtUp {
+		ends = b.ended
+	}
+	r.caughtUp = true
+	return r.send(ctx, ends)
+}
+
+// ends returns an end for each shown alert that the bulletin does not send.
+func (b bulletin) ends(shown []shownAlert) (ends []alert) {
+	sent, ended := byLabels(b.alerts), byLabels(b.ended)
+	for _, a := range shown {
+		if _, is := sent[a.Labels]; is {
+			continue
+		}
+		end, known := ended[a.Labels]
+		if !known { // Such as one that a restore has lost.
+			end = a.alert
+			if end.EndsAt = a.UpdatedAt; end.EndsAt.Before(end.StartsAt) {
+				end.EndsAt = end.StartsAt
+			}
+		}
+		ends = append(ends, end)
+	}
+	return ends
+}
+
+func byLabels(alerts []alert) map[labels]alert {
+	index := make(map[labels]alert, len(alerts))
+	for _, a := range alerts {
+		index[a.Labels] = a
+	}
+	return index
+}
+
+// sustain renews the alerts that no leader has sent for long. Otherwise
+// Alertmanager would take a long outage for their recovery.
+func (r *receiver) sustain(ctx context.Context, now time.Time) error {
+	shown, err := r.shown(ctx)
+	if err != nil {
+		return err
+	}
+	var renewed []alert
+	for _, a := range shown {
+		if a.EndsAt.Sub(now) < lifetime/2 {
+			a.EndsAt = now.Add(lifetime)
+			renewed = append(renewed, a.alert)
+		}
+	}
+	return r.send(ctx, renewed)
+}
