@@ -8,6 +8,10 @@ type cluster struct {
 	seeds []*tracked // young incidents that are part of the same trouble
 }
 
+func lone(line *trace, kind Kind) *cluster {
+	return &cluster{site: site{tierLine, line.line}, kind: kind, lines: []*trace{line}}
+}
+
 // heap sums up the trouble within one site.
 type heap struct {
 	lines   int  // fresh lines and those of young incidents
@@ -79,7 +83,7 @@ func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*clust
 			}
 			top.cluster.lines = append(top.cluster.lines, t)
 		case g.lineHeap(t).sure:
-			clusters = append(clusters, &cluster{site: site{tierLine, t.line}, kind: g.kind, lines: []*trace{t}})
+			clusters = append(clusters, lone(t, g.kind))
 		default:
 			rest = append(rest, t)
 		}

@@ -26,10 +26,10 @@ func (p *persistence) recurs(windows past, n, size, own int) bool {
 
 // keepsAlerting reports whether a line deserves an incident for its weak alerts.
 func (p *persistence) keepsAlerting(alerts past) bool {
-	const spare = 2 // Over so long, a burst and a false alert could meet.
+	const spare = 2 // Over so long, a burst and a false alert or two could meet.
 	own := alerts.last(recent).count()
 	return p.steady(alerts) || p.recurs(alerts, alerts.last(lately).count(), 1, own) ||
-		alerts&1 != 0 && p.beyondChance(alerts.count()-spare, Memory, 1, own)
+		p.comesAndGoes(alerts) && alerts.count() >= p.Recur+spare
 }
 
 // comesAndGoes reports whether a line has alerted again after several pauses.

@@ -98,12 +98,21 @@ func (t *Tracker) unite(c *cluster) *tracked {
 	return survivor
 }
 
-// host returns the narrowest incident that a cluster continues, or nil.
+// host returns the incident that a cluster belongs to, or nil.
 func (t *Tracker) host(c *cluster) *tracked {
-	first := c.lines[0]
-	if summary := t.summary(); summary != nil && c.kind == Fault && c.site.tier == tierLine && t.chronic(first, summary) {
+	first, summary := c.lines[0], t.summaryFor(c)
+	if summary != nil && summary.had(first.line) && !t.sudden(first) {
 		return summary
 	}
+	if host := t.continued(c); host != nil || summary == nil || !t.chronic(first, summary) {
+		return host
+	}
+	return summary
+}
+
+// continued returns the narrowest incident that a cluster continues, or nil.
+func (t *Tracker) continued(c *cluster) *tracked {
+	first := c.lines[0]
 	for s := c.site; ; s = t.topology.above(s, first.line) {
 		for _, candidate := range slices.Backward(t.at[s]) {
 			if candidate.Kind != Outage && candidate.State != Merged && t.continues(c, candidate) {

@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // summarise keeps a burst of new incidents to a number that people can read.
@@ -46,21 +47,32 @@ func (t *Tracker) summary() *tracked {
 	return nil
 }
 
-// chronic reports whether a lone line's trouble is old news, or came with the
-// summary's. A clear fault after a calm is new, and a line's own incident goes on.
-func (t *Tracker) chronic(line *trace, summary *tracked) bool {
-	if !t.policy.GatherFitful || len(t.at[site{tierLine, line.line}]) > 0 {
-		return false
+// summaryFor returns the summary if it may take a cluster. It takes only lone
+// lines, and leaves those that have an incident of their own.
+func (t *Tracker) summaryFor(c *cluster) *tracked {
+	if !t.policy.GatherFitful || c.kind != Fault || c.site.tier != tierLine || len(t.at[c.site]) > 0 {
+		return nil
 	}
-	sudden := float64(line.strength.Value()) >= t.decisive && line.alerts == 1
-	return line.alerts.fitful() || !sudden && (summary.had(line.line) || t.young(summary))
+	return t.summary()
+}
+
+// sudden reports whether a line has a clear fault after a calm, which is always news.
+func (t *Tracker) sudden(line *trace) bool {
+	return line.alerts == 1 && float64(line.strength.Value()) >= t.decisive
+}
+
+// chronic reports whether a line's trouble is probably as old as the summary.
+func (t *Tracker) chronic(line *trace, summary *tracked) bool {
+	// A modem that was off when the summary opened shows its fault once it is switched on.
+	unseen := (^line.blind)>>lately == 0 && t.now.Sub(summary.Opened) < 24*time.Hour
+	return unseen || line.alerts.fitful() || t.young(summary) && !t.sudden(line)
 }
 
 // gather adds lone lines that alert now and then to the summary. A line that is
 // always a little broken nearly always does so before it alerts often enough
 // for an incident of its own. The summary opens once such incidents crowd the list.
 func (t *Tracker) gather(lines []*trace) {
-	lines = slices.DeleteFunc(lines, func(line *trace) bool { return len(t.at[site{tierLine, line.line}]) > 0 })
+	lines = slices.DeleteFunc(lines, func(line *trace) bool { return t.house(lone(line, Fault)) })
 	if len(lines) == 0 {
 		return
 	}
@@ -69,13 +81,13 @@ func (t *Tracker) gather(lines []*trace) {
 		summary.take(lines)
 		return
 	}
-	lone := 0
+	singles := 0
 	for _, c := range t.cases {
 		if c.Scope.Level == LevelLine {
-			lone++
+			singles++
 		}
 	}
-	if c := (&cluster{site: network, kind: Fault, lines: lines}); lone >= crowd && !t.house(c) {
+	if c := (&cluster{site: network, kind: Fault, lines: lines}); singles >= crowd && !t.house(c) {
 		t.openOn(c)
 	}
 }
