@@ -57,7 +57,10 @@ func newRig(t *testing.T) *rig {
 	go door.Serve(t.Context(), socket, door.Config{
 		Credentials: r.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}), Window: time.Millisecond,
 		Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
-		Routes: []door.Route{{Protocol: "http/1.1", Serve: web.Admit}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: in.ServeLink}},
+		Routes: []door.Route{
+			{Protocol: "http/1.1", Serve: web.Admit},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: in.ServeLink, TicketKey: func() identity.TokenKey { return identity.TokenKey{1} }},
+		},
 	})
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ type link struct {
 	// owed says that a Status is due, and timer sends it.
 	owed  atomic.Bool
 	timer *time.Timer
+	// sending guards the write deadline.
+	sending sync.Mutex
 }
 
 // ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it.
@@ -75,11 +78,13 @@ func (l *link) serveFrame(limit int) (int, error) {
 		return 0, tooManyRequests()
 	}
 
+	acknowledge := kind != wire.KindFetch
 	switch kind {
-	case wire.KindReport:
+	case wire.KindReport, wire.KindCopy:
 		taken := l.Shard.Taken(c.id)
 		if err = l.take(c, body); l.Shard.Taken(c.id) > taken {
 			price = 0 // There is one for each window, and an outage's backlog must not delay the next.
+			acknowledge = kind == wire.KindReport
 		}
 	case wire.KindRehearsal:
 		err = l.rehearse(c, body)
@@ -95,7 +100,7 @@ func (l *link) serveFrame(limit int) (int, error) {
 	default:
 		err = wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
 	}
-	if kind != wire.KindFetch && l.owed.CompareAndSwap(false, true) {
+	if acknowledge && l.owed.CompareAndSwap(false, true) {
 		l.timer.Reset(wire.StatusDelay)
 	}
 	if err == nil && price > 0 {
@@ -120,15 +125,19 @@ func (l *link) take(c caller, body []byte) error {
 func (l *link) sendStatus() {
 	l.owed.Store(false)
 	head := l.Head()
-	l.send(wire.Frame(wire.KindStatus, wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision}.Encode()))
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision, TakesCopies: true}
+	l.send(wire.Frame(wire.KindStatus, status.Encode()))
 }
 
 func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }
 
 // send closes a connection that does not take the frame in time, which ends its reader.
 func (l *link) send(frame []byte) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
 	_ = l.conn.SetWriteDeadline(time.Now().Add(2 * wire.LinkTimeout))
 	if _, err := l.conn.Write(frame); err != nil {
 		l.conn.Close()
 	}
+	_ = l.conn.SetWriteDeadline(time.Time{}) // Left to expire, it would wake a thread.
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -96,4 +97,62 @@ func TestACollectorHasFewRequestsInFlight(t *testing.T) {
 		}
 		sender.Close()
 	})
+}
+
+func TestACopyIsAcknowledgedOnlyIfItIsNotNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, who := bare(t)
+		in.Shard = shard.New(in.Head, func() time.Time { return in.Head().Schedule.Close(window) })
+		near, far := net.Pipe()
+		defer near.Close()
+		go in.ServeLink(far, who)
+		answered := func() bool {
+			_ = near.SetReadDeadline(time.Now().Add(wire.LinkTimeout))
+			kind, _, err := wire.ReadFrame(near, 1<<10)
+			return err == nil && kind == wire.KindStatus
+		}
+		answered()
+		for i, c := range []struct {
+			kind   wire.Kind
+			window int64
+			want   bool
+		}{{wire.KindCopy, window, false}, {wire.KindCopy, window, true}, {wire.KindReport, window + 1, true}} {
+			must.Get(near.Write(wire.Frame(c.kind, (&wire.Report{Epoch: 1, Window: c.window}).Encode())))
+			if got := answered(); got != c.want {
+				t.Errorf("frame %d: answered is %v", i, got)
+			}
+		}
+	})
+}
+
+func TestATicketDoesNotOutliveRevocation(t *testing.T) {
+	r := newRig(t)
+	config := r.credentials(r.me).ClientTLS(wire.ReportProtocol)
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	greeting := func() (kind wire.Kind, resumed bool) {
+		conn := must.Get(tls.Dial("tcp", r.address, config))
+		defer conn.Close()
+		kind, _, err := wire.ReadFrame(conn, 1<<10)
+		must.Do(err)
+		return kind, conn.ConnectionState().DidResume
+	}
+	greeting()
+	r.replica.Must(t, &state.Revoke{Role: r.me.Role, Name: r.me.Name})
+	if kind, resumed := greeting(); kind != wire.KindRefusal || !resumed {
+		t.Errorf("a frame of kind %d, and resumed is %v", kind, resumed)
+	}
+}
+
+func TestGatheringLastsFromJustBeforeACloseToItsDecisionOrTheEndOfTheLull(t *testing.T) {
+	in, _ := bare(t)
+	head := in.Head()
+	gathering := func(window int64, after time.Duration) bool {
+		in.Now = func() time.Time { return head.Schedule.Close(window).Add(after) }
+		return in.Gathering()
+	}
+	for after, want := range map[time.Duration]bool{-time.Second: false, -100 * time.Millisecond: true, 2 * time.Second: true, 3 * time.Second: false} {
+		if gathering(head.Last+5, after) != want || gathering(head.Last, after) {
+			t.Errorf("%v after a close: want %v, and false if it is decided", after, want)
+		}
+	}
 }

@@ -36,6 +36,8 @@ type cluster struct {
 
 type node struct {
 	down, frozen bool
+	old          bool // it knows no KindCopy
+	statuses     int
 	starting     bool // it turns every hello away
 	ahead        time.Duration
 	refuse       int // the code for the next report
@@ -148,7 +150,8 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		c.waitWhileFrozen(n)
 		var s wire.Status
 		c.locked(func() {
-			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
+			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision, TakesCopies: !n.old}
+			n.statuses++
 		})
 		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
 	}
@@ -158,10 +161,11 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 			return
 		}
 		c.waitWhileFrozen(n)
-		if answer := c.answer(n, kind, body); answer != nil {
+		answer := c.answer(n, kind, body)
+		if answer != nil {
 			_, _ = conn.Write(answer)
 		}
-		if kind != wire.KindFetch {
+		if kind != wire.KindFetch && (kind != wire.KindCopy || answer != nil) {
 			time.AfterFunc(wire.StatusDelay, status)
 		}
 	}
@@ -175,7 +179,10 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		c.fetches++
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision})
 		return wire.Frame(wire.KindAssignment, body)
-	case wire.KindReport:
+	case wire.KindReport, wire.KindCopy:
+		if kind == wire.KindCopy && n.old {
+			c.t.Error("an old aggregator was sent a copy")
+		}
 		_, window, _, _ := wire.SplitReport(body)
 		if code := n.refuse; code != 0 {
 			n.refuse = 0

@@ -39,10 +39,13 @@ type link struct {
 	writing  bool
 	awaiting bool // an answer is due, and the read deadline is set
 	ping     *time.Timer
+	asked    time.Time // for an answer, most recently
+	answers  int       // Statuses so far
 
-	revision   uint64 // the aggregator's
-	resendFrom int64  // the oldest window to send again at the next Status, or 0
-	offsets    offsets
+	takesCopies bool
+	revision    uint64 // the aggregator's
+	resendFrom  int64  // the oldest window to send again at the next Status, or 0
+	offsets     offsets
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.
@@ -108,13 +111,18 @@ func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
 	return conn, raw.SetWriteDeadline(time.Time{})
 }
 
-// send queues a frame, all kinds of which call for an answer. The caller holds the lock.
+// send queues a frame that calls for an answer. The caller holds the lock.
 func (l *link) send(frame []byte) {
-	l.queue = append(l.queue, frame)
-	l.ping.Reset(wire.PingInterval)
-	if !l.awaiting {
+	if l.asked = time.Now(); !l.awaiting {
 		l.await(true)
 	}
+	l.post(frame)
+}
+
+// post queues a frame. The caller holds the lock.
+func (l *link) post(frame []byte) {
+	l.queue = append(l.queue, frame)
+	l.ping.Reset(wire.PingInterval)
 	if !l.writing {
 		l.writing = true
 		go l.flush()

@@ -62,7 +62,8 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	u.decided = max(u.decided, status.Decided)
 	u.forget(u.decided)
 	u.resend(l)
-	l.revision = status.Revision
+	l.revision, l.takesCopies = status.Revision, status.TakesCopies
+	l.answers++
 	u.fetchIfStale(l)
 	if opened {
 		l.send(pingFrame) // The first Status may have queued behind handshakes: ask the time again.

@@ -166,13 +166,13 @@ func (u *Uplink) Send(report wire.Report) {
 		u.forget(report.Window - a.Schedule().Horizon())
 	}
 	due := u.withinAllowance()
+	if due == len(u.pending) || report.Window < u.pending[due].window {
+		u.broadcast(frame)
+		return
+	}
 	for l := range u.links {
-		if due == len(u.pending) || report.Window < u.pending[due].window {
-			l.send(frame)
-		} else {
-			l.owe(report.Window)
-			l.send(pingFrame)
-		}
+		l.owe(report.Window)
+		l.send(pingFrame)
 	}
 }
 

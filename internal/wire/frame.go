@@ -21,6 +21,7 @@ import (
 //   - KindReport and KindPing are answered with a Status after StatusDelay, one
 //     for all that came meanwhile. The delay keeps acknowledgements off the path
 //     to the decision, and lets the Status say that the window is decided.
+//   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // that has sent nothing for PingInterval pings; the aggregator drops a
@@ -51,6 +52,9 @@ const (
 	// KindRehearsal is a Report for an epoch that is announced and not yet
 	// scheduled. It lists the lines that have no verdict, and is answered as a ping is.
 	KindRehearsal Kind = 4
+	// KindCopy is a Report that another aggregator is asked to acknowledge.
+	// It may be sent only after a Status with TakesCopies.
+	KindCopy Kind = 5
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17
@@ -94,13 +98,19 @@ type Status struct {
 	Decided int64
 	// Revision is that of the aggregator's current Assignment.
 	Revision uint64
+	// TakesCopies says that the aggregator knows KindCopy. It is the lowest bit of an optional byte.
+	TakesCopies bool
 }
 
 // Encode returns the body of a KindStatus frame.
 func (s Status) Encode() []byte {
-	body := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(s.NowMS))
+	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25), uint64(s.NowMS))
 	body = binary.BigEndian.AppendUint64(body, uint64(s.Decided))
-	return binary.BigEndian.AppendUint64(body, s.Revision)
+	body = binary.BigEndian.AppendUint64(body, s.Revision)
+	if s.TakesCopies {
+		body = append(body, 1)
+	}
+	return body
 }
 
 // DecodeStatus reads the body of a KindStatus frame. Later versions may append fields.
@@ -109,7 +119,10 @@ func DecodeStatus(body []byte) (Status, error) {
 		return Status{}, errors.New("short status frame")
 	}
 	field := binary.BigEndian.Uint64
-	return Status{NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:])}, nil
+	return Status{
+		NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:]),
+		TakesCopies: len(body) > 24 && body[24]&1 == 1,
+	}, nil
 }
 
 // Refusal says why a report or a connection was not taken. Nothing was changed.
