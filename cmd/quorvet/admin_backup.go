@@ -3,14 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/durable"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 )
@@ -38,15 +39,11 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	size, err := cluster.Backup(ctx, draft, c.Stale)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	var size int64
+	if err := durable.Install(draft, c.File, func(w io.Writer) (err error) {
+		size, err = cluster.Backup(ctx, w, c.Stale)
 		return err
-	}
-	if err := os.Rename(draft.Name(), c.File); err != nil {
-		return err
-	}
-	if err := folder.Sync(filepath.Dir(c.File)); err != nil {
+	}); err != nil {
 		return err
 	}
 	fmt.Printf("Saved %d bytes to %s.\n", size, c.File)

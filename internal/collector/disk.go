@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/quorvet/quorvet/internal/durable"
 )
 
 // The files of a collector's data folder.
@@ -34,10 +36,7 @@ func (d disk) read(name string) ([]byte, error) {
 }
 
 func (d disk) write(name string, data []byte) error {
-	return d.replace(name, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
+	return d.replace(name, durable.Bytes(data))
 }
 
 // replace has fill write a file anew, so that a reader or a crash finds the old content or the new.
@@ -45,15 +44,5 @@ func (d disk) replace(name string, fill func(io.Writer) error) error {
 	if d == "" {
 		return nil
 	}
-	if err := os.MkdirAll(string(d), 0o755); err != nil {
-		return err
-	}
-	file, err := os.Create(d.path(name + ".new"))
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), d.path(name))
+	return durable.Replace(d.path(name), 0o666, fill)
 }

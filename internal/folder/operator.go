@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/internal/durable"
 	"github.com/quorvet/quorvet/internal/identity"
 )
 
@@ -74,21 +75,7 @@ func writeFiles(dir string, files ...file) error {
 
 // replaceFile never lets a reader, or a crash, leave half of a file.
 func replaceFile(dir string, f file) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	draft, err := os.OpenFile(filepath.Join(dir, f.name+".new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, f.mode)
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(f.data)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), filepath.Join(dir, f.name)); err != nil {
-		return err
-	}
-	return Sync(dir)
+	return durable.Replace(filepath.Join(dir, f.name), f.mode, durable.Bytes(f.data))
 }
 
 // replaceFiles is for what could not be made again after a power cut.
@@ -98,16 +85,7 @@ func replaceFiles(dir string, files ...file) error {
 			return err
 		}
 	}
-	return Sync(filepath.Dir(dir))
-}
-
-// Sync makes the names in a folder survive a power cut.
-func Sync(dir string) error {
-	opened, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(opened.Sync(), opened.Close())
+	return durable.SyncDir(filepath.Dir(dir))
 }
 
 func (o *Operator) publicFiles() []file {
