@@ -57,15 +57,13 @@ type grouping struct {
 	kind     Kind
 	decisive float64
 
-	branches map[site]*branch
+	branches [tierNetwork + 1][]*branch // by id, with gaps
 	tiers    [tierNetwork + 1][]*branch
-	last     *branch // saves a look-up for neighbouring lines
 }
 
 // clusters returns the clusters that deserve an incident, ordered by their
 // first line, and the lines that are in none.
 func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*cluster, rest []*trace) {
-	g.branches = map[site]*branch{}
 	for _, t := range fresh {
 		g.holding(t.line).add(g.lineHeap(t))
 	}
@@ -74,6 +72,9 @@ func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*clust
 	}
 	g.climb()
 
+	if all := g.tiers[tierNetwork][0]; all.whole && all.sure { // A storm needs no sorting out.
+		return []*cluster{{site: network, kind: g.kind, lines: fresh, seeds: seeds}}, nil
+	}
 	for _, t := range fresh {
 		switch top := g.holding(t.line).top; {
 		case top != nil && top.sure:
@@ -100,7 +101,7 @@ func (g *grouping) lineHeap(t *trace) heap {
 	h := heap{lines: 1, pieces: 1, largest: 1, fresh: 1}
 	if g.kind == Fault {
 		h.windows = t.alerts.last(lately)
-		h.e, h.alerts, h.most = float64(t.strength.Value()), t.alerts.last(recent).count(), h.windows.count()
+		h.e, h.alerts, h.most = float64(t.strength().Value()), t.alerts.last(recent).count(), h.windows.count()
 		h.sure = h.e >= g.decisive || g.keepsAlerting(t.alerts)
 	}
 	return h
@@ -108,20 +109,20 @@ func (g *grouping) lineHeap(t *trace) heap {
 
 // holding returns the branch just above a line.
 func (g *grouping) holding(line uint32) *branch {
-	if s := g.above(site{tierLine, line}, line); g.last == nil || g.last.site != s {
-		g.last = g.branch(s, line)
-	}
-	return g.last
+	return g.branch(g.above(site{tierLine, line}, line), line)
 }
 
 func (g *grouping) branch(s site, line uint32) *branch {
-	b := g.branches[s]
+	if short := int(s.id) + 1 - len(g.branches[s.tier]); short > 0 {
+		g.branches[s.tier] = append(g.branches[s.tier], make([]*branch, short)...)
+	}
+	b := g.branches[s.tier][s.id]
 	if b == nil {
 		b = &branch{site: s}
 		if s != network {
 			b.parent = g.branch(g.above(s, line), line)
 		}
-		g.branches[s], g.tiers[s.tier] = b, append(g.tiers[s.tier], b)
+		g.branches[s.tier][s.id], g.tiers[s.tier] = b, append(g.tiers[s.tier], b)
 	}
 	return b
 }

@@ -1,6 +1,7 @@
 package incident_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
@@ -185,6 +186,20 @@ func BenchmarkStorm(b *testing.B) {
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			step(incident.NewTracker(incident.DefaultPolicy(), schedule), first)
+		}
+	})
+	b.Run("first, lines in no order", func(b *testing.B) {
+		builder := placement.NewBuilder(nil)
+		for _, line := range rand.New(rand.NewPCG(1, 1)).Perm(2_000_000) {
+			if _, err := builder.Add(s.epoch.Inventory.Name(uint32(line)), s.epoch.Inventory.Place(uint32(line))); err != nil {
+				b.Fatal(err)
+			}
+		}
+		epoch := epochOf(b, builder.Build())
+		for b.Loop() {
+			if _, err := incident.NewTracker(incident.DefaultPolicy(), schedule).Step(first, epoch); err != nil {
+				b.Fatal(err)
+			}
 		}
 	})
 	b.Run("next", func(b *testing.B) {

@@ -20,14 +20,23 @@ func (p past) runs() int { return (p &^ (p >> 1)).count() }
 // fitful reports whether the bits have come and gone several times.
 func (p past) fitful() bool { return p.runs() >= 4 }
 
-// trace is the recent past of a line that has one worth keeping.
+// trace is the recent past of a line that has one worth keeping. A storm makes
+// one for every line, so it is small and holds no pointer.
 type trace struct {
-	line     uint32
-	strength wire.Strength // of the newest window's alert, if any
-	alerts   past
-	blind    past     // counts published windows only
-	owner    *tracked // the incident that the line is now part of
+	line   uint32
+	alerts past
+	blind  past   // counts published windows only
+	packed uint32 // the owner, above a byte for the strength
 }
+
+// strength is that of the newest window's alert, if any.
+func (t *trace) strength() wire.Strength { return wire.Strength(t.packed) }
+
+// owner is the seat of the incident that the line is now part of, or 0.
+func (t *trace) owner() seat { return seat(t.packed >> 8) }
+
+func (t *trace) setStrength(s wire.Strength) { t.packed = t.packed&^0xff | uint32(s) }
+func (t *trace) setOwner(s seat)             { t.packed = t.packed&0xff | uint32(s)<<8 }
 
 // newlyBlind reports whether the line has stopped having verdicts of late. One
 // window is a blip, and a modem that is always off has no verdicts to lose.
@@ -56,7 +65,8 @@ func (h *history) add(record *wire.Record, inventory topology) {
 	h.age(published)
 
 	h.touch(len(record.Alerts), func(i int) uint32 { return record.Alerts[i].Line }, func(i int, t *trace) {
-		t.alerts, t.strength = t.alerts|1, record.Alerts[i].E
+		t.alerts |= 1
+		t.setStrength(record.Alerts[i].E)
 	})
 	if !published {
 		return
@@ -88,11 +98,12 @@ func blindLines(record *wire.Record, inventory topology) []uint32 {
 func (h *history) age(published bool) {
 	kept := h.traces[:0]
 	for _, t := range h.traces {
-		t.alerts, t.strength = t.alerts<<1, 0
+		t.alerts <<= 1
+		t.setStrength(0)
 		if published {
 			t.blind <<= 1
 		}
-		if t.alerts|t.blind != 0 || t.owner != nil {
+		if t.alerts|t.blind != 0 || t.owner() != 0 {
 			kept = append(kept, t)
 		}
 	}
@@ -125,6 +136,9 @@ func (h *history) touch(n int, line func(i int) uint32, update func(i int, t *tr
 func (h *history) missing(n int, line func(i int) uint32) (missing int) {
 	at := 0
 	for i := range n {
+		if at == len(h.traces) {
+			return missing + n - i
+		}
 		id := line(i)
 		for at < len(h.traces) && h.traces[at].line < id {
 			at++

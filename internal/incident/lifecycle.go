@@ -6,9 +6,13 @@ import (
 	"time"
 )
 
+// seat is an incident's place in Tracker.seats, which is free again once it is forgotten.
+type seat uint32
+
 // tracked is an incident, and what the present window has done to it so far.
 type tracked struct {
 	Incident
+	seat seat
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
 
 	joined, left []uint32
@@ -33,7 +37,7 @@ func (c *tracked) had(line uint32) bool {
 func (c *tracked) take(lines []*trace) {
 	c.joined = slices.Grow(c.joined, len(lines))
 	for _, trace := range lines {
-		trace.owner = c
+		trace.setOwner(c.seat)
 		c.joined = append(c.joined, trace.line)
 	}
 	c.Lines += len(lines)
@@ -60,12 +64,13 @@ func (t *Tracker) census() {
 	}
 	for i := range t.history.traces {
 		trace := &t.history.traces[i]
-		owner := trace.owner
+		owner := t.seats[trace.owner()]
 		if owner == nil {
 			continue
 		}
 		if t.history.well(trace) || !t.topology.Active(trace.line) || owner.excused && trace.blind&1 != 0 {
-			owner.left, trace.owner = append(owner.left, trace.line), nil
+			owner.left = append(owner.left, trace.line)
+			trace.setOwner(0)
 			continue
 		}
 		if owner.heir != nil {
@@ -73,7 +78,8 @@ func (t *Tracker) census() {
 			for owner.heir != nil {
 				owner = owner.heir
 			}
-			owner.joined, trace.owner = append(owner.joined, trace.line), owner
+			owner.joined = append(owner.joined, trace.line)
+			trace.setOwner(owner.seat)
 		}
 		owner.count.lines++
 		owner.count.blind += int(trace.blind & 1)
@@ -111,6 +117,9 @@ func (t *Tracker) settle(c *tracked) (Change, bool) {
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	slices.Sort(c.joined)
+	if isNew {
+		c.ever = nil
+	}
 	c.ever = union(c.ever, c.joined)
 
 	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
@@ -119,7 +128,7 @@ func (t *Tracker) settle(c *tracked) (Change, bool) {
 		c.Updated = t.now
 		change.Incident = c.Incident
 	}
-	*c = tracked{Incident: c.Incident, ever: c.ever}
+	*c = tracked{Incident: c.Incident, seat: c.seat, ever: c.ever}
 	return change, changed
 }
 

@@ -11,8 +11,11 @@ func (s *Saved) Apply(change Change) {
 	s.Ever = union(s.Ever, change.Joined)
 }
 
-// union returns the lines of two ascending sets. It changes neither.
+// union returns the lines of two ascending sets. It changes neither, and may return either.
 func union(a, b []uint32) []uint32 {
+	if len(a) == 0 {
+		return b
+	}
 	if len(b) == 0 {
 		return a
 	}

@@ -7,7 +7,7 @@ func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
 	var fresh []*trace
 	strays := 0
 	for i := range t.history.traces {
-		if trace := &t.history.traces[i]; trace.owner == nil && troubled(trace) && t.topology.Active(trace.line) {
+		if trace := &t.history.traces[i]; trace.owner() == 0 && troubled(trace) && t.topology.Active(trace.line) {
 			if len(fresh) == 1024 { // A storm: grow once.
 				fresh = slices.Grow(fresh, len(t.history.traces)-i)
 			}
@@ -148,7 +148,7 @@ func (t *Tracker) sample(c *cluster) []Line {
 			continue
 		}
 		at := len(best)
-		for at > 0 && best[at-1].strength < trace.strength {
+		for at > 0 && best[at-1].strength() < trace.strength() {
 			at--
 		}
 		if at < sampleLines {
@@ -157,7 +157,7 @@ func (t *Tracker) sample(c *cluster) []Line {
 	}
 	sample := make([]Line, len(best))
 	for i, trace := range best {
-		sample[i] = Line{ID: trace.line, Name: t.topology.Name(trace.line), E: float64(trace.strength.Value())}
+		sample[i] = Line{ID: trace.line, Name: t.topology.Name(trace.line), E: float64(trace.strength().Value())}
 	}
 	return sample
 }

@@ -58,7 +58,7 @@ func (t *Tracker) summaryFor(c *cluster) *tracked {
 
 // sudden reports whether a line has a clear fault after a calm, which is always news.
 func (t *Tracker) sudden(line *trace) bool {
-	return line.alerts == 1 && float64(line.strength.Value()) >= t.decisive
+	return line.alerts == 1 && float64(line.strength().Value()) >= t.decisive
 }
 
 // chronic reports whether a line's trouble is probably as old as the summary.

@@ -42,6 +42,8 @@ type Tracker struct {
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
 	at      map[site][]*tracked
+	seats   []*tracked // the same, with gaps; the first is always nil
+	free    []seat
 
 	epoch    *placement.Epoch
 	topology topology
@@ -52,7 +54,7 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that knows of no window and no incident.
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
-	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}}
+	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, seats: []*tracked{nil}}
 }
 
 // Recall reads a window whose changes were already made. Windows come in order.
@@ -66,21 +68,20 @@ func (t *Tracker) Restore(next ID, saved []Saved) {
 	t.next = next
 	type member struct {
 		line  uint32
-		owner *tracked
+		owner seat
 	}
 	var members []member
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, ever: s.Ever}
 		c.Acknowledged, c.Notes, c.SilencedBy = nil, nil, 0
-		t.cases = append(t.cases, c)
-		t.file(c)
+		t.admit(c)
 		for _, line := range s.Members {
-			members = append(members, member{line, c})
+			members = append(members, member{line, c.seat})
 		}
 	}
 	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.line, b.line) })
 	t.history.touch(len(members), func(i int) uint32 { return members[i].line },
-		func(i int, trace *trace) { trace.owner = members[i].owner })
+		func(i int, trace *trace) { trace.setOwner(members[i].owner) })
 }
 
 // Step takes the next window, and returns its changes in order of id. Most
@@ -120,6 +121,7 @@ func (t *Tracker) forget() {
 		gone := !c.State.Live() && !c.CanReopen(t.now, t.schedule.Window)
 		if gone {
 			t.unfile(c)
+			t.seats[c.seat], t.free = nil, append(t.free, c.seat)
 		}
 		return gone
 	})
@@ -128,6 +130,16 @@ func (t *Tracker) forget() {
 // CanReopen reports whether a resolved incident would come back under its id.
 func (i *Incident) CanReopen(now time.Time, window time.Duration) bool {
 	return i.State == Resolved && now.Sub(i.Ended) <= Reopen*window
+}
+
+// admit adds an incident, whose id is the highest so far.
+func (t *Tracker) admit(c *tracked) {
+	if len(t.free) == 0 {
+		t.seats, t.free = append(t.seats, nil), append(t.free, seat(len(t.seats)))
+	}
+	c.seat, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
+	t.seats[c.seat], t.cases = c, append(t.cases, c)
+	t.file(c)
 }
 
 // file indexes an incident by its scope, in order of id.
@@ -151,8 +163,7 @@ func (t *Tracker) open(kind Kind, scope Scope) *tracked {
 		Window: t.window, Opened: t.now, Since: t.window,
 	}}
 	t.next++
-	t.cases = append(t.cases, c)
-	t.file(c)
+	t.admit(c)
 	return c
 }
 
