@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -74,12 +73,11 @@ type mutantsCommand struct {
 }
 
 func (c mutantsCommand) Run(ctx context.Context) error {
-	return c.Place.within(func(p place) error { return hunt(ctx, p) })
+	return c.Place.within(func(p place) error { return hunt(ctx, p, slices.Concat(chaos.Mutants(false), chaos.Mutants(true))) })
 }
 
 // hunt fails unless the checker catches every mutant.
-func hunt(ctx context.Context, p place) error {
-	mutants := slices.Sorted(maps.Keys(chaos.Traps))
+func hunt(ctx context.Context, p place, mutants []string) error {
 	errs := make([]error, len(mutants))
 	var hunts sync.WaitGroup
 	for i, mutant := range mutants {
@@ -103,16 +101,22 @@ func huntOne(ctx context.Context, dir string, seed uint64, mutant string) error 
 	return nil
 }
 
-type allCommand struct{ chaosCommand }
+type allCommand struct {
+	chaosCommand
+	Older older `embed:""`
+}
 
 func (c allCommand) Run(ctx context.Context) error {
 	return c.Place.within(func(p place) error {
 		hunted := make(chan error)
-		go func() { hunted <- hunt(ctx, p) }()
+		go func() { hunted <- hunt(ctx, p, chaos.Mutants(false)) }()
 		result, err := c.run(ctx, p)
 		if result.TotalFaults() < leastFaults || result.LeaderInFlight < leastLeaderFaults {
 			err = errors.Join(err, fmt.Errorf("the audit needs %d faults, with %d on the leader between a close and its commit", leastFaults, leastLeaderFaults))
 		}
-		return errors.Join(err, <-hunted)
+		err = errors.Join(err, <-hunted)
+		go func() { hunted <- hunt(ctx, p, chaos.Mutants(true)) }()
+		scenarios := scenariosCommand{Older: c.Older, Duration: c.Duration}
+		return errors.Join(err, scenarios.run(ctx, p), <-hunted)
 	})
 }

@@ -21,11 +21,12 @@ import (
 )
 
 type commands struct {
-	All     allCommand     `cmd:"" help:"The whole audit: the mutants, and at least 500 faults."`
-	Chaos   chaosCommand   `cmd:"" help:"Fail local clusters under load and attack, and check their records."`
-	Mutants mutantsCommand `cmd:"" help:"Show that the checker catches three broken builds."`
-	Record  recordCommand  `cmd:"" help:"Be a running cluster's collectors and readers, and write down all that they send and read."`
-	Check   checkCommand   `cmd:"" help:"Hold a record against the promises."`
+	All       allCommand       `cmd:"" help:"The whole audit: at least 500 faults, the scenarios and the mutants."`
+	Chaos     chaosCommand     `cmd:"" help:"Fail local clusters under load and attack, and check their records."`
+	Scenarios scenariosCommand `cmd:"" help:"Do the same amid JSON reports, operators' changes, restores, an upgrade and a long outage."`
+	Mutants   mutantsCommand   `cmd:"" help:"Show that the checker catches broken builds."`
+	Record    recordCommand    `cmd:"" help:"Be a running cluster's collectors and readers, and write down all that they send and read."`
+	Check     checkCommand     `cmd:"" help:"Hold a record against the promises."`
 }
 
 func main() {
@@ -34,7 +35,7 @@ func main() {
 	parsed := kong.Parse(&commands{},
 		kong.Name("audit"), kong.Description("Test Quorvet's promises from outside."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"acts": strings.Join(chaos.Acts(), ",")},
+		kong.Vars{"acts": strings.Join(chaos.Acts(), ","), "scenarios": strings.Join(chaos.Scenarios(), ",")},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed.FatalIfErrorf(parsed.Run())

@@ -93,7 +93,10 @@ func (r *run) awaitSight() {
 
 // order returns the aggregators at random, but in two draws of three with the leader first.
 func (r *run) order() []int {
-	nodes := r.random.Perm(aggregators)
+	nodes := r.random.Perm(len(r.members))
+	for i, at := range nodes {
+		nodes[i] = r.members[at]
+	}
 	if at := slices.Index(nodes, r.leader); r.random.IntN(3) > 0 && at >= 0 {
 		nodes[0], nodes[at] = nodes[at], nodes[0]
 	}
@@ -156,7 +159,7 @@ func (r *run) chase() {
 	first := r.leader
 	r.aim()
 	undos := []func(){r.anyOf(fatal...)(r, []int{first})}
-	witness := r.cluster.Reader().Pin(r.cluster.Aggregators[(first+1)%aggregators].Address)
+	witness := r.cluster.Reader().Pin(r.public[r.members[(slices.Index(r.members, first)+1)%aggregators]])
 	if r.until(5*time.Second, func(ctx context.Context) bool {
 		status, err := witness.Status(ctx)
 		r.leader = status.Leader
@@ -180,7 +183,7 @@ func (r *run) loneLeader() {
 // amnesia lets three aggregators commit some windows, gives one of them an old
 // disk, and leaves it with the two that never saw them.
 func (r *run) amnesia() {
-	followers := except([]int{r.leader})
+	followers := r.except([]int{r.leader})
 	r.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	forgetful, ignorant, knowing := followers[:1], followers[1:3], []int{r.leader, followers[3]}
 	r.kill(forgetful)()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,11 +16,26 @@ import (
 
 // Build makes the programs of a run in dir, with the named mutant's patches if there is one.
 func Build(dir, mutant string) (Config, error) {
-	config := Config{Quorvet: filepath.Join(dir, "quorvet"), Recorder: filepath.Join(dir, "recorder")}
+	config := programsIn(dir)
 	if err := variant.Build(config.Quorvet, "cmd/quorvet", slices.Concat(variant.Rigged, variant.Mutants[mutant])); err != nil {
 		return config, err
 	}
 	return config, variant.Build(config.Recorder, "audit", variant.SkewedCollectors)
+}
+
+// BuildOlder has the source tree of an earlier release make its own programs, in dir.
+func BuildOlder(dir, tree string) (*Config, error) {
+	cmd := exec.Command("go", "run", "-buildvcs=false", "./audit", "chaos", "--clusters=0", "--dir", dir)
+	cmd.Dir = tree
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("building %s: %w\n%s", tree, err, output)
+	}
+	config := programsIn(dir)
+	return &config, nil
+}
+
+func programsIn(dir string) Config {
+	return Config{Quorvet: filepath.Join(dir, "quorvet"), Recorder: filepath.Join(dir, "recorder")}
 }
 
 // SideBySide makes so many runs at once, on successive seeds, in folders under config.Dir.
@@ -39,15 +56,36 @@ func SideBySide(ctx context.Context, config Config, clusters int) (total check.R
 	return total, errors.Join(errs...)
 }
 
-// Traps holds, for each mutant, the act of an ordinary run that should expose it.
-var Traps = map[string]string{"no-fsync": "blackout", "no-guard": "amnesia", "early-serve": "lone-leader"}
+// A trap is where a mutant should be exposed: an ordinary act, or else a scenario. Only its rules count; a crash is not enough.
+type trap struct {
+	act, scenario string
+	rules         []check.Rule
+}
 
-// wrongAnswers are the rules that a mutant must break to count as caught. A crash is not enough.
 var wrongAnswers = []check.Rule{check.SameBytes, check.Latest, check.InOrder, check.Majority}
+
+var traps = map[string]trap{
+	"no-fsync":         {act: "blackout", rules: wrongAnswers},
+	"no-guard":         {act: "amnesia", rules: wrongAnswers},
+	"early-serve":      {act: "lone-leader", rules: wrongAnswers},
+	"early-confirm":    {scenario: "clients", rules: []check.Rule{check.Confirmed}},
+	"json-all-clear":   {scenario: "clients", rules: []check.Rule{check.BlindNamed}},
+	"no-clock-warning": {scenario: "clients", rules: []check.Rule{check.ClockNamed}},
+	"no-quarantine":    {scenario: "collectors", rules: []check.Rule{check.BlindNamed}},
+	"decides-again":    {scenario: "restore", rules: []check.Rule{check.StaysLost}},
+}
+
+// Mutants returns the names of the mutants that scenarios expose, or of those that ordinary acts do.
+func Mutants(ofScenarios bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(traps)), func(name string) bool { return (traps[name].scenario != "") != ofScenarios })
+}
 
 // Hunt runs a mutant, built by Build, through its trap. It returns the wrong answers that the checker found.
 func Hunt(ctx context.Context, config Config, mutant string) ([]check.Violation, error) {
-	config.Acts = slices.Repeat([]string{Traps[mutant]}, 6)
+	trap := traps[mutant]
+	if config.Scenario = trap.scenario; trap.act != "" {
+		config.Acts = slices.Repeat([]string{trap.act}, 6)
+	}
 	result, err := Run(ctx, config)
-	return slices.DeleteFunc(result.Violations, func(v check.Violation) bool { return !slices.Contains(wrongAnswers, v.Rule) }), err
+	return slices.DeleteFunc(result.Violations, func(v check.Violation) bool { return !slices.Contains(trap.rules, v.Rule) }), err
 }

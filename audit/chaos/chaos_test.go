@@ -37,7 +37,7 @@ func TestEveryActKeepsThePromises(t *testing.T) {
 
 func TestTheCheckerCatchesEachMutant(t *testing.T) {
 	t.Parallel()
-	for mutant := range Traps {
+	for _, mutant := range Mutants(false) {
 		t.Run(mutant, func(t *testing.T) {
 			t.Parallel()
 			if found, err := Hunt(t.Context(), prepare(t, mutant), mutant); err != nil || len(found) == 0 {

@@ -32,7 +32,7 @@ func (r *run) note(name string, effect record.Effect, nodes, others []int) (ende
 		Start: record.At(time.Now()), End: record.Never, Name: name, Effect: effect, Nodes: nodes, Others: others,
 		Leader: slices.Contains(nodes, r.leader),
 	})
-	if effect != record.None && r.faults[at].Leader {
+	if (effect == record.Down || effect == record.Cut) && r.faults[at].Leader {
 		r.leader = -1 // Until the cluster is asked again.
 	}
 	return func() { r.faults[at].End = record.At(time.Now()) }
@@ -207,31 +207,31 @@ func (r *run) cut(name string, nodes, others []int, match func(flow) bool) func(
 func anyFlow(flow) bool { return true }
 
 // isolate leaves the nodes their collectors and readers.
-func (r *run) isolate(nodes []int) func() { return r.cut("partition", nodes, except(nodes), anyFlow) }
+func (r *run) isolate(nodes []int) func() { return r.cut("partition", nodes, r.except(nodes), anyFlow) }
 
 // isolateFromAll leaves them only their readers.
 func (r *run) isolateFromAll(nodes []int) func() {
-	return r.partition("partition-with-collectors", record.Cut, nodes, except(nodes), func(f flow) bool {
+	return r.partition("partition-with-collectors", record.Cut, nodes, r.except(nodes), func(f flow) bool {
 		return f.dialer != outsider && among(nodes, f.from) != among(nodes, f.to)
 	})
 }
 
 func (r *run) mute(nodes []int) func() {
-	return r.cut("one-way-out", nodes, except(nodes), func(f flow) bool { return among(nodes, f.from) })
+	return r.cut("one-way-out", nodes, r.except(nodes), func(f flow) bool { return among(nodes, f.from) })
 }
 
 func (r *run) deafen(nodes []int) func() {
-	return r.cut("one-way-in", nodes, except(nodes), func(f flow) bool { return among(nodes, f.to) })
+	return r.cut("one-way-in", nodes, r.except(nodes), func(f flow) bool { return among(nodes, f.to) })
 }
 
 // unreachable lets the nodes dial the others, but not be dialled, as a firewall would.
 func (r *run) unreachable(nodes []int) func() {
-	return r.cut("one-way-dial", nodes, except(nodes), func(f flow) bool { return !among(nodes, f.dialer) })
+	return r.cut("one-way-dial", nodes, r.except(nodes), func(f flow) bool { return !among(nodes, f.dialer) })
 }
 
 // cutLog lets a leader gather windows that it cannot commit.
 func (r *run) cutLog(nodes []int) func() {
-	return r.cut("partition-of-log", nodes, except(nodes), func(f flow) bool { return f.log })
+	return r.cut("partition-of-log", nodes, r.except(nodes), func(f flow) bool { return f.log })
 }
 
 // split leaves each collector one of the given aggregators, so that none has enough of a committee's reports.
@@ -244,8 +244,8 @@ func (r *run) split(reachable []int) func() {
 }
 
 // except returns the other aggregators.
-func except(nodes []int) (others []int) {
-	for node := range aggregators {
+func (r *run) except(nodes []int) (others []int) {
+	for _, node := range r.members {
 		if !slices.Contains(nodes, node) {
 			others = append(others, node)
 		}

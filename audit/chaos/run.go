@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/check"
@@ -52,6 +53,10 @@ type Config struct {
 	Acts     []string
 	// Vouch ends the run with a power cut from which one voter never returns.
 	Vouch bool
+	// Scenario, if named, adds its own acts to the ordinary ones.
+	Scenario string
+	// Older has the programs of an earlier release, for the scenario that upgrades from it.
+	Older *Config
 }
 
 // run is used by one goroutine.
@@ -63,7 +68,13 @@ type run struct {
 	random  *rand.Rand
 	network *network
 	cluster *cluster.Cluster
+	// scenario is empty in an ordinary run.
+	scenario scenario
+	// public has the address of every aggregator, also of those that are yet to be added.
+	public []string
 
+	members    []int
+	upgraded   []int
 	leader     int
 	skewed     bool
 	changes    int
@@ -74,7 +85,7 @@ type run struct {
 
 // Run makes one run and checks it. An error means that it could not be made.
 func Run(ctx context.Context, config Config) (check.Result, error) {
-	r := &run{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), network: newNetwork()}
+	r := &run{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), network: newNetwork(), scenario: scenarios[config.Scenario]}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	if err := r.create(); err != nil {
@@ -97,21 +108,28 @@ func Run(ctx context.Context, config Config) (check.Result, error) {
 	}
 	result := check.Check(recorded, Slack)
 	result.Violations = append(result.Violations, r.violations...)
+	if r.scenario.tested != nil && !r.scenario.tested(result) {
+		result.Violations = append(result.Violations, check.Violation{Rule: check.WholeRecord, Detail: "the scenario did not come to what it is meant to test"})
+	}
 	return result, nil
 }
 
 func (r *run) create() (err error) {
-	public, private := make([]string, aggregators), make([]string, aggregators)
-	for node := range aggregators {
-		if public[node], private[node], err = r.network.front(r.ctx, node); err != nil {
+	r.public = make([]string, aggregators+r.scenario.spares)
+	private := make([]string, len(r.public))
+	for node := range r.public {
+		if node < aggregators {
+			r.members = append(r.members, node)
+		}
+		if r.public[node], private[node], err = r.network.front(r.ctx, node); err != nil {
 			return err
 		}
 	}
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.Quorvet, Dir: r.Dir, Cores: 2,
+		Binary: r.program(), Dir: r.Dir, Cores: 2,
 		Options: folder.Options{
 			Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
-			Aggregators: public, Window: window, PerLine: perLine,
+			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine,
 		},
 		Flags: func(node int) []string { return []string{"--listen", private[node]} },
 	})
@@ -119,9 +137,9 @@ func (r *run) create() (err error) {
 }
 
 func (r *run) perform() error {
-	all := except(nil)
+	all := r.except(nil)
 	for _, node := range all {
-		r.must(r.controls(node).Set(rig.Source, r.network.ip(aggregatorAt(node)).String()))
+		r.setSource(node)
 	}
 	if r.start(all); !r.settle() {
 		return errors.Join(errors.New("the cluster did not start"), context.Cause(r.ctx))
@@ -133,8 +151,10 @@ func (r *run) perform() error {
 	restart()
 	r.faults = nil
 	r.settle()
-	// One collector in ten has a wrong clock throughout.
-	recorders := []*child.Process{r.record("0s", "0,1,2,3,4,5,6,7,8"), r.record(r.anHour(), "9")}
+	for node := aggregators; node < len(r.public); node++ {
+		r.note(absent, record.Down, []int{node}, nil)
+	}
+	recorders := r.startRecorders()
 	r.note("collector-skew", record.None, nil, nil)
 	r.sleep(3 * time.Second)
 
@@ -146,9 +166,11 @@ func (r *run) perform() error {
 	if err := context.Cause(r.ctx); err != nil {
 		return err
 	}
-	go recorders[1].Stop()
-	recorders[0].Stop()
-	recorders[1].Stop()
+	var stopping sync.WaitGroup
+	for _, recorder := range recorders {
+		stopping.Go(recorder.Stop)
+	}
+	stopping.Wait()
 	r.verify()
 	var list strings.Builder
 	for _, f := range r.faults {
@@ -159,6 +181,9 @@ func (r *run) perform() error {
 
 // playActs reports whether the cluster is whole at the end.
 func (r *run) playActs() bool {
+	if r.scenario.play != nil {
+		return r.playScenario()
+	}
 	var deck []act
 	for _, name := range r.Acts {
 		deck = append(deck, acts[slices.Index(Acts(), name)])
@@ -203,7 +228,7 @@ func (r *run) settle() bool {
 
 // revive starts the aggregators that stopped unasked, and reports whether there was none.
 func (r *run) revive() (whole bool) {
-	dead := slices.DeleteFunc(except(r.lost), func(node int) bool { return r.cluster.Aggregator(node).Running() })
+	dead := slices.DeleteFunc(r.except(r.lost), func(node int) bool { return r.cluster.Aggregator(node).Running() })
 	if len(dead) > 0 {
 		r.violate(check.ProcessLives, "aggregators %v stopped by themselves", dead)
 		r.sleep(time.Second)
@@ -212,10 +237,22 @@ func (r *run) revive() (whole bool) {
 	return len(dead) == 0
 }
 
+// startRecorders gives one collector in ten a wrong clock throughout. In an upgrade, nine in ten stay on the earlier release.
+func (r *run) startRecorders() []*child.Process {
+	if r.scenario.upgrades {
+		return []*child.Process{
+			r.record(r.Recorder, "0s", "0", r.scenario.flags...),
+			r.record(r.Older.Recorder, "0s", "1,2,3,4,5,6,7,8"), r.record(r.Older.Recorder, r.anHour(), "9"),
+		}
+	}
+	return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", r.scenario.flags...), r.record(r.Recorder, r.anHour(), "9", r.scenario.flags...)}
+}
+
 // record starts a recorder of some tenths of the collectors, and waits until they are connected.
-func (r *run) record(skew, parts string) *child.Process {
-	cmd := exec.Command(r.Recorder, "record", r.Dir, "--out", r.recordDir(), "--parts=10", "--part="+parts,
+func (r *run) record(program, skew, parts string, flags ...string) *child.Process {
+	cmd := exec.Command(program, "record", r.Dir, "--out", r.recordDir(), "--parts=10", "--part="+parts,
 		fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--source=", r.network.ip(firstCollector)))
+	cmd.Args = slices.Concat(cmd.Args, flags, []string{"--aggregators", strings.Join(r.public, ",")})
 	cmd.Env = append(os.Environ(), rig.SkewVariable+"="+skew, "GOMAXPROCS=2")
 	ready, err := cmd.StdoutPipe()
 	if r.must(err); err != nil {
@@ -243,8 +280,14 @@ func (r *run) verify() {
 
 func (r *run) start(nodes []int) {
 	for _, node := range nodes {
+		r.install(node)
 		r.must(r.cluster.Start(node))
 	}
+}
+
+// setSource has a node dial from the address by which the proxies know it.
+func (r *run) setSource(node int) {
+	r.must(r.controls(node).Set(rig.Source, r.network.ip(aggregatorAt(node)).String()))
 }
 
 // must ends the run at a failure of the audit's own.

@@ -32,6 +32,9 @@ const (
 	BlindNamed   Rule = "6 blind-named"
 	NotBlinded   Rule = "6 not-blinded"
 	SameEvents   Rule = "same-events"
+	Confirmed    Rule = "confirmed"
+	StaysLost    Rule = "stays-lost"
+	ClockNamed   Rule = "clock-named"
 	Recovers     Rule = "recovers"
 	WholeRecord  Rule = "whole-record"
 	ProcessLives Rule = "process-lives"
@@ -44,6 +47,8 @@ const (
 	clearP     = 1e-12
 	alpha      = 0.05
 	fdpWindows = 200
+	// patience is how long an aggregator may take to serve.
+	patience = 20 * time.Second
 )
 
 // Violation is one breach of a rule.
@@ -59,17 +64,21 @@ type checker struct {
 	slack    time.Duration
 	timeline timeline
 	windows  map[int64]*window
-	result   Result
+	// lost has the windows that a restore took, and when each was first found gone.
+	lost   map[int64]record.Time
+	result Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
 // the list of faults and the cluster may be.
 func Check(r *record.Record, slack time.Duration) Result {
-	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}}
+	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}, lost: map[int64]record.Time{}}
 	c.collectWindows()
+	c.checkRestores()
 	c.checkOrder()
 	c.checkSweep()
 	c.checkEvents()
+	c.checkChanges()
 	c.checkRecovery()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {
@@ -77,7 +86,9 @@ func Check(r *record.Record, slack time.Duration) Result {
 	}
 	for number := c.First; number <= c.Last; number++ {
 		w := c.windows[number]
-		if w == nil {
+		if c.lost[number] != 0 && (w == nil || w.blind == nil) {
+			continue
+		} else if w == nil {
 			c.fail(Decided, number, "no replica ever showed it")
 			continue
 		}
@@ -123,7 +134,6 @@ func (c *checker) inFlight(t record.Time) bool {
 // checkRecovery wants every aggregator to serve soon after the last fault is
 // undone. Otherwise a cluster could excuse its deferrals by never recovering.
 func (c *checker) checkRecovery() {
-	const patience = 20 * time.Second
 	ends := []record.Time{c.Close(c.First)}
 	for _, f := range c.Faults {
 		ends = append(ends, f.End)
@@ -131,7 +141,8 @@ func (c *checker) checkRecovery() {
 	for _, from := range ends {
 		to := from.Add(patience)
 		disturbed := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-			return f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut)
+			// An aggregator that is yet to be added, or has gone for good, disturbs nothing.
+			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut)
 		})
 		if disturbed || to > c.Close(c.Last) {
 			continue

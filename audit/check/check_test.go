@@ -24,6 +24,7 @@ type told struct {
 	degraded        int
 	seenAfter       time.Duration
 	silent, missing bool // collector b sends nothing; no replica shows the window
+	lost            bool // the chain goes on without it
 }
 
 func story(change func(window int64, t *told)) *record.Record {
@@ -43,7 +44,9 @@ func story(change func(window int64, t *told)) *record.Record {
 		if honest.Collector = "b"; !t.silent {
 			r.Reports = append(r.Reports, honest)
 		}
-		previous = show(r, window, previous, t)
+		if digest := show(r, window, previous, t); !t.lost {
+			previous = digest
+		}
 	}
 	return r
 }
@@ -162,15 +165,21 @@ func TestEachBreachIsNamed(t *testing.T) {
 			if c.after != nil {
 				c.after(r)
 			}
-			violations := Check(r, 100*time.Millisecond).Violations
-			var broken []Rule
-			for _, v := range violations {
-				broken = append(broken, v.Rule)
-			}
-			if slices.Sort(broken); !slices.Equal(slices.Compact(broken), c.want) {
-				t.Errorf("want %q broken, got %v", c.want, violations)
-			}
+			expect(t, r, c.want...)
 		})
+	}
+}
+
+// expect wants exactly these rules broken.
+func expect(t *testing.T, r *record.Record, want ...Rule) {
+	t.Helper()
+	violations := Check(r, 100*time.Millisecond).Violations
+	var broken []Rule
+	for _, v := range violations {
+		broken = append(broken, v.Rule)
+	}
+	if slices.Sort(broken); !slices.Equal(slices.Compact(broken), want) {
+		t.Errorf("want %q broken, got %v", want, violations)
 	}
 }
 

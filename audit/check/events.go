@@ -3,13 +3,14 @@ package check
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"net/http"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
 
 // checkEvents wants the incidents' events to be numbered without gaps, alike on
-// every replica, and never taken back. The reads are in order of their ends.
+// every replica, and never taken back but by a restore. The reads are in order of their ends.
 func (c *checker) checkEvents() {
 	type sighting struct {
 		text json.RawMessage
@@ -20,6 +21,7 @@ func (c *checker) checkEvents() {
 		if read.Code != http.StatusOK {
 			continue
 		}
+		maps.DeleteFunc(seen, func(_ int64, s sighting) bool { return c.undone(s.at, s.at, read.Ended) })
 		var page struct {
 			Items []json.RawMessage
 			Last  int64

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -44,7 +45,7 @@ func (c *checker) epochs() map[uint64]*epoch {
 	}
 	for number, e := range epochs {
 		for _, p := range e.panels {
-			if len(p.members) != c.PerLine {
+			if len(p.members) != c.PerLine && (len(p.members) != c.PerLine-1 || !c.mayBeUntold(e)) {
 				c.fail(WholeRecord, 0, "in epoch %d, %d recorded collectors test %s, not %d", number, len(p.members), p.lines[0], c.PerLine)
 			}
 		}
@@ -77,7 +78,7 @@ func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) 
 				if report.Sent <= w.committed.Add(c.slack) {
 					strongest[i] = min(strongest[i], value)
 				}
-				if !member.Lies && value <= clearP && report.Sent <= closed.Add(cutoff-transit) {
+				if !member.Lies && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit) {
 					lines[i].honestClear++
 				}
 				if !member.Lies && value <= 1 && report.Sent <= closed.Add(prompt) {
@@ -137,13 +138,18 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w)
-	byCollector, untold := map[string][]record.Report{}, ""
+	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {
-		if report.Epoch == w.Epoch {
+		if excluded[report.Collector] {
+			c.result.Excluded++
+		} else if report.Epoch == w.Epoch {
 			byCollector[report.Collector] = append(byCollector[report.Collector], report)
 		} else if !e.lies(report.Collector) {
 			untold = report.Collector
 		}
+	}
+	if h.abandoned {
+		c.result.Abandoned++
 	}
 	if untold != "" {
 		if c.result.OldEpoch++; h.undisturbed {

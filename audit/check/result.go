@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
 )
 
 // Result is what was checked, and what was wrong.
@@ -17,6 +19,12 @@ type Result struct {
 	// OldEpoch counts the windows that some honest collector reported under an
 	// epoch that was over, having been cut off since before it could hear of that.
 	OldEpoch int
+	// Abandoned windows were beyond an outage's horizon, and Lost ones between a backup and its restore.
+	Abandoned, Lost int
+	// Confirmed counts the operators' changes, and Looks the answers that were held against them.
+	// Excluded counts the reports that had to count as missing.
+	Confirmed       map[record.Kind]int
+	Looks, Excluded int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
 	SumFDP                          float64
@@ -63,22 +71,38 @@ func (r *Result) Add(name string, other Result) {
 	r.SumFDP += other.SumFDP
 	r.LeaderInFlight += other.LeaderInFlight
 	r.Latencies = append(r.Latencies, other.Latencies...)
-	if r.Faults == nil {
-		r.Faults = map[string]int{}
+	r.Abandoned += other.Abandoned
+	r.Lost += other.Lost
+	r.Looks += other.Looks
+	r.Excluded += other.Excluded
+	r.Faults, r.Confirmed = sum(r.Faults, other.Faults), sum(r.Confirmed, other.Confirmed)
+}
+
+func sum[K comparable](a, b map[K]int) map[K]int {
+	total := map[K]int{}
+	maps.Copy(total, a)
+	for key, count := range b {
+		total[key] += count
 	}
-	for name, count := range other.Faults {
-		r.Faults[name] += count
+	return total
+}
+
+func list[K ~string](counts map[K]int) (text string) {
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf(" %s:%d", key, counts[key])
 	}
+	return text
 }
 
 // Print writes a summary, with at most so many violations of each rule.
 func (r Result) Print(w io.Writer, most int) {
-	fmt.Fprintf(w, "faults    %d, of which %d took the leader between a close and its commit\n         ", r.TotalFaults(), r.LeaderInFlight)
-	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
-		fmt.Fprintf(w, " %s:%d", name, r.Faults[name])
+	fmt.Fprintf(w, "faults    %d, of which %d took the leader between a close and its commit\n         %s\n", r.TotalFaults(), r.LeaderInFlight, list(r.Faults))
+	fmt.Fprintf(w, "record    %d reports, %d reads, %d epochs, %d events of incidents\n", r.Reports, r.Reads, r.Epochs, r.Events)
+	fmt.Fprintf(w, "windows   %d, of which %d deferred, %d beyond the horizon, and %d reported under an old epoch; %d lost in restores\n",
+		r.Windows, r.Deferred, r.Abandoned, r.OldEpoch, r.Lost)
+	if len(r.Confirmed) > 0 {
+		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
 	}
-	fmt.Fprintf(w, "\nrecord    %d reports, %d reads, %d epochs, %d events of incidents\n", r.Reports, r.Reads, r.Epochs, r.Events)
-	fmt.Fprintf(w, "windows   %d, of which %d deferred, and %d reported under an old epoch\n", r.Windows, r.Deferred, r.OldEpoch)
 	fmt.Fprintf(w, "lines     %d alerts, %d clear faults, %d blind; mean FDP %.3f%%\n", r.Alerts, r.ClearFaults, r.BlindLines, 100*r.MeanFDP())
 	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {
 		fmt.Fprintf(w, "latency   median %v, longest %v, over %d windows that had a majority throughout\n",

@@ -42,8 +42,41 @@ func (t timeline) healthy(from, to record.Time) bool {
 // possible reports whether, at some moment, some voter could reach a majority.
 func (t timeline) possible(from, to record.Time) bool {
 	return t.ever(from, to, func(at record.Time) bool {
-		return slices.ContainsFunc(t.reach(at), func(peers uint) bool { return 2*bits.OnesCount(peers) > t.Voters })
+		reach := t.reach(at)
+		return slices.ContainsFunc(t.electorates(at), func(voters uint) bool {
+			for voter, peers := range reach {
+				if voters>>voter&1 == 1 && majority(peers, voters) {
+					return true
+				}
+			}
+			return false
+		})
 	})
+}
+
+func majority(set, voters uint) bool { return 2*bits.OnesCount(set&voters) > bits.OnesCount(voters) }
+
+// electorates returns every set that may be the voters. There are several while a change of members is under way.
+func (t timeline) electorates(at record.Time) []uint {
+	sets := []uint{1<<t.Voters - 1}
+	for _, f := range t.Faults {
+		if f.Effect != record.Joins && f.Effect != record.Leaves || at < f.Start {
+			continue
+		}
+		changed := slices.Clone(sets)
+		for i := range changed {
+			for _, node := range f.Nodes {
+				if changed[i] |= 1 << node; f.Effect == record.Leaves {
+					changed[i] &^= 1 << node
+				}
+			}
+		}
+		if at < f.End {
+			changed = append(changed, sets...)
+		}
+		sets = changed
+	}
+	return sets
 }
 
 func (t timeline) clique(at record.Time) bool {
@@ -53,8 +86,12 @@ func (t timeline) clique(at record.Time) bool {
 			reach[voter] = 0
 		}
 	}
-	for set := range uint(1) << t.Voters {
-		whole := 2*bits.OnesCount(set) > t.Voters
+	return !slices.ContainsFunc(t.electorates(at), func(voters uint) bool { return !hasClique(reach, voters) })
+}
+
+func hasClique(reach []uint, voters uint) bool {
+	for set := range voters + 1 {
+		whole := majority(set, voters)
 		for voter, peers := range reach {
 			whole = whole && (set>>voter&1 == 0 || peers&set == set)
 		}
@@ -65,10 +102,10 @@ func (t timeline) clique(at record.Time) bool {
 	return false
 }
 
-// reach returns for each voter the set of those, itself included, that no fault keeps from it.
+// reach returns for each aggregator the set of those, itself included, that no fault keeps from it.
 func (t timeline) reach(at record.Time) []uint {
 	active := t.active(at)
-	reach := make([]uint, t.Voters)
+	reach := make([]uint, t.Aggregators)
 	for a := range reach {
 		for b := range reach {
 			if !slices.ContainsFunc(active, func(f record.Fault) bool { return f.Separates(a, b) }) {

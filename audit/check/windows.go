@@ -106,7 +106,7 @@ func (c *checker) checkOrder() {
 	for _, read := range c.Reads {
 		earlier, _ := slices.BinarySearchFunc(c.Reads, read.Began, func(r record.Read, t record.Time) int { return cmp.Compare(r.Ended, t) })
 		switch shown := highest[earlier]; {
-		case read.Code == http.StatusServiceUnavailable:
+		case read.Code == http.StatusServiceUnavailable, read.Code == http.StatusGone && c.mayLose(read):
 		case read.Code != http.StatusOK && read.Code != http.StatusNotFound:
 			c.fail(Kept, read.Window, "aggregator %d answered %d at %v", read.Replica, read.Code, read.Ended)
 		case read.Ask == record.AskLatest && read.Window < shown:
@@ -124,7 +124,7 @@ func (c *checker) checkOrder() {
 func (c *checker) checkSweep() {
 	reached := make([]int64, c.Aggregators)
 	for _, read := range c.Reads {
-		if read.Final && read.Code == http.StatusOK {
+		if read.Final && (read.Code == http.StatusOK || read.Code == http.StatusGone && c.mayLose(read)) {
 			reached[read.Replica] = max(reached[read.Replica], read.Window)
 		}
 	}
@@ -137,7 +137,7 @@ func (c *checker) checkSweep() {
 
 // checkChain recomputes a window's digest as docs/api.md defines it.
 func (c *checker) checkChain(w *window) {
-	if before := c.windows[w.Number-1]; before != nil && before.Digest != w.Previous {
+	if before := c.predecessor(w); before != nil && before.Digest != w.Previous {
 		c.fail(Chain, w.Number, "its previous digest is not that of the window before")
 	}
 	if w.Start.UnixMilli() != w.Number*c.WindowMS || w.End.UnixMilli() != (w.Number+1)*c.WindowMS {

@@ -33,6 +33,8 @@ type Event struct {
 	Read   *Read   `json:"read,omitempty"`
 	Body   *Body   `json:"body,omitempty"`
 	Probe  *Probe  `json:"probe,omitempty"`
+	Change *Change `json:"change,omitempty"`
+	Look   *Look   `json:"look,omitempty"`
 	Span   *Span   `json:"span,omitempty"`
 }
 
@@ -43,7 +45,7 @@ type Header struct {
 	WindowMS int64  `json:"window_ms"`
 	LagMS    int64  `json:"lag_ms"`
 	PerLine  int    `json:"per_line"`
-	// Aggregators counts the replicas, of which the first Voters vote.
+	// Aggregators counts the replicas, of which the first Voters vote until a fault says otherwise.
 	Aggregators int `json:"aggregators"`
 	Voters      int `json:"voters"`
 }
@@ -79,6 +81,8 @@ type Report struct {
 	Lines     []uint32  `json:"lines,omitempty"`
 	P         []float64 `json:"p,omitempty"`
 	NoData    []uint32  `json:"no_data,omitempty"`
+	// First is when it was sent under an epoch that proved to be over, if this is the second time.
+	First Time `json:"first,omitempty"`
 	// Faulty is the truth, which was not sent. Only honest collectors note it.
 	Faulty []uint32 `json:"faulty,omitempty"`
 }

@@ -25,6 +25,11 @@ const (
 	Cut Effect = "cut"
 	// Split leaves each collector only some of the aggregators.
 	Split Effect = "split"
+	// Joins and Leaves give and take the aggregators' votes for good, at some moment between the start and the end.
+	Joins  Effect = "joins"
+	Leaves Effect = "leaves"
+	// Undone runs from the start of a backup until the cluster is started on it.
+	Undone Effect = "undone"
 	// None excuses nothing: a wrong clock, a slow disk, a change of inventory.
 	None Effect = "none"
 )
@@ -111,9 +116,9 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Split, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, split or none", f.Effect)
-	case f.Effect == Down && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
+	case !slices.Contains([]Effect{Down, Cut, Split, Joins, Leaves, Undone, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, split, joins, leaves, undone or none", f.Effect)
+	case slices.Contains([]Effect{Down, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}
 	return f, nil

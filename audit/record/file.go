@@ -93,6 +93,8 @@ type Record struct {
 	Reads, EventReads []Read
 	Bodies            map[string]json.RawMessage
 	Probes            []Probe
+	Changes           []Change
+	Looks             []Look
 	Faults            []Fault
 }
 
@@ -167,6 +169,10 @@ func (r *Record) add(e Event) error {
 		r.Bodies[e.Body.Sum] = e.Body.JSON
 	case e.Probe != nil:
 		r.Probes = append(r.Probes, *e.Probe)
+	case e.Change != nil:
+		r.Changes = append(r.Changes, *e.Change)
+	case e.Look != nil:
+		r.Looks = append(r.Looks, *e.Look)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -13,15 +14,47 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// collector plays one seat of the script over the product's own client of the
-// report protocol, which also tells it the time.
+// A link carries a collector's reports, and tells it its assignment and the time.
+type link interface {
+	Run(context.Context)
+	Assignment() *wire.Assignment
+	Now() time.Time
+	Linked() int
+	Rehearse(wire.Report)
+	// send delivers a report to the owners until it is decided, and sendTo once to the owner of that rank.
+	send(*wire.Duty, record.Report)
+	sendTo(rank int, duty *wire.Duty, report record.Report)
+}
+
+// frames is the product's own client of the report protocol.
+type frames struct{ *uplink.Uplink }
+
+func (f frames) send(_ *wire.Duty, report record.Report)             { f.Send(encode(report)) }
+func (f frames) sendTo(rank int, _ *wire.Duty, report record.Report) { f.SendTo(rank, encode(report)) }
+
+func encode(sent record.Report) wire.Report {
+	report := wire.Report{Epoch: sent.Epoch, Window: sent.Window}
+	report.Lines, report.NoData = sent.Lines, sent.NoData
+	for _, p := range sent.P {
+		encoded, _ := evidence.ParseP(p) // The script's p-values are between 0 and 1.
+		report.P = append(report.P, encoded)
+	}
+	return report
+}
+
+// collector plays one seat of the script.
 type collector struct {
 	seat
 	script Script
-	uplink *uplink.Uplink
+	uplink link
 	out    *record.Writer
+	// leave ends its playing.
+	leave context.CancelFunc
 	// noted holds the epochs whose duties are in the record.
 	noted map[uint64]bool
+	// revises makes it keep its honest reports, by window, in case their epoch proves to be over.
+	revises bool
+	kept    sync.Map
 }
 
 // play reports each window from first on, until ctx ends, and waits for its late reports.
@@ -36,6 +69,7 @@ func (c *collector) play(ctx context.Context, first int64) {
 		}
 		duty := assignment.For(window)
 		c.note(duty)
+		c.revise(assignment, window-schedule.Horizon())
 		switch delay, sends := c.script.delay(window, c.seat); {
 		case !sends || len(duty.Lines) == 0 || window < duty.FirstWindow:
 		case delay == 0:
@@ -57,31 +91,52 @@ func (c *collector) note(duty *wire.Duty) {
 }
 
 func (c *collector) report(schedule wire.Schedule, duty *wire.Duty, window int64) {
-	self := hash(c.name)
 	if !c.lies {
-		c.uplink.Send(c.compose(duty, window, func(line uint64, state condition) float64 { return c.script.honest(window, line, self, state) }))
+		c.testify(duty, window, 0)
 		return
 	}
-	tell := func(l lie, window int64) wire.Report {
-		return c.compose(duty, window, func(_ uint64, state condition) float64 { return l.p(state) })
+	tell := func(l lie, window int64) record.Report {
+		return c.compose(duty, window, 0, func(_ uint64, state condition) float64 { return l.p(state) })
 	}
-	switch l := c.script.lie(window, self); l {
+	switch l := c.script.lie(window, hash(c.name)); l {
 	case twoFaced:
-		c.uplink.SendTo(int(window%wire.Owners), tell(flood, window))
-		c.uplink.Send(tell(hide, window))
+		c.uplink.sendTo(int(window%wire.Owners), duty, tell(flood, window))
+		c.uplink.send(duty, tell(hide, window))
 	case wrongHour:
 		hour := int64(time.Hour / schedule.Window)
-		c.uplink.SendTo(int(window%wire.Owners), tell(flood, window+hour*(window%2*2-1)))
+		c.uplink.sendTo(int(window%wire.Owners), duty, tell(flood, window+hour*(window%2*2-1)))
 		fallthrough
 	default:
-		c.uplink.Send(tell(l, window))
+		c.uplink.send(duty, tell(l, window))
+	}
+}
+
+// testify sends an honest report. first is when it did so under an earlier epoch, or 0.
+func (c *collector) testify(duty *wire.Duty, window int64, first record.Time) {
+	self := hash(c.name)
+	report := c.compose(duty, window, first, func(line uint64, state condition) float64 { return c.script.honest(window, line, self, state) })
+	if c.uplink.send(duty, report); c.revises {
+		c.kept.Store(window, report)
+	}
+}
+
+// revise reports again each window after the horizon that has proved to be of a later epoch.
+// It does so even if the window is decided, so that the record shows what the cluster did not wait for.
+func (c *collector) revise(assignment *wire.Assignment, horizon int64) {
+	for _, kept := range c.kept.Range {
+		report := kept.(record.Report)
+		if duty := assignment.For(report.Window); report.Window <= horizon {
+			c.kept.Delete(report.Window)
+		} else if duty.Epoch > report.Epoch && report.Window >= duty.FirstWindow && len(duty.Lines) > 0 {
+			c.note(duty)
+			c.testify(duty, report.Window, cmp.Or(report.First, report.Sent))
+		}
 	}
 }
 
 // compose makes a report, and records it as sent.
-func (c *collector) compose(duty *wire.Duty, window int64, test func(line uint64, state condition) float64) wire.Report {
-	sent := record.Report{Collector: c.name, Epoch: duty.Epoch, Window: window}
-	report := wire.Report{Epoch: duty.Epoch, Window: window}
+func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, test func(line uint64, state condition) float64) record.Report {
+	sent := record.Report{Collector: c.name, Epoch: duty.Epoch, Window: window, First: first}
 	for i, name := range duty.Lines {
 		position, line := uint32(i), hash(name)
 		state := c.script.condition(window, line)
@@ -91,14 +146,12 @@ func (c *collector) compose(duty *wire.Duty, window int64, test func(line uint64
 		if p := test(line, state); math.IsNaN(p) {
 			sent.NoData = append(sent.NoData, position)
 		} else if p <= duty.Cut {
-			encoded, _ := evidence.ParseP(p) // The script's p-values are between 0 and 1.
-			sent.Lines, sent.P, report.P = append(sent.Lines, position), append(sent.P, p), append(report.P, encoded)
+			sent.Lines, sent.P = append(sent.Lines, position), append(sent.P, p)
 		}
 	}
-	report.Lines, report.NoData = sent.Lines, sent.NoData
 	sent.Sent = now()
 	c.out.Write(record.Event{Report: &sent})
-	return report
+	return sent
 }
 
 func now() record.Time { return record.At(time.Now()) }

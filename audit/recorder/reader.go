@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -183,12 +184,23 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) (cod
 }
 
 func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.access.Addresses[replica]+path, nil)
+	return call(ctx, r.http, r.access.Addresses[replica]+path, r.access.Token, nil)
+}
+
+// call makes a GET, or a POST if there is a body to send. The code is 0 if there was no answer.
+func call(ctx context.Context, client *http.Client, where, token string, send []byte) (code int, body []byte) {
+	method := http.MethodGet
+	if send != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+where, bytes.NewReader(send))
 	if err != nil {
 		return 0, nil
 	}
-	request.Header.Set("Authorization", "Bearer "+r.access.Token)
-	response, err := r.http.Do(request)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return 0, nil
 	}

@@ -1,5 +1,5 @@
-// Package recorder is a cluster's clients: collectors, honest and lying, and
-// readers. It writes down all that they send and read. It injects no faults,
+// Package recorder is a cluster's clients: collectors, honest and lying,
+// readers and operators. It writes down all that they send and read. It injects no faults,
 // judges nothing, and needs only the aggregators' addresses and credentials.
 package recorder
 
@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -20,8 +19,6 @@ import (
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Config is also the flags of `audit record`.
@@ -35,6 +32,10 @@ type Config struct {
 	Parts       int           `default:"1" help:"Deal the collectors into this many parts."`
 	Part        []int         `placeholder:"I" help:"The parts to host, counted from 0. The default is all. The recorder with part 0 also reads."`
 	Source      netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
+	JSON        bool          `help:"Have every other collector report in JSON, as a program of one's own would."`
+	Revise      bool          `help:"Report a window again if its epoch proves to be over, as Quorvet's collector does."`
+	Operate     bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
+	Churn       bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
 }
 
 const (
@@ -66,21 +67,25 @@ func Run(ctx context.Context, config Config, ready func()) error {
 	// Links outlive ctx, so that the last windows' reports are sent again if need be.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
-	collectors, err := config.connect(starting, linked, access.Addresses, seats, out)
-	if err == nil {
+	fleet := &fleet{Config: config, linked: linked, addresses: access.Addresses, out: out}
+	if err = fleet.connect(starting, seats); err == nil {
 		ready()
-		err = config.record(ctx, access, header, collectors, out)
+		err = config.record(ctx, access, header, fleet, out)
 	}
 	return errors.Join(err, out.Close())
 }
 
-func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, collectors []*collector, out *record.Writer) error {
+func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, fleet *fleet, out *record.Writer) error {
 	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1}
 	readers, err := newReaders(access, header, out, span.First)
 	if err != nil {
 		return err
 	}
-	var playing, reading sync.WaitGroup
+	operator, err := c.newOperator(readers)
+	if err != nil {
+		return err
+	}
+	var operating, reading sync.WaitGroup
 	finishing, finish := context.WithCancel(context.WithoutCancel(ctx))
 	defer finish()
 	if c.Duration > 0 {
@@ -88,25 +93,36 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 		ctx, cancel = context.WithTimeout(ctx, c.Duration)
 		defer cancel()
 	}
-	for _, collector := range collectors {
-		playing.Go(func() { collector.play(ctx, header.LastClosed(now())) })
+	for _, collector := range fleet.collectors {
+		fleet.play(ctx, collector, header.LastClosed(now()))
 	}
 	if c.hosts(0) {
 		reading.Go(func() { readers.run(finishing) })
 	}
+	if operator != nil && c.Operate {
+		operating.Go(func() { operator.run(ctx) })
+	}
+	var churned error
+	if operator != nil && c.Churn {
+		operating.Go(func() { churned = operator.churn(ctx, fleet) })
+	}
 	<-ctx.Done()
 	span.Last = header.LastClosed(now().Add(-margin))
-	playing.Wait()
+	operating.Wait()
+	fleet.playing.Wait()
 
 	settling, cancel := context.WithTimeout(finishing, settleTimeout)
 	defer cancel()
 	if readers.await(settling, span.Last); c.hosts(0) {
 		readers.sweep(finishing, span.Last)
 	}
+	if operator != nil {
+		operator.sweep(finishing)
+	}
 	finish()
 	reading.Wait()
 	out.Write(record.Event{Span: &span})
-	return nil
+	return churned
 }
 
 func (c Config) hosts(part int) bool { return len(c.Part) == 0 || slices.Contains(c.Part, part) }
@@ -170,33 +186,4 @@ func (c Config) cast(ctx context.Context, cluster *client.Client) (seats []seat,
 		seats = append(seats, Script{c.Seed}.cast(committee.Index, names, c.Liars)...)
 	}
 	return seats, nil
-}
-
-// connect links this recorder's collectors for as long as linked lasts, and waits for them until ctx ends.
-func (c Config) connect(ctx, linked context.Context, addresses []string, seats []seat, out *record.Writer) (collectors []*collector, err error) {
-	source := c.Source
-	for i, seat := range seats {
-		dialer := &net.Dialer{}
-		if source.IsValid() {
-			dialer.LocalAddr, source = &net.TCPAddr{IP: source.AsSlice()}, source.Next()
-		}
-		if !c.hosts(i % c.Parts) {
-			continue
-		}
-		own, err := folder.LoadCollector(folder.CollectorDir(c.Dir, seat.name))
-		if err != nil {
-			return nil, err
-		}
-		link := uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: addresses, Dial: dialer.DialContext})
-		go link.Run(linked)
-		collectors = append(collectors, &collector{seat: seat, script: Script{c.Seed}, uplink: link, out: out, noted: map[uint64]bool{}})
-	}
-	for _, collector := range collectors {
-		if err := pace.Until(ctx, func() bool {
-			return collector.uplink.Assignment() != nil && collector.uplink.Linked() >= min(wire.Owners, len(addresses))
-		}); err != nil {
-			return nil, fmt.Errorf("%s did not connect: %w", collector.name, err)
-		}
-	}
-	return collectors, nil
 }

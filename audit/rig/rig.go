@@ -32,8 +32,13 @@ type Controls string
 // Of returns the controls of the aggregator with the given folder.
 func Of(folder string) Controls { return Controls(filepath.Join(folder, "rig")) }
 
-// own returns the controls of this process, which runs as `quorvet aggregator FOLDER`.
-func own() Controls { return Of(os.Args[2]) }
+// own returns the controls of this process, which runs as `quorvet aggregator FOLDER` or `quorvet restore FILE FOLDER`.
+func own() Controls {
+	if os.Args[1] == "restore" {
+		return Of(os.Args[3])
+	}
+	return Of(os.Args[2])
+}
 
 func (c Controls) path(name string) string { return filepath.Join(string(c), name) }
 

@@ -45,6 +45,14 @@ var Mutants = map[string][]Patch{
 				}`},
 		{"internal/ledger/core/storage.go", "func (n *Node) Applied(s Step) {", "func (n *Node) Applied(s Step) {\nif s.entry == nil { return }"},
 	},
+	// Notes and acknowledgements are confirmed before they are committed.
+	"early-confirm": {{"internal/api/incidents.go", "if _, err := s.submit(c, command);", "go s.submit(c, command)\nif err := error(nil);"}},
+	// A JSON report's lines without data count as normal.
+	"json-all-clear":   {{"internal/intake/json.go", "range r.NoData {", "range r.NoData[:0] {"}},
+	"no-clock-warning": {{"internal/aggregator/health.go", "offset.Abs() > time.Second", "false"}},
+	"no-quarantine":    {{"internal/state/head.go", "Excluded(term *Term, committee int) (seats uint64) {", "Excluded(term *Term, committee int) (seats uint64) {\nreturn 0"}},
+	// The windows between a backup and its restore are decided a second time.
+	"decides-again": {{"internal/state/admin.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 }
 
 // Build compiles a main package of the module, such as "cmd/quorvet", into binary.

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// checkChanges wants each operator's change to be shown once from its
+// confirmation or first sighting on, and never if every attempt was refused.
+func (c *checker) checkChanges() {
+	attempts := map[record.Key][]record.Change{}
+	since := map[record.Key]record.Time{} // when it was first known to be made
+	c.result.Confirmed = map[record.Kind]int{}
+	for _, change := range c.Changes {
+		attempts[change.Key] = append(attempts[change.Key], change)
+		if change.Confirmed() {
+			c.result.Confirmed[change.Kind]++
+			since[change.Key] = min(cmp.Or(since[change.Key], record.Never), change.Ended)
+		}
+	}
+	for _, look := range c.Looks {
+		if look.Count > 0 {
+			since[look.Key] = min(cmp.Or(since[look.Key], record.Never), look.Ended)
+		}
+	}
+	reported := map[record.Key]bool{}
+	for _, look := range c.Looks {
+		tried, wrong := attempts[look.Key], ""
+		switch known := since[look.Key]; {
+		case slices.ContainsFunc(tried, func(a record.Change) bool { return c.undone(a.Began, a.Ended, look.Ended) }):
+		case look.Count > 1:
+			wrong = "shows it more than once"
+		case look.Count == 0 && known != 0 && known < look.Began:
+			wrong = "lacks it, though it was confirmed or shown at " + known.String()
+		case look.Count == 1 && !slices.ContainsFunc(tried, func(a record.Change) bool { return !a.Refused() }):
+			wrong = "shows it, though every attempt was refused"
+		}
+		if wrong != "" && !reported[look.Key] {
+			reported[look.Key] = true
+			c.fail(Confirmed, 0, "%s %s: at %v aggregator %d %s", look.Kind, look.Subject, look.Ended, look.Replica, wrong)
+		}
+	}
+	c.result.Looks = len(c.Looks)
+}
+
+// excluded returns the collectors that were surely quarantined or revoked from a window's close to its commit.
+func (c *checker) excluded(w *window) map[string]bool {
+	// lingers is how long a release that got no answer may still be on its way.
+	const lingers = time.Minute
+	excluded := map[string]bool{}
+	for _, ban := range c.Changes {
+		if ban.Kind != record.Quarantine && ban.Kind != record.Revoke || !ban.Confirmed() || ban.Ended > c.Close(w.Number).Add(-c.slack) {
+			continue
+		}
+		released := ban.Kind == record.Quarantine && slices.ContainsFunc(c.Changes, func(release record.Change) bool {
+			if !release.Confirmed() {
+				release.Ended = release.Ended.Add(lingers)
+			}
+			return release.Key == record.Key{Kind: record.Release, Subject: ban.Subject} && release.Ended > ban.Began && release.Began < w.committed.Add(c.slack)
+		})
+		excluded[ban.Subject] = excluded[ban.Subject] || !released
+	}
+	return excluded
+}
+
+// mayBeUntold reports whether a collector was revoked, and so may have a seat in an epoch that it never heard of.
+func (c *checker) mayBeUntold(e *epoch) bool {
+	return slices.ContainsFunc(c.Changes, func(change record.Change) bool {
+		return change.Kind == record.Revoke && e.duties[change.Subject] == nil
+	})
+}

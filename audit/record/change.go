@@ -1,0 +1,53 @@
+package record
+
+import "net/http"
+
+// Kind is what an operator asked for.
+type Kind string
+
+// The changes.
+const (
+	Note        Kind = "note"
+	Acknowledge Kind = "acknowledge"
+	Silence     Kind = "silence"
+	Lift        Kind = "lift"
+	RevokeToken Kind = "revoke-token"
+
+	// These have a collector as their subject.
+	Quarantine Kind = "quarantine"
+	Release    Kind = "release"
+	Revoke     Kind = "revoke"
+	// Unseat ends when another collector has taken the subject's seat.
+	Unseat Kind = "unseat"
+)
+
+// Key names a change. Every attempt at it has the same.
+type Key struct {
+	Kind    Kind   `json:"kind"`
+	Subject string `json:"subject"`
+}
+
+// Change is one attempt at a change.
+type Change struct {
+	Key
+	Began Time `json:"began"`
+	Ended Time `json:"ended"`
+	// Code is the answer's status, or 0 if there was none.
+	Code int `json:"code"`
+}
+
+// Confirmed reports whether the cluster said that it made the change.
+func (c Change) Confirmed() bool { return c.Code/100 == 2 }
+
+// Refused reports whether the cluster said that it changed nothing.
+func (c Change) Refused() bool { return c.Code/100 == 4 || c.Code == http.StatusServiceUnavailable }
+
+// Look is one replica's answer to whether a change has been made.
+type Look struct {
+	Key
+	Replica int  `json:"replica"`
+	Began   Time `json:"began"`
+	Ended   Time `json:"ended"`
+	// Count is how many times the answer shows it.
+	Count int `json:"count"`
+}

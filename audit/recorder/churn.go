@@ -1,0 +1,121 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+)
+
+// anyLines is more lines than a ban can blind.
+const anyLines = 1 << 30
+
+// churn changes the collectors until ctx ends. Only liars are quarantined or
+// revoked, and a newcomer behaves as the one that it follows, so every clear fault must still be found.
+func (o *operator) churn(ctx context.Context, f *fleet) error {
+	cluster, err := client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	for round := 0; ctx.Err() == nil; round++ {
+		o.quarantineLiars(ctx, f)
+		lies := round%2 == 0
+		own := slices.DeleteFunc(slices.Clone(f.collectors), func(c *collector) bool { return c.lies != lies })
+		if len(own) == 0 {
+			continue
+		}
+		if err := o.unseat(ctx, cluster, f, own[rand.N(len(own))]); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("changing a collector: %w", err)
+		}
+	}
+	return nil
+}
+
+// quarantineLiars bans the second committee's liars for a while. They are a third of it, so all its lines are then degraded.
+func (o *operator) quarantineLiars(ctx context.Context, f *fleet) {
+	liars := slices.DeleteFunc(slices.Clone(f.seats), func(s seat) bool { return s.committee != 1 || !s.lies || s.name == "" })
+	for _, s := range liars {
+		o.insist(ctx, record.Key{Kind: record.Quarantine, Subject: s.name}, "/v1/quarantine", map[string]any{"collectors": []string{s.name}, "accept_blind_lines": anyLines})
+	}
+	pace.Sleep(ctx, 8*time.Second)
+	for _, s := range liars {
+		o.insist(ctx, record.Key{Kind: record.Release, Subject: s.name}, "/v1/release", map[string]any{"collectors": []string{s.name}})
+	}
+}
+
+// insist sends a change until it is confirmed, or ctx ends.
+func (o *operator) insist(ctx context.Context, key record.Key, path string, body map[string]any) {
+	for pace.Sleep(ctx, pause) {
+		if attempt, _ := o.attempt(ctx, key, path, body); attempt.Confirmed() {
+			return
+		}
+	}
+}
+
+// unseat revokes and replaces a liar, or enrols a spare and removes an honest collector. It returns once the newcomer has the seat.
+func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet, old *collector) error {
+	done, heir := record.Change{Key: record.Key{Kind: record.Unseat, Subject: old.name}, Began: now(), Code: 200}, old.seat
+	heir.name = fmt.Sprint("heir-", o.first, "-", len(f.seats))
+	if err := o.home.WriteCollectors([]string{heir.name}); err != nil {
+		return err
+	}
+	request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: heir.name}}, Trust: true, AcceptRisks: true, WarmUpMS: 2000}
+	if old.lies {
+		request.Enrol[0].Replaces = old.name
+		o.insist(ctx, record.Key{Kind: record.Revoke, Subject: old.name}, "/v1/revocations", map[string]any{"role": "collector", "name": old.name, "accept_blind_lines": anyLines})
+	} else {
+		request.Remove = []string{old.name}
+	}
+	if err := stage(ctx, cluster, request); err != nil {
+		return err
+	}
+	f.seats[slices.Index(f.seats, old.seat)].name = ""
+	f.seats = append(f.seats, heir)
+	newcomer, err := f.link()
+	if err != nil {
+		return err
+	}
+	f.play(ctx, newcomer, o.header.LastClosed(now()))
+	if err := pace.Until(ctx, func() bool { return pace.Sleep(ctx, time.Second) && seated(ctx, cluster, heir.name) }); err != nil {
+		return err
+	}
+	old.leave()
+	f.collectors = slices.DeleteFunc(f.collectors, func(c *collector) bool { return c == old })
+	done.Ended = now()
+	o.out.Write(record.Event{Change: &done})
+	return nil
+}
+
+// stage sends a request until it is taken. A refusal may mean that an earlier attempt was.
+func stage(ctx context.Context, cluster *client.Client, request client.ChangeRequest) error {
+	for uncertain := false; pace.Sleep(ctx, pause); {
+		asking, cancel := context.WithTimeout(ctx, changeTimeout)
+		_, err := cluster.Change(asking, request)
+		switch cancel(); {
+		case errors.Is(err, client.ErrUncertain), errors.Is(err, context.DeadlineExceeded):
+			uncertain = true
+		case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrConflict):
+		case uncertain:
+			return nil
+		default:
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func seated(ctx context.Context, cluster *client.Client, name string) bool {
+	for committee := range cluster.Committees(ctx) {
+		if slices.ContainsFunc(committee.Members, func(m client.Member) bool { return m.Name == name }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,227 @@
+package recorder
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+)
+
+const (
+	// operators is how many make changes at once, and how many look for them.
+	operators     = 3
+	changeTimeout = 8 * time.Second
+)
+
+// operator makes changes on any replica, and keeps looking for them on the others.
+type operator struct {
+	*readers
+	home  *folder.Operator
+	token string
+
+	serial       atomic.Int64
+	acknowledged sync.Map // by incident
+	mu           sync.Mutex
+	made         []change
+}
+
+// change is a request, and the way to see its effect.
+type change struct {
+	record.Key
+	path string
+	body map[string]any
+	// shownAt is a path whose answer has it count times. A revocation of token shows as a 401 there instead.
+	shownAt string
+	count   func(shown) int
+	token   string
+}
+
+// shown is what matters of an incident, or of a list of incidents or silences.
+type shown struct {
+	ID                   uint64
+	Text, Reason         string
+	Acknowledged, Lifted any
+	Notes, Items         []shown
+}
+
+func count(list []shown, match func(shown) bool) (n int) {
+	for _, item := range list {
+		if match(item) {
+			n++
+		}
+	}
+	return n
+}
+
+// newOperator returns nil if this recorder makes no changes.
+func (c Config) newOperator(r *readers) (*operator, error) {
+	if !c.hosts(0) || !c.Operate && !c.Churn {
+		return nil, nil
+	}
+	access, err := c.access(identity.Operator)
+	if err != nil {
+		return nil, err
+	}
+	home, err := folder.LoadOperator(c.Dir)
+	return &operator{readers: r, home: home, token: access.Token}, err
+}
+
+func (o *operator) run(ctx context.Context) {
+	var group sync.WaitGroup
+	for range operators {
+		group.Go(func() {
+			for pace.Sleep(ctx, rand.N(15*pause)) {
+				o.act(ctx)
+			}
+		})
+		group.Go(func() {
+			for pace.Sleep(ctx, 2*pause) {
+				if made := o.changes(); len(made) > 0 {
+					back := min(len(made), []int{5, 50, len(made)}[rand.N(3)])
+					o.look(ctx, made[len(made)-1-rand.N(back)], o.anyReplica())
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (o *operator) anyReplica() int { return rand.N(len(o.access.Addresses)) }
+
+func (o *operator) changes() []change {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.made
+}
+
+// act makes one change of any kind.
+func (o *operator) act(ctx context.Context) {
+	name := fmt.Sprint("audit-", o.first, "-", o.serial.Add(1))
+	switch draw := rand.N(10); {
+	case draw == 0:
+		token := o.home.TokenKey.Issue(identity.Identity{Role: identity.Reader, Name: name})
+		o.make(ctx, change{
+			Key: record.Key{Kind: record.RevokeToken, Subject: name}, path: "/v1/revocations", body: map[string]any{"role": "reader", "name": name},
+			shownAt: "/v1/incidents?limit=1", token: token, count: func(shown) int { return 0 },
+		})
+	case draw < 3:
+		o.silence(ctx, name)
+	default:
+		o.annotate(ctx, name)
+	}
+}
+
+// silence makes a silence, and then lifts it.
+func (o *operator) silence(ctx context.Context, name string) {
+	const list = "/v1/silences?all=true&limit=10000"
+	silence, ok := o.make(ctx, change{
+		Key: record.Key{Kind: record.Silence, Subject: name}, path: "/v1/silences", body: map[string]any{"everything": true, "seconds": 86400, "reason": name},
+		shownAt: list, count: func(s shown) int { return count(s.Items, func(s shown) bool { return s.Reason == name }) },
+	})
+	if ok {
+		o.make(ctx, change{
+			Key: record.Key{Kind: record.Lift, Subject: name}, path: fmt.Sprintf("/v1/silences/%d/lift", silence.ID), body: map[string]any{},
+			shownAt: list, count: func(s shown) int {
+				return count(s.Items, func(s shown) bool { return s.Reason == name && s.Lifted != nil })
+			},
+		})
+	}
+}
+
+// annotate acknowledges one of the latest incidents, or writes a note on it if that has been tried.
+func (o *operator) annotate(ctx context.Context, name string) {
+	asking, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var incidents shown
+	if _, body := o.get(asking, o.anyReplica(), "/v1/incidents?limit=20"); json.Unmarshal(body, &incidents) != nil || len(incidents.Items) == 0 {
+		return
+	}
+	id := incidents.Items[rand.N(len(incidents.Items))].ID
+	path := fmt.Sprint("/v1/incidents/", id)
+	if _, tried := o.acknowledged.LoadOrStore(id, true); tried {
+		o.make(ctx, change{
+			Key: record.Key{Kind: record.Note, Subject: fmt.Sprint(name, " on incident ", id)}, path: path + "/notes", body: map[string]any{"text": name},
+			shownAt: path, count: func(s shown) int { return count(s.Notes, func(s shown) bool { return s.Text == name }) },
+		})
+		return
+	}
+	o.make(ctx, change{
+		Key: record.Key{Kind: record.Acknowledge, Subject: fmt.Sprint("incident ", id)}, path: path + "/acknowledge", body: map[string]any{},
+		shownAt: path, count: func(s shown) int { return count([]shown{s}, func(s shown) bool { return s.Acknowledged != nil }) },
+	})
+}
+
+// make sends a change, again if its fate is unknown, and looks for it at once.
+func (o *operator) make(ctx context.Context, c change) (answer shown, confirmed bool) {
+	for range 3 {
+		attempt, body := o.attempt(ctx, c.Key, c.path, c.body)
+		if confirmed = attempt.Confirmed(); confirmed || attempt.Refused() {
+			_ = json.Unmarshal(body, &answer) // Some answers are empty.
+			break
+		}
+	}
+	o.mu.Lock()
+	o.made = append(o.made, c)
+	o.mu.Unlock()
+	o.look(ctx, c, o.anyReplica())
+	return answer, confirmed
+}
+
+// attempt sends a change to any replica, and records the answer.
+func (o *operator) attempt(ctx context.Context, key record.Key, path string, send map[string]any) (attempt record.Change, body []byte) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	attempt = record.Change{Key: key, Began: now()}
+	attempt.Code, body = call(ctx, o.http, o.access.Addresses[o.anyReplica()]+path, o.token, asJSON(send))
+	attempt.Ended = now()
+	o.out.Write(record.Event{Change: &attempt})
+	return attempt, body
+}
+
+// look asks a replica whether a change is made, and reports whether it knew.
+func (o *operator) look(ctx context.Context, c change, replica int) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	look, token := record.Look{Key: c.Key, Replica: replica, Began: now()}, o.token
+	if c.token != "" {
+		token = c.token
+	}
+	var answer shown
+	switch code, body := call(ctx, o.http, o.access.Addresses[replica]+c.shownAt, token, nil); {
+	case code == http.StatusUnauthorized && c.token != "":
+		look.Count = 1
+	case code == http.StatusOK && json.Unmarshal(body, &answer) == nil:
+		look.Count = c.count(answer)
+	case code != http.StatusNotFound:
+		return false
+	}
+	look.Ended = now()
+	o.out.Write(record.Event{Look: &look})
+	return true
+}
+
+// sweep looks once more for every change on every replica, and gives up on one that stays away.
+func (o *operator) sweep(ctx context.Context) {
+	var group sync.WaitGroup
+	for replica := range o.access.Addresses {
+		group.Go(func() {
+			for _, c := range o.changes() {
+				asking, cancel := context.WithTimeout(ctx, readTimeout)
+				err := pace.Until(asking, func() bool { return o.look(asking, c, replica) })
+				if cancel(); err != nil {
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+}

@@ -1,0 +1,190 @@
+package recorder
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	postTimeout = 1500 * time.Millisecond
+	// refresh is how often an owner is asked for the assignment, and sent each undecided report.
+	refresh = time.Second
+	// backOff is the wait after a failure, which keeps within the limit on new connections.
+	backOff = 400 * time.Millisecond
+)
+
+// poster is a link that does what docs/api.md asks of a program of one's own, and no more.
+// It goes by this machine's clock, and by the aggregators that it was first given.
+type poster struct {
+	http   *http.Client
+	owners map[string]*owner
+
+	mu         sync.Mutex
+	assignment *wire.Assignment
+	decided    int64
+	pending    []*posting // in the order of their making
+}
+
+// owner is an aggregator. Its goroutine rests while three that are preferred answer.
+type owner struct {
+	wake    chan struct{}
+	failing bool
+}
+
+type posting struct {
+	window int64
+	epoch  uint64
+	body   []byte
+	// sent has when each aggregator last answered it.
+	sent map[string]time.Time
+}
+
+func newPoster(credentials *tls.Config, dialer *net.Dialer, addresses []string) *poster {
+	transport := &http.Transport{TLSClientConfig: credentials, DialContext: dialer.DialContext, TLSHandshakeTimeout: postTimeout, MaxConnsPerHost: 2}
+	p := &poster{http: &http.Client{Transport: transport, Timeout: postTimeout}, owners: map[string]*owner{}}
+	for _, address := range addresses {
+		p.owners[address] = &owner{wake: make(chan struct{}, 1)}
+	}
+	return p
+}
+
+func (p *poster) Now() time.Time       { return time.Now() }
+func (p *poster) Rehearse(wire.Report) {}
+func (p *poster) Linked() int          { return len(p.chosen()) }
+
+func (p *poster) Assignment() *wire.Assignment {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.assignment
+}
+
+func (p *poster) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for address := range p.owners {
+		group.Go(func() { p.serve(ctx, address) })
+	}
+	group.Wait()
+}
+
+// chosen returns the aggregators up to the third that answers, in order of preference.
+func (p *poster) chosen() (addresses []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.assignment == nil {
+		return nil
+	}
+	answering := 0
+	for _, address := range p.assignment.Aggregators {
+		if o := p.owners[address]; o != nil && answering < wire.Owners {
+			if addresses = append(addresses, address); !o.failing {
+				answering++
+			}
+		}
+	}
+	return addresses
+}
+
+func (p *poster) serve(ctx context.Context, address string) {
+	for fetched := (time.Time{}); ctx.Err() == nil; {
+		if chosen := p.chosen(); chosen == nil || slices.Contains(chosen, address) {
+			answers := p.deliver(ctx, address)
+			if answers && time.Since(fetched) > refresh {
+				if answers = p.fetch(ctx, address); answers {
+					fetched = time.Now()
+				}
+			}
+			p.mu.Lock()
+			p.owners[address].failing = !answers
+			p.mu.Unlock()
+			if !answers {
+				fetched = time.Time{}
+				pace.Sleep(ctx, backOff)
+			}
+		}
+		select {
+		case <-p.owners[address].wake:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// fetch asks for the assignment, and reports whether the aggregator gave it.
+func (p *poster) fetch(ctx context.Context, address string) bool {
+	code, body := call(ctx, p.http, address+"/v1/assignment", "", nil)
+	var a wire.Assignment
+	if code != http.StatusOK || json.Unmarshal(body, &a) != nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.decided = max(p.decided, a.Decided); p.assignment == nil || a.Revision > p.assignment.Revision {
+		p.assignment = &a
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(r *posting) bool { return r.window <= p.decided })
+	return true
+}
+
+// deliver sends the reports that an aggregator is due, and reports whether it answered them.
+func (p *poster) deliver(ctx context.Context, address string) bool {
+	p.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(p.pending), func(r *posting) bool { return time.Since(r.sent[address]) < refresh })
+	p.mu.Unlock()
+	for _, r := range due {
+		switch code, _ := call(ctx, p.http, address+"/v1/reports", "", r.body); code {
+		case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
+			return false
+		case http.StatusTooEarly:
+		default:
+			p.mu.Lock()
+			r.sent[address] = time.Now()
+			p.mu.Unlock()
+		}
+	}
+	return true
+}
+
+func (p *poster) send(duty *wire.Duty, report record.Report) {
+	r := &posting{window: report.Window, epoch: report.Epoch, body: jsonReport(duty, report), sent: map[string]time.Time{}}
+	p.mu.Lock()
+	p.pending = append(slices.DeleteFunc(p.pending, func(old *posting) bool { return old.window == r.window && old.epoch < r.epoch }), r)
+	p.mu.Unlock()
+	for _, o := range p.owners {
+		select {
+		case o.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *poster) sendTo(rank int, duty *wire.Duty, report record.Report) {
+	if chosen := p.chosen(); rank < len(chosen) {
+		go call(context.Background(), p.http, chosen[rank]+"/v1/reports", "", jsonReport(duty, report))
+	}
+}
+
+// jsonReport writes out a report with its lines' names.
+func jsonReport(duty *wire.Duty, report record.Report) []byte {
+	p, noData := map[string]float64{}, []string{}
+	for i, position := range report.Lines {
+		p[duty.Lines[position]] = report.P[i]
+	}
+	for _, position := range report.NoData {
+		noData = append(noData, duty.Lines[position])
+	}
+	return asJSON(map[string]any{"epoch": report.Epoch, "window": report.Window, "p": p, "no_data": noData})
+}
+
+func asJSON(value map[string]any) []byte {
+	body, _ := json.Marshal(value) // It has only strings and finite numbers.
+	return body
+}
