@@ -138,3 +138,20 @@ func TestARestoreLosesOnlyWhatFollowedItsBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreMaySkipEventsButNotRenumberThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		after string
+		want  []Rule
+	}{
+		"skipped":    {`{"seq":1},{"seq":9}`, nil},
+		"used again": {`{"seq":1},{"seq":2,"type":"other"}`, []Rule{SameEvents}},
+		"too many":   {`{"seq":9}`, []Rule{SameEvents}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil, "0.000005 0.000015 restore undone")
+			events(`{"seq":1}`, `{"seq":1},{"seq":2}`, c.after)(r)
+			expect(t, r, c.want...)
+		})
+	}
+}

@@ -3,14 +3,14 @@ package check
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"net/http"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
 
 // checkEvents wants the incidents' events to be numbered without gaps, alike on
-// every replica, and never taken back but by a restore. The reads are in order of their ends.
+// every replica, and never taken back. A restore may lose the latest and skip
+// numbers, but not use one again. The reads are in order of their ends.
 func (c *checker) checkEvents() {
 	type sighting struct {
 		text json.RawMessage
@@ -21,26 +21,33 @@ func (c *checker) checkEvents() {
 		if read.Code != http.StatusOK {
 			continue
 		}
-		maps.DeleteFunc(seen, func(_ int64, s sighting) bool { return c.undone(s.at, s.at, read.Ended) })
 		var page struct {
 			Items []json.RawMessage
 			Last  int64
 		}
 		c.parse(read, &page)
-		if next, ok := seen[page.Last+1]; ok && next.at < read.Began {
-			c.fail(SameEvents, 0, "event %d was read at %v, and aggregator %d lacked it at %v", page.Last+1, next.at, read.Replica, read.Ended)
+		// owed says that the answer may not lack an event, and restored that it may skip numbers.
+		owed := func(seq int64) bool {
+			s, ok := seen[seq]
+			return ok && s.at < read.Began && !c.undone(s.at, s.at, read.Ended)
 		}
-		for i, text := range page.Items {
+		restored := c.undone(0, record.Never, read.Ended)
+		if owed(page.Last + 1) {
+			c.fail(SameEvents, 0, "event %d was read at %v, and aggregator %d lacked it at %v", page.Last+1, seen[page.Last+1].at, read.Replica, read.Ended)
+		}
+		next := read.After + 1
+		for _, text := range page.Items {
 			var event struct{ Seq int64 }
 			err := json.Unmarshal(text, &event)
 			switch before, ok := seen[event.Seq]; {
-			case err != nil || event.Seq != read.After+int64(i)+1:
-				c.fail(SameEvents, 0, "aggregator %d gave %s as event %d", read.Replica, text, read.After+int64(i)+1)
+			case err != nil || event.Seq < next || event.Seq > next && (!restored || owed(next)):
+				c.fail(SameEvents, 0, "aggregator %d gave %s as event %d", read.Replica, text, next)
 			case !ok:
 				seen[event.Seq] = sighting{text, read.Ended}
 			case !bytes.Equal(before.text, text):
 				c.fail(SameEvents, 0, "an event was %s, and on aggregator %d it is %s", before.text, read.Replica, text)
 			}
+			next = event.Seq + 1
 		}
 	}
 	c.result.Events = len(seen)

@@ -112,8 +112,8 @@ func stage(ctx context.Context, cluster *client.Client, request client.ChangeReq
 }
 
 func seated(ctx context.Context, cluster *client.Client, name string) bool {
-	for committee := range cluster.Committees(ctx) {
-		if slices.ContainsFunc(committee.Members, func(m client.Member) bool { return m.Name == name }) {
+	for committee, err := range cluster.Committees(ctx) {
+		if err == nil && slices.ContainsFunc(committee.Members, func(m client.Member) bool { return m.Name == name }) {
 			return true
 		}
 	}

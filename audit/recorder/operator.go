@@ -108,7 +108,10 @@ func (o *operator) act(ctx context.Context) {
 	name := fmt.Sprint("audit-", o.first, "-", o.serial.Add(1))
 	switch draw := rand.N(10); {
 	case draw == 0:
-		token := o.home.TokenKey.Issue(identity.Identity{Role: identity.Reader, Name: name})
+		token, err := o.home.IssueToken(identity.Identity{Role: identity.Reader, Name: name})
+		if err != nil {
+			return // The result shows how many were revoked.
+		}
 		o.make(ctx, change{
 			Key: record.Key{Kind: record.RevokeToken, Subject: name}, path: "/v1/revocations", body: map[string]any{"role": "reader", "name": name},
 			shownAt: "/v1/incidents?limit=1", token: token, count: func(shown) int { return 0 },

@@ -27,7 +27,8 @@ var Rigged = []Patch{
 
 // SkewedCollectors lets the environment set a collector's clock wrong.
 var SkewedCollectors = []Patch{
-	{"internal/uplink/clock.go", "c.origin.Round(0)", "c.origin.Round(0).Add(rig.CollectorSkew())"},
+	{"internal/uplink/clock.go", "Add(time.Since(c.origin)", "Add(rig.CollectorSkew() + time.Since(c.origin)"},
+	{"internal/uplink/clock.go", "Add(t.Sub(c.origin)", "Add(rig.CollectorSkew() + t.Sub(c.origin)"},
 }
 
 // Mutants are broken builds, which the checker must catch.
@@ -106,7 +107,7 @@ func Apply(patches []Patch) (map[string]string, error) {
 			return nil, fmt.Errorf("%s has %q %d times, not once: update audit/variant", patch.File, patch.Old, count)
 		}
 		patched[path] = strings.Replace(patched[path], patch.Old, patch.New, 1)
-		if strings.Contains(patch.New, "rig.") {
+		if strings.Contains(patch.New, "rig.") && !strings.Contains(patched[path], "/audit/rig") {
 			patched[path] = packageClause.ReplaceAllString(patched[path], `$0; import "`+module+`/audit/rig"`)
 		}
 	}
