@@ -69,10 +69,14 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) 
 		group.Go(func() error { return m.run(groupCtx) })
 	}
 	group.Go(func() error {
+		if err := f.await(groupCtx, "get a first link", f.assigned); err != nil {
+			return err
+		}
+		f.logger.Info("every collector has a link")
+		group.Go(func() error { return f.play(groupCtx) })
 		if err := f.await(groupCtx, "connect", f.connected); err != nil {
 			return err
 		}
-		group.Go(func() error { return f.play(groupCtx) })
 		if err := f.await(groupCtx, "warm up", f.warmed); err != nil {
 			return err
 		}
@@ -139,9 +143,9 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 // tests reports whether a member runs the real collector and its test.
 func (f *fleet) tests(m *member) bool { return !m.lies && f.Scenario.Source == scenario.Metrics }
 
-func (f *fleet) connected(m *member) bool {
-	return m.uplink.Assignment() != nil && m.uplink.Linked() >= f.owners
-}
+func (*fleet) assigned(m *member) bool { return m.uplink.Assignment() != nil }
+
+func (f *fleet) connected(m *member) bool { return m.uplink.Linked() >= f.owners }
 
 func (f *fleet) warmed(m *member) bool { return !f.tests(m) || m.warm.Load() }
 
