@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -154,7 +155,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	command := state.NewTrack(p.committed, window, changes)
-	command.Renews = p.Store.Head().Allows(state.RenewingTrack)
+	command.Renews = p.Store.Head().Allows(state.RenewingTrack) && slices.ContainsFunc(changes, p.withdraws)
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
@@ -171,4 +172,14 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	p.keep(opened)
 	return nil
+}
+
+// withdraws reports whether a change should end an acknowledgement. Only then
+// is a command used that the first release cannot read.
+func (p *pass) withdraws(change incident.Change) bool {
+	if len(change.Events) == 0 {
+		return false
+	}
+	before, err := p.Store.Incident(change.Incident.ID, change.Incident.Updated)
+	return err == nil && before.Acknowledged != nil && change.Renews(before)
 }
