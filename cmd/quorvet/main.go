@@ -52,6 +52,7 @@ func newParser(ctx context.Context, logger *slog.Logger) *kong.Kong {
 		kong.Bind(logger),
 		readWith(parseDuration),
 		readWith(parseTime),
+		readWith(parseNumber),
 		kong.KindMapper(reflect.Int, kong.MapperFunc(readWhole)),
 		kong.KindMapper(reflect.Uint64, kong.MapperFunc(readWhole)),
 	)

@@ -79,11 +79,7 @@ func (c initCommand) Run() error {
 type share float64
 
 func (s *share) UnmarshalText(text []byte) error {
-	number, isPercent := strings.CutSuffix(string(text), "%")
-	value, err := strconv.ParseFloat(number, 64)
-	if isPercent {
-		value /= 100
-	}
+	value, err := parseNumber(string(text))
 	if err != nil || !(value >= 0 && value < 1) {
 		return fmt.Errorf("%q is not a share under 1, such as 0.1 or 10%%", text)
 	}

@@ -39,6 +39,19 @@ func parseDuration(text string) (time.Duration, error) {
 	return duration, nil
 }
 
+// parseNumber reads a decimal number, or a percentage.
+func parseNumber(text string) (float64, error) {
+	number, isPercent := strings.CutSuffix(text, "%")
+	value, err := strconv.ParseFloat(number, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a number such as 0.1 or 10%%", text)
+	}
+	if isPercent {
+		value /= 100
+	}
+	return value, nil
+}
+
 // parseTime insists on a zone: a silence that began at the wrong hour would hide pages.
 func parseTime(text string) (time.Time, error) {
 	t, err := time.Parse(time.RFC3339, text)
