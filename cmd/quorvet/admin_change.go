@@ -144,6 +144,13 @@ type changesCommand struct {
 	JSON    bool         `help:"Print JSON."`
 }
 
+func (changesCommand) Help() string {
+	return `Examples:
+
+	quorvet changes fleet --wait
+	quorvet changes fleet --cancel`
+}
+
 func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Force || c.Cancel {
 		flags := changeFlags{Cluster: c.Cluster, Wait: c.Wait, JSON: c.JSON}
@@ -174,6 +181,12 @@ type enrolCommand struct {
 	Change changeFlags `embed:""`
 }
 
+func (enrolCommand) Help() string {
+	return `Example:
+
+	quorvet admin enrol edge-30 fleet --host rack-3`
+}
+
 func (c enrolCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.Change.submit(ctx, logger, client.ChangeRequest{Enrol: []client.Enrolment{{Name: c.Name, Host: c.Host}}})
 }
@@ -200,6 +213,12 @@ type removeCommand struct {
 	Change changeFlags `embed:""`
 }
 
+func (removeCommand) Help() string {
+	return `Example:
+
+	quorvet admin remove edge-4 fleet --dry-run`
+}
+
 func (c removeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.Change.submit(ctx, logger, client.ChangeRequest{Remove: []string{c.Name}})
 }
@@ -211,7 +230,11 @@ type rotateCommand struct {
 
 func (rotateCommand) Help() string {
 	return `Rotate only after the committees have leaked: each rotation draws the risk of capture anew.
-Collectors' lines change, so their feeds must follow their assignments.`
+Collectors' lines change, so their feeds must follow their assignments.
+
+Example:
+
+	quorvet admin rotate fleet --dry-run`
 }
 
 func (c rotateCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -239,6 +262,12 @@ func (c evacuateCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type committeesCommand struct {
 	Cluster clusterFlags `embed:""`
 	Output  formatFlags  `embed:""`
+}
+
+func (committeesCommand) Help() string {
+	return `Example:
+
+	quorvet admin committees fleet --csv`
 }
 
 func (c committeesCommand) Run(ctx context.Context, logger *slog.Logger) error {

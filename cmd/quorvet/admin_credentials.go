@@ -20,6 +20,12 @@ type revokeCommand struct {
 	Yes     bool         `short:"y" help:"Go ahead even if lines would be left blind."`
 }
 
+func (revokeCommand) Help() string {
+	return `Example:
+
+	quorvet admin revoke edge-3 fleet --reason stolen`
+}
+
 func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
@@ -124,6 +130,12 @@ type revokeTokenCommand struct {
 	Name    string       `arg:"" help:"The token's name. Those that init made are named reader and operator."`
 	Cluster clusterFlags `embed:""`
 	Reason  string       `help:"Why, for the record."`
+}
+
+func (revokeTokenCommand) Help() string {
+	return `Example:
+
+	quorvet admin revoke-token ana fleet --reason "left the team"`
 }
 
 func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error {

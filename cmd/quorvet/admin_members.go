@@ -157,6 +157,12 @@ type promoteCommand struct {
 	Cluster clusterFlags `embed:""`
 }
 
+func (promoteCommand) Help() string {
+	return `Example:
+
+	quorvet admin promote 5 fleet`
+}
+
 func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
 		member, err := r.member(c.Index)
@@ -173,6 +179,12 @@ func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type removeAggregatorCommand struct {
 	Index   int          `arg:"" help:"The aggregator. It may be running or dead."`
 	Cluster clusterFlags `embed:""`
+}
+
+func (removeAggregatorCommand) Help() string {
+	return `Example:
+
+	quorvet admin remove-aggregator 0 fleet`
 }
 
 func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {

@@ -49,6 +49,21 @@ func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	}
 }
 
+func TestEveryCommandsHelpHasAnExample(t *testing.T) {
+	root := newParser(t.Context(), nil).Model.Node
+	for _, command := range root.Leaves(true) {
+		examples := invocation.FindAllStringSubmatch(command.Detail, -1)
+		if len(examples) == 0 && command.Name != "version" {
+			t.Errorf("%s has no example", command.Path())
+		}
+		for _, example := range examples {
+			if word := unknownWord(root, strings.Fields(example[1])); word != "" {
+				t.Errorf("quorvet %s: there is no %s", example[1], word)
+			}
+		}
+	}
+}
+
 // unknownWord returns the first command or flag that the parser would not know.
 func unknownWord(command *kong.Node, words []string) string {
 	for _, word := range words {

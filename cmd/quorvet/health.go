@@ -18,6 +18,13 @@ type statusCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (statusCommand) Help() string {
+	return `Examples:
+
+	quorvet status fleet
+	quorvet status --aggregators agg0.example.net:7400 --ca ca.pem --token-file reader.token`
+}
+
 func (c statusCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Reader, logger)
 	if err != nil {

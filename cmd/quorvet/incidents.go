@@ -51,6 +51,13 @@ type incidentCommand struct {
 	Output   formatFlags  `embed:""`
 }
 
+func (incidentCommand) Help() string {
+	return `Examples:
+
+	quorvet incident 42 fleet
+	quorvet incident 42 fleet --evidence`
+}
+
 func (c incidentCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(c.Cluster.highestRole(), logger)
 	if err != nil {
@@ -80,6 +87,12 @@ type acknowledgeCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (acknowledgeCommand) Help() string {
+	return `Example:
+
+	quorvet ack 42 fleet`
+}
+
 func (c acknowledgeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
@@ -95,6 +108,12 @@ type noteCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (noteCommand) Help() string {
+	return `Example:
+
+	quorvet note 42 "crew on site" fleet`
+}
+
 func (c noteCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
@@ -108,6 +127,12 @@ type eventsCommand struct {
 	After   uint64       `placeholder:"SEQ" help:"Resume after this event. By default, begin with the oldest kept."`
 	Follow  bool         `short:"f" help:"Go on printing each event as it happens."`
 	Output  formatFlags  `embed:""`
+}
+
+func (eventsCommand) Help() string {
+	return `Example:
+
+	quorvet events fleet --follow --json`
 }
 
 func (c eventsCommand) Run(ctx context.Context, logger *slog.Logger) error {

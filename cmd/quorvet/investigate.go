@@ -44,6 +44,13 @@ type windowsCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (windowsCommand) Help() string {
+	return `Examples:
+
+	quorvet windows fleet --since 1h
+	quorvet windows fleet --from 2027-01-05T12:00:00Z --to 2027-01-05T13:00:00Z --csv`
+}
+
 func (c windowsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Reader, logger)
 	if err != nil {
@@ -59,6 +66,12 @@ type historyCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (historyCommand) Help() string {
+	return `Example:
+
+	quorvet history L7 fleet --since 7d`
+}
+
 func (c historyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Reader, logger)
 	if err != nil {
@@ -72,6 +85,12 @@ type evidenceCommand struct {
 	Cluster clusterFlags `embed:""`
 	Window  int64        `default:"-1" placeholder:"NUMBER" help:"A recent window, or one that opened an incident. By default, the latest."`
 	Output  formatFlags  `embed:""`
+}
+
+func (evidenceCommand) Help() string {
+	return `Example:
+
+	quorvet evidence L7 fleet`
 }
 
 func (c evidenceCommand) Run(ctx context.Context, logger *slog.Logger) error {

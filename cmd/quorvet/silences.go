@@ -20,6 +20,12 @@ type silencesCommand struct {
 	Output  formatFlags  `embed:""`
 }
 
+func (silencesCommand) Help() string {
+	return `Example:
+
+	quorvet silences fleet --all`
+}
+
 func (c silencesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Reader, logger)
 	if err != nil {
@@ -70,6 +76,12 @@ type unsilenceCommand struct {
 	ID      uint64       `arg:"" help:"The silence's id."`
 	Cluster clusterFlags `embed:""`
 	Output  formatFlags  `embed:""`
+}
+
+func (unsilenceCommand) Help() string {
+	return `Example:
+
+	quorvet unsilence 3 fleet`
 }
 
 func (c unsilenceCommand) Run(ctx context.Context, logger *slog.Logger) error {

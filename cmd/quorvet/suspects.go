@@ -19,6 +19,13 @@ type suspectsCommand struct {
 	Output      formatFlags  `embed:""`
 }
 
+func (suspectsCommand) Help() string {
+	return `Examples:
+
+	quorvet suspects fleet
+	quorvet suspects fleet --quarantined`
+}
+
 func (c suspectsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
@@ -70,6 +77,12 @@ func (c quarantineCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type releaseCommand struct {
 	Collectors string       `arg:"" help:"Collectors' names, with commas between them."`
 	Cluster    clusterFlags `embed:""`
+}
+
+func (releaseCommand) Help() string {
+	return `Example:
+
+	quorvet release edge-7,edge-9 fleet`
 }
 
 func (c releaseCommand) Run(ctx context.Context, logger *slog.Logger) error {

@@ -37,11 +37,14 @@ func (s *server) latestWindow(c *call) (any, error) {
 	if err := s.catchUp(c); err != nil {
 		return nil, err
 	}
-	found, err := s.await(c, wait, func(h *state.Head) bool { return h.Latest != 0 })
-	if err != nil {
+	// After a restore the newest record is not the latest window: later ones were read, and lost.
+	found, err := s.await(c, wait, func(h *state.Head) bool { return h.Latest != 0 && h.Latest == h.Last })
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if !found {
+	case !found && s.Store.Head().Latest != 0:
+		return nil, unavailable("the cluster was restored, and has decided no window since")
+	case !found:
 		return nil, refuse(http.StatusNotFound, "no window is decided yet")
 	}
 	return s.body(bodyKey{s.Store.Head().Latest, alertListing, negotiate(c.Request)})

@@ -158,12 +158,14 @@ func TestWindowsThatAreGoneSayWhereToGoOn(t *testing.T) {
 	}
 	c.Decide(nil, nil)
 	c.Commit(&state.Lose{Through: first + 5})
-	same(t, "latest after a restore", curl.get(200, "/v1/windows/latest"), curl.get(200, windowPath(first)))
+	curl.get(503, "/v1/windows/latest")
+	curl.get(200, windowPath(first))
 	gone(7, first)
 	gone(first+1, first+6)
 	c.Commit(&state.Retain{Windows: 3})
 	c.Decide(nil, nil)
 	gone(first, first+6) // It was cached.
+	same(t, "latest after a restore", curl.get(200, "/v1/windows/latest"), curl.get(200, windowPath(first+6)))
 }
 
 func TestPagesOfWindowsAndAlerts(t *testing.T) {
