@@ -18,8 +18,10 @@ type Change struct {
 }
 
 // Renews reports whether the change makes an incident call for attention anew.
+// The log's commands depend on it, so its answers must never change.
 func (c *Change) Renews(before *Incident) bool {
-	return c.Incident.State.Live() && (before.State == Resolved || before.Severity != c.Incident.Severity)
+	after := &c.Incident
+	return after.State.Live() && (before.State == Resolved || before.Severity != after.Severity || before.Scope.Level != after.Scope.Level)
 }
 
 // Saved is an incident as the changes so far have left it.

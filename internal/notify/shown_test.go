@@ -126,16 +126,21 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 		acknowledge("bo")
 		m.expectHushes(t, "test 1 critical")
 
+		c.Play(1, triagetest.Lines(0, 960, 1)...)
+		m.expectHushes(t)
+		acknowledge("bo")
+		m.expectHushes(t, "test 1 critical")
+
 		m.with(func() { m.hushes = []hush{{ID: "theirs", CreatedBy: "cy", Matchers: m.hushes[0].Matchers[:1]}} }) // Ours was lost.
 		c.Play(10)
-		c.Play(2, port...) // It flaps.
+		c.Play(2, triagetest.Lines(0, 960, 1)...) // It flaps.
 		m.expectHushes(t, "test", "test 1 critical")
 		m.expect(t, []string{critical}, warning, critical)
 		m.expectTaker(t, "bo")
 
 		c.Play(30)
 		m.expectHushes(t, "test")
-		c.Play(1, port...)
+		c.Play(1, triagetest.Lines(0, 960, 1)...)
 		m.expectHushes(t, "test")
 		m.expect(t, []string{critical}, warning, critical, critical)
 	})

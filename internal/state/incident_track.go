@@ -19,7 +19,7 @@ type Track struct {
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // the joined and the left lines of each change
-	// Renews withdraws the acknowledgement of an incident that escalates, or
+	// Renews withdraws the acknowledgement of an incident that escalates, widens, or
 	// comes back after it was resolved. It is stored as the command's kind.
 	Renews bool `json:"-"`
 }
