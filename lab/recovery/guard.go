@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // crash emits the restarts of node i: on its own disk, and on a wiped one if
 // those would still be a minority.
 func (m *model) crash(s *state, i int, emit func(state)) {
@@ -23,14 +25,16 @@ func (m *model) crash(s *state, i int, emit func(state)) {
 		n.restart, next.restarts[slot] = uint8(slot+1), restart{stage: listen, lost: old.lost, owed: old.owed}
 	}
 	if m.cleanRestarts {
-		emit(next)
+		clean := next
+		clean.restarts[slot].highest = n.term * uint8(bit(m.fenceGap > 0))
+		emit(clean)
 	}
 	if lost < (min(m.voters(false), m.voters(true))-1)/2 {
 		if m.lemmas {
 			next.restarts[slot].owed = max(old.owed, n.term)
 		}
 		n.term, n.voted, n.log = 1, false, 0
-		next.restarts[slot].lost = m.fenceGap > 0
+		next.restarts[slot].lost, next.restarts[slot].highest = m.fenceGap > 0, uint8(bit(m.fenceGap > 0))
 		emit(next)
 	}
 }
@@ -58,77 +62,119 @@ func (s *state) checkCaughtUp(n *node) {
 
 // guardSteps emits every state that one step of node i's guard leads to.
 func (m *model) guardSteps(s *state, i int, emit func(state)) {
-	if s.inRaft(s.nodes[i]) {
+	if s.nodes[i].restart == 0 {
 		return
 	}
 	r := int(s.nodes[i].restart - 1)
+	if s.restarts[r].stage == catchUp {
+		m.copySteps(s, i, emit)
+		m.beginAnew(s, i, emit) // A later fence may lower the floor.
+		return
+	}
 	again := len(m.rosters(s)) > 1 && !s.restarts[r].changed
 	for j, peer := range s.nodes[:m.nodes] {
 		switch {
 		case peer.late&(1<<r) != 0 && peer.restart != 0:
 			again = true
-		case peer.answered&(1<<r) != 0:
-		case s.restarts[r].stage == listen:
-			for term := range s.termsFrom(peer.term) {
-				m.answer(*s, i, j, term, emit)
-			}
-		default:
-			m.answer(*s, i, j, s.restarts[r].raise, emit)
+		case j != i && peer.answered&(1<<r) == 0 && !slices.Contains(s.nodes[:j], peer):
+			m.answer(*s, i, j, emit)
 		}
 	}
+	if again {
+		m.beginAnew(s, i, emit)
+	}
+}
+
+// beginAnew starts node i's last round again, by any roster that it may have heard of.
+func (m *model) beginAnew(s *state, i int, emit func(state)) {
+	r := int(s.nodes[i].restart - 1)
 	for _, changed := range m.rosters(s) {
-		if again { // The round begins anew.
+		next := *s
+		g := &next.restarts[r]
+		next.forgetAnswers(r)
+		if g.stage, g.floor, g.changed = min(g.stage, fence), 0, changed; g.stage == listen {
+			g.highest = s.nodes[i].term
+		}
+		emit(next)
+	}
+}
+
+// copySteps has node i copy a log that reaches its floor. A reply may be late
+// by any time, so that is any such log that there has ever been.
+func (m *model) copySteps(s *state, i int, emit func(state)) {
+	if m.skipCopy {
+		next := *s
+		next.endRestart(&next.nodes[i])
+		emit(next)
+	}
+	for _, c := range s.campaigns {
+		if !m.byFloor && c.phase >= leading && c.term >= s.lastTerm(s.guardOf(s.nodes[i]).floor) {
+			s.takeParts(i, c.log, emit)
 			next := *s
-			next.forgetAnswers(r)
-			next.restarts[r].floor, next.restarts[r].changed = 0, changed
+			next.take(&next.nodes[i], c.log, c.term)
+			next.checkCaughtUp(&next.nodes[i])
 			emit(next)
 		}
 	}
 }
 
-// answer has node j reach a term, and then answer node i's round.
-func (m *model) answer(s state, i, j int, term uint8, emit func(state)) {
+// answer has node j answer node i's round. A node answers its own listening
+// first and its other rounds last, since a lower term never rules out a step.
+func (m *model) answer(s state, i, j int, emit func(state)) {
 	self, peer := &s.nodes[i], &s.nodes[j]
 	r := int(self.restart - 1)
 	g := &s.restarts[r]
-	peer.raise(term)
-	peer.answered |= 1 << r
+	peer.raise(g.raise)
 	if g.stage == listen {
 		g.highest = max(g.highest, peer.term)
 	}
 	if m.votes(*peer, g.changed) {
+		peer.answered |= 1 << r
 		g.suspects += uint8(bit(peer.restart != 0))
 		if g.stage == fence && s.lastTerm(peer.log) > s.lastTerm(g.floor) {
 			g.floor = peer.log
 		}
 	}
-	if self.answered&(1<<r) != 0 && m.quorate(&s, r) {
-		m.advance(&s, self)
+	if !m.quorate(&s, *self) {
+		emit(s)
+		return
 	}
-	emit(s)
+	if g.stage != listen {
+		m.advance(s, i, g.raise, emit)
+		return
+	}
+	for term := range s.termsFrom(g.highest) { // Any peer may just have heard of a higher one.
+		m.advance(s, i, term, emit)
+	}
 }
 
-func (m *model) quorate(s *state, r int) bool {
-	g, answers := s.restarts[r], 0
+func (m *model) quorate(s *state, self node) bool {
+	g := s.guardOf(self)
+	answers := int(bit(m.votes(self, g.changed)))
+	suspects := answers + int(g.suspects)
 	for _, n := range s.nodes[:m.nodes] {
-		answers += int(bit(n.answered&(1<<r) != 0 && m.votes(n, g.changed)))
+		answers += int(n.answered >> (self.restart - 1) & 1)
 	}
 	voters := m.voters(g.changed)
-	return answers >= voters/2+1+min(int(g.suspects), (voters-1)/2, m.maxExtra)
+	return answers >= voters/2+1+min(suspects, (voters-1)/2, m.maxExtra)
 }
 
-func (m *model) advance(s *state, self *node) {
+// advance ends node i's round, which heard of a term or moved the quorum to it.
+func (m *model) advance(s state, i int, term uint8, emit func(state)) {
+	self := &s.nodes[i]
 	r := int(self.restart - 1)
 	g := &s.restarts[r]
-	if g.stage == listen {
-		if g.raise = g.highest; m.skipLevel {
-			g.stage = level
-		}
+	self.raise(g.raise)
+	if g.raise = term; g.stage == listen && m.skipLevel {
+		g.stage = level
 	}
 	if g.stage++; g.stage == fence {
-		g.raise += m.fenceGap
+		if g.raise += m.fenceGap; !m.lemmas {
+			g.raise = min(g.raise, m.maxTerm+1) // No campaign can tell the terms above its own apart.
+		}
 		s.terms |= 1 << g.raise
 	}
 	s.forgetAnswers(r)
 	s.checkCaughtUp(self)
+	emit(s)
 }

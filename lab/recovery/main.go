@@ -5,7 +5,8 @@
 //
 // The model is of the protocol, not of the code: internal/ledger/core's
 // simulation runs that. It has no clock, any message may take any time, and each
-// leader writes one entry. It checks safety only.
+// leader writes one entry. It checks safety only. Where it simplifies, it allows
+// more than the code does, never less.
 package main
 
 import (
@@ -27,6 +28,10 @@ type design struct {
 	skipLevel    bool
 	// countsLate counts a suspect that started during the round.
 	countsLate bool
+	// byFloor joins Raft before copying, and votes as if the floor were its log.
+	byFloor bool
+	// skipCopy lifts the guard as soon as the floor is known.
+	skipCopy bool
 }
 
 var designs = map[string]design{
@@ -39,6 +44,9 @@ var designs = map[string]design{
 	"plain-pre-vote": {fenceGap: 2, maxExtra: 2, plainPreVote: true},
 	"no-level":       {fenceGap: 2, maxExtra: 2, skipLevel: true},
 	"bare-majority":  {fenceGap: 2},
+	"vote-by-floor":  {fenceGap: 2, maxExtra: 2, byFloor: true},
+	"no-copy":        {fenceGap: 2, maxExtra: 2, skipCopy: true},
+	"one-extra":      {fenceGap: 2, maxExtra: 1},
 	"counts-late":    {fenceGap: 2, maxExtra: 2, countsLate: true},
 }
 
@@ -54,50 +62,10 @@ type model struct {
 	change int
 }
 
-// search walks the states depth first, and returns a path to one that breaks a promise.
-type search struct {
-	*model
-	seen map[uint64]struct{}
-}
-
-func (x *search) visit(s state) (path []state) {
-	key := s.fingerprint()
-	if _, seen := x.seen[key]; seen {
-		return nil
-	}
-	x.seen[key] = struct{}{}
-	if x.verdict(&s) != "" {
-		return []state{s}
-	}
-	emit := func(next state) {
-		if path == nil {
-			path = x.visit(next)
-		}
-	}
-	for i, n := range s.nodes[:x.nodes] {
-		if !slices.Contains(s.nodes[:i], n) {
-			x.guardSteps(&s, i, emit)
-			x.crash(&s, i, emit)
-			x.raftSteps(&s, i, emit)
-		}
-	}
-	if path == nil {
-		return nil
-	}
-	return append(path, s)
-}
-
-// check returns the number of states visited, and a path to a broken one, last state first.
-func (m model) check() (states int, path []state) {
-	x := search{&m, map[uint64]struct{}{}}
-	path = x.visit(m.initial())
-	return len(x.seen), path
-}
-
 func main() {
 	var m model
 	name := flag.String("design", "shipped", fmt.Sprint("one of ", slices.Sorted(maps.Keys(designs))))
-	flag.IntVar(&m.nodes, "nodes", 5, "replicas, from 3 to 5")
+	flag.IntVar(&m.nodes, "nodes", 5, "replicas, from 3 to 6")
 	flag.IntVar(&m.campaigns, "campaigns", 1, "elections that may be won after the first, up to 3")
 	flag.IntVar(&m.restarts, "restarts", 1, "restarts on a wiped disk, up to 3")
 	flag.BoolVar(&m.cleanRestarts, "clean", false, "let restarts keep their disks too")

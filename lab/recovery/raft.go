@@ -7,7 +7,7 @@ import "iter"
 func (m *model) initial() state {
 	s := state{terms: 1 << 1}
 	for i := range m.nodes {
-		s.nodes[i] = node{term: 1, voted: true}
+		s.nodes[i] = node{term: 1}
 	}
 	s.nodes[0].changing = m.change != 0
 	s.campaigns[0] = campaign{phase: leading, term: 1, log: 1}
@@ -56,10 +56,12 @@ func (n *node) raise(term uint8) {
 }
 
 // inRaft says that the guard lets Raft's messages through.
-func (s *state) inRaft(n node) bool { return n.restart == 0 || s.guardOf(n).stage == catchUp }
+func (m *model) inRaft(s *state, n node) bool {
+	return n.restart == 0 || m.byFloor && s.guardOf(n).stage == catchUp
+}
 
-func (s *state) wouldVoteFor(n node, l log) bool {
-	return s.inRaft(n) && s.lastTerm(l) >= max(s.lastTerm(n.log), s.lastTerm(s.guardOf(n).floor))
+func (m *model) wouldVoteFor(s *state, n node, l log) bool {
+	return m.inRaft(s, n) && s.lastTerm(l) >= max(s.lastTerm(n.log), s.lastTerm(s.guardOf(n).floor))
 }
 
 // termsFrom lists a node's own term, and each higher one that a late message
@@ -83,7 +85,7 @@ func (m *model) raftSteps(s *state, i int, emit func(state)) {
 			m.stand(s, i, k, emit)
 			return
 		}
-		if n.promised&(1<<k) == 0 && s.inRaft(n) {
+		if n.promised&(1<<k) == 0 && m.inRaft(s, n) {
 			m.promise(*s, i, k, emit)
 		}
 	}
@@ -100,6 +102,19 @@ func (m *model) stand(s *state, i, k int, emit func(state)) {
 	}
 }
 
+// takeParts emits the states in which node i has only the start of a log: a first
+// stretch of entries, or a snapshot, which ends at a committed one.
+func (s *state) takeParts(i int, from log, emit func(state)) {
+	for k, c := range s.campaigns {
+		if from&(1<<k) != 0 && c.term < s.lastTerm(from) {
+			next := *s
+			next.take(&next.nodes[i], from, c.term)
+			next.checkCaughtUp(&next.nodes[i])
+			emit(next)
+		}
+	}
+}
+
 // promise has node i answer what campaign k asks now, if it agrees.
 func (m *model) promise(s state, i, k int, emit func(state)) {
 	n, c := &s.nodes[i], &s.campaigns[k]
@@ -109,11 +124,12 @@ func (m *model) promise(s state, i, k int, emit func(state)) {
 		n.raise(c.term - 1)
 	}
 	switch {
-	case c.phase == preVoting && n.term < c.term && s.wouldVoteFor(*n, c.log):
-	case c.phase == voting && n.term == c.term && !n.voted && s.wouldVoteFor(*n, c.log):
+	case c.phase == preVoting && n.term < c.term && m.wouldVoteFor(&s, *n, c.log):
+	case c.phase == voting && n.term == c.term && !n.voted && m.wouldVoteFor(&s, *n, c.log):
 		n.voted = true
 	case c.phase >= leading && n.term == c.term:
-		n.log = c.log // By entries or by a snapshot.
+		s.takeParts(i, c.log, emit)
+		n.log = c.log
 		s.checkCaughtUp(n)
 	default:
 		return

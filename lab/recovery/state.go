@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxNodes     = 5
+	maxNodes     = 6
 	maxCampaigns = 4
 	maxRestarts  = 3
 )
@@ -94,29 +94,47 @@ func bit(b bool) uint64 {
 	return 0
 }
 
-func (n node) pack() uint64 {
-	return uint64(n.term) | uint64(n.log)<<8 | uint64(n.restart)<<16 | uint64(n.promised)<<24 |
-		uint64(n.answered)<<32 | uint64(n.late)<<40 | bit(n.voted)<<48 | bit(n.changing)<<49
+// pack encodes a node, with the first two restarts' places swapped if need be.
+func (n node) pack(swap bool) uint32 {
+	if swap {
+		order := [...]uint8{0, 2, 1, 3, 4, 6, 5, 7}
+		n.restart, n.answered, n.late = order[n.restart], order[n.answered], order[n.late]
+	}
+	return uint32(n.term) | uint32(n.log)<<4 | uint32(n.restart)<<8 | uint32(n.promised)<<12 |
+		uint32(n.answered)<<16 | uint32(n.late)<<20 | uint32(bit(n.voted))<<24 | uint32(bit(n.changing))<<25
+}
+
+func (r restart) pack() uint32 {
+	return uint32(r.stage) | uint32(r.raise)<<4 | uint32(r.highest)<<8 | uint32(r.suspects)<<12 |
+		uint32(r.floor)<<16 | uint32(r.owed)<<20 | uint32(bit(r.lost))<<24 | uint32(bit(r.changed))<<25
 }
 
 var seed = maphash.MakeSeed()
 
-// fingerprint is the same for all orders of the nodes. Among 10^8 states, the
-// chance that any two share one is about 1 in 4,000, and each run draws anew.
+// fingerprint is the same for all orders of the nodes, and of two restarts. Among 10^8
+// states, the chance that any two share one is about 1 in 4,000, and each run draws anew.
 func (s *state) fingerprint() uint64 {
-	var key [maxNodes + maxRestarts + 2]uint64
-	for i, n := range s.nodes {
-		key[i] = n.pack()
+	var key struct {
+		nodes     [maxNodes]uint32
+		restarts  [maxRestarts]uint32
+		rest      uint32
+		campaigns [maxCampaigns]uint16
 	}
-	slices.Sort(key[:maxNodes])
 	for i, r := range s.restarts {
-		key[maxNodes+i] = uint64(r.stage) | uint64(r.raise)<<8 | uint64(r.highest)<<16 | uint64(r.suspects)<<24 |
-			uint64(r.floor)<<32 | bit(r.lost)<<40 | bit(r.changed)<<41 | uint64(r.owed)<<48
+		key.restarts[i] = r.pack()
 	}
-	for _, c := range s.campaigns {
-		key[len(key)-2] = key[len(key)-2]<<16 | uint64(c.phase) | uint64(c.term)<<4 | uint64(c.log)<<8
+	swap := key.restarts[0] < key.restarts[1]
+	if swap {
+		key.restarts[0], key.restarts[1] = key.restarts[1], key.restarts[0]
 	}
-	key[len(key)-1] = uint64(s.terms) | uint64(s.begun)<<16
+	for i, n := range s.nodes {
+		key.nodes[i] = n.pack(swap)
+	}
+	slices.Sort(key.nodes[:])
+	for i, c := range s.campaigns {
+		key.campaigns[i] = uint16(c.phase) | uint16(c.term)<<4 | uint16(c.log)<<8
+	}
+	key.rest = uint32(s.terms) | uint32(s.begun)<<16
 	return maphash.Comparable(seed, key)
 }
 
@@ -128,6 +146,19 @@ func (s *state) lastTerm(l log) (term uint8) {
 		}
 	}
 	return term
+}
+
+// take copies a log's entries up to a term. As in Raft, what follows them stays unless it conflicts.
+func (s *state) take(n *node, from log, through uint8) {
+	for k, c := range s.campaigns {
+		if c.term > through {
+			from &^= 1 << k
+		}
+	}
+	if n.log&from != from {
+		n.log = from
+	}
+	n.raise(s.lastTerm(from))
 }
 
 // broken says what promise the state breaks, if any.
@@ -149,7 +180,7 @@ func (s *state) broken() string {
 // brokenLemma says which of the claims behind the promises the state breaks. They
 // fail without a further election, so they can be checked with more restarts.
 func (m *model) brokenLemma(s *state) string {
-	if s.campaigns[0].phase == committed && m.majority(s, func(n node) bool { return s.wouldVoteFor(n, 0) }) {
+	if s.campaigns[0].phase == committed && m.majority(s, func(n node) bool { return m.wouldVoteFor(s, n, 0) }) {
 		return "a majority would vote for a log that lacks a committed entry"
 	}
 	for _, r := range s.restarts {
