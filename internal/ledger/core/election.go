@@ -93,6 +93,12 @@ func (n *Node) weighCandidate(m *pb.Message, status raft.BasicStatus) {
 	}
 }
 
+// awaits says that an answer to a pre-vote may be counted. Raft would also count
+// a late grant for another term, which does not show that its sender holds this one.
+func (n *Node) awaits(answer *pb.Message) bool {
+	return answer.GetReject() || answer.GetTerm() == n.term()+1 && n.election.deference != deferring
+}
+
 func (n *Node) campaign() {
 	if n.election.deference == deferring {
 		n.election.deference = deferred

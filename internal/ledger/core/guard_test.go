@@ -203,6 +203,20 @@ func TestPreVoteIsGrantedFromTheTermBeforeIt(t *testing.T) {
 	}
 }
 
+func TestLatePreVotesForAnEarlierTermAreNotCounted(t *testing.T) {
+	s := following(t)
+	s.Disconnected(2)
+	for _, term := range []uint64{10, 12, 11} {
+		s.settle()
+		for _, peer := range []uint64{3, 4} {
+			s.Receive(Message{From: peer, Raft: &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: new(peer), Term: new(term)}})
+		}
+		if stands := s.has(pb.MsgVote); stands != (term == 11) {
+			t.Fatalf("after pre-votes for term %d, standing in term 11 is %v", term, stands)
+		}
+	}
+}
+
 // receiveChange has the leader of term 10 send a change as entry 2.
 func (s *scripted) receiveChange(kind pb.ConfChangeType, id uint64, members []Member, commit uint64) {
 	entryType, data, _ := pb.MarshalConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(id), Context: mustJSON(members)})

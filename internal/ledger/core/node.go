@@ -189,7 +189,7 @@ func (n *Node) receiveRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgReadIndex && !n.mayReadIndex() {
 		return
 	}
-	if m.GetType() == pb.MsgPreVoteResp && n.election.deference == deferring {
+	if m.GetType() == pb.MsgPreVoteResp && !n.awaits(m) {
 		return
 	}
 	n.step(m)
