@@ -156,6 +156,23 @@ func TestDriftingBlindLinesReadBackAndCostLittle(t *testing.T) {
 	}
 }
 
+func TestAnEpochIsDeletedOnlyWithItsLastRecord(t *testing.T) {
+	r := newChain(t, 100)
+	r.Must(t, staging(t, 2, 100), &state.Activate{Epoch: 2, First: firstWindow + 300},
+		&state.Retain{Windows: 10})
+	for _, step := range []struct {
+		through int64
+		kept    bool
+	}{{305, true}, {600, false}} {
+		for r.Head().Last < firstWindow+step.through {
+			publishNext(t, r, nil, nil)
+		}
+		if _, err := r.Restarted(t).Epoch(1); (err == nil) != step.kept {
+			t.Fatalf("after %d windows, reading the first epoch gives %v", step.through, err)
+		}
+	}
+}
+
 func TestACommandWaitsForEveryAggregatorToKnowIt(t *testing.T) {
 	const newer = state.Kind(256)
 	r := newChain(t, 10)

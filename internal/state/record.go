@@ -137,10 +137,19 @@ func lastBase(r ledger.Reader, through int64, limit int) (base blindBase, err er
 	return base, errors.Join(scanErr, err)
 }
 
-// trimRecords deletes the records below a window, and the bases that only they used.
+// trimRecords deletes the records below a window, and the bases and epochs that only they used.
 func trimRecords(tx ledger.Tx, below int64) error {
 	base, err := lastBase(tx, below, math.MaxInt32)
+	if err != nil {
+		return err
+	}
 	tx.Trim(streamRecords, uint64(below))
 	tx.Trim(streamBlind, uint64(base.window))
-	return err
+	var oldest wire.Summary
+	scanErr := tx.Items(streamRecords, uint64(below), math.MaxUint64, false, func(seq uint64, value []byte) bool {
+		oldest, _, _, err = decodeSummary(int64(seq), value)
+		return false
+	})
+	tx.Trim(streamEpochs, oldest.Epoch)
+	return errors.Join(scanErr, err)
 }

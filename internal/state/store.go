@@ -162,7 +162,7 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 	})
 }
 
-// Epoch returns any epoch by its number. One that is over is decoded anew on each call.
+// Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
 func (s *Store) Epoch(number uint64) (epoch *placement.Epoch, err error) {
 	head := s.Head()
 	for _, term := range []*Term{head.Current, head.Next} {
