@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 )
 
@@ -72,8 +74,10 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          48 << 20, // The memtables come out of this too.
 		MemTableSize:       16 << 20,
-		MaxOpenFiles:       256,
-		Logger:             pebbleLogger{s},
+		// By default one large command can stop all writes until it is flushed.
+		MemTableStopWritesThreshold: 4,
+		MaxOpenFiles:                256,
+		Logger:                      pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.classify(info.Details) },
 			BackgroundError: func(err error) {
@@ -81,7 +85,22 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
+	compressHistory(options)
 	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
+}
+
+// compressHistory packs the streams, which are nearly all of the disk. Neighbouring
+// items repeat each other, as a record does the digest of the one before. Each block
+// names its own compression, so any build reads what any other wrote.
+func compressHistory(options *pebble.Options) {
+	profile := *sstable.ZstdCompression
+	profile.MinReductionPercent = 3
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &profile }
+	options.Levels[0].BlockSize = 32 << 10
+	_, afterItems := span(spaceItems)
+	_, end := span(spaceMeta)
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
+		pebble.KeyRange{Start: afterItems, End: end}, pebble.SpanPolicy{PreferFastCompression: true})
 }
 
 func (s *store) open(dir string, options *pebble.Options) error {

@@ -1,7 +1,7 @@
 // Command history measures real aggregators on a long history that ends in an
 // outage: storage, catch-up, start, reads, memory and verify.
 //
-//	go run ./lab/history
+//	CGO_ENABLED=0 go run ./lab/history
 package main
 
 import (
@@ -47,8 +47,8 @@ func run(ctx context.Context, p past) error {
 	if err != nil {
 		return err
 	}
-	size := diskUse(dataDir(c, 0))
-	fmt.Printf("%d windows, %d alerts: %d MB on disk, %.2f bytes an alert\n", p.windows, alerts, size/1e6, float64(size)/float64(alerts))
+	fmt.Printf("%d windows, %d alerts\n", p.windows, alerts)
+	report("restored from a backup", dataDir(c, 0), alerts)
 
 	ready := func() error {
 		_, err := c.Ready(ctx)
@@ -115,6 +115,11 @@ func readAtRandom(ctx context.Context, reader *client.Client, first, windows int
 
 func dataDir(c *cluster.Cluster, index int) string {
 	return filepath.Join(folder.AggregatorDir(c.Dir, index), "data")
+}
+
+func report(how, dir string, alerts int) {
+	size := diskUse(dir)
+	fmt.Printf("%s: %d MB on disk, %.2f bytes an alert\n", how, size/1e6, float64(size)/float64(alerts))
 }
 
 func diskUse(dir string) (size int64) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -76,6 +78,7 @@ func (p past) write(ctx context.Context, c *cluster.Cluster, scratch string) (fi
 	if alerts, err = p.fill(ctx, log, home, first); err != nil {
 		return 0, 0, err
 	}
+	report("as written", filepath.Join(scratch, "data"), alerts)
 	backup, sink := io.Pipe()
 	defer backup.Close()
 	go func() { sink.CloseWithError(log.Backup(ctx, sink)) }()
@@ -110,8 +113,19 @@ func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggrega
 			}
 			commands = nil
 		}
+		if done := window - first + 1; done%max(1, p.windows/6) == 0 {
+			fmt.Printf("after %d windows the writer's heap is %d MiB\n", done, heapInUse()>>20)
+		}
 	}
 	return total, nil
+}
+
+// heapInUse includes the store's cache only in a build without cgo, as releases are.
+func heapInUse() uint64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return memory.HeapAlloc
 }
 
 func propose(ctx context.Context, log *ledger.Ledger, commands []state.Command) error {
