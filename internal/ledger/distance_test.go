@@ -133,7 +133,9 @@ func BenchmarkBusyFailover(b *testing.B) {
 					time.Sleep(rand.N(time.Millisecond))
 					times = append(times, timed(func() { fail(leader); c.propose(nil) }))
 					splits += c.leader().status().Term - term - 1
-					leader.cutOff.Store(false)
+					if leader.cutOff.Load() {
+						leader.kill() // Its connections may have lost half a frame.
+					}
 				}
 				reportTimes(b, "commit", times)
 				b.ReportMetric(float64(splits), "split-votes")

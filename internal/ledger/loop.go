@@ -76,8 +76,12 @@ func (r *replica) remind() {
 	case status.Phase == PhaseSuperseded:
 		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
 	case !status.Serving && len(status.WaitingFor) > 0:
+		var members []int
+		for _, id := range status.WaitingFor {
+			members = append(members, core.Index(id))
+		}
 		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
-			"members", status.WaitingFor)
+			"members", members)
 	}
 }
 

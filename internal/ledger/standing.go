@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/ledger/core"
 )
 
 // standing is one published Status. It is immutable.
@@ -59,7 +61,7 @@ func (l *Ledger) publish(status Status, leading bool) {
 	}
 	close(old.superseded)
 	if status.Phase != old.Phase || status.Leader != old.Leader && status.Leader != 0 {
-		l.cfg.Logger.Info("the log's state changed", "phase", status.Phase, "leader", status.Leader, "term", status.Term)
+		l.cfg.Logger.Info("the log's state changed", "phase", status.Phase, "leader", core.Index(status.Leader), "term", status.Term)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/ledger/core"
 	"github.com/quorvet/quorvet/internal/ledger/mesh"
 )
 
@@ -23,14 +24,14 @@ func (r *replica) fetch(ctx context.Context, peer uint64) {
 	began := time.Now()
 	header, err := r.download(ctx, peer)
 	if err == nil {
-		r.log.Info("fetched a peer's state", "peer", peer, "index", header.Head.Applied.Index, "took", time.Since(began))
+		r.log.Info("fetched a peer's state", "peer", core.Index(peer), "applied", header.Head.Applied.Index, "took", time.Since(began))
 		r.post(func() { r.node.Fetched(header.Head, header.Term) })
 		return
 	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(fetchRetry):
-		r.log.Warn("could not fetch a peer's state", "peer", peer, "error", err)
+		r.log.Warn("could not fetch a peer's state", "peer", core.Index(peer), "error", err)
 		r.post(r.node.FetchFailed)
 	}
 }

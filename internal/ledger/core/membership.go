@@ -42,11 +42,11 @@ func (n *Node) Promote(proposal, id uint64) error {
 	return n.change(proposal, id, func(old Member, known bool) (pb.ConfChangeType, *Member, error) {
 		switch match := n.matches()[id]; {
 		case !known:
-			return 0, nil, fmt.Errorf("there is no member %d", id)
+			return 0, nil, fmt.Errorf("there is no member %d", Index(id))
 		case old.Voter:
 			return 0, nil, ErrNoChange
 		case !n.alive(id) || match == 0 || match+promotionLag < n.reached.Index:
-			return 0, nil, fmt.Errorf("%w: member %d has not caught up", ErrNotYet, id)
+			return 0, nil, fmt.Errorf("%w: member %d has not caught up", ErrNotYet, Index(id))
 		}
 		old.Voter = true
 		return pb.ConfChangeAddNode, &old, nil
@@ -64,7 +64,7 @@ func (n *Node) Remove(proposal, id uint64) error {
 		case !known:
 			return 0, nil, ErrNoChange
 		case alive <= size/2:
-			return 0, nil, fmt.Errorf("without member %d, only %d of %d voters would be up", id, alive, size)
+			return 0, nil, fmt.Errorf("without member %d, only %d of %d voters would be up", Index(id), alive, size)
 		case id == n.cfg.ID:
 			n.HandOver()
 			return 0, nil, ErrNotLeader

@@ -13,6 +13,9 @@ type Member struct {
 	Voter   bool   `json:"voter"`
 }
 
+// Index is how operators name a member, counting from 0. It is -1 for no member.
+func Index(id uint64) int { return int(id) - 1 }
+
 // Roster is the membership, as of the log entry at Index. It is immutable.
 type Roster struct {
 	Index   uint64   `json:"index"`

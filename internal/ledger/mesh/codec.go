@@ -56,7 +56,7 @@ func readHello(r io.Reader, cluster string, self uint64) (hello, error) {
 	case h.Cluster != cluster:
 		return h, fmt.Errorf("the peer belongs to cluster %q, not %q", h.Cluster, cluster)
 	case h.To != self:
-		return h, fmt.Errorf("the peer wants member %d, and this is member %d", h.To, self)
+		return h, fmt.Errorf("the peer wants member %d, and this is member %d", core.Index(h.To), core.Index(self))
 	}
 	return h, nil
 }

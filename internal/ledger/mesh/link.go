@@ -68,7 +68,7 @@ func (l *link) run() {
 		if time.Since(opened) > silenceLimit {
 			failures = 0
 		}
-		l.mesh.cfg.Logger.Debug("no connection to a peer", "peer", l.peer, "lane", l.lane, "error", err)
+		l.mesh.cfg.Logger.Debug("no connection to a peer", "peer", core.Index(l.peer), "lane", l.lane, "error", err)
 		for len(l.queue) > 0 {
 			<-l.queue
 		}

@@ -135,7 +135,7 @@ func (m *Mesh) dial(ctx context.Context, r route, timeout time.Duration) (net.Co
 	greeting := hello{protocolVersion, m.cfg.Cluster, r.lane, r.peer, m.members[m.cfg.ID].Address}
 	m.mu.Unlock()
 	if !known {
-		return nil, fmt.Errorf("the address of member %d is not known", r.peer)
+		return nil, fmt.Errorf("the address of member %d is not known", core.Index(r.peer))
 	}
 	body, err := json.Marshal(greeting)
 	if err != nil {
@@ -174,7 +174,7 @@ func (m *Mesh) Serve(conn net.Conn, from uint64) {
 	_ = conn.SetReadDeadline(time.Now().Add(maxDialTimeout))
 	greeting, err := readHello(conn, m.cfg.Cluster, m.cfg.ID)
 	if err != nil {
-		m.refusals.Do(func() { m.cfg.Logger.Warn("refused a peer's connection", "peer", from, "error", err) })
+		m.refusals.Do(func() { m.cfg.Logger.Warn("refused a peer's connection", "peer", core.Index(from), "error", err) })
 		return
 	}
 	_ = conn.SetReadDeadline(time.Time{})
@@ -183,7 +183,7 @@ func (m *Mesh) Serve(conn net.Conn, from uint64) {
 		m.cfg.Transfer(conn)
 		return
 	}
-	m.cfg.Logger.Debug("a peer's connection ended", "peer", from, "error", m.read(conn, from))
+	m.cfg.Logger.Debug("a peer's connection ended", "peer", core.Index(from), "error", m.read(conn, from))
 	// A dead leader's last messages can be read after its death was reported, and make it seem alive.
 	if !m.connected(from) {
 		m.cfg.Lost(from, true)
