@@ -81,18 +81,18 @@ func hunt(ctx context.Context, p place, mutants []string) error {
 	errs := make([]error, len(mutants))
 	var hunts sync.WaitGroup
 	for i, mutant := range mutants {
-		hunts.Go(func() { errs[i] = huntOne(ctx, filepath.Join(p.Dir, mutant), p.Seed, mutant) })
+		// They are built in turn, since so many compilers at once would starve the clusters.
+		config, err := chaos.Build(filepath.Join(p.Dir, mutant), mutant)
+		config.Dir, config.Seed = filepath.Join(p.Dir, mutant, "run"), p.Seed
+		if errs[i] = err; err == nil {
+			hunts.Go(func() { errs[i] = huntOne(ctx, config, mutant) })
+		}
 	}
 	hunts.Wait()
 	return errors.Join(errs...)
 }
 
-func huntOne(ctx context.Context, dir string, seed uint64, mutant string) error {
-	config, err := chaos.Build(dir, mutant)
-	if err != nil {
-		return err
-	}
-	config.Dir, config.Seed = filepath.Join(dir, "run"), seed
+func huntOne(ctx context.Context, config chaos.Config, mutant string) error {
 	found, err := chaos.Hunt(ctx, config, mutant)
 	if err != nil || len(found) == 0 {
 		return errors.Join(fmt.Errorf("the mutant %s was not caught", mutant), err)

@@ -83,7 +83,7 @@ func Mutants(ofScenarios bool) []string {
 // Hunt runs a mutant, built by Build, through its trap. It returns the wrong answers that the checker found.
 func Hunt(ctx context.Context, config Config, mutant string) ([]check.Violation, error) {
 	trap := traps[mutant]
-	if config.Scenario = trap.scenario; trap.act != "" {
+	if config.Scenario, config.hunting = trap.scenario, true; trap.act != "" {
 		config.Acts = slices.Repeat([]string{trap.act}, 6)
 	}
 	result, err := Run(ctx, config)

@@ -57,6 +57,8 @@ type Config struct {
 	Scenario string
 	// Older has the programs of an earlier release, for the scenario that upgrades from it.
 	Older *Config
+	// hunting says that the build is a mutant.
+	hunting bool
 }
 
 // run is used by one goroutine.
@@ -156,7 +158,9 @@ func (r *run) perform() error {
 	}
 	recorders := r.startRecorders()
 	r.note("collector-skew", record.None, nil, nil)
-	r.sleep(3 * time.Second)
+	if r.sleep(3 * time.Second); r.hunting {
+		r.catchUp()
+	}
 
 	if r.playActs() && r.Vouch {
 		r.neverReturn()
@@ -226,6 +230,16 @@ func (r *run) settle() bool {
 	return false
 }
 
+// catchUp waits for the windows from before the collectors came. Each outage
+// renews their cutoff, so a trap that began sooner might see nothing decided, and nothing to lose.
+func (r *run) catchUp() {
+	began := r.cluster.Schedule.LastClosed(time.Now())
+	r.until(settleTimeout, func(ctx context.Context) bool {
+		latest, err := r.cluster.Reader().Latest(ctx)
+		return err == nil && latest.Number >= began
+	})
+}
+
 // revive starts the aggregators that stopped unasked, and reports whether there was none.
 func (r *run) revive() (whole bool) {
 	dead := slices.DeleteFunc(r.except(r.lost), func(node int) bool { return r.cluster.Aggregator(node).Running() })
@@ -239,13 +253,17 @@ func (r *run) revive() (whole bool) {
 
 // startRecorders gives one collector in ten a wrong clock throughout. In an upgrade, nine in ten stay on the earlier release.
 func (r *run) startRecorders() []*child.Process {
+	var flags []string
+	if r.Scenario != "" {
+		flags = append([]string{"--keep-up"}, r.scenario.flags...)
+	}
 	if r.scenario.upgrades {
 		return []*child.Process{
-			r.record(r.Recorder, "0s", "0", r.scenario.flags...),
+			r.record(r.Recorder, "0s", "0", flags...),
 			r.record(r.Older.Recorder, "0s", "1,2,3,4,5,6,7,8"), r.record(r.Older.Recorder, r.anHour(), "9"),
 		}
 	}
-	return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", r.scenario.flags...), r.record(r.Recorder, r.anHour(), "9", r.scenario.flags...)}
+	return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", flags...), r.record(r.Recorder, r.anHour(), "9", flags...)}
 }
 
 // record starts a recorder of some tenths of the collectors, and waits until they are connected.

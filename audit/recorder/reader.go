@@ -92,6 +92,20 @@ func (r *readers) follow(ctx context.Context, replica int) {
 	}
 }
 
+// keepUp reads each window from any replica while it may still be on time, and skips the rest.
+// A follower that works through a backlog comes to a window too late to say when it was readable.
+func (r *readers) keepUp(ctx context.Context) {
+	const deadline = 15 * time.Second
+	for window := r.first; ctx.Err() == nil; {
+		window = max(window, r.header.LastClosed(now().Add(-deadline)))
+		if code, _ := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
+			window++
+		} else {
+			pace.Sleep(ctx, pause)
+		}
+	}
+}
+
 // hop asks any replica for the latest window, for a recent one, or for any.
 func (r *readers) hop(ctx context.Context) {
 	for pace.Sleep(ctx, pause) {

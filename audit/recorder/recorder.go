@@ -34,6 +34,7 @@ type Config struct {
 	Source      netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
 	JSON        bool          `help:"Have every other collector report in JSON, as a program of one's own would."`
 	Revise      bool          `help:"Report a window again if its epoch proves to be over, as Quorvet's collector does."`
+	KeepUp      bool          `help:"Add a reader that skips any backlog, to see whether the windows behind it are on time."`
 	Operate     bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
 	Churn       bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
 }
@@ -98,6 +99,9 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	}
 	if c.hosts(0) {
 		reading.Go(func() { readers.run(finishing) })
+	}
+	if c.hosts(0) && c.KeepUp {
+		reading.Go(func() { readers.keepUp(finishing) })
 	}
 	if operator != nil && c.Operate {
 		operating.Go(func() { operator.run(ctx) })
