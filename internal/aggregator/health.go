@@ -114,7 +114,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	defer cancel()
 	own, ask := s.ledger.Status(), checkup{}
 	var heard []uint64
-	if term := s.store.Head().Current; term != nil {
+	term := s.store.Head().Current
+	if term != nil {
 		ask.Epoch, heard = term.Number, make([]uint64, len(term.Committees))
 	}
 	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
@@ -129,8 +130,10 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 		status.Aggregators = append(status.Aggregators, row)
 	}
-	for _, seats := range heard {
-		status.CollectorsHeard += bits.OnesCount64(seats)
+	for committee, seats := range heard {
+		if len(term.Committees[committee].Lines) > 0 {
+			status.CollectorsHeard += bits.OnesCount64(seats)
+		}
 	}
 	status.Time = s.Now().UTC()
 	return status

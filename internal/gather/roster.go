@@ -37,7 +37,7 @@ func (r *Roster) Awaited(term *state.Term, heard []uint64, now time.Time) []uint
 	nowMS, limit := now.UnixMilli(), now.Add(-r.goneAfter).UnixMilli()
 	r.collectors = append(r.collectors, make([]attendance, max(0, len(term.Collectors)-len(r.collectors)))...)
 	awaited := make([]uint64, len(term.Committees))
-	alive := 0
+	alive, seats := 0, 0
 	for c, committee := range term.Committees {
 		for seat, collector := range committee.Members {
 			a := &r.collectors[collector]
@@ -46,13 +46,15 @@ func (r *Roster) Awaited(term *state.Term, heard []uint64, now time.Time) []uint
 			}
 			if a.soughtMS = nowMS; a.heardMS >= limit {
 				awaited[c] |= 1 << seat
-				alive++
 			}
+		}
+		if len(committee.Lines) > 0 { // The others have nothing to report.
+			alive, seats = alive+count(awaited[c]), seats+len(committee.Members)
 		}
 	}
 	// When most of the fleet is silent, the fault is likelier the network's,
 	// and an early set would be mostly blind.
-	if k := term.Rule.PerLine; 2*alive < k*len(awaited) {
+	if k := term.Rule.PerLine; 2*alive < seats {
 		for c := range awaited {
 			awaited[c] = 1<<k - 1
 		}
