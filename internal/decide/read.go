@@ -2,7 +2,6 @@ package decide
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -35,38 +34,30 @@ type rows struct {
 	count  uint32
 }
 
+var columns = []table.Column{
+	{Name: "line", Aliases: []string{"line id", "line name"}},
+	{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+	{Name: "p", Aliases: []string{"p value", "p val"}},
+}
+
 func readRows(ctx context.Context, r io.Reader, maxLines int) (*rows, error) {
-	reader, err := table.NewReader(r,
-		table.Column{Name: "line", Aliases: []string{"line id", "line name"}},
-		table.Column{Name: "collector", Aliases: []string{"collector id", "collector name"}},
-		table.Column{Name: "p", Aliases: []string{"p value", "p val"}},
-	)
-	if err != nil {
-		return nil, err
-	}
 	file := &rows{}
-	for {
-		fields, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			return file, nil
-		}
-		if err != nil {
-			return nil, err
-		}
+	return file, table.Each(r, columns, func(reader *table.Reader, fields []string) error {
 		line, row, err := file.parse(reader, fields)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if maxLines > 0 && file.lines.Len() > maxLines {
-			return nil, reader.Errorf("%q makes %d different lines, but --lines is %d", fields[0], file.lines.Len(), maxLines)
+			return reader.Errorf("%q makes %d different lines, but --lines is %d", fields[0], file.lines.Len(), maxLines)
 		}
 		if err := file.add(line, row); err != nil {
-			return nil, reader.Errorf("%w", err)
+			return reader.Errorf("%w", err)
 		}
-		if file.count%chunkRows == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
+		if file.count%chunkRows == 0 {
+			return ctx.Err()
 		}
-	}
+		return nil
+	})
 }
 
 func (f *rows) parse(reader *table.Reader, fields []string) (line uint32, row entry, err error) {

@@ -87,24 +87,18 @@ func NewCollector(name, host string) (Collector, error) {
 
 // eachRow visits the rows of a list, which must not be empty.
 func eachRow(r io.Reader, columns []table.Column, visit func(row int, fields []string) error) error {
-	rows, err := table.NewReader(r, columns...)
-	if err != nil {
-		return err
-	}
-	for count := 0; ; count++ {
-		fields, err := rows.Next()
-		switch {
-		case errors.Is(err, io.EOF) && count == 0:
-			return fmt.Errorf("the file has a header and no %ss", columns[0].Name)
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case fields[0] == "":
+	empty := true
+	err := table.Each(r, columns, func(rows *table.Reader, fields []string) error {
+		if empty = false; fields[0] == "" {
 			return rows.Errorf("the %s column is empty", columns[0].Name)
 		}
 		if err := visit(rows.Row(), fields); err != nil {
 			return rows.Errorf("%w", err)
 		}
+		return nil
+	})
+	if err == nil && empty {
+		return fmt.Errorf("the file has a header and no %ss", columns[0].Name)
 	}
+	return err
 }

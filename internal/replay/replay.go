@@ -3,7 +3,6 @@ package replay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -68,10 +67,6 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 	if options.Window < time.Millisecond || options.Window%time.Millisecond != 0 {
 		return nil, fmt.Errorf("the window is %v: it must be a whole number of milliseconds, at least one", options.Window)
 	}
-	rows, err := table.NewReader(in, columns...)
-	if err != nil {
-		return nil, err
-	}
 	r := &Recording{
 		window:   options.Window,
 		detector: detect.New(options.Config, options.Window),
@@ -79,24 +74,23 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 		byWindow: map[int64]*[]sample{},
 	}
 	var last cursor
-	for count := 1; ; count++ {
-		fields, err := rows.Next()
-		if errors.Is(err, io.EOF) {
-			r.Lines = r.detector.Lines()
-			return r, nil
-		}
-		if err == nil {
-			err = r.add(rows, fields, &last)
-		}
-		if count%(1<<16) == 0 && err == nil {
-			if err = ctx.Err(); options.Progress != nil {
+	count := 0
+	err := table.Each(in, columns, func(rows *table.Reader, fields []string) error {
+		if count++; count%(1<<16) == 0 {
+			if options.Progress != nil {
 				options.Progress(count)
 			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return nil, err
-		}
+		return r.add(rows, fields, &last)
+	})
+	if err != nil {
+		return nil, err
 	}
+	r.Lines = r.detector.Lines()
+	return r, nil
 }
 
 // A cursor remembers the previous row's time and line, which the next row usually shares.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,17 +20,10 @@ func eachRow(path string, do func(rows *table.Reader, fields []string) error, co
 		return err
 	}
 	defer file.Close()
-	rows, err := table.NewReader(file, columns...)
-	for err == nil {
-		var fields []string
-		if fields, err = rows.Next(); err == nil {
-			err = do(rows, fields)
-		}
+	if err := table.Each(file, columns, do); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return fmt.Errorf("%s: %w", path, err)
+	return nil
 }
 
 func filesIn(pattern ...string) ([]string, error) {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -62,23 +61,11 @@ func readPValues(path string) ([]float64, error) {
 		return nil, err
 	}
 	defer file.Close()
-	reader, err := table.NewReader(file, table.Column{Name: "p"})
-	if err != nil {
-		return nil, err
-	}
 	var values []float64
-	for {
-		fields, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			return values, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		value, err := reader.Float(fields[0])
-		if err != nil {
-			return nil, err
-		}
+	err = table.Each(file, []table.Column{{Name: "p"}}, func(rows *table.Reader, fields []string) error {
+		value, err := rows.Float(fields[0])
 		values = append(values, value)
-	}
+		return err
+	})
+	return values, err
 }
