@@ -45,12 +45,12 @@ type change struct {
 	token   string
 }
 
-// shown is what matters of an incident, or of a list of incidents or silences.
+// shown is what matters of an incident, or of a list of incidents, events or silences.
 type shown struct {
-	ID                   uint64
-	Text, Reason         string
-	Acknowledged, Lifted any
-	Notes, Items         []shown
+	ID                 uint64
+	Type, Text, Reason string
+	Lifted             any
+	Notes, Items       []shown
 }
 
 func count(list []shown, match func(shown) bool) (n int) {
@@ -159,7 +159,10 @@ func (o *operator) annotate(ctx context.Context, name string) {
 	}
 	o.make(ctx, change{
 		Key: record.Key{Kind: record.Acknowledge, Subject: fmt.Sprint("incident ", id)}, path: path + "/acknowledge", body: map[string]any{},
-		shownAt: path, count: func(s shown) int { return count([]shown{s}, func(s shown) bool { return s.Acknowledged != nil }) },
+		// It ends if the incident escalates or reopens, and a second attempt may then count too. Its history keeps it.
+		shownAt: path + "/events?limit=10000", count: func(s shown) int {
+			return min(1, count(s.Items, func(s shown) bool { return s.Type == "acknowledged" }))
+		},
 	})
 }
 
