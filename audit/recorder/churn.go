@@ -83,8 +83,13 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 		return err
 	}
 	f.play(ctx, newcomer, o.header.LastClosed(now()))
-	if err := pace.Until(ctx, func() bool { return pace.Sleep(ctx, time.Second) && seated(ctx, cluster, heir.name) }); err != nil {
-		return err
+	for waited := 1; !seated(ctx, cluster, heir.name); waited++ {
+		if !pace.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+		if waited%30 == 0 { // The script's storms trouble most lines, which can hold up a committee's second change for good.
+			_, _ = cluster.Change(ctx, client.ChangeRequest{Force: true, AcceptRisks: true}) // It is tried again.
+		}
 	}
 	old.leave()
 	f.collectors = slices.DeleteFunc(f.collectors, func(c *collector) bool { return c == old })
