@@ -196,9 +196,9 @@ func (b *buffer) move(moved []int) {
 
 // scratch is memory that every series reuses.
 type scratch struct {
-	ends           []uint32
-	grouped        []sample
-	values, sorted []float64
+	ends                  []uint32
+	grouped               []sample
+	values, sorted, spare []float64
 }
 
 // byLine yields each line's samples in time order, without repeats.

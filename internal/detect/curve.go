@@ -31,9 +31,15 @@ type curve struct {
 	from          int
 	share         float64 // the chance of reaching from
 	shape, spread float64
+	plain         bool // it is a tail of the scores themselves
 }
 
-func (c curve) excess(z float64) float64 { return energy(z) - energy(edgeOf(c.from)) }
+func (c curve) excess(z float64) float64 {
+	if c.plain {
+		return z - edgeOf(c.from)
+	}
+	return energy(z) - energy(edgeOf(c.from))
+}
 
 // hazard is minus the log of the chance of reaching z, having reached the curve's first bin.
 func (c curve) hazard(z float64) float64 {
@@ -86,7 +92,7 @@ func ceilings(h *histogram, above *[bins]float64, total float64) []curve {
 }
 
 func powerLaw(from int, shape float64, above *[bins]float64, total float64) curve {
-	return curve{from, above[from] / total, shape, shape * energy(edgeOf(from))}
+	return curve{from: from, share: above[from] / total, shape: shape, spread: shape * energy(edgeOf(from))}
 }
 
 // startOfTop returns the highest bin, after the first, with count scores in or above it.
@@ -101,7 +107,7 @@ func startOfTop(above *[bins]float64, count float64) int {
 // anchored returns the lightest curve allowed from a bin: a Gaussian tail as wide as it takes to get there.
 func anchored(from int, above *[bins]float64, total float64) curve {
 	share := above[from] / total
-	return curve{from, share, leastShape, leastSpread(from, share)}
+	return curve{from: from, share: share, shape: leastShape, spread: leastSpread(from, share)}
 }
 
 func leastSpread(from int, share float64) float64 {
@@ -114,6 +120,13 @@ func (c curve) contradicted(h *histogram, from int, count, total float64) bool {
 	if from == c.from {
 		return false
 	}
+	further, more := c.misfit(h, from, count, total)
+	return math.Abs(further) > 3 || more > 3
+}
+
+// misfit returns how much further the count scores from a bin on go than c
+// expects, and how many more they are, both in standard errors.
+func (c curve) misfit(h *histogram, from int, count, total float64) (further, more float64) {
 	sum, start := 0.0, c.hazard(edgeOf(from))
 	for bin := from; bin < bins; bin++ {
 		if h.Counts[bin] > 0 {
@@ -121,9 +134,8 @@ func (c curve) contradicted(h *histogram, from int, count, total float64) bool {
 		}
 	}
 	// The sum is gamma distributed, and its cube root nearly normal.
-	further := 3 * math.Sqrt(count) * (math.Cbrt(sum/count) - 1 + 1/(9*count))
-	more := 2 * (math.Sqrt(count) - math.Sqrt(total*c.chance(from)))
-	return math.Abs(further) > 3 || more > 3
+	further = 3 * math.Sqrt(count) * (math.Cbrt(sum/count) - 1 + 1/(9*count))
+	return further, 2 * (math.Sqrt(count) - math.Sqrt(total*c.chance(from)))
 }
 
 // fitCurve returns the heaviest curve that the count scores from a bin on make plausible.

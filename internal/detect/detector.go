@@ -26,7 +26,7 @@ const (
 	// MaxMetrics is how many metrics are tested besides those that the config names.
 	MaxMetrics = 32
 	// margin multiplies every p-value, for what the pools' history does not show.
-	margin = 4
+	margin = 2
 )
 
 // MetricID stands for a metric's name in one Detector.
@@ -162,9 +162,7 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
 		m.Series[line].step(m, group, at, &d.scratch)
 	}
-	for _, p := range m.Pools {
-		p.advance()
-	}
+	m.advance()
 }
 
 func (d *Detector) moment(b *batch) moment {

@@ -17,8 +17,8 @@ const (
 // The scores of a window. For a sparse series, the first four are of its last few windows.
 const (
 	sustained = iota // the level that most values reached
-	half             // that half of them reached
-	third            // that about a third of them reached
+	half             // that half of them in a row reached
+	third            // that about a third of them in a row reached
 	pair             // that two in a row reached
 	peak             // the worst value
 	scoreKinds
@@ -27,12 +27,24 @@ const (
 // A lesson is what one window can teach a pool.
 type lesson struct {
 	Scores [scoreKinds]float32
+	Floor  roughScore // that every value reached; 0 if too many were missing
 	Valid  bool
+	Odd    bool // the pool should not have seen such a window yet
 }
+
+// A roughScore is the top half of a positive score's bits, which is finer than a bin and saves memory.
+type roughScore uint16
+
+func roughly(z float32) roughScore { return roughScore(math.Float32bits(max(z, 0.125)) >> 16) }
+
+func (r roughScore) score() float32 { return math.Float32frombits(uint32(r) << 16) }
 
 func (l lesson) times(factor float32) lesson {
 	for i := range l.Scores {
 		l.Scores[i] *= factor
+	}
+	if l.Floor != 0 {
+		l.Floor = roughly(l.Floor.score() * factor)
 	}
 	return l
 }
@@ -77,7 +89,8 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 	e.Length = min(e.Length, math.MaxUint16-2) + 1
 	e.Alerted = e.Alerted || s.Held
 	e.Clear = e.Clear || f.p <= clearAt
-	e.Worst.Valid = e.Worst.Valid || f.Valid
+	e.Worst.Valid, e.Worst.Odd = e.Worst.Valid || f.Valid, e.Worst.Odd || f.Odd
+	e.Worst.Floor = max(e.Worst.Floor, f.Floor)
 	for i, z := range f.Scores {
 		e.Worst.Scores[i] = max(e.Worst.Scores[i], z)
 	}
@@ -100,6 +113,13 @@ func (e *episode) noise(s *series) bool {
 	return !e.Alerted && max(e.Rise, e.Before) < e.Height/2
 }
 
+// shift reports whether an episode that ends with f was slight and flat, did not last long, and stopped at a stroke.
+func (e *episode) shift(f *finding, s *series) bool {
+	last := max(e.Rise, e.Before)
+	sudden := float64(last)-(f.level-e.Origin) > farScore*f.scale*float64(s.youth())
+	return sudden && last > 0.8*e.Height && e.Length <= longest && slight(float64(e.Height), e.Origin)
+}
+
 // teach passes a finding on to the pools. A lesson waits for one window, and the
 // windows on either side of an episode teach nothing, since they hold its edges.
 func (t *track) teach(f *finding, s *series) {
@@ -109,7 +129,7 @@ func (t *track) teach(f *finding, s *series) {
 		e.extend(f, t, s)
 		t.Pending.Valid = false
 	case e.Length > 0:
-		t.conclude(f.pools, s)
+		t.conclude(f, s)
 	case s.Held: // The other side is alerting.
 		t.Pending.Valid = false
 	default:
@@ -122,8 +142,8 @@ func (t *track) teach(f *finding, s *series) {
 }
 
 // conclude ends the episode. Noise is taught as a steady fall from its worst window to its least.
-func (t *track) conclude(pools poolSet, s *series) {
-	e := t.Episode
+func (t *track) conclude(f *finding, s *series) {
+	e, pools := t.Episode, f.pools
 	t.Episode = episode{}
 	if !e.Worst.Valid || !pools.admit() {
 		return
@@ -132,6 +152,9 @@ func (t *track) conclude(pools poolSet, s *series) {
 		pools.learnLength(e.Length)
 	}
 	if !e.noise(s) {
+		if e.shift(f, s) {
+			pools.all.Shifts.learn(e.Worst.own(s), e.Length, e.Worst.Odd)
+		}
 		return
 	}
 	t.Record = farScore

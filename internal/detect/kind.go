@@ -64,12 +64,13 @@ func (s *series) countMoves(m *metric, samples []sample) {
 			break
 		}
 		switch {
+		case s.isReset(m, last, one.value):
 		case one.value < last || one.value < 0:
 			s.Falls++
 		case one.value > last:
 			s.Rises++
 		}
-		last = one.value
+		s.Rested, last = one.value == last, one.value
 	}
 	switch {
 	case s.Voted:
@@ -78,6 +79,13 @@ func (s *series) countMoves(m *metric, samples []sample) {
 	case s.climbs():
 		s.Voted, m.Counters = true, m.Counters+1
 	}
+}
+
+// isReset reports whether a fall says nothing about the kind. Among counters, one
+// that is mostly idle may be reset as often as it rises. It holds its total until
+// then, while a count for each poll falls as soon as its burst is over.
+func (s *series) isReset(m *metric, from, to float64) bool {
+	return to >= 0 && to < from/2 && s.Rested && s.Counter && m.Counters >= 2 && m.likelyCounter()
 }
 
 // wanders takes more falls among counters, which may be reset now and then.
@@ -105,7 +113,7 @@ func (s *series) become(counter, layStill bool) {
 		level = 0
 	}
 	s.Tracks = [2]track{high: {Level: level}, low: {Level: -level}}
-	s.Held, s.Quantum, s.Zeros = false, 0, 0
+	s.Held, s.Quantum, s.Zeros, s.Rare = false, 0, 0, false
 	if level == 0 {
 		s.Zeros = 1
 	}

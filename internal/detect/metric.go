@@ -25,6 +25,24 @@ func (m *metric) grow(lines int) {
 	}
 }
 
+// advance ends a window.
+func (m *metric) advance() {
+	for _, p := range m.Pools {
+		p.advance()
+	}
+	m.refresh()
+}
+
+// refresh brings the pools' fits up to date. They change only here, so the order
+// in which lines are tested does not matter to them.
+func (m *metric) refresh() {
+	for key, p := range m.Pools {
+		if refitted, all := p.refresh(), m.Pools[key&^keyClass]; refitted && all != nil && all != p {
+			p.compare(all)
+		}
+	}
+}
+
 func (m *metric) pool(key poolKey) *pool {
 	if p := m.byKey[key]; p != nil {
 		return p

@@ -84,9 +84,7 @@ func (d *Detector) Load(data []byte) error {
 	}
 	for _, m := range metrics {
 		if id, ok := d.Metric(m.Name); ok && d.metrics[id].Config == m.Config {
-			for _, p := range m.Pools {
-				p.refresh()
-			}
+			m.refresh()
 			d.metrics[id] = m
 		}
 	}

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -36,6 +37,8 @@ type series struct {
 	Falls      uint8
 	Voted      bool // on its metric's kind
 	Counter    bool
+	Rested     bool // the last sample was the same as the one before
+	Rare       bool // it has been mostly zero
 	Told       bool // P has been a window's verdict
 	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
 	Held bool
@@ -44,6 +47,7 @@ type series struct {
 // A reading is what a series gave in one window.
 type reading struct {
 	values, sorted []float64
+	spare          []float64 // as long as values, for anyone's use
 	zeros          int
 	step           float64 // smallest nonzero difference between values; +Inf if there is none
 }
@@ -95,14 +99,14 @@ func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buf
 		s.forget()
 	}
 	first, last := sidesOf(m.Config.Bad)
-	p := 1.0
+	p, told := 1.0, 1.0
 	for side := first; side <= last; side++ {
 		f := &j.findings[side]
 		s.Tracks[side].judge(f, s, m, side, &j.reading)
-		p = min(p, f.p)
+		p, told = min(p, f.p), min(told, max(f.p, f.excuse))
 	}
 	if s.Age >= WarmUp {
-		s.P = float32(max(p*float64(last-first+1), leastChance))
+		s.P = float32(max(told*float64(last-first+1), leastChance))
 		if !s.Held {
 			s.HeldSince = at.start
 		}
@@ -135,7 +139,8 @@ func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 	}
 	r.sorted = append(buffers.sorted[:0], r.values...)
 	sortValues(r.sorted)
-	buffers.values, buffers.sorted = r.values, r.sorted
+	r.spare = slices.Grow(buffers.spare[:0], len(r.values))[:len(r.values)]
+	buffers.values, buffers.sorted, buffers.spare = r.values, r.sorted, r.spare
 	return r
 }
 
@@ -169,9 +174,15 @@ func (s *series) noteTiming(samples []sample, at moment) {
 // Calm says that the window holds no edge of an episode.
 func (s *series) learn(r *reading, calm bool) {
 	s.Age = min(s.Age+1, memory)
+	family := s.family()
 	n, gain := float32(len(r.values)), 1/float32(s.Age)
 	s.Samples += (n - s.Samples) * gain
 	s.Zeros += (float32(r.zeros)/n - s.Zeros) * gain
+	if s.Rare = s.mostlyZero() && s.Age >= WarmUp/2; s.family() != family {
+		for side := range s.Tracks { // What is waiting was scored in another way.
+			s.Tracks[side].Pending.Valid, s.Tracks[side].Episode = false, episode{}
+		}
+	}
 	if step := float32(r.step); step <= math.MaxFloat32 && calm {
 		s.Steps = min(s.Steps+1, trustedSteps)
 		if s.Quantum == 0 || step < s.Quantum {
@@ -199,7 +210,8 @@ func (s *series) youth() float32 { return 1 + 24*(1/float32(s.Age)-1.0/memory) }
 func (s *series) discount() float32 { return 1 / float32(math.Sqrt(float64(s.youth()))) }
 
 // mostlyZero marks counts of rare events, such as errors and lost probes.
-func (s *series) mostlyZero() bool { return s.Zeros > 0.75 }
+// The gap between the two shares keeps a series from going back and forth.
+func (s *series) mostlyZero() bool { return s.Zeros > 0.75 || s.Rare && s.Zeros > 0.6 }
 
 // sparse marks series with too few values in a window to outvote a spike.
 func (s *series) sparse() bool { return s.Samples < 2.5 }

@@ -12,7 +12,11 @@ const (
 // A tail turns a score into the chance that a healthy window reaches it.
 type tail struct {
 	Seen histogram
+	fit
+}
 
+// A fit is what has been made of a histogram. It is not saved.
+type fit struct {
 	table  *table
 	fitted float64 // the number of windows behind table
 	stale  bool
@@ -24,37 +28,43 @@ type table [bins]float32
 
 func (t *table) at(z float32) float64 { return float64(t[binOf(z)]) }
 
-func (t *tail) add(z float32) {
+func (t *tail) add(z float32) { t.note(&t.Seen, z) }
+
+// note counts a score. One that is a surprise makes the fit out of date.
+func (t *fit) note(h *histogram, z float32) {
 	bin := binOf(z)
-	t.Seen.add(bin)
+	h.add(bin)
 	if float64(t.table[bin])*t.fitted < 2 {
 		t.stale = true
 	}
 }
 
-func (t *tail) chance(z float32) float64 { return t.table.at(z) }
+func (t *fit) chance(z float32) float64 { return t.table.at(z) }
 
-// refresh fits the table again if it is out of date, and reports whether it did.
+func (t *tail) refresh(windows, heaviest float64) bool { return t.update(&t.Seen, windows, heaviest) }
+
+// update fits the table again if it is out of date, and reports whether it did.
 // Windows is how many could have added a score. Beyond its data, the tail's shape is at most heaviest.
-func (t *tail) refresh(windows, heaviest float64) bool {
+func (t *fit) update(h *histogram, windows, heaviest float64) bool {
 	t.idle++
 	if t.table != nil && !t.stale && windows <= 1.25*t.fitted && t.idle < 128 {
 		return false
 	}
 	t.table, t.fitted, t.stale, t.idle = &table{}, windows, false, 0
 
-	seen := t.Seen.atLeast()
-	steadied := t.Seen
+	seen := h.atLeast()
+	steadied := *h
 	for bin := range steadied.Counts {
 		steadied.Counts[bin] += priorWindows * gaussianMass[bin]
 	}
 	above := steadied.atLeast()
 	total := windows + priorWindows
 	curves, caps := fitCurves(&steadied, &above, total), ceilings(&steadied, &above, total)
+	caps = append(caps, lightCeilings(&steadied, &above, total)...)
 	if heaviest < anyShape {
 		caps = append(caps, powerLaw(startOfTop(&above, 2), heaviest, &above, total))
 	}
-	gaussian, last := curve{0, 0.4, leastShape, gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
+	gaussian, last := curve{share: 0.4, shape: leastShape, spread: gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
 	chance := 1.0
 	for bin := range bins {
 		if bin > 0 && chance > leastChance {
@@ -73,22 +83,6 @@ func (t *tail) refresh(windows, heaviest float64) bool {
 		t.table[bin] = float32(chance)
 	}
 	return true
-}
-
-// ratios returns, for each bin, a generous estimate of the share of whole's
-// scores from there up that part also has. Once part has none, or whole fewer
-// than least, the share stays as it was.
-func ratios(part, whole *histogram, least float64) *table {
-	some, all := part.atLeast(), whole.atLeast()
-	var shares table
-	share, first := 1.0, binOf(1)
-	for bin := range bins {
-		if bin == first || bin > first && all[bin] >= least && some[bin-1] > 0 {
-			share = min(1, (some[bin]+math.Sqrt(some[bin])+0.5)/max(all[bin], 1))
-		}
-		shares[bin] = float32(share)
-	}
-	return &shares
 }
 
 // gaussianMass is the share of Gaussian scores in each bin.

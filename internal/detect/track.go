@@ -68,7 +68,9 @@ type finding struct {
 	level float64 // that the window sustained
 	scale float64
 	p     float64
-	pools poolSet
+	// excuse is the chance of a harmless shift like this one. It raises the verdict, but frees no baseline.
+	excuse float64
+	pools  poolSet
 }
 
 // judge scores a window against the baseline.
@@ -82,7 +84,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 		s.shift(side, f.level-t.Level)
 		w.level = t.Level
 	}
-	f.scale = max(float64(t.Scale), s.leastScale(t.Level, r)) * float64(1+s.Slack)
+	f.scale = max(float64(t.Scale), s.leastScale(t.Level, r)-float64(t.Scale)/2) * float64(1+s.Slack)
 	n := float32(len(r.values))
 	if n < 0.75*s.Samples {
 		f.scale *= math.Sqrt(float64(s.Samples / n))
@@ -101,9 +103,19 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 		f.Scores = [scoreKinds]float32{sustained: min(two, slices.Min(t.Recent[:span-1])), pair: two, peak: now}
 	} else {
 		w.rank(&f.lesson)
+		if n >= 0.75*s.Samples {
+			f.Floor = roughly(w.worst(len(r.values)))
+		}
 	}
 	f.Valid = n >= s.Samples/2 && s.Slack < 0.5
+	if f.own(s) < 1 {
+		return
+	}
 	f.p = f.pools.test(f, &w, s, t)
+	f.Odd = f.pools.all.odd(f.p)
+	if slight(f.level-t.Level, t.Level) {
+		f.excuse = f.pools.all.excuse(f.own(s), t.Episode.Length)
+	}
 }
 
 func (t *track) farFromZero(s *series) bool {

@@ -1,5 +1,7 @@
 package detect
 
+import "slices"
+
 // A view is one window's values as one track sees them.
 type view struct {
 	*reading
@@ -39,7 +41,7 @@ func (w *view) score(x float64) float32 {
 	return float32(max(-maxScore, min(z, maxScore)))
 }
 
-// depths returns how many of the worst values the third and half scores stand for.
+// depths returns the lengths of the runs that the third and half scores stand for.
 func (w *view) depths() (third, half int) {
 	half = (len(w.sorted) + 1) / 2
 	return max(half-max(len(w.sorted)/5, 1), 1), half
@@ -56,12 +58,37 @@ func (w *view) worst(i int) float32 {
 // rank fills in the scores that describe the window's spikes and bursts.
 func (w *view) rank(l *lesson) {
 	few, many := w.depths()
-	l.Scores[peak], l.Scores[third], l.Scores[half] = w.worst(1), w.worst(few), w.worst(many)
-	both := -MaxValue
-	for i, v := range w.values[1:] {
-		both = max(both, min(w.sign*v, w.sign*w.values[i]))
+	r := runs{least: w.spare, length: 1}
+	for i, v := range w.values {
+		r.least[i] = w.sign * v
 	}
-	l.Scores[pair] = w.score(both)
+	l.Scores[peak] = w.worst(1)
+	l.Scores[pair], l.Scores[third] = l.Scores[peak], l.Scores[peak]
+	if len(w.values) > 1 {
+		l.Scores[pair] = w.score(r.best(2))
+	}
+	if few > 1 {
+		l.Scores[third] = w.score(r.best(few))
+	}
+	l.Scores[half] = w.score(r.best(many))
+}
+
+// runs holds the least value of each run of one length.
+type runs struct {
+	least  []float64
+	length int
+}
+
+// best lengthens the runs, if they are shorter, and returns the most that any of them keeps to.
+func (r *runs) best(length int) float64 {
+	for r.length < length {
+		step := min(r.length, length-r.length)
+		for i, v := range r.least[step:] {
+			r.least[i] = min(r.least[i], v)
+		}
+		r.least, r.length = r.least[:len(r.least)-step], r.length+step
+	}
+	return slices.Max(r.least)
 }
 
 // reaching counts the values that score z or more.

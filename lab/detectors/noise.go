@@ -146,7 +146,6 @@ var noises = []noise{
 		return a
 	}},
 
-	// The rest were written after the test was final, and it is not tuned to them.
 	{name: "correlated-lognormal", samples: 10, next: func(s *[3]float64, a, _ float64) float64 { return math.Exp(0.7 * autoregressive(&s[0], 0.8, a)) }},
 	{name: "two-time-scales", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
 		return autoregressive(&s[0], 0.5, a) + 2*autoregressive(&s[1], 0.999, b)
@@ -161,4 +160,39 @@ var noises = []noise{
 	}},
 	{name: "binary-loss", samples: 10, counts: true, quantum: 1, next: func(_ *[3]float64, a, _ float64) float64 { return min(1, poisson(a, 0.02)) }},
 	{name: "one-correlated", samples: 1, daily: 5, next: func(s *[3]float64, a, _ float64) float64 { return autoregressive(&s[0], 0.8, a) }},
+
+	{name: "hidden-bursts", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
+		if was := s[0] == 1; bursting(&s[0], b, 0.0005, 0.6) {
+			if !was {
+				s[1] = 4 * exponential(a)
+			}
+			return s[1] + a
+		} else if b < -1.65 { // 5% of samples
+			return 10 * pareto(a, 2)
+		}
+		return a
+	}},
+	{name: "flaky-counts", samples: 10, counts: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
+		if bursting(&s[0], b, 0.0002, 0.8) {
+			return poisson(a, 1)
+		}
+		return poisson(a, 0.03)
+	}},
+	{name: "varied-shifts", samples: 10, next: func(s *[3]float64, a, b float64) float64 {
+		if was := s[0] == 1; !bursting(&s[0], b, 5e-6, 0.99) {
+			return a
+		} else if !was {
+			s[1] = 6 * math.Exp(a/2)
+		}
+		return s[1] + a
+	}},
+	{name: "one-two-spikes", samples: 1, next: func(_ *[3]float64, a, b float64) float64 {
+		switch {
+		case b > 3.7: // one in 10,000
+			return 30 * pareto(a, 3)
+		case b > 2:
+			return 10 * exponential(a)
+		}
+		return a
+	}},
 }

@@ -39,15 +39,14 @@ func TestObviousFaultsAlertAfterWarming(t *testing.T) {
 	for _, c := range []struct {
 		source  Source
 		healthy int64 // windows between the warm-up and the faults
-		level   float64
 	}{
-		{ten, 0, 1e-10}, // Young pools give enough for a lone alert among 2,000,000 lines, but not always a clear fault.
-		{five, 0, 1e-10},
-		{ten, 200, 1e-12},
-		{five, 200, 1e-12},
-		{Source{Seed: 3, Window: 200 * time.Millisecond, OneMetric: true}, 0, 1e-12}, // the demo's clear faults
+		{ten, 0},
+		{five, 0},
+		{ten, 200},
+		{five, 200},
+		{Source{Seed: 3, Window: 200 * time.Millisecond, OneMetric: true}, 0}, // the demo's clear faults
 	} {
-		source, level, since := c.source, c.level, firstWindow+c.healthy
+		source, since := c.source, firstWindow+c.healthy
 		d, lines := warmed(source, 3000)
 		for window := int64(firstWindow); window < since; window++ {
 			source.Feed(d, lines, window, nil)
@@ -63,7 +62,7 @@ func TestObviousFaultsAlertAfterWarming(t *testing.T) {
 			source.Feed(d, lines, window, state)
 			missed, alarms := 0, 0
 			for line, p := range d.Close(window) {
-				if kind := state(uint32(line)).Kind; kind != Healthy && !(p <= level) {
+				if kind := state(uint32(line)).Kind; kind != Healthy && !(p <= 1e-12) {
 					missed++
 				} else if kind == Healthy && !(p > 1e-7) {
 					alarms++

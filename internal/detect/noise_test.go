@@ -1,0 +1,113 @@
+package detect
+
+import (
+	"math"
+	"os"
+	"slices"
+	"testing"
+)
+
+// shifting raises one line after another by 10 sigmas, a hundredth of its level, for a few windows each.
+func shifting(b *bench) signal {
+	return func(line, second int) float64 {
+		v := 900 + b.noisy(line, second)
+		if turn := second / 100; line == 1+turn%30 && second%100 < 30+10*(turn%4) {
+			return v + 10
+		}
+		return v
+	}
+}
+
+func TestSlightShiftsThatKeepPassingAreNoise(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	s := shifting(b)
+	b.quiet(400, s)
+
+	b.alerting(1, with(plus(s, -200), s)) // A large change is never excused.
+	b.sighted(5, s)
+	lasting := with(plus(s, 10), s)
+	b.sighted(10, lasting)
+	for range 250 {
+		b.next(lasting)
+	}
+	b.alerting(100, lasting) // It has outlasted the shifts, and has not become the baseline meanwhile.
+}
+
+func TestLargeFaultsThatKeepPassingExcuseNothing(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	b.quiet(150, b.noisy)
+	for range 20 {
+		b.alerting(5, with(plus(b.noisy, -50), b.noisy))
+		b.sighted(5, b.noisy)
+	}
+	b.alerting(1, with(plus(b.noisy, -8), b.noisy))
+}
+
+func TestAnIdleCounterThatIsOftenResetStaysACounter(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.quiet(600, with(func(_, second int) float64 {
+		if second%500 < 250 {
+			return 0
+		}
+		return 3
+	}, func(_, second int) float64 { return float64(second / 50) }))
+	if s := b.metrics[0].Series[0]; !s.Counter {
+		t.Errorf("after %d rises and %d falls it is a gauge", s.Rises, s.Falls)
+	}
+}
+
+func TestALoneLineIsNotAlarmedByItsFirstSpike(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	polled := func(s signal) signal {
+		return func(line, second int) float64 {
+			if second%10 > 0 {
+				return noSample
+			}
+			return s(line, second)
+		}
+	}
+	b.quiet(200, polled(b.noisy))
+	b.sighted(brief, polled(plus(b.noisy, 500)))
+	b.alerting(20, polled(plus(b.noisy, 500)))
+}
+
+// The file has 20 lines. Their "level" was noisy for 155 windows, with the first
+// 80 too high in the last 5, and then "errors_total" rose now and then for 150.
+func TestReleasedBaselinesOpenWhole(t *testing.T) {
+	data, err := os.ReadFile("testdata/version-2.baselines")
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := newBench(t, 0, Config{})
+	if err := b.Load(data); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range b.metrics {
+		if p := m.Pools[m.Series[1].family()]; p.Halves.Seen.Total < 2000 || p.Thirds.Total < 2000 {
+			t.Errorf("%s: the pool holds only %g windows", m.Name, p.Thirds.Total)
+		}
+	}
+	b.window, b.metric = 305, "level"
+	for range 30 {
+		if p := b.next(with(plus(b.noisy, 80), b.noisy)); len(p) != 20 || !(p[0] <= clearAt) || !(slices.Min(p[1:]) > 1e-6) {
+			t.Fatalf("window %d: got %v, want only the first line to alert", b.window, p)
+		}
+	}
+	b.metric = "errors_total"
+	b.next(constant(0))
+	b.alerting(1, with(func(_, second int) float64 { return 500 * float64(second) }, constant(0)))
+}
+
+func TestRunsAreTheBestOfTheirLength(t *testing.T) {
+	values := []float64{5, 1, 7, 6, 8, 3, 9, 4, 4, 2, 6}
+	r := runs{least: slices.Clone(values), length: 1}
+	for _, length := range []int{1, 2, 3, 7, 11} {
+		want := math.Inf(-1)
+		for from := 0; from+length <= len(values); from++ {
+			want = max(want, slices.Min(values[from:from+length]))
+		}
+		if got := r.best(length); got != want {
+			t.Errorf("runs of %d: got %g, want %g", length, got, want)
+		}
+	}
+}
