@@ -20,8 +20,8 @@ type Route struct {
 	Protocol string
 	// Role, if set, is the only role of certificate that may enter.
 	Role identity.Role
-	// Open, if set, is asked before any key exchange. Collectors redial often,
-	// so turning them away must be cheap.
+	// Open, if set, keeps handshakes waiting while it is false. Waiting costs
+	// nothing, whereas a fleet that is turned away comes back, again and again.
 	Open func() bool
 	// Hold, if set, keeps the handshakes of spare links waiting while it is true.
 	Hold func() bool

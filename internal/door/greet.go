@@ -76,26 +76,35 @@ func (d *door) greet(c *conn) {
 func (d *door) queue(c *conn, protocols []string) error {
 	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
 	route := d.Routes[c.route]
-	if route.Open != nil && !route.Open() {
-		return refusal("closed")
-	}
 	if route.Role == identity.Collector && !d.guests.roomForCollector() {
 		return refusal("out_of_files")
 	}
+	closed := func() bool { return route.Open != nil && !route.Open() }
 	lane, full := d.lanes[c.route], refusal("busy")
 	if !d.guests.inCredit(c.debtor) {
 		lane, full = d.slow, "noisy_address"
 	}
+	timeout := time.After(laneWait)
 	var entered bool
-	if timeout := time.After(laneWait); slices.Contains(protocols, wire.SpareHint) {
+	switch {
+	case lane == d.slow && closed(): // It would hold up the other routes.
+	case slices.Contains(protocols, wire.SpareHint):
 		entered = lane.enterLast(timeout, route.Hold)
-	} else {
+	default:
 		entered = lane.enter(timeout)
 	}
-	if !entered {
-		return full
+	if entered {
+		c.lane, c.turn = lane, lane.begin
 	}
-	if c.lane, c.turn = lane, lane.begin; c.abandoned() {
+	for entered && closed() {
+		entered = pause(timeout)
+	}
+	switch {
+	case closed():
+		return refusal("closed")
+	case !entered:
+		return full
+	case c.abandoned():
 		return refusal("abandoned")
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ type porch struct {
 	refused   chan string
 }
 
-func newPorch(t *testing.T, hold func() bool) *porch {
+func newPorch(t *testing.T, open, hold func() bool) *porch {
 	authority, socket := must.Get(identity.NewAuthority("test")), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	node := func(role identity.Role) *identity.Credentials {
 		return must.Get(identity.New(must.Get(authority.Issue(identity.Identity{Role: role, Name: "0"}, time.Hour)), authority.Cert))
@@ -34,7 +36,7 @@ func newPorch(t *testing.T, hold func() bool) *porch {
 	}
 	go Serve(t.Context(), socket, Config{
 		Credentials: node(identity.Aggregator), Window: time.Second, Refused: func(reason string) { p.refused <- reason }, Logger: slog.New(slog.DiscardHandler),
-		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Hold: hold, Serve: welcome}},
+		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Open: open, Hold: hold, Serve: welcome}},
 	})
 	return p
 }
@@ -53,7 +55,7 @@ func (p *porch) dial() net.Conn { return must.Get(net.Dial("tcp", p.address)) }
 
 func TestAHeldSpareDelaysNobodyAndCostsNothingOnceAbandoned(t *testing.T) {
 	asked, release := make(chan struct{}), make(chan struct{})
-	p := newPorch(t, func() bool {
+	p := newPorch(t, nil, func() bool {
 		close(asked)
 		<-release
 		return false
@@ -77,8 +79,26 @@ func TestAHeldSpareDelaysNobodyAndCostsNothingOnceAbandoned(t *testing.T) {
 	}
 }
 
+func TestACollectorWaitsForARouteToOpenAndReadersDoNot(t *testing.T) {
+	var open atomic.Bool
+	asked := make(chan struct{})
+	ask := sync.OnceFunc(func() { close(asked) })
+	p := newPorch(t, func() bool {
+		defer ask()
+		return open.Load()
+	}, nil)
+	visited := make(chan error)
+	go func() { visited <- p.visit(p.dial(), wire.ReportProtocol) }()
+	<-asked
+	must.Do(p.visit(p.dial(), "http/1.1"))
+	open.Store(true)
+	if err := <-visited; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestPlainHTTPGetsAHint(t *testing.T) {
-	p := newPorch(t, nil)
+	p := newPorch(t, nil, nil)
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
 		request := must.Get(http.NewRequest(method, "http://"+p.address+"/v1/reports", strings.NewReader(strings.Repeat("x", 20_000))))
 		response, err := http.DefaultClient.Do(request)

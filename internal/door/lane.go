@@ -11,13 +11,15 @@ import (
 const (
 	// laneLength is how many handshakes may wait to begin in a lane: a few seconds'
 	// work. Turning a whole fleet away only has it ask again, which costs more.
-	laneLength = 6000
+	laneLength = 7000
+	// spareLength is how long a lane may be and still keep spare links waiting.
+	spareLength = 5000
 	// laneWait keeps a lane from spending all its turns on clients that have given up.
 	laneWait = 8 * time.Second
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
-	// sparePoll is how often the spare link at the front looks whether it may go.
-	sparePoll = 10 * time.Millisecond
+	// poll is how often a handshake at the front of its queue looks whether it may go.
+	poll = 10 * time.Millisecond
 )
 
 // lane bounds how many handshakes compute at once. Without it, a fleet that
@@ -53,7 +55,7 @@ func (l *lane) enter(timeout <-chan time.Time) bool {
 }
 
 // enterLast is enter for a spare link. It waits until no other handshake does
-// and hold, if set, is false, and gives up its place when the lane is full.
+// and hold, if set, is false, and gives up its place when the lane fills.
 func (l *lane) enterLast(timeout <-chan time.Time, hold func() bool) bool {
 	defer l.spares.Add(-1)
 	if l.spares.Add(1); l.overfull() || !l.limiter.Allow() || !take(l.nextSpare, timeout) {
@@ -61,23 +63,28 @@ func (l *lane) enterLast(timeout <-chan time.Time, hold func() bool) bool {
 	}
 	defer func() { <-l.nextSpare }()
 	for l.waiting.Load() > 0 || hold != nil && hold() {
-		if l.overfull() {
-			return false
-		}
-		select {
-		case <-time.After(sparePoll):
-		case <-timeout:
+		if l.overfull() || !pause(timeout) {
 			return false
 		}
 	}
 	return take(l.begin, timeout)
 }
 
-func (l *lane) overfull() bool { return l.waiting.Load()+l.spares.Load() > laneLength }
+func (l *lane) overfull() bool { return l.waiting.Load()+l.spares.Load() > spareLength }
 
 func take(turn chan<- struct{}, timeout <-chan time.Time) bool {
 	select {
 	case turn <- struct{}{}:
+		return true
+	case <-timeout:
+		return false
+	}
+}
+
+// pause waits for one poll, or returns false at the timeout.
+func pause(timeout <-chan time.Time) bool {
+	select {
+	case <-time.After(poll):
 		return true
 	case <-timeout:
 		return false

@@ -22,6 +22,9 @@ const (
 	maxFrame = 256 << 20
 )
 
+// errHandshake marks a failure that cost the aggregator some work.
+var errHandshake = errors.New("handshake")
+
 var (
 	pingFrame  = wire.Frame(wire.KindPing, nil)
 	fetchFrame = wire.Frame(wire.KindFetch, nil)
@@ -37,7 +40,8 @@ type link struct {
 
 	queue    [][]byte
 	writing  bool
-	awaiting bool // an answer is due, and the read deadline is set
+	awaiting bool          // an answer is due, and the read deadline is set
+	patience time.Duration // for an answer
 	ping     *time.Timer
 	asked    time.Time // for an answer, most recently
 	answers  int       // Statuses so far
@@ -62,9 +66,9 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 
 	conn, err := u.handshake(raw, spare)
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
-		return fmt.Errorf("turned away, as happens while an aggregator starts or is busy: %w", err)
+		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
 	} else if err != nil {
-		return fmt.Errorf("handshake: %w", err)
+		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	l := &link{route: r, conn: conn, mu: &u.mu}
 	l.ping = time.AfterFunc(time.Hour, func() {
@@ -133,7 +137,7 @@ func (l *link) post(frame []byte) {
 func (l *link) await(due bool) {
 	var deadline time.Time
 	if l.awaiting = due; due {
-		deadline = time.Now().Add(wire.LinkTimeout)
+		deadline = time.Now().Add(l.patience)
 	}
 	_ = l.conn.SetReadDeadline(deadline) // It fails only if the next read will.
 }

@@ -19,6 +19,8 @@ const (
 	maxBackoff   = 2 * time.Second
 	// headStart is how long the dial for a first link runs alone.
 	headStart = 500 * time.Millisecond
+	// longestQueue is a little over the time for which an aggregator keeps a handshake waiting.
+	longestQueue = 9 * time.Second
 )
 
 // crowding stretches the waits in a large cluster, where each aggregator has more
@@ -29,10 +31,10 @@ func (u *Uplink) crowding() time.Duration { return time.Duration(min(max(1, len(
 func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 	delay := r.retry.Sub(now)
 	if u.hasLink() {
-		return max(delay, u.staggered.Sub(now), u.lull(now))
+		return max(delay, r.retrySpare.Sub(now), u.staggered.Sub(now), u.lull(now))
 	}
-	if u.first != nil {
-		delay = max(delay, u.first.dialled.Add(headStart*u.crowding()).Sub(now))
+	if left := u.firstInFlight(now); left > 0 {
+		delay = max(delay, min(left, r.retrySpare.Sub(now)), u.first.dialled.Add(headStart*u.crowding()).Sub(now))
 	}
 	// A far route goes at the end of a round, never between two.
 	if u.far(r) && (r.retry.After(u.failed) || now.Sub(u.failed) > firstBackoff) {
@@ -67,12 +69,31 @@ func (u *Uplink) stagger() {
 
 // claimFirst reports whether a dial that starts now is the one for a first link.
 func (u *Uplink) claimFirst(r *route) bool {
-	if u.hasLink() || u.first != nil && time.Since(u.first.dialled) < wire.LinkTimeout {
+	if u.hasLink() || u.firstInFlight(time.Now()) > 0 {
 		return false
 	}
 	u.first = r
 	return true
 }
+
+// firstInFlight returns how much longer the dial for a first link counts as one, if there is any.
+func (u *Uplink) firstInFlight(now time.Time) time.Duration {
+	if u.first == nil {
+		return 0
+	}
+	return u.first.dialled.Add(longestQueue).Sub(now)
+}
+
+// rebuff paces a route whose handshake has failed. The time that it waited in the
+// aggregator's queue counts: that cost nothing, and in an outage it is the best place to be.
+func (u *Uplink) rebuff(r *route) {
+	r.retrySpare = r.dialled.Add(jitter(longestQueue * min(u.crowding(), 2)))
+	if time.Since(r.dialled) > wire.LinkTimeout {
+		r.retry = time.Now()
+	}
+}
+
+func jitter(backoff time.Duration) time.Duration { return backoff - rand.N(backoff/2) }
 
 // retryTime returns when to dial a route that has just failed. A collector with
 // no link tries its nearest routes in rounds, at most 4 s apart and in order, so that
@@ -81,8 +102,7 @@ func (u *Uplink) retryTime(r *route) time.Time {
 	now := time.Now()
 	u.failed = now
 	after := func(stretch time.Duration) time.Time {
-		backoff := min(firstBackoff<<min(r.failures, 8), maxBackoff) * stretch
-		return now.Add(backoff - rand.N(backoff/2))
+		return now.Add(jitter(min(firstBackoff<<min(r.failures, 8), maxBackoff) * stretch))
 	}
 	switch {
 	case u.hasLink():

@@ -96,3 +96,24 @@ func TestAfterAnOutageOfALargeClusterReportsAreInTimeAndAtOneOwner(t *testing.T)
 		})
 	}
 }
+
+func TestABusyAggregatorIsAskedOftenOnlyForAFirstLink(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		dialsOfA := func() (dials int) {
+			time.Sleep(time.Minute)
+			c.forgetDials()
+			time.Sleep(time.Minute)
+			c.locked(func() { dials = c.nodes["a"].dials })
+			return dials
+		}
+		c.kill("a")
+		c.locked(func() { *c.nodes["a"] = node{starting: true} })
+		if dials := dialsOfA(); dials < 6 || dials > 14 {
+			t.Errorf("%d dials in a minute for a spare link", dials)
+		}
+		c.kill("b", "c", "d", "e")
+		if dials := dialsOfA(); dials < 30 {
+			t.Errorf("%d dials in a minute for a first link", dials)
+		}
+	})
+}

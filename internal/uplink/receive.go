@@ -55,6 +55,9 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	} else {
 		l.route.failures = 0 // Not at the opening: a link that always fails then must back off too.
 	}
+	if l.patience = wire.LinkTimeout; u.Assignment() == nil {
+		l.patience = handshakeTimeout // A fleet that starts has every committee's assignment built at once.
+	}
 	l.await(u.fetching == l)
 
 	l.offsets.add(offset)

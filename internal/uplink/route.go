@@ -29,6 +29,8 @@ type route struct {
 	dialled  time.Time
 	failures int // in a row
 	retry    time.Time
+	// retrySpare is retry for a spare link, after a handshake has failed.
+	retrySpare time.Time
 }
 
 // reconcile walks the routes in order until it has enough that work or soon
@@ -133,7 +135,9 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	if ctx.Err() != nil || cut && r.failures == 0 {
 		return false
 	}
-	r.retry = u.retryTime(r)
+	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
+		u.rebuff(r)
+	}
 	r.failures++
 	return r.failures == 1
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -125,7 +126,8 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
-	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses(), Dial: f.dialer.dial}
+	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses()}
+	link.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialer.dial(ctx, id, address) }
 	if logs {
 		link.Logger = f.logger.With("collector", m.name)
 	}

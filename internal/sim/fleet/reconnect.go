@@ -28,8 +28,8 @@ type dialer struct {
 	open sync.Map // of *trackedConn
 }
 
-func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+func (d *dialer) dial(ctx context.Context, member uint32, address string) (net.Conn, error) {
+	conn, err := sourceFor(member, address).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
