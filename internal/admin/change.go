@@ -42,7 +42,7 @@ func (o *Office) attempt(ctx context.Context, head *state.Head, request client.C
 	if request.PerLine != 0 && !head.Allows(new(state.StageWider).Kind()) {
 		return client.ChangePlan{}, Invalid{errors.New("some aggregator runs a build that cannot widen committees: finish the upgrade first")}
 	}
-	situation, err := o.situation(head)
+	situation, err := o.situation(ctx, head)
 	if err != nil {
 		return client.ChangePlan{}, err
 	}

@@ -54,6 +54,9 @@ type drill struct {
 	faults  sync.Map // line name to the window in which it collapsed
 	starved sync.Map // the names of collectors whose feeds are down
 	lying   sync.Map // the names of collectors that see nothing wrong
+	silent  sync.Map // the names of lines that no poller reaches
+	stops   sync.Map // a collector's name to the function that stops it
+	slow    slowMetric
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
@@ -91,11 +94,12 @@ func (d *drill) explain() {
 	}
 }
 
-// collect runs a collector from its folder until the test ends.
+// collect runs a collector from its folder until it is stopped or the test ends.
 func (d *drill) collect(name string) {
 	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
 	c := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses()}, Window: window, Test: telemetry.Config(),
+		Data: d.dataOf(name),
 		Poll: func(number int64, lines []string, detector *detect.Detector) {
 			if _, starved := d.starved.Load(name); starved {
 				return
@@ -105,7 +109,11 @@ func (d *drill) collect(name string) {
 			for i, line := range lines {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
+			d.slow.feed(detector, ids, number)
 			source.Feed(detector, ids, number, func(id uint32) telemetry.Fault {
+				if _, silent := d.silent.Load(fmt.Sprint("line-", id)); silent {
+					return telemetry.Fault{Kind: telemetry.Silent}
+				}
 				if since, faulty := d.faults.Load(fmt.Sprint("line-", id)); faulty && !lying && number >= since.(int64) {
 					return telemetry.Fault{Kind: telemetry.Collapse, Since: since.(int64)}
 				}
@@ -114,8 +122,21 @@ func (d *drill) collect(name string) {
 		},
 	}))
 	var running sync.WaitGroup
-	running.Go(func() { _ = c.Run(d.Context()) })
+	ctx, cancel := context.WithCancel(d.Context())
+	running.Go(func() { _ = c.Run(ctx) })
+	d.stops.Store(name, func() { cancel(); running.Wait() })
 	d.Cleanup(running.Wait)
+}
+
+func (d *drill) dataOf(name string) string {
+	return filepath.Join(folder.CollectorDir(d.Dir, name), "data")
+}
+
+func (d *drill) stop(names ...string) {
+	for _, name := range names {
+		stop, _ := d.stops.Load(name)
+		stop.(func())()
+	}
 }
 
 // try runs a command on the cluster's folder.

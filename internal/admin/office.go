@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
@@ -35,6 +36,8 @@ type Cluster interface {
 	Now() time.Time
 	// Readiness gathers from all aggregators what collectors say of the staged epoch.
 	Readiness(ctx context.Context, epoch uint64) []Readiness
+	// Evidence returns what a line's collectors said of it in a recent window, by seat.
+	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 }
 
 // Office is safe for concurrent use.
@@ -52,7 +55,7 @@ func New(store *state.Store, cluster Cluster, logger *slog.Logger) *Office {
 }
 
 // situation reads which lines were in trouble lately, or during the staged epoch's warm-up.
-func (o *Office) situation(head *state.Head) (placement.Situation, error) {
+func (o *Office) situation(ctx context.Context, head *state.Head) (placement.Situation, error) {
 	lines := head.Current.Inventory.Len()
 	s := placement.Situation{Alerting: make([]bool, lines), Blind: make([]bool, lines), Excluded: excluded(head)}
 	from := head.Last - recent + 1
@@ -75,6 +78,11 @@ func (o *Office) situation(head *state.Head) (placement.Situation, error) {
 		}
 		for line := 0; record.AllBlind && line < lines; line++ {
 			s.Blind[line] = true
+		}
+		if window == head.Last && record.Epoch == head.Current.Number {
+			if s.Backers, err = o.backers(ctx, head.Current, record); err != nil {
+				return s, err
+			}
 		}
 	}
 	return s, nil

@@ -20,7 +20,7 @@ func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
 	if p.Done {
 		return p, nil
 	}
-	situation, err := o.situation(head)
+	situation, err := o.situation(ctx, head)
 	if err != nil {
 		return p, err
 	}

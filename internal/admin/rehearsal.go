@@ -85,6 +85,8 @@ type review struct {
 	coming int
 	// awaited collectors cannot yet take the seats that they are given.
 	awaited []uint32
+	// endangered lines would stop alerting, though they are still faulty.
+	endangered []uint32
 }
 
 type reviewer struct {
@@ -106,6 +108,7 @@ func reviewStaged(head *state.Head, situation placement.Situation, answers []Rea
 			r.committee(c, committee)
 		}
 	}
+	r.endangered = placement.Endangered(r.current, r.next, situation)
 	return r.review
 }
 

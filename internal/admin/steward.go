@@ -25,15 +25,15 @@ func (o *Office) Run(ctx context.Context) error {
 			if h.Last < looked+lookEvery || h.Pending {
 				return false
 			}
-			if h.Next == nil {
-				return h.Current.Change.Unfinished
+			if h.Next == nil { // Who backs a fault shows only once the epoch has decided a window.
+				return h.Current.Change.Unfinished && h.Last >= h.Current.First
 			}
 			return h.Next.First == 0 && h.Last+2 >= h.Next.Change.Ready
 		})
 		if err != nil {
 			return err
 		}
-		situation, err := o.situation(head)
+		situation, err := o.situation(ctx, head)
 		if err != nil {
 			return err
 		}
@@ -50,9 +50,9 @@ func (o *Office) Run(ctx context.Context) error {
 
 // carryOn stages the next step of unfinished work, if any is safe now.
 func (o *Office) carryOn(ctx context.Context, head *state.Head, situation placement.Situation) error {
-	draft := placement.NewDraft(head.Current.Epoch, nil)
+	draft := placement.CarryOn(head.Current.Epoch, staged(head))
 	next, err := draft.Step(situation)
-	if err != nil || (!draft.Moved() && next.Change.Unfinished) {
+	if err != nil || (head.Next == nil && !draft.Moved() && next.Change.Unfinished) {
 		return err
 	}
 	return o.stage(ctx, head, next)
@@ -64,6 +64,9 @@ func (o *Office) activate(ctx context.Context, head *state.Head, situation place
 	next := head.Next.Epoch
 	if !next.Change.Forced {
 		r := reviewStaged(head, situation, o.cluster.Readiness(ctx, next.Number))
+		if len(r.endangered) > 0 && next.Change.Routine { // One committee's fault need not hold up the others.
+			return o.carryOn(ctx, head, situation)
+		}
 		if r.mustWait(head) {
 			return nil
 		}
@@ -90,12 +93,13 @@ func (o *Office) activate(ctx context.Context, head *state.Head, situation place
 
 // mustWait reports whether the staged epoch would do better later. Lines that
 // stay cold are given up on in the end, but a seat is never handed to a
-// collector that is not ready, unless a committee is being evacuated.
+// collector that is not ready, nor taken from one that a fault needs, unless
+// a committee is being evacuated.
 func (r review) mustWait(head *state.Head) bool {
 	change, evacuating := head.Next.Change, false
 	for c, committee := range head.Current.Committees {
 		evacuating = evacuating || (head.Next.Committees[c].Evacuated && len(committee.Lines) > 0)
 	}
 	patient := head.Last < change.Ready+(Patience-1)*change.WarmUp
-	return (patient || !evacuating) && len(r.awaited) > 0 || patient && 50*len(r.cold) > r.coming
+	return (patient || !evacuating) && len(r.awaited)+len(r.endangered) > 0 || patient && 50*len(r.cold) > r.coming
 }

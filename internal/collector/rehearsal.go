@@ -1,15 +1,31 @@
 package collector
 
 import (
+	"math"
+
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// rehearse says which lines of a coming epoch have no verdict yet, so that the
-// cluster moves none before its new collectors are warm. values is by roster index.
+// awaitedPoll is, in windows, the longest polling interval of a metric that a
+// move waits for. It is warm within the four warm-ups that the cluster allows.
+const awaitedPoll = 7
+
+// rehearse says which lines of a coming epoch are not warm yet, so that the
+// cluster moves none before its new collectors are. values is by roster index.
+//
+// One warm metric gives a line verdicts, but a fault that another metric shows
+// would become its baseline, so the line counts as cold until both are warm.
 func (c *Collector) rehearse(window int64, values []float64) {
-	if next := c.roster.assignment.Next; next != nil && next.FirstWindow == 0 {
-		cold := c.roster.findings(next, values).NoData
-		c.uplink.Rehearse(wire.Report{Epoch: next.Epoch, Window: window, Report: evidence.Report{NoData: cold}})
+	next := c.roster.assignment.Next
+	if next == nil || next.FirstWindow != 0 {
+		return
 	}
+	var cold []uint32
+	for position, name := range next.Lines {
+		if line := c.roster.index[name]; math.IsNaN(values[line]) || c.detector.Learning(line, awaitedPoll) {
+			cold = append(cold, uint32(position))
+		}
+	}
+	c.uplink.Rehearse(wire.Report{Epoch: next.Epoch, Window: window, Report: evidence.Report{NoData: cold}})
 }

@@ -71,12 +71,13 @@ func Holding(current, next *Epoch, situation Situation) (lines []uint32) {
 	if next.Change.Forced {
 		return nil
 	}
-	unwitnessed := current.unwitnessed(situation)
+	unwitnessed, endangered := current.unwitnessed(situation), Endangered(current, next, situation)
 	for c, committee := range current.Committees {
 		wanted := next.Committees[c]
 		seatsWait := wanted.Stale != 0 || next.Widening() || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
 		for _, line := range committee.Lines {
-			if (seatsWait && unwitnessed[line] != 0) || (wanted.Closed && !wanted.Evacuated && situation.troubled(line)) {
+			_, atRisk := slices.BinarySearch(endangered, line)
+			if atRisk || (seatsWait && unwitnessed[line]|situation.Backers[line] != 0) || (wanted.Closed && !wanted.Evacuated && situation.troubled(line)) {
 				lines = append(lines, line)
 			}
 		}

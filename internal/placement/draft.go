@@ -25,10 +25,21 @@ func NewDraft(current, staged *Epoch) *Draft {
 		staged = current
 	}
 	d := &Draft{current: current, next: staged.successor(), homes: staged.homes()}
+	d.next.Change.Routine = false
 	// Force lasts only as long as the work that it was given for.
 	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
 	if d.next.Change.PerLine <= current.Rule.PerLine {
 		d.next.Change.PerLine = 0
+	}
+	return d
+}
+
+// CarryOn drafts the next step of the current epoch's unfinished work. It takes
+// the place of staged, which must be nil or [Change.Routine].
+func CarryOn(current, staged *Epoch) *Draft {
+	d := NewDraft(current, nil)
+	if d.next.Change.Routine = true; staged != nil {
+		d.next.Number = staged.Number + 1
 	}
 	return d
 }

@@ -63,6 +63,9 @@ type Change struct {
 	PerLine int `json:"per_line,omitempty"`
 	// Forced says that lines and seats move even while lines alert or are blind.
 	Forced bool `json:"forced,omitempty"`
+	// Routine says that it only carries on the work of the epoch before, so that
+	// nothing an operator asked for is lost if it is drawn again.
+	Routine bool `json:"routine,omitempty"`
 	// Unfinished says that more steps must follow this epoch.
 	Unfinished bool `json:"unfinished,omitempty"`
 }

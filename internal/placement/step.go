@@ -13,6 +13,8 @@ import (
 type Situation struct {
 	Alerting []bool // by line
 	Blind    []bool // by line
+	// Backers masks, for the clear faults that few members report, the seats that do.
+	Backers map[uint32]uint64
 	// Excluded holds the collectors whose reports do not count. Replacing one
 	// loses nothing, and none is given a seat.
 	Excluded map[uint32]bool
@@ -39,6 +41,8 @@ type step struct {
 	loads  []int // by committee
 	// worn masks, by committee, the seats that count against SeatsPerStep.
 	worn []uint64
+	// backers holds, by committee, the masks of Situation.Backers.
+	backers map[int][]uint64
 	// idle says which committees had no lines before this step.
 	idle    []bool
 	heirOf  map[string]uint32
@@ -55,6 +59,7 @@ func (d *Draft) Step(situation Situation) (*Epoch, error) {
 		s.worn[c] = newcomers(committee, e.Committees[c])
 	}
 	if !e.Change.Forced {
+		s.backers = d.current.backersByCommittee(situation)
 		for line, seats := range e.Unwitnessed {
 			c, _, _ := d.current.Position(line)
 			s.worn[c] |= seats
@@ -140,6 +145,9 @@ func newcomers(before, after Committee) (seats uint64) {
 
 // mayChange reports whether a seat can get a new member in this step.
 func (s *step) mayChange(c, seat int) bool {
+	if s.needed(c, seat) {
+		return false
+	}
 	worn := s.worn[c] | 1<<seat
 	return worn == s.worn[c] || bits.OnesCount64(worn) <= SeatsPerStep(s.Rule.PerLine) ||
 		s.Excluded[s.Committees[c].Members[seat]]
