@@ -51,12 +51,11 @@ func (r roster) findings(duty *wire.Duty, values []float64) (found evidence.Repo
 		} else if line, tested := r.index[name]; tested {
 			value = values[line]
 		}
-		if value > duty.Cut {
-			continue
-		}
-		if p, err := evidence.ParseP(value); err != nil { // NaN stands for no verdict.
+		switch {
+		case math.IsNaN(value):
 			found.NoData = append(found.NoData, uint32(position))
-		} else {
+		case value <= duty.Cut:
+			p, _ := evidence.ParseP(value) // The test gives nothing under 0.
 			found.Lines, found.P = append(found.Lines, uint32(position)), append(found.P, p)
 		}
 	}

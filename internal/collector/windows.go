@@ -20,9 +20,10 @@ type chore struct {
 // chores leave as little as possible to the close, and keep clear of the second
 // after it, in which the cluster decides.
 var chores = []chore{
-	{0.9, 0.7, (*Collector).settle},
-	{0.7, 0.15, (*Collector).poll},
+	{0.9, 0.8, (*Collector).settle},
+	{0.8, 0.15, (*Collector).poll},
 	{0.05, 0.02, (*Collector).foresee},
+	{0.006, 0.003, (*Collector).foresee}, // Again, for a feed that writes all of its lines at once.
 	{0, 0, (*Collector).report},
 }
 

@@ -40,6 +40,8 @@ func (w *workspace) body(r *http.Request, encoding string) ([]byte, error) {
 	if r.ContentLength > MaxBody {
 		return nil, errTooLarge
 	}
+	w.sent.Reset()
+	w.sent.Grow(int(max(0, r.ContentLength)) + bytes.MinRead) // Doubling would leave as much again as garbage.
 	sent, err := fill(&w.sent, r.Body)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/internal/identity"
 )
@@ -17,11 +18,12 @@ const tokensDir = "tokens"
 
 var errNoToken = errors.New("no token")
 
-var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
+// tokenName leaves out the length, since counting in the pattern takes 2.5 MB in every process.
+var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]*$`)
 
 // TokenPath returns where the operator's folder keeps the token with a name.
 func (o *Operator) TokenPath(name string) (string, error) {
-	if !tokenName.MatchString(name) {
+	if !tokenName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("a token's name is up to 64 letters, digits and . _ @ -, not %q", name)
 	}
 	if role := identity.Role(name); role == identity.Reader || role == identity.Operator {
