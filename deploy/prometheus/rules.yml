@@ -39,6 +39,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The aggregators keep electing new leaders.
+      - alert: QuorvetChangeStuck
+        expr: max(quorvet_change_stuck) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A change waits for collectors that are not ready, so its new lines are not watched.
+          description: quorvet changes names them.
+      - alert: QuorvetCaptureLikely
+        # Raise this limit if you chose a --per-line that is above it.
+        expr: max(quorvet_capture_probability) > 0.002
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The chance that liars hold a committee is {{ $value | humanizePercentage }}.'
+          description: Fill the vacant seats, or see quorvet plan for a safe committee size.
 
   - name: quorvet-aggregator
     rules:

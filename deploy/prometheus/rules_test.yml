@@ -15,6 +15,8 @@ tests:
       - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
       - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '4x40'}
+      - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.001x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '0.01x40'}
       - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e7x40'}
@@ -42,6 +44,8 @@ tests:
       - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '20x40'}
       - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '90x40'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '0+1x40'}
+      - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.03x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x5 1 0x34'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '-5x40'}
       - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e5x40'}
@@ -61,6 +65,8 @@ tests:
           - {labels: '{alertname="QuorvetLinesBlind"}', value: 1}
           - {labels: '{alertname="QuorvetLinesDegraded"}', value: 1}
           - {labels: '{alertname="QuorvetLeaderUnstable"}', value: 1}
+          - {labels: '{alertname="QuorvetChangeStuck"}', value: 1}
+          - {labels: '{alertname="QuorvetCaptureLikely"}', value: 1}
           - {labels: '{alertname="QuorvetDiskDamaged"}', value: 1}
           - {labels: '{alertname="QuorvetClockWrong"}', value: 1}
           - {labels: '{alertname="QuorvetCertificateExpiring"}', value: 1}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
 )
 
 // Progress says how far the changes under way have come, and what they wait for.
@@ -43,4 +44,10 @@ func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
 	p.PerLine = next.Change.PerLine
 	p.Holding = names(placement.Holding(current, next, situation), current.Inventory.Name)
 	return p, nil
+}
+
+// Stuck reports whether the staged epoch is long overdue, which only collectors that are not ready can cause.
+func Stuck(head *state.Head) bool {
+	next := head.Next
+	return next != nil && next.First == 0 && head.Last > next.Change.Ready+Patience*next.Change.WarmUp+10
 }

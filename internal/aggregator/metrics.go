@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/quorvet/quorvet/internal/admin"
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -74,6 +75,13 @@ func newMetrics(s *Server) *metrics {
 	gauge("lines", "Lines in the inventory.", func() float64 {
 		if term := s.store.Head().Current; term != nil {
 			return float64(term.Inventory.Count())
+		}
+		return 0
+	})
+	gauge("change_stuck", "1 while a staged change is overdue.", func() float64 { return number(admin.Stuck(s.store.Head())) })
+	gauge("capture_probability", "The chance that liars hold half of some committee.", func() float64 {
+		if term := s.store.Head().Current; term != nil {
+			return term.Capture()
 		}
 		return 0
 	})

@@ -35,7 +35,7 @@ func describe(status *client.Status, head *state.Head) {
 		}
 	}
 	status.Compromised, status.CaptureProbability = epoch.Compromised, epoch.Capture()
-	if head.Next != nil && head.Last > head.Next.Change.Ready+admin.Patience*head.Next.Change.WarmUp+10 && head.Next.First == 0 {
+	if admin.Stuck(head) {
 		status.Warnings = append(status.Warnings, "A change is waiting for collectors that are not ready: see quorvet changes.")
 	}
 }

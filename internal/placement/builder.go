@@ -20,6 +20,9 @@ type Builder struct {
 	next     *Inventory
 	index    nameIndex
 	placeIDs map[Place]uint32
+	// Today's file is mostly yesterday's, in the same order, and neighbours share a
+	// place. These two guesses spare most lookups, each of which misses the cache.
+	expected, lastPlace uint32
 }
 
 // NewBuilder starts the inventory that follows previous, or a first one if
@@ -48,7 +51,7 @@ func (b *Builder) Add(name string, place Place) (uint32, error) {
 		return 0, err
 	}
 	v := b.next
-	id, known := b.index.find(&v.names, name)
+	id, known := b.find(name)
 	if known && v.active[id] {
 		return id, fmt.Errorf("line %q is %w", name, ErrDuplicate)
 	}
@@ -68,8 +71,23 @@ func (b *Builder) Add(name string, place Place) (uint32, error) {
 	return b.index.add(&v.names, name), nil
 }
 
+// find returns the latest id of a name.
+func (b *Builder) find(name string) (id uint32, known bool) {
+	if id, known = b.expected, true; !b.previous.Active(id) || b.previous.Name(id) != name {
+		id, known = b.index.find(&b.next.names, name)
+	}
+	if known {
+		b.expected = id + 1
+	}
+	return id, known
+}
+
 func (b *Builder) placeID(place Place) (uint32, error) {
+	if places := b.next.places; len(places) > 0 && places[b.lastPlace] == place {
+		return b.lastPlace, nil
+	}
 	if id, ok := b.placeIDs[place]; ok {
+		b.lastPlace = id
 		return id, nil
 	}
 	for _, name := range []*string{&place.Region, &place.Node, &place.Port} {
