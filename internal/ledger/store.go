@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 )
 
@@ -85,22 +83,8 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
-	compressHistory(options)
+	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
 	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
-}
-
-// compressHistory packs the streams, which are nearly all of the disk. Neighbouring
-// items repeat each other, as a record does the digest of the one before. Each block
-// names its own compression, so any build reads what any other wrote.
-func compressHistory(options *pebble.Options) {
-	profile := *sstable.ZstdCompression
-	profile.MinReductionPercent = 3
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &profile }
-	options.Levels[0].BlockSize = 32 << 10
-	_, afterItems := span(spaceItems)
-	_, end := span(spaceMeta)
-	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
-		pebble.KeyRange{Start: afterItems, End: end}, pebble.SpanPolicy{PreferFastCompression: true})
 }
 
 func (s *store) open(dir string, options *pebble.Options) error {

@@ -12,6 +12,7 @@ var chainCommands = []func() Command{
 	func() Command { return new(Settle) },
 	func() Command { return new(Abandon) },
 	func() Command { return new(Lose) },
+	func() Command { return new(Pack) },
 }
 
 // Decide commits a window's set. Only the next window is accepted, and only
@@ -25,7 +26,7 @@ type Decide struct {
 
 // NewDecide returns the command for a set. Both lists ascend by line id.
 func NewDecide(window int64, epoch uint64, alerts []wire.Alert, blind []uint32, degraded int) *Decide {
-	return &Decide{Window: window, Epoch: epoch, Degraded: degraded, lists: appendLists(nil, alerts, blind)}
+	return &Decide{Window: window, Epoch: epoch, Degraded: degraded, lists: plainLines.appendLists(nil, alerts, blind)}
 }
 
 // Kind implements Command.
@@ -41,7 +42,7 @@ func (d *Decide) apply(c *change) ([]byte, error) {
 	case d.Epoch != h.Current.Number:
 		return refuse("window %d is in epoch %d, not %d", d.Window, h.Current.Number, d.Epoch)
 	}
-	if _, _, err := decodeLists(d.lists, h.Current.Inventory.Len()); err != nil {
+	if _, _, err := plainLines.decodeLists(d.lists, h.Current.Inventory.Len()); err != nil {
 		return refuse("window %d: %v", d.Window, err)
 	}
 	pending, err := Encode(d)
@@ -89,7 +90,7 @@ func (s *Settle) apply(c *change) ([]byte, error) {
 	}
 	decided := command.(*Decide)
 	record := h.nextRecord(s.NowMS)
-	if record.Alerts, record.Blind, err = decodeLists(decided.lists, h.Current.Inventory.Len()); err != nil {
+	if record.Alerts, record.Blind, err = plainLines.decodeLists(decided.lists, h.Current.Inventory.Len()); err != nil {
 		return nil, err
 	}
 	record.AlertLines, record.BlindLines, record.DegradedLines = len(record.Alerts), len(record.Blind), decided.Degraded

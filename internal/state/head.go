@@ -40,6 +40,10 @@ type Setup struct {
 	Lost []Span `json:"lost,omitempty"`
 	// Restored is set from a Restore until its Resume.
 	Restored bool `json:"restored,omitempty"`
+	// Packed says that new records are stored densely.
+	Packed bool `json:"packed,omitempty"`
+	// FoundingLevel is the KnownLevel of the build that founded the cluster, or 0 for the first.
+	FoundingLevel int `json:"founding_level,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
 	Tenures [2]Tenure `json:"tenures"`
 }
@@ -69,6 +73,8 @@ type Aggregator struct {
 	Address string `json:"address"`
 	// Level is the KnownLevel of its build, when last heard.
 	Level int `json:"level"`
+	// LevelSinceMS is when a leader first heard that level, or 0. It only advises leaders.
+	LevelSinceMS int64 `json:"level_since_ms,omitempty"`
 }
 
 // Mark records an operator's act.

@@ -65,11 +65,11 @@ type lineFinder struct {
 }
 
 func (f *lineFinder) look(record []byte, into *Sighting) error {
-	summary, base, lists, err := decodeSummary(into.Window, record)
+	stored, err := decodeRecord(into.Window, record)
 	if err != nil {
 		return err
 	}
-	position, alerts, lists, err := lineset.Find(lists, f.line)
+	position, alerts, lists, err := stored.format.lines().find(stored.lists, f.line)
 	if err != nil || len(lists) < alerts {
 		return fmt.Errorf("the alerts of window %d are malformed", into.Window)
 	}
@@ -79,10 +79,10 @@ func (f *lineFinder) look(record []byte, into *Sighting) error {
 	if position, _, _, err = lineset.Find(lists[alerts:], f.line); err != nil {
 		return err
 	}
-	if err := f.useBase(base); err != nil {
+	if err := f.useBase(stored.base); err != nil {
 		return err
 	}
-	into.Blind = into.Blind || summary.AllBlind || (position >= 0) != f.inBase
+	into.Blind = into.Blind || stored.AllBlind || (position >= 0) != f.inBase
 	return nil
 }
 

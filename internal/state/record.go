@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -11,47 +10,14 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// A stored record is a version byte, the label, the two digests, the varints
-// of appendRecord, and its lists. Most blind lines stay blind for days, so a
-// record lists only how they differ from a base, a whole set in a stream of its own.
-const recordVersion = 1
-
 // trimStep is how many windows expire before their records are deleted.
 const trimStep = 256
 
-// blindBase is the newest base. Its window is 0 if there is none.
+// blindBase is the newest base. Its window is 0 if there is none. Most blind lines stay blind
+// for days, so a record lists only how they differ from a base, a whole set in a stream of its own.
 type blindBase struct {
 	window int64
 	lines  []uint32
-}
-
-// appendLists encodes the alerts' lines, a byte of strength for each, and the blind lines.
-func appendLists(dst []byte, alerts []wire.Alert, blind []uint32) []byte {
-	lines := make([]uint32, len(alerts))
-	for i, alert := range alerts {
-		lines[i] = alert.Line
-	}
-	dst = lineset.Append(dst, lines)
-	for _, alert := range alerts {
-		dst = append(dst, byte(alert.E))
-	}
-	return lineset.Append(dst, blind)
-}
-
-func decodeLists(data []byte, limit int) (alerts []wire.Alert, blind []uint32, err error) {
-	lines, data, err := lineset.Decode(nil, data, limit)
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(data) < len(lines) {
-		return nil, nil, errors.New("fewer e-values than alerts")
-	}
-	alerts = make([]wire.Alert, len(lines))
-	for i, line := range lines {
-		alerts[i] = wire.Alert{Line: line, E: wire.Strength(data[i])}
-	}
-	blind, _, err = lineset.Decode(nil, data[len(lines):], limit)
-	return alerts, blind, err
 }
 
 func (c *change) appendRecord(r *wire.Record) {
@@ -64,67 +30,84 @@ func (c *change) appendRecord(r *wire.Record) {
 		}
 		base = c.blind.window
 	}
-	allBlind, age := int64(0), int64(0)
-	if r.AllBlind {
-		allBlind = 1
+	stored := storedRecord{Summary: r.Summary, format: plainRecord, base: base}
+	switch {
+	case c.head.Packed && c.head.Latest == r.Window-1:
+		stored.format = linkedRecord
+	case c.head.Packed:
+		stored.format = packedRecord
 	}
-	if base != 0 {
-		age = r.Window - base + 1
-	}
-	data := append(append([]byte{recordVersion, byte(r.Status)}, r.Previous[:]...), r.Digest[:]...)
-	for _, field := range []int64{int64(r.Epoch), r.LatencyMS, int64(r.AlertLines), int64(r.BlindLines), int64(r.DegradedLines), allBlind, age} {
-		data = binary.AppendUvarint(data, uint64(field))
-	}
-	c.tx.Append(streamRecords, uint64(r.Window), appendLists(data, r.Alerts, listed))
+	c.tx.Append(streamRecords, uint64(r.Window), stored.format.lines().appendLists(stored.encode(), r.Alerts, listed))
 }
 
-// decodeSummary also returns the window of the record's base, or 0, and its encoded lists.
-func decodeSummary(window int64, data []byte) (s wire.Summary, base int64, lists []byte, err error) {
-	const digest = len(wire.Digest{})
-	if len(data) < 2+2*digest || data[0] != recordVersion {
-		return s, 0, nil, fmt.Errorf("window %d is stored in an unknown format: run a newer quorvet", window)
+func loadRecord(r ledger.Reader, window int64) (storedRecord, error) {
+	data, err := r.Item(streamRecords, uint64(window))
+	if err != nil {
+		return storedRecord{}, err
 	}
-	var fields [7]int64
-	lists = data[2+2*digest:]
-	for i := range fields {
-		field, n := binary.Uvarint(lists)
-		if n <= 0 {
-			return s, 0, nil, fmt.Errorf("the record of window %d is cut short", window)
-		}
-		fields[i], lists = int64(field), lists[n:]
+	if data == nil {
+		return storedRecord{}, ErrExpired // It was trimmed since the caller looked at the head.
 	}
-	if fields[6] != 0 {
-		base = window - fields[6] + 1
-	}
-	return wire.Summary{
-		Window: window, Status: wire.Label(data[1]), Previous: wire.Digest(data[2:]), Digest: wire.Digest(data[2+digest:]),
-		Epoch: uint64(fields[0]), LatencyMS: fields[1],
-		AlertLines: int(fields[2]), BlindLines: int(fields[3]), DegradedLines: int(fields[4]), AllBlind: fields[5] == 1,
-	}, base, lists, nil
+	return decodeRecord(window, data)
 }
 
 func readRecord(r ledger.Reader, window int64, limit int) (*wire.Record, error) {
-	data, err := r.Item(streamRecords, uint64(window))
+	stored, err := loadRecord(r, window)
+	if err == nil {
+		err = link(r, &stored, storedRecord{})
+	}
 	if err != nil {
 		return nil, err
 	}
-	if data == nil {
-		return nil, ErrExpired // It was trimmed since the caller looked at the head.
-	}
-	summary, base, lists, err := decodeSummary(window, data)
-	if err != nil {
-		return nil, err
-	}
-	record := &wire.Record{Summary: summary}
-	if record.Alerts, record.Blind, err = decodeLists(lists, limit); err != nil || base == 0 {
+	record := &wire.Record{Summary: stored.Summary}
+	if record.Alerts, record.Blind, err = stored.format.lines().decodeLists(stored.lists, limit); err != nil || stored.base == 0 {
 		return record, err
 	}
-	whole, err := lastBase(r, base, limit)
-	if err == nil && whole.window != base {
+	whole, err := lastBase(r, stored.base, limit)
+	if err == nil && whole.window != stored.base {
 		err = fmt.Errorf("the blind lines of window %d are missing", window)
 	}
 	record.Blind = lineset.Xor(record.Blind, whole.lines)
 	return record, err
+}
+
+// link gives a linked record its Previous. It reads the record before, unless that is the one at hand.
+func link(r ledger.Reader, s *storedRecord, atHand storedRecord) (err error) {
+	if s.format != linkedRecord {
+		return nil
+	}
+	if atHand.Window != s.Window-1 {
+		atHand, err = loadRecord(r, s.Window-1)
+	}
+	s.Previous = atHand.Digest
+	return err
+}
+
+// scanSummaries visits the records in [from, to). In reverse it runs one
+// behind the scan, so that the record before is always at hand.
+func scanSummaries(r ledger.Reader, from, to int64, reverse bool, visit func(wire.Summary) bool) (err error) {
+	var last storedRecord
+	more := true
+	offer := func(s, before storedRecord) {
+		if err == nil && s.format != 0 {
+			err = link(r, &s, before)
+			more = err == nil && visit(s.Summary)
+		}
+	}
+	scanErr := r.Items(streamRecords, uint64(from), uint64(to), reverse, func(seq uint64, value []byte) bool {
+		var next storedRecord
+		if next, err = decodeRecord(int64(seq), value); reverse {
+			offer(last, next)
+		} else {
+			offer(next, last)
+		}
+		last = next
+		return more && err == nil
+	})
+	if reverse && more && scanErr == nil {
+		offer(last, storedRecord{})
+	}
+	return errors.Join(scanErr, err)
 }
 
 // lastBase returns the newest base written up to a window.
@@ -143,11 +126,11 @@ func trimRecords(tx ledger.Tx, below int64) error {
 	if err != nil {
 		return err
 	}
-	tx.Trim(streamRecords, uint64(below))
+	tx.Trim(streamRecords, uint64(below-1)) // The oldest record may be linked to that one.
 	tx.Trim(streamBlind, uint64(base.window))
-	var oldest wire.Summary
+	var oldest storedRecord
 	scanErr := tx.Items(streamRecords, uint64(below), math.MaxUint64, false, func(seq uint64, value []byte) bool {
-		oldest, _, _, err = decodeSummary(int64(seq), value)
+		oldest, err = decodeRecord(int64(seq), value)
 		return false
 	})
 	tx.Trim(streamEpochs, oldest.Epoch)

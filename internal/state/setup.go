@@ -25,6 +25,8 @@ var setupCommands = []func() Command{
 type Found struct {
 	Cluster  string        `json:"cluster"`
 	Schedule wire.Schedule `json:"schedule"`
+	// Level is the founder's KnownLevel. It only advises later leaders.
+	Level int `json:"level,omitempty"`
 }
 
 // Kind implements Command.
@@ -34,7 +36,7 @@ func (f *Found) apply(c *change) ([]byte, error) {
 	if c.head.Cluster != "" {
 		return refuse("the cluster is already founded")
 	}
-	c.head.Cluster, c.head.Schedule = f.Cluster, f.Schedule
+	c.head.Cluster, c.head.Schedule, c.head.FoundingLevel = f.Cluster, f.Schedule, f.Level
 	return c.saveSetup()
 }
 

@@ -152,14 +152,7 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 	if from >= to {
 		return nil
 	}
-	return s.read(func(r ledger.Reader) (err error) {
-		scanErr := r.Items(streamRecords, uint64(from), uint64(to), reverse, func(seq uint64, value []byte) bool {
-			var summary wire.Summary
-			summary, _, _, err = decodeSummary(int64(seq), value)
-			return err == nil && visit(summary)
-		})
-		return errors.Join(scanErr, err)
-	})
+	return s.read(func(r ledger.Reader) error { return scanSummaries(r, from, to, reverse, visit) })
 }
 
 // Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
