@@ -132,6 +132,15 @@ func TestACutThatStopsTheSamplesPages(t *testing.T) {
 	s.expect("blind resolved critical port region-0/node-0/port-0 0")
 }
 
+func TestACutTakesInLinesThatLoseTheirVerdictsOneByOne(t *testing.T) {
+	s := newScene(t, 10*node)
+	for n := range port {
+		s.play(1, seen{blind: span(0, n+1)})
+	}
+	s.play(1, seen{blind: span(0, port)})
+	s.expect("blind open critical port region-0/node-0/port-0 48")
+}
+
 func TestModemsThatAreOffPageNobody(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.tracker = incident.NewTracker(incident.DefaultPolicy(), schedule)

@@ -23,7 +23,7 @@ func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
 	}}
 	clusters, rest := g.clusters(fresh, t.seeds())
 	if kind == Blind {
-		clusters = append(clusters, t.scatteredBlind(rest)...)
+		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut))...)
 	}
 	homeless := slices.DeleteFunc(clusters, t.house)
 	for _, c := range t.summarise(homeless) {
@@ -49,6 +49,18 @@ func (t *Tracker) seeds() (seeds []*tracked) {
 		}
 	}
 	return seeds
+}
+
+// joinCut adds a line to the cut that has blinded its neighbours, if there is
+// one. Lines that are polled seldom lose their verdicts one by one.
+func (t *Tracker) joinCut(line *trace) bool {
+	c := lone(line, Blind)
+	host := t.continued(c)
+	cut := host != nil && host.Kind == Blind && host.State == Open && dominant(host.Lines, t.topology.size(host.Scope.site()))
+	if cut {
+		host.take(c.lines)
+	}
+	return cut
 }
 
 // scatteredBlind finds lines that went blind together but share no cable, as

@@ -77,9 +77,9 @@ func (d *day) decide(window int64) *wire.Record {
 	gang := liar.Gang{Attack: liar.Invert}
 	var candidates []evidence.Candidate
 	reports := make([]*evidence.Report, d.PerLine)
-	for n, committee := range d.epoch.Committees {
-		view, lie := polls.of(n, committee.Lines), (*evidence.Report)(nil)
-		for seat, id := range committee.Members {
+	for n, lines := range polls.hotLines() {
+		view, lie := polls.of(n, lines), (*evidence.Report)(nil)
+		for seat, id := range d.epoch.Committees[n].Members {
 			if !d.liars.Has(id) {
 				reports[seat] = view.honest(id)
 				continue
@@ -89,8 +89,8 @@ func (d *day) decide(window int64) *wire.Record {
 			}
 			reports[seat] = lie
 		}
-		for _, c := range d.rule.Merge(len(committee.Lines), reports).Candidates {
-			candidates = append(candidates, evidence.Candidate{Line: committee.Lines[c.Line], E: c.E})
+		for _, c := range d.rule.Merge(len(lines), reports).Candidates {
+			candidates = append(candidates, evidence.Candidate{Line: lines[c.Line], E: c.E})
 		}
 	}
 	// A minority cannot give sight to a line without samples.

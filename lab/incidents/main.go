@@ -46,9 +46,10 @@ func (c *allCommand) Run(f *fleet) error {
 // fleet is the network and its collectors.
 type fleet struct {
 	options
-	epoch *placement.Epoch
-	rule  *evidence.Rule
-	liars liar.Set
+	epoch       *placement.Epoch
+	rule        *evidence.Rule
+	liars       liar.Set
+	committeeOf []int32 // by line
 }
 
 func newFleet(o options) (*fleet, error) {
@@ -57,7 +58,13 @@ func newFleet(o options) (*fleet, error) {
 		return nil, err
 	}
 	rule, err := evidence.NewRule(epoch.Rule)
-	return &fleet{o, epoch, rule, liar.Random(o.Seed, o.Collectors, o.Liars)}, err
+	committeeOf := make([]int32, o.Lines)
+	for n, committee := range epoch.Committees {
+		for _, line := range committee.Lines {
+			committeeOf[line] = int32(n)
+		}
+	}
+	return &fleet{o, epoch, rule, liar.Random(o.Seed, o.Collectors, o.Liars), committeeOf}, err
 }
 
 func main() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
@@ -25,28 +26,53 @@ type polls struct {
 	truths map[int64]*world.Window // by the window in which they were taken
 }
 
+func (p *polls) interval(committee int) int64 { return p.polling.Poll[committee%len(p.polling.Poll)] }
+
+// last returns the last poll that was taken by a window.
+func (p *polls) last(window, every int64) *world.Window {
+	taken := window - (window+2*every)%every
+	if p.truths[taken] == nil {
+		p.truths[taken] = p.world.WindowWith(taken, p.rule.Cut(), p.story.faults(taken))
+	}
+	return p.truths[taken]
+}
+
+// hotLines returns, by committee, the lines that a majority could report in the window.
+func (p *polls) hotLines() [][]uint32 {
+	lines := make([][]uint32, len(p.epoch.Committees))
+	for _, every := range slices.Compact(slices.Sorted(slices.Values(p.polling.Poll))) {
+		hot := lineset.NewBitmap(p.Lines)
+		if hot.Add(p.last(p.window, every).Hot()...); p.polling.Stagger {
+			hot.Add(p.last(p.window-every+1, every).Hot()...)
+		}
+		for _, line := range hot.IDs() {
+			if n := int(p.committeeOf[line]); p.interval(n) == every {
+				lines[n] = append(lines[n], line)
+			}
+		}
+	}
+	return lines
+}
+
 // committeePolls are those of one committee's lines.
 type committeePolls struct {
 	*polls
 	every int64
 	lines []uint32
-	views map[int64]*world.Committee
+	views map[*world.Window]*world.Committee
 }
 
 func (p *polls) of(committee int, lines []uint32) committeePolls {
-	return committeePolls{p, p.polling.Poll[committee%len(p.polling.Poll)], lines, map[int64]*world.Committee{}}
+	return committeePolls{p, p.interval(committee), lines, map[*world.Window]*world.Committee{}}
 }
 
-// at returns the last poll that was taken by a window.
+// at returns the committee's view of the last poll that was taken by a window.
 func (c committeePolls) at(window int64) *world.Committee {
-	taken := window - (window+2*c.every)%c.every
-	if c.truths[taken] == nil {
-		c.truths[taken] = c.world.WindowWith(taken, c.rule.Cut(), c.story.faults(taken))
+	truth := c.last(window, c.every)
+	if c.views[truth] == nil {
+		c.views[truth] = truth.Committee(c.lines)
 	}
-	if c.views[taken] == nil {
-		c.views[taken] = c.truths[taken].Committee(c.lines)
-	}
-	return c.views[taken]
+	return c.views[truth]
 }
 
 // honest returns a collector's report, repeating verdicts as the collector's test does.
