@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net/url"
 	"strings"
 	"time"
 )
@@ -122,6 +123,11 @@ func (c *Client) IncidentLines(ctx context.Context, id uint64) iter.Seq2[Inciden
 	return list[IncidentLine](ctx, c, incidentPath(id, "/lines"), nil)
 }
 
+// AffectedLines yields the lines that an incident affects now.
+func (c *Client) AffectedLines(ctx context.Context, id uint64) iter.Seq2[IncidentLine, error] {
+	return list[IncidentLine](ctx, c, incidentPath(id, "/lines"), url.Values{"affected": {"true"}})
+}
+
 // IncidentEvents yields an incident's history, newest first.
 func (c *Client) IncidentEvents(ctx context.Context, id uint64) iter.Seq2[Event, error] {
 	return list[Event](ctx, c, incidentPath(id, "/events"), nil)
@@ -132,7 +138,8 @@ func (c *Client) IncidentEvidence(ctx context.Context, id uint64) iter.Seq2[Evid
 	return list[Evidence](ctx, c, incidentPath(id, "/evidence"), nil)
 }
 
-// Acknowledge takes an incident, in the operator's name. The first acknowledgement stands.
+// Acknowledge takes an incident, in the operator's name. The first acknowledgement
+// stands, until the incident escalates, widens, or comes back after it was resolved.
 func (c *Client) Acknowledge(ctx context.Context, id uint64) (Incident, error) {
 	return post[Incident](ctx, c, incidentPath(id, "/acknowledge"), struct{}{})
 }

@@ -46,6 +46,7 @@ type incidentCommand struct {
 	ID       uint64       `arg:"" help:"The incident's id."`
 	Cluster  clusterFlags `embed:""`
 	Lines    bool         `xor:"part" help:"List the lines that it has affected."`
+	Affected bool         `xor:"part" help:"List only the lines that it affects now."`
 	Events   bool         `xor:"part" help:"List its history."`
 	Evidence bool         `xor:"part" help:"List what the collectors said as it opened. Only an operator's token shows their names."`
 	Output   formatFlags  `embed:""`
@@ -66,6 +67,8 @@ func (c incidentCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	switch format := c.Output.format(); {
 	case c.Lines:
 		return display.IncidentLines.Print(os.Stdout, format, cluster.IncidentLines(ctx, c.ID))
+	case c.Affected:
+		return display.IncidentLines.Print(os.Stdout, format, cluster.AffectedLines(ctx, c.ID))
 	case c.Events:
 		return display.Events.Print(os.Stdout, format, cluster.IncidentEvents(ctx, c.ID))
 	case c.Evidence:

@@ -94,6 +94,9 @@ func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.flag("affected") {
+		ever = now
+	}
 	from := sort.Search(len(ever), func(i int) bool { return int64(ever[i]) > after })
 	ids := page(ever[from:], limit, func(last uint32) int64 { return int64(last) })
 	lines := s.Store.Head().Current.Inventory

@@ -60,6 +60,13 @@ func TestALargeIncidentsLinesArePaged(t *testing.T) {
 	for i, line := range lines {
 		same(t, "line", line, client.IncidentLine{Line: fmt.Sprint("line-", i), Affected: true})
 	}
+
+	for range 6 {
+		c.Decide(apitest.Lines(1500, 2700), nil)
+		c.Track()
+	}
+	affected := all(t, c.Client(identity.Reader).AffectedLines(t.Context(), 1))
+	same(t, "affected", affected, lines[1500:2700])
 }
 
 func TestOperatorsActsAreRecordedWithWhoAndWhen(t *testing.T) {

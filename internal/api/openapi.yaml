@@ -146,6 +146,7 @@ paths:
       summary: Every line that it has affected.
       parameters:
         - {$ref: '#/components/parameters/id'}
+        - {name: affected, in: query, description: Only the lines that it affects now., schema: {type: boolean}}
         - {$ref: '#/components/parameters/cursor'}
         - {$ref: '#/components/parameters/limit'}
         - {$ref: '#/components/parameters/stale'}
@@ -188,7 +189,7 @@ paths:
     post:
       operationId: acknowledge
       tags: [operator]
-      summary: Take an incident. The first acknowledgement stands.
+      summary: Take an incident. The first acknowledgement stands, until the incident escalates, widens or reopens.
       parameters:
         - {$ref: '#/components/parameters/id'}
       responses:

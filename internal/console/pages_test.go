@@ -78,6 +78,25 @@ func TestAnIncidentIsHandledByKeyboard(t *testing.T) {
 	b.sees("lifted")
 }
 
+func TestAnIncidentListsTheLinesThatAreStillAffected(t *testing.T) {
+	c, b := withIncidents(t, identity.Operator)
+	for range 6 {
+		c.Decide(apitest.Lines(40, 43), nil)
+		c.Track()
+	}
+	b.visit("incident?id=1")
+	b.sees("no longer")
+	b.fill("affected", "Af")
+	b.misses("no longer")
+	b.sees("line-42")
+	b.picture("affected")
+
+	b.activate("Acknowledge")
+	b.phone()
+	b.visit("incidents")
+	b.sees("taken by ana")
+}
+
 func TestQuarantineAsksBeforeItBlinds(t *testing.T) {
 	c, b := withIncidents(t, identity.Operator)
 	epoch := c.Head().Current

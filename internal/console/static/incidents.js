@@ -26,7 +26,8 @@ const marks = (i) => [
  */
 export const incidentTable = (incidents, now, empty) => table(incidents, {
   "Severity": severityTag,
-  "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i)],
+  "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i),
+    i.acknowledged && h("span", { class: "narrow" }, tag(`taken by ${i.acknowledged.by}`))],
   "Place:wide": (i) => i.place.line && quiet(path({ ...i.place, line: "" })),
   "Lines:number:wide": (i) => count(i.lines),
   "Taken by:wide": (i) => i.acknowledged?.by ?? quiet("–"),
@@ -109,7 +110,8 @@ export function incidentView(context) {
   const lines = pagedList(context, `${base}/lines`, 15, (/** @type {IncidentLine[]} */ items) => table(items, {
     "Line:main": (l) => link("line", { search: l.line }, l.line),
     "Now": (l) => (l.affected ? tag("affected", "bad") : tag("no longer")),
-  }, "It concerns no line."));
+  }, "There are none."));
+  const which = filters(context, select("affected", { "": "All that it has affected", true: "Affected now" }));
   const evidence = pagedList(context, `${base}/evidence`, 15, (/** @type {Evidence[]} */ items) => table(items, {
     "Line": (e) => link("line", { search: e.line, window: e.window }, e.line),
     "What its collectors said:main": evidenceStrip,
@@ -121,9 +123,9 @@ export function incidentView(context) {
     title: `Incident ${id}`,
     element: h("div", {}, head, h("div", { class: "columns" },
       h("div", { class: "stack" }, card("History", note, events.element), card("Evidence as it opened", evidence.element)),
-      card("Lines", lines.element))),
+      card("Lines", which.element, lines.element))),
     async refresh(status) {
-      const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(), evidence.refresh()]);
+      const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), evidence.refresh()]);
       draw(head, heading(context, incident, status.time));
     },
   };
