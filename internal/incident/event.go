@@ -6,14 +6,15 @@ import "time"
 type EventType string
 
 const (
-	EventOpened     EventType = "opened"
-	EventGrew       EventType = "grew" // markedly more lines, or a wider scope
-	EventEscalated  EventType = "escalated"
-	EventRecovering EventType = "recovering"
-	EventRelapsed   EventType = "relapsed"
-	EventFlapping   EventType = "flapping"
-	EventResolved   EventType = "resolved"
-	EventMerged     EventType = "merged"
+	EventOpened         EventType = "opened"
+	EventGrew           EventType = "grew" // markedly more lines, or a wider scope
+	EventEscalated      EventType = "escalated"
+	EventRecovering     EventType = "recovering"
+	EventRelapsed       EventType = "relapsed"
+	EventFlapping       EventType = "flapping"
+	EventResolved       EventType = "resolved"
+	EventMerged         EventType = "merged"
+	EventUnacknowledged EventType = "unacknowledged" // it calls for attention anew
 
 	EventAcknowledged EventType = "acknowledged"
 	EventNoted        EventType = "noted"

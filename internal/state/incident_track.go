@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/incident"
@@ -110,8 +111,8 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 		return err
 	}
 
-	if t.Renews && change.Renews(&saved.Incident) {
-		saved.Acknowledged = nil
+	if t.Renews && saved.Acknowledged != nil && change.Renews(&saved.Incident) {
+		saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
 	}
 	ever := len(saved.Ever)
 	saved.Apply(change)

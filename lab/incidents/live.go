@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,7 +48,7 @@ func (c *liveCommand) Run(f *fleet) error {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	o := observer{fleet: f, dir: config.Dir, schedule: wire.Schedule{Window: c.Window}, left: c.Windows}
+	o := observer{fleet: f, dir: config.Dir, schedule: wire.Schedule{Window: c.Window}, left: c.Windows, delays: map[int64]time.Duration{}}
 	config.OnWindow = func(row score.Row) { o.see(ctx, row) }
 	_, err = demo.Run(ctx, config)
 	cancel()
@@ -58,9 +59,14 @@ func (c *liveCommand) Run(f *fleet) error {
 	if len(o.delays) == 0 {
 		return errors.New("no window had events")
 	}
-	slices.Sort(o.delays)
+	delays := slices.Sorted(maps.Values(o.delays))
 	fmt.Printf("%d windows had events, readable after their close in: median %v, worst %v; the slowest window itself took %.0f ms\n",
-		len(o.delays), o.delays[len(o.delays)/2], o.delays[len(o.delays)-1], o.slowest)
+		len(delays), delays[len(delays)/2], delays[len(delays)-1], o.slowest)
+	for _, storm := range slices.Backward(o.storms) {
+		if delay, had := o.delays[storm.Number]; had {
+			fmt.Printf("a storm of %d alerts was committed in %d ms, and its first event read in %v\n", storm.AlertCount, storm.LatencyMS, delay)
+		}
+	}
 	return nil
 }
 
@@ -73,7 +79,8 @@ type observer struct {
 
 	operator  *client.Client
 	following sync.WaitGroup
-	delays    []time.Duration
+	delays    map[int64]time.Duration // by window
+	storms    []client.Summary
 	slowest   float64 // window, in milliseconds
 	err       error
 }
@@ -90,7 +97,7 @@ func (o *observer) see(ctx context.Context, row score.Row) {
 		}
 	}
 	if o.left--; o.left == 0 && o.err == nil {
-		o.err = o.countSuspects(ctx)
+		o.err = errors.Join(o.findStorms(ctx), o.countSuspects(ctx))
 	}
 }
 
@@ -98,9 +105,21 @@ func (o *observer) follow(ctx context.Context, after int64) {
 	for event, err := range o.operator.FollowEvents(ctx, 0) {
 		if err == nil && event.Window > after {
 			after = event.Window
-			o.delays = append(o.delays, time.Since(o.schedule.Close(after)).Round(time.Millisecond))
+			o.delays[after] = time.Since(o.schedule.Close(after)).Round(time.Millisecond)
 		}
 	}
+}
+
+func (o *observer) findStorms(ctx context.Context) error {
+	for summary, err := range o.operator.Summaries(ctx, client.Period{}) {
+		if err != nil {
+			return err
+		}
+		if 2*summary.AlertCount > o.Lines {
+			o.storms = append(o.storms, summary)
+		}
+	}
+	return nil
 }
 
 func (o *observer) countSuspects(ctx context.Context) error {
