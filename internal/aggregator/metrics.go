@@ -38,6 +38,7 @@ func newMetrics(s *Server) *metrics {
 	m.reports = counter("reports_total", "code", "Reports received, by the HTTP status of their answer.")
 	m.refused = counter("connections_refused_total", "reason", "Connections turned away.")
 	m.windows = counter("windows_total", "status", "Windows that this aggregator gathered and committed as leader.")
+	m.refused.WithLabelValues("crowded")
 	m.windows.WithLabelValues(wire.Published.String())
 	m.windows.WithLabelValues(wire.Deferred.String())
 	m.gather = histogram("gather_seconds", "Time from a window's close until its set was ranked, on the leader.")
