@@ -30,18 +30,21 @@ func TestOwnersTakeTurnsToAcknowledge(t *testing.T) {
 }
 
 func TestAReportGetsPastOwnersThatHaveAllGoneSilent(t *testing.T) {
-	for frozen, within := range map[int]time.Duration{3: wire.LinkTimeout, 4: wire.LinkTimeout + overdue + headStart} {
-		scenario(t, nil, func(_ *testing.T, c *cluster) {
+	for _, size := range []struct {
+		aggregators, frozen int
+		within              time.Duration
+	}{{5, 3, wire.LinkTimeout}, {20, 3, wire.LinkTimeout}, {5, 4, 7 * time.Second}, {20, 4, 7 * time.Second}} {
+		scenario(t, func(c *cluster) { c.resize(size.aggregators) }, func(_ *testing.T, c *cluster) {
 			c.reportAtTheClose()
 			time.Sleep(wire.LinkTimeout)
 			c.locked(func() {
-				for _, name := range order[:frozen] {
+				for _, name := range order[:size.frozen] {
 					c.nodes[name].frozen = true
 				}
 			})
 			window := c.reportAtTheClose()
-			time.Sleep(within + time.Millisecond)
-			c.wantWindows(order[frozen], window-1, window)
+			time.Sleep(size.within + time.Millisecond)
+			c.wantWindows(order[size.frozen], window-1, window)
 		})
 	}
 }

@@ -117,9 +117,8 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	defer u.nudge()
-	// A sound link that was cut is dialled again, rather than replaced and then moved back.
-	cut := r.link != nil && time.Since(r.dialled) > wire.LinkTimeout && !errors.Is(why, os.ErrDeadlineExceeded)
-	if r.link != nil {
+	cut := r.link != nil && !errors.Is(why, os.ErrDeadlineExceeded)
+	if cut { // After a silence there is no time to lose: the other links may be silent too.
 		u.stagger()
 	}
 	r.link, r.hangUp = nil, nil
@@ -132,7 +131,8 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 			u.fetchIfStale(l)
 		}
 	}
-	if ctx.Err() != nil || cut && r.failures == 0 {
+	// A sound link that was cut is dialled again, rather than replaced and then moved back.
+	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {
 		return false
 	}
 	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
