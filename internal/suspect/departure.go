@@ -54,7 +54,7 @@ var panels = sync.Pool{New: func() any { return new(panel) }}
 
 // departures judges each seat, for each Behaviour. It returns nil if too few
 // reported to hold a majority.
-func departures(lines int, reports []*evidence.Report, rule *evidence.Rule) [][behaviours]departure {
+func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *onsets) [][behaviours]departure {
 	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
 	if len(present) < rule.Need() {
 		return nil
@@ -63,6 +63,7 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule) [][b
 	defer panels.Put(p)
 	*p = panel{rule: rule, lines: lines, tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
 	p.agree(present)
+	past.excuse(p)
 
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))

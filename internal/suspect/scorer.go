@@ -32,6 +32,7 @@ type Scorer struct {
 	committee int
 	names     []string
 	windows   []judged // the last Span, in order
+	onsets    onsets
 }
 
 type judged struct {
@@ -49,7 +50,7 @@ func NewScorer(committee int, names []string) *Scorer {
 // They must be well formed for so many lines. Windows come in order, each once.
 func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
 	s.expire(window)
-	if seats := departures(lines, reports, rule); seats != nil {
+	if seats := departures(lines, reports, rule, &s.onsets); seats != nil {
 		s.windows = append(s.windows, judged{window, seats})
 	}
 }
