@@ -29,7 +29,7 @@ const gaussianSpread = 2.24
 // A curve is a generalised Pareto tail of energy, from one bin upward.
 type curve struct {
 	from          int
-	share         float64 // the chance of reaching from
+	logShare      float64 // of the chance of reaching from
 	shape, spread float64
 	plain         bool // it is a tail of the scores themselves
 }
@@ -46,12 +46,8 @@ func (c curve) hazard(z float64) float64 {
 	return math.Log1p(c.shape*c.excess(z)/c.spread) / c.shape
 }
 
-func (c curve) chance(bin int) float64 {
-	if bin < c.from {
-		return 0
-	}
-	return c.share * math.Exp(-c.hazard(edgeOf(bin)))
-}
+// logChance returns the log of the chance of reaching a bin, from the curve's first on.
+func (c curve) logChance(bin int) float64 { return c.logShare - c.hazard(edgeOf(bin)) }
 
 func middleOf(bin int) float64 { return (edgeOf(bin) + edgeOf(bin+1)) / 2 }
 
@@ -86,13 +82,13 @@ func ceilings(h *histogram, above *[bins]float64, total float64) []curve {
 			}
 		}
 		shape := max(sum/count/math.Pow(1-1/(9*count)-1/math.Sqrt(count), 3), 0.1)
-		curves = append(curves, powerLaw(from, shape, above, total))
+		curves = append(curves, powerLaw(from, cautious(shape), above, total))
 	}
 	return curves
 }
 
 func powerLaw(from int, shape float64, above *[bins]float64, total float64) curve {
-	return curve{from: from, share: above[from] / total, shape: shape, spread: shape * energy(edgeOf(from))}
+	return curve{from: from, logShare: math.Log(above[from] / total), shape: shape, spread: shape * energy(edgeOf(from))}
 }
 
 // startOfTop returns the highest bin, after the first, with count scores in or above it.
@@ -107,7 +103,7 @@ func startOfTop(above *[bins]float64, count float64) int {
 // anchored returns the lightest curve allowed from a bin: a Gaussian tail as wide as it takes to get there.
 func anchored(from int, above *[bins]float64, total float64) curve {
 	share := above[from] / total
-	return curve{from: from, share: share, shape: leastShape, spread: leastSpread(from, share)}
+	return curve{from: from, logShare: math.Log(share), shape: leastShape, spread: leastSpread(from, share)}
 }
 
 func leastSpread(from int, share float64) float64 {
@@ -135,12 +131,12 @@ func (c curve) misfit(h *histogram, from int, count, total float64) (further, mo
 	}
 	// The sum is gamma distributed, and its cube root nearly normal.
 	further = 3 * math.Sqrt(count) * (math.Cbrt(sum/count) - 1 + 1/(9*count))
-	return further, 2 * (math.Sqrt(count) - math.Sqrt(total*c.chance(from)))
+	return further, 2 * (math.Sqrt(count) - math.Sqrt(total*math.Exp(c.logChance(from))))
 }
 
 // fitCurve returns the heaviest curve that the count scores from a bin on make plausible.
 func fitCurve(h *histogram, from int, count, total float64) curve {
-	c := curve{from: from, share: count / total}
+	c := curve{from: from, logShare: math.Log(count / total)}
 	var weights, excesses []float64
 	for bin := from; bin < bins; bin++ {
 		if h.Counts[bin] > 0 {
@@ -166,9 +162,13 @@ func fitCurve(h *histogram, from int, count, total float64) curve {
 	enough := likelihood(best) - min(2, 0.5+count/400)
 	heaviest := crossing(best, most, func(x float64) bool { return likelihood(x) < enough })
 	c.shape = max(shapeAt(heaviest), leastShape)
-	c.spread = max(c.shape/math.Exp(heaviest), leastSpread(from, c.share))
+	c.spread = max(c.shape/math.Exp(heaviest), leastSpread(from, count/total))
+	c.shape = cautious(c.shape)
 	return c
 }
+
+// cautious adds to the shape of a power law, which looks lighter near the data than it is far out.
+func cautious(shape float64) float64 { return shape + 0.15*min(max(shape-0.3, 0), 0.2) }
 
 // crossing returns, by bisection, about the least x between low and high at which past is true.
 func crossing(low, high float64, past func(float64) bool) float64 {

@@ -31,7 +31,7 @@ func lightCeilings(h *histogram, above *[bins]float64, total float64) []curve {
 
 // byMoments fits a curve that is no lighter than exponential to the count scores from a bin on.
 func byMoments(h *histogram, from int, count, total float64) curve {
-	c := curve{from: from, share: count / total, plain: true}
+	c := curve{from: from, logShare: math.Log(count / total), plain: true}
 	mean, square := 0.0, 0.0
 	for bin := from; bin < bins; bin++ {
 		if share := h.Counts[bin] / count; share > 0 {

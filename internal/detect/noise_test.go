@@ -111,3 +111,16 @@ func TestRunsAreTheBestOfTheirLength(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesFromACacheAreNotTakenForSteadyOnes(t *testing.T) {
+	b := newBench(t, 300, Config{})
+	cache := make([]float64, 300)
+	s := func(line, second int) float64 {
+		if second == 0 || (second+line)%60 == 0 {
+			cache[line] = b.noisy(line, second) - 70
+		}
+		return cache[line]
+	}
+	b.quiet(300, s)
+	b.alerting(10, with(plus(s, -25), s))
+}

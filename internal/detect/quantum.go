@@ -23,12 +23,38 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		if quantum == 0 {
 			quantum = guess
 		}
-		quantum = min(quantum, guess, r.step)
+		if quantum = min(quantum, guess, r.step); s.stale() && s.Steps < trustedSteps/2 { // A cached value's few steps may be small by chance.
+			quantum = guess
+		}
 	}
 	if s.mostlyZero() {
 		quantum = max(quantum, s.Events.unit()) / float64(min(s.Samples, 10))
 	}
 	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
+}
+
+// countStill counts the windows that only repeat the value before. A second step of
+// the same size shows that the series is quantised, which explains them.
+func (s *series) countStill(r *reading) {
+	switch still := math.IsInf(r.step, 1) && !s.Counter; {
+	case still && s.Age < memory && s.Age > 0:
+		s.Still++
+	case math.Abs(r.step-float64(s.Quantum)) < 1e-5*r.step:
+		s.Still = 0
+	case !still && s.Age == memory && s.Still > 0:
+		s.Still--
+	}
+}
+
+// stale marks a series that repeats itself, as one read from a cache does.
+func (s *series) stale() bool { return 3*uint16(s.Still) > s.Age && !s.Counter && !s.mostlyZero() }
+
+// staleness widens a stale series' scale, which rests on fewer values than its age says.
+func (s *series) staleness() float64 {
+	if !s.stale() {
+		return 1
+	}
+	return float64(youthAt(s.Age-uint16(s.Still)) / s.youth())
 }
 
 // eventSize is the usual size of a mostly-zero series' other values. It puts a

@@ -10,7 +10,9 @@ func ratios(part, whole *histogram, least float64) *table {
 	var result table
 	share, first := 1.0, binOf(1)
 	for bin := range bins {
-		generous := min(1, (some[bin]+math.Sqrt(some[bin])+1.5)/(all[bin]+4))
+		// A large share comes from long excursions, whose windows are not independent.
+		doubt := math.Sqrt(some[bin]) * (1 + 3*some[bin]/(all[bin]+4))
+		generous := min(1, (some[bin]+doubt+1.5)/(all[bin]+4))
 		if bin == first || bin > first && all[bin] >= least && (generous < share || some[bin] > share*all[bin]) {
 			share = generous
 		}

@@ -33,6 +33,7 @@ type series struct {
 	Before     float32 // the verdict before P
 	Age        uint16  // windows learned from, up to memory
 	Steps      uint8   // healthy windows that had a step, up to trustedSteps
+	Still      uint8   // of the windows in Age, those that only repeated the value before
 	Rises      uint8
 	Falls      uint8
 	Voted      bool // on its metric's kind
@@ -173,6 +174,7 @@ func (s *series) noteTiming(samples []sample, at moment) {
 // learn updates what is known about the healthy values, apart from their level.
 // Calm says that the window holds no edge of an episode.
 func (s *series) learn(r *reading, calm bool) {
+	s.countStill(r)
 	s.Age = min(s.Age+1, memory)
 	family := s.family()
 	n, gain := float32(len(r.values)), 1/float32(s.Age)
@@ -199,12 +201,15 @@ func (s *series) learn(r *reading, calm bool) {
 // forget drops the baseline, so that the series warms up again.
 func (s *series) forget() {
 	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
+	s.Still = 0
 }
 
 func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }
 
 // youth divides a young series' scores, since its scale may be too small by chance.
-func (s *series) youth() float32 { return 1 + 24*(1/float32(s.Age)-1.0/memory) }
+func (s *series) youth() float32 { return youthAt(s.Age) }
+
+func youthAt(age uint16) float32 { return 1 + 24*(1/float32(age)-1.0/memory) }
 
 // discount multiplies what a young series teaches, so that the pools do not take its errors for a heavy tail.
 func (s *series) discount() float32 { return 1 / float32(math.Sqrt(float64(s.youth()))) }

@@ -1,6 +1,9 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// leastChance is where p-values stop, well inside float32.
@@ -64,26 +67,51 @@ func (t *fit) update(h *histogram, windows, heaviest float64) bool {
 	if heaviest < anyShape {
 		caps = append(caps, powerLaw(startOfTop(&above, 2), heaviest, &above, total))
 	}
-	gaussian, last := curve{share: 0.4, shape: leastShape, spread: gaussianSpread}, anchored(startOfTop(&above, 0.9), &above, total)
+	model := model{curves, caps, anchored(startOfTop(&above, 0.9), &above, total)}
 	chance := 1.0
 	for bin := range bins {
 		if bin > 0 && chance > leastChance {
-			for len(curves) > 1 && curves[1].from <= bin {
-				curves = curves[1:]
-			}
 			counted := max(seen[bin]/(windows+1), above[bin]/total)
-			fitted := curves[0].chance(bin)
-			for _, c := range caps {
-				if c.from <= bin {
-					fitted = min(fitted, c.chance(bin))
-				}
-			}
-			chance = min(chance, max(counted, fitted, gaussian.chance(bin), last.chance(bin), leastChance))
+			chance = min(chance, max(counted, model.chance(bin), gaussianChance[bin], leastChance))
 		}
 		t.table[bin] = float32(chance)
 	}
 	return true
 }
+
+// A model is a tail's pieces, the curves that it lies under, and one that it lies over.
+type model struct {
+	pieces, caps []curve
+	least        curve
+}
+
+func (m *model) chance(bin int) float64 {
+	fitted := math.Inf(-1)
+	for _, c := range slices.Backward(m.pieces) {
+		if c.from <= bin {
+			fitted = c.logChance(bin)
+			break
+		}
+	}
+	for _, c := range m.caps {
+		if c.from <= bin {
+			fitted = min(fitted, c.logChance(bin))
+		}
+	}
+	if m.least.from <= bin {
+		fitted = max(fitted, m.least.logChance(bin))
+	}
+	return math.Exp(fitted)
+}
+
+// gaussianChance is the least chance of reaching each bin that any tail gives.
+var gaussianChance = func() (chance [bins]float64) {
+	c := curve{logShare: math.Log(0.4), shape: leastShape, spread: gaussianSpread}
+	for bin := range bins {
+		chance[bin] = math.Exp(c.logChance(bin))
+	}
+	return chance
+}()
 
 // gaussianMass is the share of Gaussian scores in each bin.
 var gaussianMass = func() (mass [bins]float64) {

@@ -84,7 +84,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 		s.shift(side, f.level-t.Level)
 		w.level = t.Level
 	}
-	f.scale = max(float64(t.Scale), s.leastScale(t.Level, r)-float64(t.Scale)/2) * float64(1+s.Slack)
+	f.scale = max(float64(t.Scale)*s.staleness(), s.leastScale(t.Level, r)-float64(t.Scale)/2) * float64(1+s.Slack)
 	n := float32(len(r.values))
 	if n < 0.75*s.Samples {
 		f.scale *= math.Sqrt(float64(s.Samples / n))

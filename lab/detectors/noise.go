@@ -195,4 +195,11 @@ var noises = []noise{
 		}
 		return a
 	}},
+	{name: "one-cached", samples: 1, next: func(s *[3]float64, a, _ float64) float64 {
+		if s[0] == 0 { // The exporter refreshes its value at every sixth poll.
+			s[1] = a
+		}
+		s[0] = math.Mod(s[0]+1, 6)
+		return s[1]
+	}},
 }
