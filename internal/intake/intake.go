@@ -66,6 +66,9 @@ func (in *Intake) Links() int { return int(in.links.Load()) }
 // reports and its decision then need the processor more than spare links do.
 func (in *Intake) Gathering() bool {
 	head, now := in.Head(), in.Now()
+	if head.Current == nil { // An empty disk has no schedule yet.
+		return false
+	}
 	lull := head.Schedule.Lull()
 	window := head.Schedule.LastClosed(now.Add(lull / 10))
 	return window > head.Last && now.Before(head.Schedule.Close(window).Add(lull))

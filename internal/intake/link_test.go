@@ -156,3 +156,9 @@ func TestGatheringLastsFromJustBeforeACloseToItsDecisionOrTheEndOfTheLull(t *tes
 		}
 	}
 }
+
+func TestAnEmptyAggregatorIsNotGathering(t *testing.T) {
+	if New(Config{Head: func() *state.Head { return &state.Head{} }, Now: time.Now}).Gathering() {
+		t.Error("it has no window to gather")
+	}
+}
