@@ -1,0 +1,19 @@
+# Why the drills fail on a busy machine
+
+Two drills in `internal/admin` had failed once, at a load of 70 to 100, and nobody knew why. Their output was not kept, so this is what fails under such
+conditions, not proof of what failed then. The drills now print the aggregators' logs when they fail.
+
+| conditions (32-core shared virtual machine, itself at a load of 80 to 180) | failures |
+| --- | --- |
+| 3 cores, 9 busy loops, 6 drills at a time | All of the first 6: no line ever got a verdict. |
+| 3 cores, 4 busy loops, 3 at a time | The rolling upgrade, likewise. The seat drill, by 100 blind lines in one window. |
+| 4 cores, 6 at a time, processes frozen for up to 1.9 s every 2 to 3 s | The rolling upgrade, by one blind committee. The seat drill, as above. |
+
+**Starved collectors.** A drill runs its collectors in the test's process, at 50 times real speed. A profile of a failing one had 80% of its time in them, and
+48% in refitting tails. It was getting 0.27 of a core. In the frozen run the leader's log showed half of the reports arriving 4 to 6 s late, through many elections. Reports that
+miss the cutoff leave their lines blind, which is the right answer. The first guess was a stuck leader, because the reader saw no window for five minutes; the logs showed windows
+being published throughout, and the reader starved in the same process.
+
+**A committee with no member to spare.** The seat drill revokes one of three members, so the other two are both needed. When one is later than the grace, the leader
+does not wait: that one report could not make a clear fault, and waiting would let one seat slow every window. It names the lines blind. The drill expected no blind line at all, which was
+never promised. It now allows them only while the seat is empty, and only in a window that took at least the grace.
