@@ -68,13 +68,25 @@ func (r *run) powerLoss(nodes []int) func() {
 	}
 }
 
+// spoil is a crash that costs the disks. The promises allow for a minority of such disks, and no act takes more.
+// But one from an earlier act may still await its repair, and then the disk that would be one too many is spared.
+func (r *run) spoil(name string, nodes []int, toDisk func(node int) error) func() {
+	return r.crash(name, nodes, func(node int) error {
+		if r.spoiled++; r.spoiled > aggregators/2 {
+			r.logger.Warn("sparing a disk, since another is being repaired", "node", node)
+			return nil
+		}
+		return toDisk(node)
+	})
+}
+
 func (r *run) wipe(nodes []int) func() {
-	return r.crash("wiped-disk", nodes, func(node int) error { return os.RemoveAll(r.data(node)) })
+	return r.spoil("wiped-disk", nodes, func(node int) error { return os.RemoveAll(r.data(node)) })
 }
 
 // stale starts a node on the copy that was made when it was last killed, or at the start.
 func (r *run) stale(nodes []int) func() {
-	return r.crash("stale-disk", nodes, func(node int) error {
+	return r.spoil("stale-disk", nodes, func(node int) error {
 		return errors.Join(copyFolder(r.data(node), r.data(node)+".old"), r.controls(node).Settle())
 	})
 }
@@ -90,7 +102,7 @@ func copyFolder(to, from string) error {
 
 // corrupt flips a bit in a table, a write-ahead log or the manifest.
 func (r *run) corrupt(nodes []int) func() {
-	return r.crash("corrupt-block", nodes, func(node int) error {
+	return r.spoil("corrupt-block", nodes, func(node int) error {
 		entries, err := os.ReadDir(r.store(node))
 		entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 			info, err := entry.Info()

@@ -80,6 +80,7 @@ type run struct {
 	leader     int
 	skewed     bool
 	changes    int
+	spoiled    int // disks that are bad, or were made so in this act
 	lost       []int
 	faults     []record.Fault
 	violations []check.Violation
@@ -224,10 +225,19 @@ func (r *run) settle() bool {
 		}
 		return r.revive() && err == nil
 	}) {
+		r.spoiled = len(r.warnings("corrupt block"))
 		return true
 	}
 	r.violate(check.Recovers, "the cluster was not whole %v after its faults were undone: %v", settleTimeout, amiss)
 	return false
+}
+
+// warnings returns those of status that mention something. Without an answer there are none.
+func (r *run) warnings(about string) []string {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	status, _ := r.cluster.Reader().Status(ctx)
+	return slices.DeleteFunc(status.Warnings, func(w string) bool { return !strings.Contains(w, about) })
 }
 
 // catchUp waits for the windows from before the collectors came. Each outage
