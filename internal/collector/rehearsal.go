@@ -12,20 +12,25 @@ import (
 const awaitedPoll = 7
 
 // rehearse says which lines of a coming epoch are not warm yet, so that the
-// cluster moves none before its new collectors are. values is by roster index.
+// cluster moves none before its new collectors are. The caller holds the lock.
 //
 // One warm metric gives a line verdicts, but a fault that another metric shows
 // would become its baseline, so the line counts as cold until both are warm.
-func (c *Collector) rehearse(window int64, values []float64) {
+func (c *Collector) rehearse() {
 	next := c.roster.assignment.Next
-	if next == nil || next.FirstWindow != 0 {
+	if next == nil || next.FirstWindow != 0 || len(c.readings) == 0 {
 		return
 	}
+	last := &c.readings[len(c.readings)-1]
+	if last.roster.assignment != c.roster.assignment {
+		return
+	}
+	values := last.values()
 	var cold []uint32
 	for position, name := range next.Lines {
 		if line := c.roster.index[name]; math.IsNaN(values[line]) || c.detector.Learning(line, awaitedPoll) {
 			cold = append(cold, uint32(position))
 		}
 	}
-	c.uplink.Rehearse(wire.Report{Epoch: next.Epoch, Window: window, Report: evidence.Report{NoData: cold}})
+	c.uplink.Rehearse(wire.Report{Epoch: next.Epoch, Window: last.window, Report: evidence.Report{NoData: cold}})
 }

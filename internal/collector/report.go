@@ -27,7 +27,6 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	defer c.mu.Unlock()
 	began := time.Now()
 	values := c.detector.Seal(window)
-	c.rehearse(window, values)
 	c.keep(window, values)
 	duty := c.roster.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {

@@ -66,11 +66,12 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 	}
 }
 
-// settle learns from the window before.
+// settle does what the window before left for later.
 func (c *Collector) settle(int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.detector.Settle()
+	c.rehearse()
 }
 
 func (c *Collector) poll(window int64) {
