@@ -27,6 +27,29 @@ Programs that report in JSON do not rehearse, and are trusted once they have bee
    But looking into it showed that a member shuffled to another seat of the same committee escaped the mask. A test over 200 seeds confirmed it, with 9
    witnesses where 10 are due. The drill now checks the witnesses themselves.
 
+## Witnesses that are not
+
+The cap counted every member who kept a seat as a witness. Four new drills each lost a fault, with no line reading as blind:
+
+| drill | why the alert ended |
+| --- | --- |
+| Two of five lose their baselines, and a third is replaced | The cap allowed one seat, and there was none to spare. |
+| One of five lies and one is down; a fault begins during an heir's warm-up | The same. |
+| A line is blind for two steps of a rotation, and comes back faulty | Only the last step's newcomers were masked. |
+| A line has a fast metric and a slow one | The fast one's verdicts made it look warm. The rehearsal now asks for both. |
+
+| option | verdict |
+| --- | --- |
+| Mask newcomers for blind lines too | One dead line would stop its committee's rotation for good. Not built. |
+| Tell collectors which lines alert, so that they refuse to learn them | Lets other collectors shape an honest one's test. Not built. |
+| Refuse a baseline that is far from the collector's other lines | It could only blind the line, and would blind healthy lines that are unusual. Not built. |
+| Ask who really reports each clear fault, and keep a majority of them | Shipped. An alert's strength says how many report it, so few need asking about. |
+
+**Wrong guess.** That the last record would always say who reports. The leader plans a step as soon as an epoch starts,
+when that record is still the old epoch's. It then staged a step that it could never activate, and a later change joined it and
+waited too. It now waits a window. A step that the leader staged by itself is also drawn again if a fault begins under it.
+One that an operator staged is not, since its seats cannot be told apart from what was asked for: it waits, and so does all that joins it.
+
 ## Churn
 
 `go run ./lab/placement churn`: 2,100 collectors, 10% lying, k = 21, 260 weeks, 20 fleets a row. Each week 0.5% of
