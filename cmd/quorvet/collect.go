@@ -30,8 +30,8 @@ type collectorCommand struct {
 	Dir         string   `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
 	Listen      string   `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
 	Config      string   `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
-	LineLabel   []string `default:"line" placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
-	MetricLabel []string `default:"__name__" placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
+	LineLabel   []string `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
+	MetricLabel []string `placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
 	TokenFile   string   `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
 	Data        string   `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
 }
@@ -82,8 +82,14 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 func (c collectorCommand) feeds() (collector.Feeds, error) {
-	feeds := collector.Feeds{Naming: feed.Naming{Line: c.LineLabel, Metric: c.MetricLabel}}
-	if len(c.LineLabel) == 0 || len(c.MetricLabel) == 0 || slices.Contains(slices.Concat(c.LineLabel, c.MetricLabel), "") {
+	feeds := collector.Feeds{Naming: feed.DefaultNaming()}
+	if c.LineLabel != nil {
+		feeds.Naming.Line = c.LineLabel
+	}
+	if c.MetricLabel != nil {
+		feeds.Naming.Metric = c.MetricLabel
+	}
+	if len(feeds.Naming.Line) == 0 || len(feeds.Naming.Metric) == 0 || slices.Contains(slices.Concat(c.LineLabel, c.MetricLabel), "") {
 		return feeds, errors.New("--line-label and --metric-label take the names of labels, and none may be empty")
 	}
 	if c.TokenFile == "" {
