@@ -41,7 +41,7 @@ const (
 	Fickle Attack = "fickle"
 	// AllKnowing inverts, but backs as many faults as makes the FDP largest.
 	AllKnowing Attack = "all-knowing"
-	// Mixed gives each liar one of the attacks that need no Oracle.
+	// Mixed gives each liar one of the attacks from Flood to Sleeper.
 	Mixed Attack = "mixed"
 )
 
