@@ -99,8 +99,9 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 // BenchmarkRestart times a follower's return, and the longest that it holds up a command.
-func BenchmarkRestart(b *testing.B) {
-	c := onDisk(b, 5)
+func BenchmarkRestart(b *testing.B) { onEachPath(b, timeRestarts) }
+
+func timeRestarts(b *testing.B, c *cluster) {
 	c.startAll()
 	var returns, stalls []time.Duration
 	for b.Loop() {

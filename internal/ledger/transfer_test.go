@@ -139,6 +139,18 @@ func TestReplicaCatchesUpAfterTheLogIsCompacted(t *testing.T) {
 	c.agree()
 }
 
+// No leader can be elected until one of the two has copied the third's state and log.
+func TestReplicasCatchUpWithoutALeader(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	behind, emptied := c.nodes[1], c.nodes[2]
+	behind.stop()
+	c.proposeMany(2500)
+	c.cutPower(c.running()...)
+	emptied.disk = vfs.NewCrashableMem()
+	c.startAll()
+	c.agree()
+}
+
 func (c *cluster) backup() []byte {
 	var backup bytes.Buffer
 	check(c.t, c.onLeader(func(ctx context.Context, l *Ledger) error { return l.Backup(ctx, &backup) }))

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,18 +30,19 @@ type copier struct {
 	storing bool
 }
 
-// choose takes the sources from a fence's answers. A damaged peer's log is
-// sound, but it cannot give a whole state, so it comes last.
-func (c *copier) choose(answers map[uint64]Answer, floor Point) {
-	c.sources = nil
-	for id, a := range answers {
-		if id != c.n.cfg.ID && !a.Last.Before(floor) {
-			c.sources = append(c.sources, id)
-		}
-	}
-	slices.Sort(c.sources)
-	if sound := slices.DeleteFunc(slices.Clone(c.sources), func(id uint64) bool { return answers[id].Damaged }); len(sound) > 0 {
-		c.sources = sound
+// choose takes the sources from a fence's answers. If others will do, it avoids
+// the leader, and a damaged peer, whose log is sound but whose state is not whole.
+func (c *copier) choose(answers map[uint64]Answer, floor Point, leader uint64) {
+	c.sources = slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), func(id uint64) bool {
+		return id == c.n.cfg.ID || answers[id].Last.Before(floor)
+	})
+	c.avoid(func(id uint64) bool { return answers[id].Damaged })
+	c.avoid(func(id uint64) bool { return id == leader })
+}
+
+func (c *copier) avoid(unwanted func(uint64) bool) {
+	if rest := slices.DeleteFunc(slices.Clone(c.sources), unwanted); len(rest) > 0 {
+		c.sources = rest
 	}
 }
 

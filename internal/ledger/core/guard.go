@@ -211,7 +211,7 @@ func (g *guard) advance() {
 		if floor := g.tally().last; g.floor == nil || floor.Before(*g.floor) {
 			g.floor = &floor
 		}
-		g.copier.choose(g.answers, *g.floor)
+		g.copier.choose(g.answers, *g.floor, g.held.GetFrom())
 		g.begin(rest, g.raise)
 		g.catchUp()
 	}
