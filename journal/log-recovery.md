@@ -15,31 +15,39 @@ pauses are a fault that we promise to survive. It also costs every start a secon
 
 | `-design` | other flags | result | states |
 | --- | --- | --- | --- |
-| `no-guard` | | a leader lacks a committed entry | 19,842 |
-| `bare-majority` (no extra answer for a suspect) | | a leader lacks a committed entry | 267,191 |
-| `outline` (its wait defeated) | `-campaigns 2 -max-term 2` | a term has two leaders | 1,424,288 |
-| `fence-by-one` | `-campaigns 2 -max-term 2` | a term has two leaders | 1,915,405 |
-| `plain-pre-vote` (fence by two, Raft's own pre-vote) | `-campaigns 2 -max-term 3` | a term has two leaders | 32,951,978 |
-| `shipped` | `-max-term 5` | safe | 3,284,131 |
-| `shipped` | `-campaigns 2 -max-term 3` | safe | 64,177,652 |
-| `shipped` | `-change 1` (4 voters to 5) | safe | 12,773,968 |
-| `shipped` | `-change -1` | safe | 17,480,669 |
-| `shipped` | `-nodes 4 -change 1` | safe | 2,739,395 |
-| `shipped` | `-nodes 4 -change -1` | safe | 2,174,205 |
-| `shipped` | `-nodes 3 -restarts 2 -clean` | safe | 27,474,102 |
-| `no-level` | `-lemmas -campaigns 0 -restarts 3` | a fence is below a term that the lost disk held | 1,836,632 |
-| `counts-late` | the same | safe | 6,989,346 |
-| `shipped` | the same | safe | 14,778,983 |
+| `no-guard` | | a leader lacks a committed entry | |
+| `bare-majority` (no extra answer for a suspect) | | a leader lacks a committed entry | |
+| `one-extra` (one, however many suspects) | `-restarts 2` | a leader lacks a committed entry | |
+| `no-copy` (joins once it knows the floor) | | a leader lacks a committed entry | |
+| `outline` (its wait defeated) | `-campaigns 2 -max-term 2` | a term has two leaders | |
+| `fence-by-one` | `-campaigns 2 -max-term 2` | a term has two leaders | |
+| `plain-pre-vote` (fence by two, Raft's own pre-vote) | `-campaigns 2 -max-term 3` | a term has two leaders | |
+| `no-level` | `-lemmas -campaigns 0 -restarts 3` | a fence is below a term that the lost disk held | |
+| `vote-by-floor` (the first release) | | safe | 90,272 |
+| `shipped` | `-max-term 5` | safe | 194,469 |
+| `shipped` | `-change 1` (4 voters to 5) | safe | 638,839 |
+| `shipped` | `-change -1` | safe | 1,054,436 |
+| `shipped` | `-nodes 4 -change 1` | safe | 197,082 |
+| `shipped` | `-nodes 4 -change -1` | safe | 143,570 |
+| `shipped` | `-nodes 3 -restarts 2 -clean` | safe | 634,384 |
+| `shipped` | `-lemmas -campaigns 0 -restarts 3` | safe | 1,798,709 |
+| `shipped` | `-restarts 2` | safe | 21,820,637 |
+| `shipped` | `-restarts 2 -max-term 6` (room for an election after both fences) | safe | 78,249,839 |
+| `shipped` | `-restarts 2 -change 1` | safe | 3,422,975 |
+| `shipped` | `-restarts 2 -change -1` | safe | 5,621,589 |
 
 The idea that removed the clock is to bound the forgotten vote instead of outliving it. If a pre-vote for term t is granted only from
 term t-1, a candidacy leaves a trace on a majority, and a poll finds it.
 
-**What this does not show.** Two restarts among five voters, with an election, did not finish in nine minutes, nor did `-campaigns 2 -max-term 4` in ten.
-For several lost disks we therefore check, without elections, the two claims that the promises rest on (`-lemmas`). That does not break
-`counts-late`, so the rule that a suspect must have been running when the round began stays only because our argument needs it. The model leaves
-out vouching, restores, and the lowering of a floor by a later poll, and it treats a transfer as one step.
+Two lost disks with an election did not finish in nine minutes at first, and now take 81 s on five cores of a busy machine. One lost disk fell from
+3,284,131 states to 194,469. The search drops states from which no two campaigns can conflict, treats all terms above the last election as one,
+ignores the order of restarts as well as of nodes, and lets a node answer its own poll only when that is most harmful.
 
-The random schedules cover two lost disks with elections, but they are weak on rare coincidences. We removed one rule at a time and ran 4,000:
+**What this does not show.** With a change between four voters and five, the two disks are lost one after the other, since two of four are no minority.
+The model leaves out vouching and restores. It has never broken `counts-late`, so the rule that a suspect must have been running when the round began stays
+only because our argument needs it.
+
+The random schedules run the real code, but they are weak on rare coincidences. We removed one rule at a time from the first release and ran 4,000:
 
 | rule removed | schedules that failed |
 | --- | --- |
@@ -52,18 +60,33 @@ The random schedules cover two lost disks with elections, but they are weak on r
 
 So the fence's height and the four rules on the next row each have a scripted test, in `guard_test.go`. The last rests on argument.
 
-## A floor instead of a copy
+## A copy instead of a floor
 
-Copying the best log before Raft starts needs a second replication protocol. We keep only that log's position, and let the leader do the
-copying. Until then the replica votes as it would have with the copy, so it can vote before it holds the history. It never serves or stands before that.
+The first release kept only the position of the best log, let the leader do the copying, and meanwhile voted as if it held that log. That is safe
+(`vote-by-floor`), but the rule we promise is that a node catches up before it votes. Once the simulation checked that on every message, the
+first release failed 1,803 of 2,000 schedules.
 
-The price is liveness: the one log that reaches the floor must be able to win. One schedule in about 50,000 hung because that log was on a
-learner that did not know that its promotion had committed. Polls now tell it.
+| option | why not |
+| --- | --- |
+| Refuse votes, and still let the leader copy | After a power cut with one log ahead, nobody can be elected, so nobody copies. |
+| The leader copies if there is one, and a peer if not | A peer's entries could replace some that the leader has been told are stored. |
+| Only ever copy from a peer, in silence | Shipped. |
+
+We had feared a second replication protocol. It is 110 lines, because Raft's own rules for conflicts do the work, and it removed the special case of
+a learner whose log was the only one to reach the floor. A restart on an intact disk takes as long as before: 40 ms against 37 on loopback, and 290 against 289 with 30 ms of round trip
+(`BenchmarkRestart`). The price is that a voter which fetches a year of history is no help in an election until it has it.
+
+## A hole that neither check found
+
+Reading Raft's source, we saw that a pre-candidate counts any granted pre-vote that is not from a lower term than its own. A late grant for term t thus
+counts toward t+1, although its sender may still be in t-1. The fence's height rests on that being impossible. The model assumed it, and no schedule
+had hit it. Such grants are now dropped, and a scripted test holds that.
 
 ## Not sparing the leader
 
-Every start deposes the leader. We expected that to need a second, gentler path for clean restarts. But a deposed leader that stands again at
-once holds up a command for about 13 ms on loopback, and a second path would be the less tested one. We did not build it.
+Every start deposes the leader. On loopback that holds up a command for about 10 ms, but with 30 ms of round trip for 169 ms, and the window is gathered anew.
+If every voter answers in one term, the fence could probably be left out. That would be a second path, with a proof of its own, and no help when a voter is down.
+Putting the fence off while the leader has a window open needs no proof, so we do that. It adds up to 2 s to a start.
 
 ## Wrong guesses
 

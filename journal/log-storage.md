@@ -36,3 +36,37 @@ Five idle voters used 75 ms of processor time a second (`BenchmarkIdle`), a fift
 keep-alives on forty connections. A coarser tick would have slowed failover. Instead the core says how long it can sleep, heartbeats are 100 ms
 apart, and only a connection that carries something is watched. That gave 26 ms. The next commit after a kill went from 24 to 25 ms, and after a
 cut from 482 to 442 ms.
+
+## Bytes for each alert
+
+A year at 100 alerts a window took 4.64 bytes an alert, against a target of 4. Of a record's 426 bytes, 64 were digests, about 250 lines and 100 strengths.
+
+| option | bytes an alert | older builds |
+| --- | --- | --- |
+| As it was (`lab/history -plain`, then with 4 KiB blocks) | 4.64 | |
+| Zstd on Pebble's blocks (commit 633483a) | 4.25 | read it |
+| No previous digest, and Rice-coded gaps | 3.70 | cannot |
+
+We tried zstd first, since it needs no new format, and guessed 3.8. It found the repeated digest and nothing else: gaps, strengths and digests mixed
+together look random byte by byte, at any level. On the busy machine it also filled an empty replica in 75 s, where the new format took 23 s.
+
+Dropping the digest alone would have given 4.3. Keeping only every sixteenth record's own digest would save 0.3 more, but a read would have to hash up to sixteen records, storms included.
+
+Using the new format as soon as every aggregator knows it would close the way back at the moment an upgrade ends. Waiting a week costs about 5 MB.
+
+The heap of the replica that wrote the year was 128, 133, 140, 124, 127 and 120 MiB after each sixth of it.
+
+## Against the sources
+
+We read Raft 3.7.0 and Pebble 2.1.7 beside the ledger.
+
+| the source says | here |
+| --- | --- |
+| A pre-candidate counts grants for its own term too | That broke the fence's premise: see [log-recovery.md](log-recovery.md). Fixed. |
+| Pebble stops all writes once two memtables' worth waits to be flushed, which one large batch can reach | The log would wait behind the applied state. Raised to four. |
+| An asynchronous append must be durable before its responses are sent | We do not sync one that only moves the commit index, as Raft's own `MustSync` allows. No response rests on it, and a sync would come between a set and its label. |
+| Messages must be marshalled before entries change | They are marshalled on other goroutines. This version never changes an entry or a slice that it has handed out. |
+| Damage in the last write-ahead log is an error only if a later record shows that it was synced | Otherwise the disk is an old one, which the guard covers. |
+| Opening flushes all that it replays | So what a killed process left unsynced is durable before we answer a poll about it. |
+
+We use no ingestion.
