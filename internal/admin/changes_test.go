@@ -44,6 +44,12 @@ func TestANewInventoryLeavesThePastAlone(t *testing.T) {
 	if out := d.run("apply", "--lines", file); !strings.Contains(out, "Nothing would change") {
 		t.Error("the same file changed something")
 	}
+
+	d.faults.Delete("line-0")
+	d.run("apply", "--lines", d.lineFile(0, 606), "--wait")
+	if out := d.run("incidents", "--state", "all", "--line", "line-0"); strings.Contains(out, "No incidents") {
+		t.Error("a line that was retired and added again lost its incident")
+	}
 }
 
 func TestFaultsOutliveAMoveOfLines(t *testing.T) {

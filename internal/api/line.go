@@ -38,17 +38,6 @@ func placeOf(lines *placement.Inventory, id uint32) client.Place {
 	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: lines.Name(id)}
 }
 
-// namesakes returns a line's id, and the ids that its name had before it was retired and added again.
-func namesakes(lines *placement.Inventory, line uint32) []uint32 {
-	ids := []uint32{line}
-	for id := uint32(0); id < line && lines.Count() < lines.Len(); id++ {
-		if !lines.Active(id) && lines.Name(id) == lines.Name(line) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 func (s *server) lineHistory(c *call) (any, error) {
 	from, to := c.windows(s.Store.Head().Schedule)
 	limit := c.limit()
@@ -62,7 +51,7 @@ func (s *server) lineHistory(c *call) (any, error) {
 	history.Items = []client.Spell{}
 	return readingHistory(c.Context(), s, func() (any, error) {
 		deadline := time.Now().Add(historyBudget)
-		err := s.Store.Sightings(namesakes(lines, line), history.From, history.Through+1, func(seen state.Sighting) bool {
+		err := s.Store.Sightings(lines.Namesakes(line), history.From, history.Through+1, func(seen state.Sighting) bool {
 			history.Items = extendSpells(history.Items, seen, head.Schedule)
 			resume := seen.Window
 			if len(history.Items) > limit {
@@ -117,7 +106,8 @@ func (s *server) evidence(c *call) (any, error) {
 
 // keptEvidence returns the testimonies on a line, if the window opened an incident with it in its sample.
 func (s *server) keptEvidence(window int64, line uint32) ([]wire.Testimony, error) {
-	opened := s.Store.Head().Schedule.End(window)
+	head := s.Store.Head()
+	opened, ids := head.Schedule.End(window), head.Current.Inventory.Namesakes(line)
 	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &line, From: opened, To: opened.Add(time.Millisecond)})
 	if err != nil {
 		return nil, err
@@ -130,7 +120,7 @@ func (s *server) keptEvidence(window int64, line uint32) ([]wire.Testimony, erro
 		if err != nil {
 			return nil, err
 		}
-		if at := slices.IndexFunc(kept, func(e state.LineEvidence) bool { return e.Line == line }); at >= 0 {
+		if at := slices.IndexFunc(kept, func(e state.LineEvidence) bool { return slices.Contains(ids, e.Line) }); at >= 0 {
 			return kept[at].Testimonies, nil
 		}
 	}

@@ -115,3 +115,14 @@ func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {
 
 // GroupSize returns the number of active lines in a group.
 func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.sizes[level][id] }
+
+// Namesakes returns an id, and the ids that its name had before it was retired and added again.
+func (v *Inventory) Namesakes(line uint32) []uint32 {
+	ids := []uint32{line}
+	for id := uint32(0); id < line && v.Count() < v.Len(); id++ {
+		if !v.Active(id) && v.Name(id) == v.Name(line) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -33,10 +33,15 @@ type IncidentQuery struct {
 
 // Incidents returns a page of incidents, newest first, and whether more follow.
 func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool, err error) {
-	var named *uint32
-	if term := s.Head().Current; term != nil && q.Search != "" {
-		if line, ok := term.Inventory.Lookup(q.Search); ok {
-			named = &line
+	var chosen, named []uint32
+	if term := s.Head().Current; term != nil {
+		if q.Line != nil {
+			chosen = term.Inventory.Namesakes(*q.Line)
+		}
+		if q.Search != "" {
+			if line, ok := term.Inventory.Lookup(q.Search); ok {
+				named = term.Inventory.Namesakes(line)
+			}
 		}
 	}
 	index, before := tableIncidents, uint64(math.MaxUint64)
@@ -56,7 +61,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 			if err != nil {
 				return false, err
 			}
-			if ok, err := q.selects(r, i, named); !ok {
+			if ok, err := q.selects(r, i, chosen, named); !ok {
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
@@ -69,8 +74,8 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 	return page, more, err
 }
 
-// selects applies the query. named is the line that Search names, if any.
-func (q *IncidentQuery) selects(r ledger.Reader, i *incident.Incident, named *uint32) (bool, error) {
+// selects applies the query. chosen and named are the ids of the lines that Line and Search name.
+func (q *IncidentQuery) selects(r ledger.Reader, i *incident.Incident, chosen, named []uint32) (bool, error) {
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
@@ -81,23 +86,25 @@ func (q *IncidentQuery) selects(r ledger.Reader, i *incident.Incident, named *ui
 		return false, nil
 	}
 	if q.Line != nil {
-		if ok, err := affected(r, i, *q.Line); !ok {
+		if ok, err := affected(r, i, chosen); !ok {
 			return false, err
 		}
 	}
 	if mentioned := mentions(i, q.Search); mentioned || named == nil {
 		return mentioned, nil
 	}
-	return affected(r, i, *named)
+	return affected(r, i, named)
 }
 
-func affected(r ledger.Reader, i *incident.Incident, line uint32) (bool, error) {
+func affected(r ledger.Reader, i *incident.Incident, ids []uint32) (bool, error) {
 	if i.Scope.Level == incident.LevelLine {
-		return i.Scope.ID == line, nil
+		return slices.Contains(ids, i.Scope.ID), nil
 	}
 	ever, err := readLines(r, tableEver, i.ID)
-	_, found := slices.BinarySearch(ever, line)
-	return found, err
+	return slices.ContainsFunc(ids, func(id uint32) bool {
+		_, found := slices.BinarySearch(ever, id)
+		return found
+	}), err
 }
 
 func mentions(i *incident.Incident, search string) bool {
