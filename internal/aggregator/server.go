@@ -138,7 +138,12 @@ func (s *Server) ready() bool { return s.clock.Known() && s.store.Head().Current
 // sweep tidies the shard, a few times a second so that it is not done at the moment of a decision.
 func (s *Server) sweep(ctx context.Context) {
 	for clock.Sleep(ctx, 500*time.Millisecond) == nil {
-		for _, key := range s.shard.Sweep() {
+		decided := s.shard.Sweep()
+		// A storm's review takes a core, which readers and incidents need first.
+		if len(decided) > 0 && clock.Sleep(ctx, min(s.Folder.Schedule.Window/5, 2*time.Second)) != nil {
+			return
+		}
+		for _, key := range decided {
 			for _, review := range s.reviews {
 				review(key)
 			}

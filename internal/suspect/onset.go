@@ -6,7 +6,7 @@ package suspect
 // one by one, and of its recovery too. On such a line, one that differs is only
 // behind or ahead, until the count of strong reports has stood for a whole Span.
 type onsets struct {
-	// rising marks the lines that, in each of the last two windows, had many strong reports and no majority.
+	// rising marks the lines that, in each of the last two windows, had many strong reports while a majority passed them.
 	rising  [2]map[uint32]bool
 	gradual map[uint32]count // the faulty lines that had been rising
 }
@@ -30,7 +30,7 @@ func (o *onsets) excuse(p *panel) {
 	for position, t := range p.tallies {
 		line := uint32(position)
 		if !p.verdicts[line].faulty {
-			if int(t.strong) >= many {
+			if p.verdicts[line].passed && int(t.strong) >= many {
 				rising[line] = true
 			}
 			continue

@@ -146,11 +146,14 @@ func (p *pass) read(window int64) (*wire.Record, error) {
 }
 
 func (p *pass) step(ctx context.Context, window int64) error {
+	began := time.Now()
 	record, err := p.read(window)
 	if record == nil || err != nil {
 		return err
 	}
+	read := time.Since(began)
 	changes, err := p.tracker.Step(record, p.epoch)
+	tracked := time.Since(began)
 	if err != nil || len(changes) == 0 && window-p.committed < checkpoint {
 		return err
 	}
@@ -163,6 +166,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	p.committed = window
+	p.Logger.Debug("incidents changed", "window", window, "alerts", len(record.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
 
 	var opened []incident.Incident
 	for _, change := range changes {
