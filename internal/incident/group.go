@@ -65,7 +65,7 @@ type grouping struct {
 // first line, and the lines that are in none.
 func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*cluster, rest []*trace) {
 	for _, t := range fresh {
-		g.holding(t.line).add(g.lineHeap(t))
+		g.addLine(&g.holding(t.line).heap, t)
 	}
 	for _, seed := range seeds {
 		g.plant(seed)
@@ -83,7 +83,7 @@ func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*clust
 				clusters = append(clusters, top.cluster)
 			}
 			top.cluster.lines = append(top.cluster.lines, t)
-		case g.lineHeap(t).sure:
+		case g.sure(t):
 			clusters = append(clusters, lone(t, g.kind))
 		default:
 			rest = append(rest, t)
@@ -97,14 +97,21 @@ func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*clust
 	return clusters, rest
 }
 
-func (g *grouping) lineHeap(t *trace) heap {
-	h := heap{lines: 1, pieces: 1, largest: 1, fresh: 1}
+// addLine is heap.add for one fresh line. A storm calls it for every line.
+func (g *grouping) addLine(h *heap, t *trace) {
+	h.lines, h.pieces, h.fresh, h.largest = h.lines+1, h.pieces+1, h.fresh+1, max(h.largest, 1)
 	if g.kind == Fault {
-		h.windows = t.alerts.last(lately)
-		h.e, h.alerts, h.most = float64(t.strength().Value()), t.alerts.last(recent).count(), h.windows.count()
-		h.sure = h.e >= g.decisive || g.keepsAlerting(t.alerts)
+		windows := t.alerts.last(lately)
+		h.e += float64(t.strength().Value())
+		h.alerts += t.alerts.last(recent).count()
+		h.windows, h.most = h.windows|windows, max(h.most, windows.count())
+		h.sure = h.sure || g.sure(t)
 	}
-	return h
+}
+
+// sure reports whether a line would open an incident by itself.
+func (g *grouping) sure(t *trace) bool {
+	return g.kind == Fault && (float64(t.strength().Value()) >= g.decisive || g.keepsAlerting(t.alerts))
 }
 
 // holding returns the branch just above a line.
