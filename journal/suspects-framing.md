@@ -18,3 +18,13 @@ The constants came from tail estimates, and were not changed after the first run
 
 **Left out.** A hider also lists too few chance outliers, which would expose it with no fault to hide. But so would an honest
 collector with a more cautious test, so that is no charge.
+
+**Slow polls.** Each collector has its own poller, so with a poll every few minutes they learn of a fault at different times. With 21
+random phases, a fault on two lines named honest collectors as hiders in 10 trials of 10 at 2 minutes, and at 5; in none at 30 or 60 s.
+
+1. Ask for 25 windows rather than 5. Not built: hiders would be named only under faults that last that long.
+2. Have reports carry their polling interval. Not built: it changes the wire format.
+3. Notice that a line's majority formed gradually, and charge nobody on it until the count has stood for 30 windows. Chosen.
+   `TestPollingSeldomIsNotHiding` names nobody honest in 40 trials, and still names the hider. The lab's counts of named liars did not change.
+
+The mirror case is not handled: early pollers of a large fault look like flooders, and at that moment nothing tells them apart.

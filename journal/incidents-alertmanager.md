@@ -1,0 +1,35 @@
+# What Alertmanager is told, and asked
+
+**Problem.** Alerts were sent with an end 4 hours ahead, and their real end for 15 minutes. I read the sender against Alertmanager's
+source (`provider/mem/mem.go`, `alert/alert.go`, `api/v2/api.go`, `api/v2/openapi.yaml`, and `DedupStage`), and found four wrong answers:
+
+1. A peer out of reach for over 15 minutes went on showing a resolved or silenced incident, or the warning of one that had escalated.
+2. An alert whose incident was lost in a restore was never ended.
+3. After 4 hours without a leader, every incident expired, which reads as recovery.
+4. An acknowledgement changed an annotation. Notifications are deduplicated by labels, so the pages went on.
+
+**Missed ends.** Only the last was built.
+
+| option | why or why not |
+| --- | --- |
+| A short life, as Prometheus gives | Any outage of a few minutes resolves everything. |
+| Send every end for 4 hours | Where incidents share a group, each notification lists hours of old ends. It fixes 1 only. |
+| Send old ends once, from each new leader | An end that the last notification lacked triggers a new one, so a failover pages. Kept for peers that refuse a `GET`. |
+| Ask what is shown, and end what should not be | Fixes 1 and 2 with no record kept, and lets the watchdogs fix 3. Chosen. |
+
+Asking adds a danger: a new leader that has not applied the whole log would end a live alert. It now passes a barrier before it reads.
+
+**Acknowledgements.** An engineer expects the pages to stop, the incident to stay open, and a page if it gets worse.
+
+| option | why or why not |
+| --- | --- |
+| A label, for routes to match | It is a new alert: the old one resolves, which closes the ticket. |
+| End the alert | The same, and it says that a fault is over. |
+| A silence in Alertmanager, on cluster, incident and severity | The alert stays firing, and an escalation is not matched. Chosen. |
+
+The silence is made before alerts are posted, and lifted after their end is. An outage gets none: the next outage has the same labels,
+and may leave no leader to lift it.
+
+An acknowledgement used to stand for ever. That would now mute an incident that came back, or grew from a port to a region, so those
+end it. Old logs must replay as they did, so this is a new kind of command. I first used that kind for every window, which would have
+kept any upgraded cluster from going back to the first release. It is now used only when an acknowledgement ends.
