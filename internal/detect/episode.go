@@ -99,9 +99,9 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 // recovered reports whether a level jumps most of the way back. The line may
 // have drifted during a long fault, and then it comes back to somewhere other
 // than the frozen baseline.
-func (e *episode) recovered(level float64, scale float32) bool {
+func (e *episode) recovered(level float64, t *track) bool {
 	move := float32(level-e.Origin) - e.Rise
-	return e.Length > levelMemory && move < -farScore*scale && e.Jumps+move < e.Jumps/5
+	return float32(e.Length)*t.Pace.times() > levelMemory && move < -farScore*t.Scale && e.Jumps+move < e.Jumps/5
 }
 
 // noise reports whether an episode that has ended should teach the pools. A brief

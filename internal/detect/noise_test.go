@@ -124,3 +124,27 @@ func TestValuesFromACacheAreNotTakenForSteadyOnes(t *testing.T) {
 	b.quiet(300, s)
 	b.alerting(10, with(plus(s, -25), s))
 }
+
+// The lines climb by half their noise in every window, and turn round at a stroke.
+func TestABaselineKeepsUpWithASteepLine(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	s := func(line, second int) float64 { return b.noisy(line, second) - math.Abs(float64(second-9000))/20 + 500 }
+	b.quiet(1200, s)
+	for _, windows := range []int{1, 3, 20, 100} {
+		b.alerting(windows, with(plus(s, -150), s))
+		b.sighted(60, s)
+	}
+	b.window += 100 // Nothing is heard.
+	b.quiet(100, s)
+	b.alerting(1, with(plus(s, -80), s))
+}
+
+func TestAFaultThatBuildsUpIsNotFollowed(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	b.quiet(300, b.noisy)
+	ramp := with(func(line, second int) float64 { return b.noisy(line, second) - float64(second-3000)/20 }, b.noisy)
+	for range 30 {
+		b.next(ramp)
+	}
+	b.alerting(100, ramp)
+}

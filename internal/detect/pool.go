@@ -176,17 +176,22 @@ func (p *pool) flood(z float32, count int, w *view) float64 {
 // rates returns the chance that a run of a third of a window goes on for the steps
 // that make it half, and the chance that a longer one goes on for as many again.
 //
-// Few such runs reach a far score, so the evidence for hidden bursts is taken from
-// a third of the way there. It is that runs get stickier as they get longer.
+// The sign of hidden bursts is that runs get stickier as they get longer. Few
+// runs reach a far score, so it is looked for at lower ones too.
 func (p *pool) rates(z float32, steps float64) (first, later float64) {
-	first = min(p.spread.at(z), math.Pow(stickier*p.sticky.at(z), steps))
-	seen := p.spreadSeen.at(z / 3)
-	rise := seen / math.Pow(p.sticky.at(z/3), steps) / 4
-	if rise <= 1 {
-		return first, first
+	most := p.spread.at(z)
+	first = min(most, math.Pow(stickier*p.sticky.at(z), steps))
+	for _, at := range [...]float32{z, z / 1.7, z / 3} {
+		seen := p.spreadSeen.at(at)
+		if seen == 0 {
+			continue
+		}
+		if rise := seen / math.Pow(2*p.sticky.at(at), steps); rise > 1 {
+			first = max(first, min(most, 3*seen))
+			later = max(later, min(first*math.Sqrt(rise), 0.4))
+		}
 	}
-	first = max(first, min(p.spread.at(z), 3*seen))
-	return first, max(first, min(first*math.Sqrt(rise), 0.4))
+	return first, max(first, later)
 }
 
 // novelty returns the least chance of an excursion to z that is still brief. Until

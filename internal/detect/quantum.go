@@ -33,10 +33,13 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
 }
 
-// countStill counts the windows that only repeat the value before. A second step of
+// repeats reports whether a gauge's window holds nothing but the value before.
+func (s *series) repeats(r *reading) bool { return math.IsInf(r.step, 1) && !s.Counter }
+
+// countStill counts such windows. A second step of
 // the same size shows that the series is quantised, which explains them.
 func (s *series) countStill(r *reading) {
-	switch still := math.IsInf(r.step, 1) && !s.Counter; {
+	switch still := s.repeats(r); {
 	case still && s.Age < memory && s.Age > 0:
 		s.Still++
 	case math.Abs(r.step-float64(s.Quantum)) < 1e-5*r.step:

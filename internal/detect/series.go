@@ -159,7 +159,8 @@ func (s *series) noteTiming(samples []sample, at moment) {
 			s.Interval = interval
 		}
 		if missed := elapsed / max(s.Interval, float32(at.length)); missed > 4 && !s.Held && !s.mostlyZero() {
-			s.Slack = min(s.Slack+missed*driftPerWindow, maxSlack)
+			fast := max(s.Tracks[high].Pace, s.Tracks[low].Pace).times()
+			s.Slack = min(s.Slack+missed*driftPerWindow*fast, maxSlack*fast)
 		}
 		s.Interval += (min(interval, 2*s.Interval) - s.Interval) / 4
 	}

@@ -58,6 +58,7 @@ type track struct {
 	Recent  [seeds]float32 // the last scores, newest first; while seeding, offsets from Level
 	Record  float32        // the largest healthy score, fading
 	Better  uint16         // windows of sudden improvement so far
+	Pace    pace
 	Episode episode
 	Pending lesson
 }
@@ -71,16 +72,18 @@ type finding struct {
 	// excuse is the chance of a harmless shift like this one. It raises the verdict, but frees no baseline.
 	excuse float64
 	pools  poolSet
+	still  bool // the window only repeated the value before
 }
 
 // judge scores a window against the baseline.
 func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	w := view{reading: r, sign: 1 - 2*float64(side), level: t.Level}
 	f.level, f.p = w.sustained(s.mostlyZero()), 1
+	f.still = s.repeats(r)
 	if s.Age < seeds {
 		return
 	}
-	if s.Held && t.Episode.recovered(f.level, t.Scale) {
+	if s.Held && t.Episode.recovered(f.level, t) {
 		s.shift(side, f.level-t.Level)
 		w.level = t.Level
 	}
@@ -142,6 +145,9 @@ func (t *track) learn(f *finding, s *series) {
 	if s.Age >= WarmUp/2 {
 		now = f.own(s)
 	}
+	if !s.Held && s.Age >= WarmUp {
+		t.Pace.learn(now, t.Recent[0], f.scale <= float64(t.Scale) && !f.still)
+	}
 	copy(t.Recent[1:], t.Recent[:])
 	t.Recent[0] = now
 	if s.Age >= WarmUp/2 {
@@ -160,8 +166,11 @@ func (t *track) learn(f *finding, s *series) {
 	if limit := clip * f.scale; math.Abs(residual) > limit {
 		residual = math.Copysign(limit, residual)
 	}
-	age := float64(s.Age)
-	t.Level += residual * max(1/min(age+1, levelMemory), float64(s.Slack/(1+s.Slack)))
+	age, gain := float64(s.Age), 1.0/levelMemory
+	if t.Episode.Length == 0 {
+		gain *= float64(t.Pace.times())
+	}
+	t.Level += residual * max(gain, 1/(age+1), float64(s.Slack/(1+s.Slack)))
 	if s.Slack < 0.5 && (t.Episode.Length <= brief || s.Age < WarmUp) {
 		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
 		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)

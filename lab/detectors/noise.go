@@ -1,6 +1,9 @@
 package main
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A noise is one kind of healthy line, told as a function of two standard normal
 // draws a sample, so that importance sampling can lean on it. Larger draws make larger values.
@@ -74,7 +77,10 @@ func bursting(state *float64, b, start, stay float64) bool {
 
 func gaussian(_ *[3]float64, a, _ float64) float64 { return a }
 
-var noises = []noise{
+var noises = slices.Concat(tuned, unseen)
+
+// tuned is the noises that the test was developed on.
+var tuned = []noise{
 	{name: "gaussian", samples: 10, next: gaussian},
 	{name: "student-4", samples: 10, next: func(_ *[3]float64, a, _ float64) float64 { return student4(a) }},
 	{name: "student-2", samples: 10, next: func(_ *[3]float64, a, _ float64) float64 { return student2(a) }},
