@@ -74,9 +74,12 @@ func (p *pool) compare(all *pool) {
 	}
 }
 
+// distinct reports whether a class's pool has a say. Only then is it fitted.
+func (p *pool) distinct() bool { return p.lighter || p.heavier }
+
 func (ps *poolSet) test(f *finding, w *view, s *series, t *track) float64 {
 	chance := ps.all.test(f, w, s, t)
-	if class := ps.class; class != nil && (class.lighter || class.heavier) {
+	if class := ps.class; class != nil && class.distinct() {
 		// At worst, every far score in the pool of all lines came from this class.
 		own := min(class.test(f, w, s, t), chance*ps.all.Levels.fitted/class.Levels.fitted)
 		if class.lighter || own > chance {

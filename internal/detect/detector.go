@@ -8,7 +8,8 @@
 //   - track.go scores the level that those values sustained against the line's
 //     own baseline.
 //   - pool.go and tail.go turn the score into a p-value, by how often the
-//     collector's other lines have reached it.
+//     collector's other lines have reached it. episode.go and shifts.go say
+//     what the pools may learn.
 //
 // forecast.go takes most of that work away from the moment of a close.
 package detect

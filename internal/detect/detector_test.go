@@ -207,3 +207,23 @@ func TestSortValues(t *testing.T) {
 		}
 	})
 }
+
+func TestAFaultOutlivesAConfigThatOnlySaysMore(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	faulty := with(plus(b.noisy, -80), b.noisy)
+	b.quiet(150, b.noisy)
+	b.alerting(5, faulty)
+	restart := func(config MetricConfig) {
+		data := saved(t, b.Detector)
+		b.Detector = New(Config{Others: config}, testWindow)
+		if err := b.Load(data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restart(MetricConfig{Kind: Gauge, Bad: Low})
+	b.alerting(50, faulty)
+	restart(MetricConfig{Kind: Gauge})
+	b.blind(WarmUp, faulty)
+	restart(MetricConfig{Kind: Counter})
+	b.blind(WarmUp, faulty)
+}

@@ -37,10 +37,33 @@ func (m *metric) advance() {
 // in which lines are tested does not matter to them.
 func (m *metric) refresh() {
 	for key, p := range m.Pools {
-		if refitted, all := p.refresh(), m.Pools[key&^keyClass]; refitted && all != nil && all != p {
+		if all := m.Pools[key&^keyClass]; all != nil && all != p {
 			p.compare(all)
 		}
+		if key&keyClass == 0 || p.distinct() {
+			p.refresh()
+		}
 	}
+}
+
+// reconfigure keeps what a new config leaves true, and reports whether anything
+// is. A direction that was not tested has no baseline.
+func (m *metric) reconfigure(config MetricConfig) bool {
+	first, last := sidesOf(config.Bad)
+	if hadFirst, hadLast := sidesOf(m.Config.Bad); first < hadFirst || last > hadLast {
+		return false
+	}
+	m.Config = config
+	for i := range m.Series {
+		s := &m.Series[i]
+		if config.Kind == Gauge && s.Counter || config.Kind == Counter && !s.Counter {
+			s.forget()
+		}
+		if first == last {
+			s.Tracks[1-first] = track{}
+		}
+	}
+	return true
 }
 
 func (m *metric) pool(key poolKey) *pool {
@@ -52,7 +75,9 @@ func (m *metric) pool(key poolKey) *pool {
 	}
 	if m.Pools[key] == nil {
 		m.Pools[key] = &pool{Sparse: key&keySparse != 0}
-		m.Pools[key].refresh()
+		if key&keyClass == 0 {
+			m.Pools[key].refresh()
+		}
 	}
 	m.byKey[key] = m.Pools[key]
 	return m.byKey[key]

@@ -31,7 +31,7 @@ type pool struct {
 	// Levels, Floors and Peaks are the tails of those scores, and Lengths that of episodes' lengths.
 	Levels, Floors, Peaks, Lengths tail
 	Thirds, Pairs                  histogram
-	Halves                         struct{ Seen histogram }
+	Halves                         struct{ Seen histogram } // nested, as it is in saved files
 	Shifts                         shifts
 	Sparse                         bool
 	Windows                        uint32
@@ -56,8 +56,8 @@ func (p *pool) advance() {
 	}
 }
 
-// refresh brings the fits up to date, and reports whether that of the levels or the peaks changed.
-func (p *pool) refresh() bool {
+// refresh brings the fits up to date.
+func (p *pool) refresh() {
 	windows := p.Levels.Seen.Total
 	levels := p.Levels.refresh(windows, levelShape)
 	p.Lengths.refresh(windows, anyShape)
@@ -71,12 +71,10 @@ func (p *pool) refresh() bool {
 			peakShape = burstShape
 		}
 	}
-	peaks := p.Peaks.refresh(windows, peakShape)
-	if peaks {
+	if p.Peaks.refresh(windows, peakShape) {
 		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 32)
 		thin(p.sticky, &p.Pairs, &p.Peaks.Seen)
 	}
-	return levels || peaks
 }
 
 func (p *pool) learn(l *lesson) {

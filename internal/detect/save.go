@@ -68,7 +68,8 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 
 // Load replaces the lines and baselines with saved ones, and drops
 // any waiting samples; call SetLines afterwards. Metric ids stay as they are. A
-// metric whose config has changed starts afresh. On an error nothing changes.
+// metric that is tested in a new direction starts afresh, as does a series that is
+// given another kind than it had. On an error nothing changes.
 func (d *Detector) Load(data []byte) error {
 	s, metrics, err := decode(data)
 	if err != nil {
@@ -83,7 +84,7 @@ func (d *Detector) Load(data []byte) error {
 		d.metrics[id] = newMetric(m.Name, m.Config)
 	}
 	for _, m := range metrics {
-		if id, ok := d.Metric(m.Name); ok && d.metrics[id].Config == m.Config {
+		if id, ok := d.Metric(m.Name); ok && m.reconfigure(d.metrics[id].Config) {
 			m.refresh()
 			d.metrics[id] = m
 		}

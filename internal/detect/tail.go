@@ -37,7 +37,7 @@ func (t *tail) add(z float32) { t.note(&t.Seen, z) }
 func (t *fit) note(h *histogram, z float32) {
 	bin := binOf(z)
 	h.add(bin)
-	if float64(t.table[bin])*t.fitted < 2 {
+	if t.table != nil && float64(t.table[bin])*t.fitted < 2 {
 		t.stale = true
 	}
 }
