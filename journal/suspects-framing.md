@@ -25,6 +25,8 @@ random phases, a fault on two lines named honest collectors as hiders in 10 tria
 1. Ask for 25 windows rather than 5. Not built: hiders would be named only under faults that last that long.
 2. Have reports carry their polling interval. Not built: it changes the wire format.
 3. Notice that a line's majority formed gradually, and charge nobody on it until the count has stood for 30 windows. Chosen.
-   `TestPollingSeldomIsNotHiding` names nobody honest in 40 trials, and still names the hider. The lab's counts of named liars did not change.
 
-The mirror case is not handled: early pollers of a large fault look like flooders, and at that moment nothing tells them apart.
+I took that for the whole fix. With a phase for each line as well, a fault on 40 or 170 lines then named nearly all 21 as flooders: each is ahead
+of the majority somewhere. So that limit now grows with how far ahead a typical member is. `TestPollingSeldomIsNotLying` covers both.
+A collector that polls all its lines at once, and first, still looks like a flooder in a large fault. At that moment nothing tells them apart.
+Over 600 trials on another seed (polls of 30 s to 5 minutes, 1 to 170 lines), one still named one honest collector.

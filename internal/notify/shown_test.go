@@ -143,7 +143,7 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 		c.Play(1, triagetest.Lines(0, 960, 1)...)
 		m.expectHushes(t, "test")
 		m.expect(t, []string{critical}, warning, critical, critical)
-		if events, err := c.Store.IncidentEvents(1); err != nil || events[len(events)-1].Type != incident.EventUnacknowledged {
+		if events, err := c.IncidentEvents(1); err != nil || events[len(events)-1].Type != incident.EventUnacknowledged {
 			t.Errorf("its history is %v, %v", events, err)
 		}
 	})

@@ -67,18 +67,19 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past
 
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
-	markedLines := slices.Clone(listed)
+	markedLines, invented := slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
 			c := p.compare(report)
 			conducts[seat], listed[seat], markedLines[seat] = c, c.listed+c.noData, c.marked+c.noData
+			invented[seat] = c.invented
 		}
 	}
-	usual, usualMarked := p.typical(listed), p.typical(markedLines)
+	usual, usualMarked, ahead := p.typical(listed), p.typical(markedLines), p.typical(invented)
 
 	judged := make([][behaviours]departure, len(reports))
 	for seat, c := range conducts {
-		judged[seat] = [behaviours]departure{p.flooding(c, usual), hiding(c, usualMarked), p.withholding(c, reports[seat])}
+		judged[seat] = [behaviours]departure{p.flooding(c, usual, ahead), hiding(c, usualMarked), p.withholding(c, reports[seat])}
 	}
 	return judged
 }
@@ -144,9 +145,11 @@ func (p *panel) typical(counts []int) int {
 	return counts[p.rule.Need()-1]
 }
 
-func (p *panel) flooding(c conduct, usual int) departure {
+// flooding allows for ahead: the faults that a typical member has seen before
+// its committee, when each polls the lines in an order of its own.
+func (p *panel) flooding(c conduct, usual, ahead int) departure {
 	byChance := 20 + int(4*float64(p.lines)*p.rule.Cut().Float())
-	if c.invented >= 3+usual/4 || c.unbacked > byChance+2*usual {
+	if c.invented >= 3+usual/4+3*ahead || c.unbacked > byChance+2*usual {
 		return departure{grave, c.unbacked}
 	}
 	return departure{}

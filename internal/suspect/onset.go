@@ -19,13 +19,7 @@ type count struct {
 
 // excuse takes a window's consensus, and withdraws it where it may still be forming.
 func (o *onsets) excuse(p *panel) {
-	// Floods are strong on every line, and say nothing of any.
-	flooded := 0
-	for _, t := range p.tallies {
-		flooded += int(t.strong)
-	}
-	many := flooded/max(1, p.lines) + max(1, p.rule.Need()/2)
-
+	many := p.floods() + max(1, p.rule.Need()/4)
 	rising, gradual := map[uint32]bool{}, map[uint32]count{}
 	for position, t := range p.tallies {
 		line := uint32(position)
@@ -48,6 +42,17 @@ func (o *onsets) excuse(p *panel) {
 		gradual[line] = c
 	}
 	o.rising, o.gradual = [2]map[uint32]bool{rising, o.rising[0]}, gradual
+}
+
+// floods returns how many strong reports an ordinary line has. They say nothing of any.
+func (p *panel) floods() int {
+	strong, passed := 0, 0
+	for line, t := range p.tallies {
+		if p.verdicts[line].passed {
+			strong, passed = strong+int(t.strong), passed+1
+		}
+	}
+	return (strong + passed/2) / max(1, passed)
 }
 
 // doubt takes back the consensus that a line is faulty.

@@ -9,19 +9,26 @@ import (
 	"github.com/quorvet/quorvet/internal/suspect"
 )
 
-// poll plays a fault on two lines, which each seat polls at its own phase and
-// seat 0 may hide. It returns all who were named at any time.
-func (b *bench) poll(every, lasts int, random *rand.Rand, hides bool) (named []string) {
-	phases := make([]int, seats)
+// poll plays a fault on some lines, which each seat polls at phases of its own
+// and seat 0 may hide. It returns all who were named at any time.
+func (b *bench) poll(every, faulty int, random *rand.Rand, hides bool) (named []string) {
+	const lasts = 90
+	phases := make([][]int, seats)
 	for seat := range phases {
-		phases[seat] = random.IntN(every)
+		for range faulty {
+			phases[seat] = append(phases[seat], random.IntN(every))
+		}
 	}
 	for window := -suspect.Span; window < lasts+2*suspect.Span; window++ {
 		reports := make([]*evidence.Report, seats)
-		for seat, phase := range phases {
-			if reports[seat] = new(evidence.Report); window >= phase && window < lasts+phase && (seat > 0 || !hides) {
-				reports[seat] = &evidence.Report{Lines: []uint32{7, 9}, P: []evidence.P{^evidence.P(0), ^evidence.P(0)}}
+		for seat := range reports {
+			r := new(evidence.Report)
+			for line, phase := range phases[seat] {
+				if window >= phase && window < lasts+phase && (seat > 0 || !hides) {
+					r.Lines, r.P = append(r.Lines, uint32(line)), append(r.P, ^evidence.P(0))
+				}
 			}
+			reports[seat] = r
 		}
 		b.window++
 		b.Observe(b.window, b.epoch, 0, reports, b.rule)
@@ -34,15 +41,15 @@ func (b *bench) poll(every, lasts int, random *rand.Rand, hides bool) (named []s
 	return named
 }
 
-func TestPollingSeldomIsNotHiding(t *testing.T) {
+func TestPollingSeldomIsNotLying(t *testing.T) {
 	b, random := newBench(t, 0), rand.New(rand.NewPCG(1, 1))
 	for _, every := range []int{3, 6, 12, 30} {
-		for range 10 {
-			if named := b.poll(every, 90, random, false); len(named) > 0 {
-				t.Errorf("with a poll every %d windows, %v were named", every, named)
+		for _, faulty := range slices.Repeat([]int{1, 2, 10, 40, 170}, 4) {
+			if named := b.poll(every, faulty, random, false); len(named) > 0 {
+				t.Errorf("with a poll every %d windows and %d faults, %d were named", every, faulty, len(named))
 			}
 		}
-		if named := b.poll(every, 90, random, true); !slices.Equal(named, []string{"0"}) {
+		if named := b.poll(every, 2, random, true); !slices.Equal(named, []string{"0"}) {
 			t.Errorf("with a poll every %d windows and a hider, %v were named", every, named)
 		}
 	}
