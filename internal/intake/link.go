@@ -18,6 +18,10 @@ type link struct {
 	*Intake
 	conn net.Conn
 	who  identity.Identity
+	// id and meter were looked up at this revision of the assignments.
+	id       uint32
+	meter    *meter
+	revision uint64
 	// owed says that a Status is due, and timer sends it.
 	owed  atomic.Bool
 	timer *time.Timer
@@ -34,7 +38,7 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 	l.timer = time.AfterFunc(wire.IdleTimeout, l.sendStatus)
 	defer l.timer.Stop()
 
-	c, refusal := in.recognise(who)
+	c, refusal := l.caller()
 	if refusal != nil {
 		l.refuse(refusal)
 		return
@@ -52,6 +56,18 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 	}
 }
 
+// caller is recognise, less the look-ups by name while their answers cannot have changed.
+func (l *link) caller() (caller, *wire.Refusal) {
+	if head := l.Head(); l.meter != nil && l.revision == head.Revision && l.Ready() && !head.IsRevoked(l.who) {
+		return caller{id: l.id, head: head, meter: l.meter}, nil
+	}
+	c, refusal := l.recognise(l.who)
+	if refusal == nil {
+		l.id, l.meter, l.revision = c.id, c.meter, c.head.Revision
+	}
+	return c, refusal
+}
+
 // serveFrame reads and answers a frame of at most limit bytes, and returns the
 // limit for the next. An error ends the link.
 func (l *link) serveFrame(limit int) (int, error) {
@@ -65,7 +81,7 @@ func (l *link) serveFrame(limit int) (int, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	c, refusal := l.recognise(l.who)
+	c, refusal := l.caller()
 	if refusal != nil {
 		return 0, refusal
 	}

@@ -162,3 +162,16 @@ func TestAnEmptyAggregatorIsNotGathering(t *testing.T) {
 		t.Error("it has no window to gather")
 	}
 }
+
+func TestRevocationEndsAnOpenLink(t *testing.T) {
+	r := newRig(t)
+	conn := must.Get(tls.Dial("tcp", r.address, r.credentials(r.me).ClientTLS(wire.ReportProtocol)))
+	defer conn.Close()
+	_, _, err := wire.ReadFrame(conn, 1<<10)
+	must.Do(err)
+	r.replica.Must(t, &state.Revoke{Role: r.me.Role, Name: r.me.Name})
+	must.Get(conn.Write(wire.Frame(wire.KindPing, nil)))
+	if kind, _, err := wire.ReadFrame(conn, 1<<10); kind != wire.KindRefusal {
+		t.Errorf("a frame of kind %d, %v", kind, err)
+	}
+}

@@ -161,7 +161,7 @@ func (h *Head) IsRevoked(who identity.Identity) bool {
 	return revoked
 }
 
-func revocationKey(who identity.Identity) string { return fmt.Sprintf("%s/%s", who.Role, who.Name) }
+func revocationKey(who identity.Identity) string { return string(who.Role) + "/" + who.Name }
 
 // Excluded returns the seats of a committee whose reports count as missing:
 // those of quarantined, revoked and retired collectors.
