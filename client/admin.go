@@ -68,6 +68,9 @@ type ChangePlan struct {
 	// LinesMoved go to another committee, and LinesRewired to another place in the topology.
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
+	// AlertsAtRisk alerted lately, and are evacuated or forced to another committee,
+	// which will learn a fault that is still there as normal.
+	AlertsAtRisk Names `json:"alerts_at_risk"`
 	// Enrolled lists in full the collectors that this request adds.
 	Enrolled []string `json:"enrolled,omitempty"`
 	Retired  Names    `json:"retired"`

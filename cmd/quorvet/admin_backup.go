@@ -3,13 +3,16 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/durable"
 	"github.com/quorvet/quorvet/internal/folder"
@@ -35,19 +38,38 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	size, err := c.save(ctx, cluster)
+	if errors.Is(err, errCutShort) { // That aggregator may have died, or met a corrupt block.
+		for _, address := range cluster.Addresses() {
+			logger.Warn("trying the backup again", "error", err, "aggregator", address)
+			if size, err = c.save(ctx, cluster.Pin(address)); err == nil || ctx.Err() != nil {
+				break
+			}
+		}
+	}
+	if err == nil {
+		fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
+	}
+	return err
+}
+
+var errCutShort = errors.New("the aggregator broke off, and its log says why")
+
+func (c backupCommand) save(ctx context.Context, cluster *client.Client) (size int64, err error) {
 	draft, err := os.CreateTemp(filepath.Dir(c.File), filepath.Base(c.File)+".*.partial")
 	if err != nil {
-		return err
+		return 0, err
 	}
-	var size int64
-	if err := durable.Install(draft, c.File, func(w io.Writer) (err error) {
+	err = durable.Install(draft, c.File, func(w io.Writer) error {
 		size, err = cluster.Backup(ctx, w, c.Stale)
+		_, refused := errors.AsType[*client.Error](err)
+		_, local := errors.AsType[*fs.PathError](err)
+		if err != nil && !refused && !local && !errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
+			return fmt.Errorf("%w: %w", errCutShort, err)
+		}
 		return err
-	}); err != nil {
-		return err
-	}
-	fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
-	return nil
+	})
+	return size, err
 }
 
 type restoreCommand struct {

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/api/apitest"
@@ -146,6 +148,24 @@ func TestTheTokenKeyChangesWithoutARestart(t *testing.T) {
 		{"ack 1", "by operator"},
 	} {
 		c.expect(step[0], "", step[1])
+	}
+}
+
+func TestABackupThatBreaksOffIsTakenFromAnotherAggregator(t *testing.T) {
+	var asked atomic.Int32
+	c := terminal{apitest.New(t, apitest.Options{Wrap: func(http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if fmt.Fprint(w, "first half,"); asked.Add(1) <= 2 {
+				w.(http.Flusher).Flush()
+				panic(http.ErrAbortHandler)
+			}
+			fmt.Fprint(w, " second half")
+		})
+	}}), t}
+	file := filepath.Join(t.TempDir(), "backup")
+	c.expect("backup "+file+" "+c.Dir, "", "Saved 23 bytes")
+	if text, err := os.ReadFile(file); err != nil || string(text) != "first half, second half" {
+		t.Errorf("%q, %v", text, err)
 	}
 }
 

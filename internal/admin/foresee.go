@@ -26,6 +26,7 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
 		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
 	}
+	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, situation), line)
 	for _, committee := range end.Committees {
 		if len(committee.Lines) > 0 {
 			plan.Committees++
@@ -47,6 +48,15 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
 	}
 	return plan, nil
+}
+
+// alertsAtRisk returns the alerting lines that go to collectors who never saw them healthy.
+func alertsAtRisk(d placement.Difference, forced bool, situation placement.Situation) []uint32 {
+	lines := slices.Clone(d.LinesEvacuated)
+	if forced {
+		lines = append(lines, d.LinesMoved...)
+	}
+	return slices.DeleteFunc(lines, func(line uint32) bool { return int(line) >= len(situation.Alerting) || !situation.Alerting[line] })
 }
 
 // risks lists what an operator must accept, beyond what was accepted for the epoch before.

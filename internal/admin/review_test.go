@@ -96,6 +96,16 @@ func TestAMinorityCannotKeepLinesFromMoving(t *testing.T) {
 	}
 }
 
+func TestAnEvacuationNamesTheAlertsThatItWillEnd(t *testing.T) {
+	head, situation := newHead(t, 21)
+	lost, kept := head.Current.Committees[1].Lines[3], head.Current.Committees[0].Lines[3]
+	situation.Alerting[lost], situation.Alerting[kept] = true, true
+	_, plan, err := propose(head, client.ChangeRequest{Evacuate: []int{1}}, situation)
+	if err != nil || !slices.Equal(plan.AlertsAtRisk.First, []string{head.Current.Inventory.Name(lost)}) {
+		t.Errorf("%+v, %v", plan.AlertsAtRisk, err)
+	}
+}
+
 func TestRisksAreNamed(t *testing.T) {
 	for want, request := range map[string]client.ChangeRequest{
 		"it retires 279 of 280 lines": {Lines: []byte("line\nline-0\n")},

@@ -923,7 +923,7 @@ components:
         accept_risks: {type: boolean}
     ChangePlan:
       type: object
-      required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, retired, skipped, seats_changed, committees, per_line, spares, capture_probability]
+      required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, alerts_at_risk, retired, skipped, seats_changed, committees, per_line, spares, capture_probability]
       properties:
         epoch: {type: integer, format: int64, description: "The staged epoch, or 0 if nothing was changed."}
         steps: {type: integer, format: int64}
@@ -932,6 +932,7 @@ components:
         lines_retired: {$ref: '#/components/schemas/Names'}
         lines_moved: {$ref: '#/components/schemas/Names'}
         lines_rewired: {$ref: '#/components/schemas/Names'}
+        alerts_at_risk: {$ref: '#/components/schemas/Names'}
         enrolled: {type: array, items: {type: string}}
         retired: {$ref: '#/components/schemas/Names'}
         skipped: {$ref: '#/components/schemas/Names'}

@@ -26,7 +26,12 @@ func describe(status *client.Status, head *state.Head) {
 		status.FirstWindow, status.LastWindow = nextHeld(head, 0), head.Latest
 	}
 	status.Epoch, status.Lines = epoch.Number, epoch.Inventory.Count()
-	status.PerLine, status.Quarantined = epoch.Rule.PerLine, len(head.Quarantined)
+	status.PerLine, status.Quarantined = epoch.Rule.PerLine, 0
+	for id := range head.Quarantined {
+		if !epoch.Collectors[id].Retired {
+			status.Quarantined++
+		}
+	}
 	status.Committees, status.Collectors = 0, 0
 	for _, committee := range epoch.Committees {
 		if len(committee.Lines) > 0 {

@@ -29,6 +29,9 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	if some(w, "lines moved", p.LinesMoved); p.LinesMoved.Count == 0 {
 		fmt.Fprintf(w, "%-20s 0\n", "lines moved")
 	}
+	if some(w, "alerts at risk", p.AlertsAtRisk); p.AlertsAtRisk.Count > 0 {
+		fmt.Fprintf(w, "%-20s these will read as healthy even if their faults remain: check them by other means\n", "")
+	}
 	some(w, "collectors enrolled", client.Names{Count: len(p.Enrolled), First: p.Enrolled})
 	some(w, "collectors retired", p.Retired)
 	some(w, "skipped as retired", p.Skipped)
