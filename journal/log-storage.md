@@ -28,6 +28,9 @@ is about to exit.
 Wiping at the first bad block is simplest. But with three voters and one down, it turns one unreadable window into an outage, and two such
 wipes lose the majority. The replica's log in memory is sound, so it keeps voting until a majority stands without it.
 
+Two replicas that found damage within half a second could both go: each relied on an answer that the other gave before it decided. A test under the race
+detector lost two disks of three that way. A replica that is polled by a damaged one with a lower id now sits out its round.
+
 We did not build repair of single ranges. It would mend a cluster in which every voter has a different bad block, which a whole copy cannot.
 
 ## Idle cost

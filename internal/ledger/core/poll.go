@@ -8,6 +8,8 @@ type Poll struct {
 	Raise uint64 `json:"raise,omitempty"`
 	// After, if not 0, asks for the entries that follow that index.
 	After uint64 `json:"after,omitempty"`
+	// Damaged says that the sender asks in order to give up its disk.
+	Damaged bool `json:"damaged,omitempty"`
 	// Voucher passes on an operator's word.
 	Voucher Voucher `json:"voucher,omitempty"`
 }
@@ -45,6 +47,9 @@ func (n *Node) receivePoll(m Message) {
 		if n.guard != nil && m.Poll.Voucher != nil {
 			n.guard.accept(m.Poll.Voucher)
 		}
+	}
+	if n.survey != nil && m.Poll.Damaged && m.From < n.cfg.ID {
+		n.survey.overtaken = true
 	}
 	if n.guard != nil {
 		n.guard.meet(m)

@@ -8,6 +8,9 @@ import "slices"
 type survey struct {
 	nonce   uint64
 	answers map[uint64]Answer
+	// overtaken says that a replica with a lower id has polled about damage of
+	// its own. It may count on this disk, whatever it answered earlier.
+	overtaken bool
 }
 
 const surveyTicks = 50
@@ -27,7 +30,7 @@ func (n *Node) tickSurvey() {
 	n.survey = &survey{nonce: n.nonce(), answers: map[uint64]Answer{}}
 	for _, id := range n.log.head.Roster.Voters() {
 		if id != n.cfg.ID {
-			n.send(Message{To: id, Poll: &Poll{Nonce: n.survey.nonce}})
+			n.send(Message{To: id, Poll: &Poll{Nonce: n.survey.nonce, Damaged: true}})
 		}
 	}
 }
@@ -49,7 +52,7 @@ func (n *Node) weighSurvey() {
 	if n.handOverTo(slices.Clone(sound)) {
 		return // A damaged leader cannot give anyone a whole copy.
 	}
-	first := !slices.ContainsFunc(roster.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
+	first := !n.survey.overtaken && !slices.ContainsFunc(roster.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
 	if first && len(sound) > 0 && len(answers) >= roster.majority() {
 		n.out.Discard = true
 	}
