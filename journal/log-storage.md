@@ -29,7 +29,8 @@ Wiping at the first bad block is simplest. But with three voters and one down, i
 wipes lose the majority. The replica's log in memory is sound, so it keeps voting until a majority stands without it.
 
 Two replicas that found damage within half a second could both go: each relied on an answer that the other gave before it decided. A test under the race
-detector lost two disks of three that way. A replica that is polled by a damaged one with a lower id now sits out its round.
+detector lost two disks of three that way. A replica that is polled by a damaged one with a lower id now sits out its round. The audit also saw a disk
+given up 300 ms after the majority had gone, so a round is now weighed when its answers arrive, not when the next begins.
 
 We did not build repair of single ranges. It would mend a cluster in which every voter has a different bad block, which a whole copy cannot.
 

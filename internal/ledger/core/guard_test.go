@@ -14,9 +14,10 @@ import (
 // These cases are too rare for random schedules to catch a rule that goes missing.
 type scripted struct {
 	*Node
-	t    *testing.T
-	sent []Message
-	poll Poll
+	t         *testing.T
+	sent      []Message
+	poll      Poll
+	discarded bool
 }
 
 func newScripted(t *testing.T) *scripted {
@@ -37,6 +38,7 @@ func newScripted(t *testing.T) *scripted {
 func (s *scripted) settle() {
 	for more := true; more; {
 		out := s.Drain()
+		s.discarded = s.discarded || out.Discard
 		for _, m := range out.Messages {
 			if s.sent = append(s.sent, m); m.Poll != nil && m.Poll.After == 0 {
 				s.poll = *m.Poll

@@ -65,7 +65,7 @@ func (n *Node) answer(poll Message) {
 		Term:    n.log.hard.GetTerm(),
 		Last:    n.log.last(),
 		Roster:  n.log.committedRoster(),
-		Suspect: n.guard != nil,
+		Suspect: n.guard != nil || n.survey != nil && n.survey.givenUp,
 		Damaged: n.survey != nil,
 		Busy:    n.busy && n.leads(),
 	}

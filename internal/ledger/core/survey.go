@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // survey decides when a disk with a corrupt block may be given up. Until then
 // the replica carries on: its log in memory is sound, and the rest of its disk
@@ -11,6 +14,10 @@ type survey struct {
 	// overtaken says that a replica with a lower id has polled about damage of
 	// its own. It may count on this disk, whatever it answered earlier.
 	overtaken bool
+	// awaited are those that answered the round before. A round is weighed the moment
+	// that they all have answered it, so that a disk is never given up on old news.
+	awaited []uint64
+	givenUp bool
 }
 
 const surveyTicks = 50
@@ -23,11 +30,10 @@ func (n *Node) Damaged() {
 }
 
 func (n *Node) tickSurvey() {
-	if n.now%surveyTicks != 0 {
+	if n.now%surveyTicks != 0 || n.survey.givenUp {
 		return
 	}
-	n.weighSurvey()
-	n.survey = &survey{nonce: n.nonce(), answers: map[uint64]Answer{}}
+	n.survey = &survey{nonce: n.nonce(), answers: map[uint64]Answer{}, awaited: slices.Collect(maps.Keys(n.survey.answers))}
 	for _, id := range n.log.head.Roster.Voters() {
 		if id != n.cfg.ID {
 			n.send(Message{To: id, Poll: &Poll{Nonce: n.survey.nonce, Damaged: true}})
@@ -36,8 +42,14 @@ func (n *Node) tickSurvey() {
 }
 
 func (n *Node) receiveSurvey(m Message) {
-	if m.Answer.Nonce == n.survey.nonce && m.Lineage == n.log.head.Lineage && !m.Answer.Suspect {
-		n.survey.answers[m.From] = *m.Answer
+	s := n.survey
+	if m.Answer.Nonce != s.nonce || m.Lineage != n.log.head.Lineage || m.Answer.Suspect {
+		return
+	}
+	s.answers[m.From] = *m.Answer
+	silent := func(id uint64) bool { _, answered := s.answers[id]; return !answered }
+	if len(s.awaited) > 0 && !slices.ContainsFunc(s.awaited, silent) {
+		n.weighSurvey()
 	}
 }
 
@@ -54,6 +66,6 @@ func (n *Node) weighSurvey() {
 	}
 	first := !n.survey.overtaken && !slices.ContainsFunc(roster.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
 	if first && len(sound) > 0 && len(answers) >= roster.majority() {
-		n.out.Discard = true
+		n.out.Discard, n.survey.givenUp = true, true
 	}
 }
