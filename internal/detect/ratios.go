@@ -36,7 +36,7 @@ func shares(part, whole *histogram) *table {
 func thin(sticky *table, pairs, peaks *histogram) {
 	some, all := pairs.atLeast(), peaks.atLeast()
 	from := startOfTop(&some, 3) + 1
-	if from == bins || all[from] < 32 {
+	if from == bins || all[from] < 64 { // Among fewer, sticky values may fail to pair up by chance.
 		return
 	}
 	for bin := from; bin < bins; bin++ {
