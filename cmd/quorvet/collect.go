@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -62,6 +63,10 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
 		debug.SetGCPercent(5)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		// The test runs on one core, and the runtime holds memory for each that it may use.
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
 	}
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	running, err := collector.New(collector.Config{

@@ -18,12 +18,14 @@ type chore struct {
 }
 
 // chores leave as little as possible to the close, and keep clear of the second
-// after it, in which the cluster decides.
+// after it, in which the cluster decides. Each forecast covers only the lines
+// with samples since the one before, so the later ones have less to do.
 var chores = []chore{
-	{0.9, 0.8, (*Collector).settle},
-	{0.8, 0.15, (*Collector).poll},
-	{0.05, 0.02, (*Collector).foresee},
-	{0.006, 0.003, (*Collector).foresee}, // Again, for a feed that writes all of its lines at once.
+	{0.9, 0.75, (*Collector).settle},
+	{0.75, 0.25, (*Collector).poll},
+	{0.2, 0.05, (*Collector).foresee},
+	{0.04, 0.02, (*Collector).foresee},
+	{0.006, 0.003, (*Collector).foresee},
 	{0, 0, (*Collector).report},
 }
 

@@ -55,7 +55,7 @@ func (b *batch) add(s Sample) {
 
 // recycle frees the names once they have piled up. No result of series may be in use.
 func (b *batch) recycle() {
-	if len(b.names) > 64<<10 {
+	if len(b.names) > 16<<10 {
 		b.deliver()
 		b.names = b.names[:0]
 	}
