@@ -1,4 +1,4 @@
-# Sending an outage's backlog
+# An outage's backlog
 
 ## The problem
 
@@ -21,3 +21,18 @@ was new. That included 10 and 6 of the windows after the outage.
 
 A free report adds at most one a window to what a liar can send. The aggregator now frees an allowance as soon as it is needed, since
 a status can tell of a decision before the next sweep.
+
+## Committing it
+
+An audit on a machine at a load of 80 to 175 (seed 122467) found 40 windows deferred although a majority was connected for all of their 15 s. After an outage the
+oldest window waits a cutoff for reports that may be sent again. Only then did the 50 or 60 behind it commit, each by two trips through the log, at 8 to 12 windows a
+second. Those that had closed after the outage queued last, and were up to 9 s late. Starvation set the rate, but a distant voter or a slow disk would do the same.
+
+| option | trips for 50 late windows and 20 timely ones | outcome |
+| --- | --- | --- |
+| One entry at a time | 140 | The fault. |
+| A shorter wait after an outage | 140 | Not built: it would hide clear faults whose reports are on their way. |
+| A new command that holds many sets | 2 | Not built: it needs every aggregator upgraded, so the slow way would have to stay too. |
+| The same entries, sent without waiting | about 22 | Chosen. A label must wait for its set's commit only while it can still say `published`, and then it travels with the next set. |
+
+The price is that `latency_ms` of a window that was already late counts to its proposal. The next audit, at a load of 140 to 230, deferred no such window in 1,494 faults.

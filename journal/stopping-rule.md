@@ -68,3 +68,22 @@ The same command, with `gather.Grace` changed, against liars who answer first wi
 | 0.7 s | 99.8 / 98.6 / 96.9% |
 
 We began at 0.7 s, and chose 0.5 s because it takes 0.2 s off every window that has a silent collector.
+
+## Cutting the grace short
+
+Among 12,000 collectors some are always slow or silent, so in practice every window waited the whole grace, and the grace was most of the
+latency. It is there only for weak faults. The content rule guards the clear ones whenever we stop.
+
+A count of reports failed above because liars decide what the count is out of. Counting only the collectors that were punctual in one of the last three
+windows takes that from them: a silent one drops out of the count, and one that comes and goes can at worst bring back the whole grace, which the
+`fickle` attack does. We stop at 99% of them, provided no committee lacks more than a tenth, so that one slow site does not lose its weak faults.
+
+`go run ./lab/stopping --seed 13`, with liars who answer first with p=1, and 299,724 clear faults of which neither rule lost any:
+
+| stragglers | whole grace: p50 / p99 wait, weak faults kept | cut short |
+| --- | --- | --- |
+| 0.1% | 0.50 / 0.50 s, 100.0% | 0.18 / 0.44 s, 99.8% |
+| 1% | 0.50 / 0.50 s, 99.6% | 0.50 / 0.50 s, 99.6% |
+| 5% | 0.50 / 0.80 s, 97.7% | 0.50 / 0.80 s, 97.7% |
+
+So it gains nothing on a network with 1% stragglers, and 0.3 s on a better one, for 0.2% of the weak faults. The lab keeps the other as `content, whole grace`.
