@@ -2,7 +2,6 @@ package gather
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
@@ -40,16 +39,21 @@ type Gatherer struct {
 // run is the gathering of one window. Only the goroutine that reads news touches tally.
 type run struct {
 	*Gatherer
-	term  *state.Term
-	key   shard.Key
-	tally *Tally
-	news  chan func()
-	began time.Time
+	term   *state.Term
+	key    shard.Key
+	tally  *Tally
+	news   chan func()
+	began  time.Time
+	limits func() Limits
 	// heard has the seats that the censuses since the last look have heard from.
 	heard []uint64
 }
 
-func (r *run) rest() time.Duration { return min(longestRest, time.Since(r.began)/restShare) }
+// rest shrinks again near the cutoff, after which the deadline leaves no time for it.
+func (r *run) rest() time.Duration {
+	left := r.limits().Cutoff.Sub(r.Clock.Now())
+	return min(longestRest, time.Since(r.began)/restShare, max(left/4, -left/restShare))
+}
 
 // Gather returns the set of a window that has closed. It fails only if ctx ends.
 func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (*Set, error) {
@@ -61,7 +65,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 	r := &run{
 		Gatherer: g, term: term, key: shard.Key{Window: window, Epoch: term.Number},
 		tally: NewTally(head, term, g.Mesh.Self(), limits()), news: make(chan func(), 64),
-		began: time.Now(), heard: make([]uint64, len(term.Committees)),
+		began: time.Now(), limits: limits, heard: make([]uint64, len(term.Committees)),
 	}
 	for _, aggregator := range head.Aggregators {
 		go r.count(ctx, aggregator.ID)
@@ -82,7 +86,11 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		now := g.Clock.Now()
 		r.tally.limits = limits() // They move if the whole cluster was frozen meanwhile.
 		// A new leader does not sit out a timeout that has already passed, which could cost the deadline.
-		maps.DeleteFunc(r.tally.untold, func(id uint64, _ bool) bool { return g.Mesh.Silence(id) >= countTimeout })
+		for _, aggregator := range head.Aggregators {
+			if g.Mesh.Silence(aggregator.ID) >= countTimeout {
+				r.tally.Forgo(aggregator.ID)
+			}
+		}
 		r.tally.Await(g.Roster.Awaited(term, r.heard, now))
 		clear(r.heard)
 		orders := r.tally.Orders(now)
@@ -100,8 +108,11 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 // count follows one shard's census until ctx ends.
 func (r *run) count(ctx context.Context, id uint64) {
 	var version uint64
-	for {
+	for told := false; ; {
 		asked := r.Clock.Now()
+		if !told && !asked.Before(r.limits().Cutoff) {
+			told, version = true, 0 // The window waits for this census, so the shard must not wait for news.
+		}
 		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version}, countTimeout)
 		version = census.Version
 		pause := pace
@@ -132,8 +143,9 @@ func (r *run) carry(ctx context.Context, order Order) {
 		r.tell(ctx, func() { r.tally.Lent(order) })
 		return
 	}
+	asked := time.Now()
 	views, err := call(ctx, r.Mesh, shard.MergeCall, order.Shard, selection, orderTimeout)
-	if err != nil {
+	if order.Took = time.Since(asked); err != nil {
 		views = nil
 	}
 	r.tell(ctx, func() { r.tally.Merged(order, views) })

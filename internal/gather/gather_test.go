@@ -320,6 +320,45 @@ func TestSplitReportsBlindNoLine(t *testing.T) {
 	})
 }
 
+// Line 7 has just enough verdicts. One of them is from a collector that is not
+// known to be punctual, or is held by a shard that is slow to tell of it.
+func TestNoTimelyVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
+	for _, c := range []struct{ sent, slow, started time.Duration }{{sent: 200 * time.Millisecond}, {slow: 900 * time.Millisecond, started: 3 * time.Second}} {
+		scenario(t, func(t *testing.T, r *rig) {
+			for _, last := range []bool{false, true} {
+				r.prompt(1)
+				key := shard.Key{Window: r.window, Epoch: 1}
+				for seat, member := range r.term.Committees[0].Members[1:] {
+					report := evidence.Report{NoData: []uint32{7}[:min(1, seat/(need-1))]}
+					time.AfterFunc(time.Until(r.closed()), func() { _ = r.shards[leader].Take(member, key, wire.AppendFindings(nil, &report)) })
+				}
+				if last {
+					r.send(0, 0, c.sent, []uint64{2})
+					r.slow = c.slow
+					for committee := 1; committee < committees; committee++ {
+						for seat := range seats {
+							r.send(committee, seat, 0, []uint64{leader})
+						}
+					}
+					time.Sleep(time.Until(r.closed().Add(c.started)))
+				}
+				if set, took := r.gather(); last == (len(set.Blind) > 0) {
+					t.Errorf("%+v, with the verdict %v: %+v after %v", c, last, set, took)
+				}
+			}
+		})
+	}
+}
+
+func TestAWindowThatWaitsForItsCutoffEndsSoonAfterIt(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1)
+		if _, took := r.gather(); took < wire.Cutoff || took > wire.Cutoff+350*time.Millisecond {
+			t.Errorf("took %v", took)
+		}
+	})
+}
+
 // The committee is blind either way, but the one silent seat could not make a clear fault.
 func TestOneSilentSeatOfAThinCommitteeCannotHoldAWindow(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {

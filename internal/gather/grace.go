@@ -53,7 +53,7 @@ func (t *Tally) ripen(now time.Time) {
 	most := func(n int) bool { return n > 0 && float64(n) >= Turnout*float64(all.awaited) }
 	t.habitual = most(all.expected)
 	switch {
-	case t.habitual && !all.thin && all.lacking <= all.expected/fewOverall:
+	case t.habitual && len(t.unheard) == 0 && !all.thin && all.lacking <= all.expected/fewOverall:
 		t.ripe = true
 	case !now.Before(t.limits.Grace):
 		t.ripe = most(all.arrived) || !now.Before(t.limits.Patience)

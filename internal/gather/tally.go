@@ -24,11 +24,15 @@ type Tally struct {
 	held map[uint64][]uint64
 	// untold has the shards that may yet tell of a report that came by the cutoff.
 	untold map[uint64]bool
+	// unheard has the shards whose first census is still out.
+	unheard map[uint64]bool
 	// lending has the shards whose loan is on its way.
 	lending map[uint64]bool
 	// ripe says that the grace is over, and habitual that enough collectors are known to be punctual to go by them.
 	ripe, habitual bool
 	timeline       Timeline
+	// slowest is the longest that another shard has taken to answer a merge.
+	slowest time.Duration
 	// set ranks the current views. It is nil when they have changed.
 	set *Set
 }
@@ -59,13 +63,15 @@ type Order struct {
 	// Ripe says that the order was given after the grace.
 	Ripe  bool
 	Picks []shard.Pick
+	// Took is how long the answer took, once it has come.
+	Took time.Duration
 }
 
 // NewTally starts on a window of the given epoch, on the leader self.
 func NewTally(head *state.Head, term *state.Term, self uint64, limits Limits) *Tally {
-	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}, lending: map[uint64]bool{}}
+	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}, unheard: map[uint64]bool{}, lending: map[uint64]bool{}}
 	for _, aggregator := range head.Aggregators {
-		t.untold[aggregator.ID] = true
+		t.untold[aggregator.ID], t.unheard[aggregator.ID] = true, true
 	}
 	for c := range t.committees {
 		counted := (1<<term.Rule.PerLine - 1) &^ head.Excluded(term, c)
@@ -84,12 +90,19 @@ func (t *Tally) Await(seats []uint64) {
 // Counted takes the census that a shard was asked for at some moment, or nil if it did not answer.
 func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
 	t.held[id], t.untold[id] = held, true
+	delete(t.unheard, id)
 	if held == nil {
 		delete(t.held, id)
 	}
 	if held == nil || !asked.Before(t.limits.Cutoff) {
 		delete(t.untold, id)
 	}
+}
+
+// Forgo stops waiting for a shard's census, until it gives one.
+func (t *Tally) Forgo(id uint64) {
+	delete(t.untold, id)
+	delete(t.unheard, id)
 }
 
 // Merged takes the answer to a merge order, which has no views if it failed.
@@ -99,6 +112,8 @@ func (t *Tally) Merged(order Order, views []shard.View) {
 	}
 	if views == nil {
 		delete(t.held, order.Shard) // Until its next census.
+	} else if order.Shard != t.self {
+		t.slowest = max(t.slowest, order.Took)
 	}
 	for i := range views {
 		c := &t.committees[views[i].Committee]
@@ -156,13 +171,14 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		return t.rank(), true
 	}
 	over := !now.Before(t.limits.Cutoff) && len(t.untold) == 0
+	early := now.Before(t.limits.Grace) || len(t.unheard) > 0
 	var doubts []int
 	for i := range t.committees {
 		c := &t.committees[i]
 		if t.complete(i) {
 			continue
 		}
-		if !c.current {
+		if !c.current || early && t.cures(i, c.awaited|c.merged()) {
 			return nil, false
 		}
 		if !t.doubtful(i) {
@@ -226,15 +242,17 @@ func (t *Tally) doubtful(i int) bool {
 	return t.dark(i, t.committees[i].merged()) || t.curable(i)
 }
 
-// curable reports whether shards hold enough reports that a committee's view
-// lacks to give one of its blind lines the verdicts that an alert needs.
+// curable reports whether shards hold reports that could cure one of a committee's blind lines.
 func (t *Tally) curable(i int) bool {
-	c := &t.committees[i]
-	if c.view == nil || len(c.view.Blind) == 0 {
-		return false
-	}
 	_, union := t.holdings(i)
-	return count(union)-count(c.view.Seats) >= t.term.Merger.Need()-c.view.BlindVerdicts
+	return t.cures(i, union)
+}
+
+// cures reports whether seats are so many more than a committee's view has, that
+// they could give one of its blind lines the verdicts that an alert needs.
+func (t *Tally) cures(i int, seats uint64) bool {
+	view := t.committees[i].view
+	return view != nil && len(view.Blind) > 0 && count(seats)-count(view.Seats) >= t.term.Merger.Need()-view.BlindVerdicts
 }
 
 // doubtfulLines yields the lines with some strong reports, which the awaited ones could make enough.
@@ -278,7 +296,7 @@ func (t *Tally) usable(i int, seats uint64) uint64 {
 // merger picks, of the shards not yet asked, the one that holds most, unless a recent request is still out.
 func (t *Tally) merger(i int, now time.Time) (id uint64, ok bool) {
 	c := &t.committees[i]
-	if len(c.asked) > 0 && now.Sub(c.askedAt) < hedge {
+	if len(c.asked) > 0 && now.Sub(c.askedAt) < hedge(t.slowest) {
 		return 0, false
 	}
 	top := c.worth(c.merged())
