@@ -1,6 +1,9 @@
 package incident
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // place gives an incident to the troubled lines that have none and deserve one.
 func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
@@ -112,14 +115,15 @@ func (t *Tracker) unite(c *cluster) *tracked {
 
 // host returns the incident that a cluster belongs to, or nil.
 func (t *Tracker) host(c *cluster) *tracked {
-	first, summary := c.lines[0], t.summaryFor(c)
-	if summary != nil && summary.had(first.line) && !t.sudden(first) {
-		return summary
+	if !t.stray(c) {
+		return t.continued(c)
 	}
-	if host := t.continued(c); host != nil || summary == nil || !t.chronic(first, summary) {
-		return host
-	}
-	return summary
+	line := c.lines[0]
+	return cmp.Or(
+		t.summary(func(s *tracked) bool { return s.had(line.line) && !t.sudden(line) }),
+		t.continued(c),
+		t.summary(func(s *tracked) bool { return t.chronic(line, s) }),
+	)
 }
 
 // continued returns the narrowest incident that a cluster continues, or nil.

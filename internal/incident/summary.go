@@ -36,24 +36,20 @@ func (t *Tracker) summarise(clusters []*cluster) []*cluster {
 	return append(clusters[:kept], summary)
 }
 
-// summary returns the oldest live incident of scattered faults, or nil. A storm
-// is none: lines that are always broken would keep it from ending.
-func (t *Tracker) summary() *tracked {
+// summary returns the oldest live incident of scattered faults that suits, or
+// nil. A storm is none: lines that are always broken would keep it from ending.
+func (t *Tracker) summary(suits func(*tracked) bool) *tracked {
 	for _, c := range t.at[network] {
-		if c.Kind == Fault && c.State.Live() && !dominant(c.Peak, t.topology.Count()) {
+		if c.Kind == Fault && c.State.Live() && !dominant(c.Peak, t.topology.Count()) && suits(c) {
 			return c
 		}
 	}
 	return nil
 }
 
-// summaryFor returns the summary if it may take a cluster. It takes only lone
-// lines, and leaves those that have an incident of their own.
-func (t *Tracker) summaryFor(c *cluster) *tracked {
-	if !t.policy.GatherFitful || c.kind != Fault || c.site.tier != tierLine || len(t.at[c.site]) > 0 {
-		return nil
-	}
-	return t.summary()
+// stray reports whether a summary may take a cluster: a lone line that has no incident of its own.
+func (t *Tracker) stray(c *cluster) bool {
+	return t.policy.GatherFitful && c.kind == Fault && c.site.tier == tierLine && len(t.at[c.site]) == 0
 }
 
 // sudden reports whether a line has a clear fault after a calm, which is always news.
@@ -76,7 +72,7 @@ func (t *Tracker) gather(lines []*trace) {
 	if len(lines) == 0 {
 		return
 	}
-	if summary := t.summary(); summary != nil {
+	if summary := t.summary(func(*tracked) bool { return true }); summary != nil {
 		t.revive(summary)
 		summary.take(lines)
 		return

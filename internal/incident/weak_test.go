@@ -77,6 +77,16 @@ func TestALineThatIsAlwaysALittleBrokenStaysInTheSummary(t *testing.T) {
 	s.expect("fault open critical network 500", "fault open warning line line-7 1", "fault open warning line line-2000 1")
 }
 
+func TestALineReturnsToWhicheverSummaryHadIt(t *testing.T) {
+	s, broken := summarised(t)
+	second := every(331, 7, 100)
+	s.alerting("xxxx", second, broken)
+	broken.weak = second[1:]
+	s.play(40, broken)
+	s.alerting("xxxx", second[:1], broken)
+	s.expect("fault open critical network 500", "fault open critical network 100")
+}
+
 func TestAModemThatWasOffShowsItsOldFaultInTheSummary(t *testing.T) {
 	s, broken := summarised(t, 7)
 	s.play(1, seen{clear: append(broken.clear, 7)})
