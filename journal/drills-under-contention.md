@@ -12,7 +12,8 @@ conditions, not proof of what failed then. The drills now print the aggregators'
 **Starved collectors.** A drill runs its collectors in the test's process, at 50 times real speed. A profile of a failing one had 80% of its time in them, and
 48% in refitting tails. It was getting 0.27 of a core. In the frozen run the leader's log showed half of the reports arriving 4 to 6 s late, through many elections. Reports that
 miss the cutoff leave their lines blind, which is the right answer. The first guess was a stuck leader, because the reader saw no window for five minutes; the logs showed windows
-being published throughout, and the reader starved in the same process.
+being published throughout, and the reader starved in the same process. The rolling upgrade's collectors need 0.9 of a core, and on a later build took another drill
+down with them. It now runs by itself, with the same workload and checks. It still fails if it is given less CPU than that.
 
 **A committee with no member to spare.** The seat drill revokes one of three members, so the other two are both needed. When one is later than the grace, the leader
 does not wait: that one report could not make a clear fault, and waiting would let one seat slow every window. It names the lines blind. The drill expected no blind line at all, which was

@@ -60,11 +60,11 @@ type drill struct {
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
+	t.Parallel()
 	return newDrillOn(t, cluster.Config{Binary: binary, Aggregators: 3}, lines, collectors, perLine)
 }
 
 func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine int) *drill {
-	t.Parallel()
 	config.Cores, config.Options = 2, folder.Options{
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: window, Key: &placement.Key{1},

@@ -23,6 +23,7 @@ var (
 	newFixture = flag.String("fixture", "", "add testdata/NAME.zip")
 )
 
+// It runs by itself: its collectors need most of a core, and would starve those of any other drill in this process.
 func TestARollingUpgradeAndTheWayBackDeferNothing(t *testing.T) {
 	old, installed := *oldBuild, filepath.Join(t.TempDir(), "quorvet")
 	if old == "" {
