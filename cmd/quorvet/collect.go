@@ -12,8 +12,10 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/detect"
@@ -60,18 +62,13 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
-		debug.SetGCPercent(5)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		// The test runs on one core, and the runtime holds memory for each that it may use.
-		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
-	}
+	saveMemory()
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
+	seldom := rate.Sometimes{Interval: 5 * time.Second}
 	running, err := collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: logger.With("collector", self.Name)},
 		Window: self.Schedule.Window, Test: test, Data: data,
+		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
 	})
 	if err != nil {
 		return err
@@ -84,6 +81,19 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })
 	return group.Wait()
+}
+
+// saveMemory sets the runtime up for a collector, apart from what the environment sets.
+func saveMemory() {
+	runtime.MemProfileRate = 0 // Nothing reads the profile.
+	if os.Getenv("GOMAXPROCS") == "" {
+		// The test runs on one core, and the runtime holds memory for each that it may use.
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
+		debug.SetGCPercent(5)
+	}
 }
 
 func (c collectorCommand) feeds() (collector.Feeds, error) {

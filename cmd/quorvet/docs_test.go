@@ -35,7 +35,7 @@ func pages(patterns ...string) iter.Seq2[string, string] {
 }
 
 func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
-	root, checked := newParser(t.Context(), nil).Model.Node, 0
+	root, checked := newParser(t.Context(), &commands{}, nil).Model.Node, 0
 	for path, text := range pages("README.md", "docs/*.md") {
 		for _, match := range invocation.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
 			if word := unknownWord(root, strings.Fields(match[1])); word != "" {
@@ -50,7 +50,7 @@ func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 }
 
 func TestEveryCommandsHelpHasAnExample(t *testing.T) {
-	root := newParser(t.Context(), nil).Model.Node
+	root := newParser(t.Context(), &commands{}, nil).Model.Node
 	for _, command := range root.Leaves(true) {
 		examples := invocation.FindAllStringSubmatch(command.Detail, -1)
 		if len(examples) == 0 && command.Name != "version" {

@@ -16,8 +16,7 @@ import (
 // commands is the whole command line. A command's Run method may ask for a
 // context.Context, which ends on SIGINT or SIGTERM, and a *slog.Logger.
 type commands struct {
-	LogLevel slog.Level `default:"info" env:"QUORVET_LOG_LEVEL" placeholder:"LEVEL" help:"Least level to log: debug, info, warn or error."`
-
+	Common   commonFlags      `embed:""`
 	Sim      simCommands      `embed:""`
 	Setup    setupCommands    `embed:""`
 	Serve    serveCommands    `embed:""`
@@ -30,21 +29,42 @@ type commands struct {
 	About    aboutCommands    `embed:""`
 }
 
+type commonFlags struct {
+	LogLevel slog.Level `default:"info" env:"QUORVET_LOG_LEVEL" placeholder:"LEVEL" help:"Least level to log: debug, info, warn or error."`
+}
+
+// collectorOnly is the part of the command line that a collector needs. A parser for all of it would cost that process 2 MiB.
+type collectorOnly struct {
+	Common  commonFlags     `embed:""`
+	Collect collectCommands `embed:""`
+}
+
 func main() {
+	grammar, common := grammarFor(os.Args[1:])
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
 	var level slog.LevelVar
-	parser := newParser(ctx, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: &level})))
+	parser := newParser(ctx, grammar, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: &level})))
 	parsed, err := parser.Parse(withHelpFlag(os.Args[1:]))
 	parser.FatalIfErrorf(err)
-	level.Set(parser.Model.Target.Interface().(commands).LogLevel)
+	level.Set(common.LogLevel)
 	parser.FatalIfErrorf(parsed.Run())
 }
 
-func newParser(ctx context.Context, logger *slog.Logger) *kong.Kong {
-	return kong.Must(&commands{},
+func grammarFor(args []string) (any, *commonFlags) {
+	if len(args) > 0 && args[0] == "collector" {
+		saveMemory() // Before the parser is built, which would leave garbage on every core.
+		few := &collectorOnly{}
+		return few, &few.Common
+	}
+	all := &commands{}
+	return all, &all.Common
+}
+
+func newParser(ctx context.Context, grammar any, logger *slog.Logger) *kong.Kong {
+	return kong.Must(grammar,
 		kong.Name("quorvet"),
 		kong.Description("One replicated alert set a window, from collectors that may lie."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),

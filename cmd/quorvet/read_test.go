@@ -49,7 +49,7 @@ func (c terminal) redirect(file **os.File, content string) (written func() strin
 
 // run returns a command's standard output, followed by any error.
 func (c terminal) run(command, input string) string {
-	parser := newParser(c.t.Context(), slog.New(slog.DiscardHandler))
+	parser := newParser(c.t.Context(), &commands{}, slog.New(slog.DiscardHandler))
 	defer c.redirect(&os.Stdin, input)()
 	defer c.redirect(&os.Stderr, "")()
 	output := c.redirect(&os.Stdout, "")

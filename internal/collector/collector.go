@@ -29,6 +29,8 @@ type Config struct {
 	Poll func(window int64, lines []string, d *detect.Detector)
 	// OnReport, if set, sees each report just before it is sent.
 	OnReport func(wire.Report)
+	// OnIdle, if set, is called once a window, when it delays no report.
+	OnIdle func()
 }
 
 // A Collector turns samples into reports. It is a [feed.Sink], and safe for concurrent use.

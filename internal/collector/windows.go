@@ -71,9 +71,12 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 // settle does what the window before left for later.
 func (c *Collector) settle(int64) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.detector.Settle()
 	c.rehearse()
+	c.mu.Unlock()
+	if c.config.OnIdle != nil {
+		c.config.OnIdle()
+	}
 }
 
 func (c *Collector) poll(window int64) {
