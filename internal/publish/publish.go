@@ -92,7 +92,7 @@ func (p *Publisher) plan(schedule wire.Schedule, line *line, committed *gatherin
 		if g == nil {
 			break
 		}
-		lines += len(g.set.Alerts) + len(g.set.Blind)
+		lines += g.lines()
 		r.commands = append(r.commands, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded))
 		command := settle(g)
 		if g.label != wire.Deferred {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/placement"
@@ -101,6 +102,28 @@ func TestABacklogDefersNoWindowThatClosesAfterTheOutage(t *testing.T) {
 			if inTime := r.committed[window].Sub(closed) <= wire.Deadline; inTime != (label == wire.Published) || closed.After(resumed) && !inTime {
 				t.Errorf("a window that closed at %v was committed at %v, and is %v", closed.Sub(resumed), r.committed[window].Sub(resumed), label)
 			}
+		}
+	})
+}
+
+// Every window of the outage has its reports but the first, which waits a whole cutoff.
+func TestALongBacklogIsGatheredWhileItsFirstWindowWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedule, resumed := wire.Schedule{Window: 500 * time.Millisecond}, time.Now()
+		first, last := schedule.At(resumed.Add(-4*time.Minute)), schedule.LastClosed(resumed)
+		r := play(t, schedule, -4*time.Minute, 200*time.Millisecond, func(r *rig) {
+			for window := first + 1; window <= last; window++ {
+				for collector := range uint32(3) {
+					if refusal := r.Gatherer.Own.Take(collector, shard.Key{Window: window, Epoch: 1}, wire.AppendFindings(nil, &evidence.Report{})); refusal != nil {
+						t.Fatal(refusal)
+					}
+				}
+			}
+			time.Sleep(time.Minute)
+		})
+		overdue := schedule.LastClosed(resumed.Add(wire.Cutoff - wire.Deadline))
+		if took := r.committed[overdue].Sub(resumed); took < wire.Cutoff || took > wire.Cutoff+time.Second {
+			t.Errorf("the last overdue window was committed %v after the outage", took)
 		}
 	})
 }
