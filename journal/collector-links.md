@@ -9,6 +9,7 @@ These were settled by argument and checked by the scripted aggregators in
 - **Patience.** A dial counts as a link for 5 s before the next aggregator is tried
   as well, and a handshake gets 20 s. A whole fleet's handshakes take seconds of
   CPU, so giving up sooner would add to the queue that caused the delay.
+- **Pace.** When a link is dialled was settled later, by [measurement](reconnection.md#one-link-first).
 - **Moving back.** A stand-in is dropped only when the preferred aggregator has
   answered. Undecided reports are sent again on the new link.
 - **Time.** A timestamp can only arrive late, so each link keeps the largest of its
