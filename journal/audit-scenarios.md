@@ -1,0 +1,53 @@
+# What the audit did not try
+
+The first audit failed aggregators and read windows. Set against the documents again, it left out most of what operators do, and all
+that they are told is saved. [docs/audit.md](../docs/audit.md#the-scenarios) has the scenarios that close those gaps.
+
+## Choices
+
+None of the alternatives was built, so none has numbers.
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| Where the new acts go | Clusters of their own | The ordinary deck | The old runs keep their workload and seeds, so their results still compare. |
+| Who changes collectors | The recorder | The chaos command | It knows who lies, and must host each newcomer. |
+| Whom to ban | Liars only | Anyone | Every clear fault is then still owed. Three bans in a committee of seven show in `degraded_lines`. |
+| JSON collectors | A client written from the API's page | The product's uplink | It tests the page too. |
+| The earlier release | Its own tree builds it | Today's patches on old source | The patches follow the code. |
+
+## The runs
+
+All were on a 32-core shared virtual machine, whose load average was 60 to 360. Lateness is therefore hard to assign, and each case was read in the logs.
+
+| build | run | faults | broken |
+| --- | --- | --- | --- |
+| c10db51 | ordinary, seed 122467 | 1,843 | 40 windows deferred with a majority (finding 1) |
+| c10db51 and a few commits | scenarios of 100 s, and `restore` again | 302 | 4 deferred after the long outage (1); `latest` went back 54 times (2) |
+| bacb899 | scenarios | 723 | `latest`, 278 times (2); 151 acknowledgements gone (3); 4 windows needlessly blind (4); 45 deferred and 4 read late, at a load near 300 |
+| 339d172 | `all`, seed 586841 | 1,494 and 705 | Two clusters never recovered (5); 4 needlessly blind (4); 7 deferred; a restore of the wrong backup (below) |
+| 78fcaed | `all`, seed 245516 | 1,355 and 876 | 2 needlessly blind (4); 2 deferred at a load over 300; 2 deferred after the long outage (6) |
+| 1f74ecc | `all`, seed 245516, ordinary clusters | 1,322 | none |
+
+1. **A backlog was committed one window at a time**, and only after a dark window at its head had waited out a new cutoff. The windows that closed
+   after the majority's return had 5 s for all of it. A backlog now takes a few round trips.
+2. **After a restore, `latest` was the backup's last window** until a new one was decided. It now answers 503 until then.
+3. **Acknowledgements vanished** because a change had made them end when an incident escalates or reopens. That is meant, so the audit now
+   looks for them in the incident's events. It no longer sees whether the incident itself shows one.
+4. **Windows were decided without reports that had been sent promptly**: in a backlog, and under the shortened grace just after owners had restarted.
+   The wait now goes on while an awaited report could save a line from being blind.
+5. **A repair counts as a lost disk.** A replica with a corrupt block serves until it can be spared, and then discards its store. The next act wiped two more, which is beyond
+   the promise, and the cluster rightly refused to go on. The audit now spares a third disk while `status` warns of a repair. In one case the
+   replica had gone by answers 0.3 s old, when three peers were already down; it now acts only on fresh ones.
+6. **A dark window early in a backlog of 600** holds it for the cutoff, and the rest then take 5 s. Those behind it are now gathered while it waits.
+
+A trial of the steps for separate machines also caught an aggregator crashing when a collector dialled it on an empty disk, in a build that lasted minutes.
+
+## Mistakes
+
+- On the starved machine `no-fsync` and `no-guard` once went uncaught. Their traps began before the first window was decided, and each outage renewed its cutoff, so there
+  was nothing to lose. A hunt now waits for the windows to be current.
+- Readers who follow in order came to a published window 15 s after it was readable, which broke `true-label`. Counting the sight of any later
+  window would have weakened the rule, as its test showed. The scenarios got a reader that skips the backlog instead.
+- When a backup failed on a corrupt replica, the scenario restored the one before, and blamed the product for the loss. It now tries the backup again.
+- The late window after the long outage was first put down to starvation. It came again at a quarter of the load.
+- A window 17 s late was blamed on the rule for outages. The logs' `grace_ms` showed four elections, each of which restarted a slow gathering.
