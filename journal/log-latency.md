@@ -22,6 +22,8 @@ The kernel here has no `netem`, so `BenchmarkWindow` delays writes itself, and a
 | 30 ms | 83, 91 ms | 67, 76 ms |
 | 30 ms and 1% loss | 83, 281 ms | 66, 71 ms |
 
+Two later runs, on a machine with several times more work than cores, gave the same medians, and p99s of 92 and 170 ms without loss, and 75 and 182 ms with it.
+
 Receipts let a follower show an entry before the leader knows it to be committed, so Raft's read index is no longer enough. With it, 11 of 2,000
 schedules went backwards on a follower and 31 on the leader. No schedule noticed a receipt counted for an earlier term's entry, or past a change of members, so
 those rules have scripted tests.

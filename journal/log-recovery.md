@@ -24,7 +24,9 @@ pauses are a fault that we promise to survive. It also costs every start a secon
 | `plain-pre-vote` (fence by two, Raft's own pre-vote) | `-campaigns 2 -max-term 3` | a term has two leaders | |
 | `no-level` | `-lemmas -campaigns 0 -restarts 3` | a fence is below a term that the lost disk held | |
 | `vote-by-floor` (the first release) | | safe | 90,272 |
+| `counts-late` | `-restarts 2` | safe | 13,889,167 |
 | `shipped` | `-max-term 5` | safe | 194,469 |
+| `shipped` | `-campaigns 2 -max-term 3` | safe | 36,863,355 |
 | `shipped` | `-change 1` (4 voters to 5) | safe | 638,839 |
 | `shipped` | `-change -1` | safe | 1,054,436 |
 | `shipped` | `-nodes 4 -change 1` | safe | 197,082 |
