@@ -27,6 +27,8 @@ All were on a 32-core shared virtual machine, whose load average was 60 to 360. 
 | 339d172 | `all`, seed 586841 | 1,494 and 705 | Two clusters never recovered (5); 4 needlessly blind (4); 7 deferred; a restore of the wrong backup (below) |
 | 78fcaed | `all`, seed 245516 | 1,355 and 876 | 2 needlessly blind (4); 2 deferred at a load over 300; 2 deferred after the long outage (6) |
 | 1f74ecc | `all`, seed 245516, ordinary clusters | 1,322 | none |
+| 1f74ecc | the same run, scenarios | 804 | 15 deferred in the first minute of `upgrade` |
+| d8907c4 | `long-outage` | 6 | none |
 
 1. **A backlog was committed one window at a time**, and only after a dark window at its head had waited out a new cutoff. The windows that closed
    after the majority's return had 5 s for all of it. A backlog now takes a few round trips.
