@@ -19,19 +19,22 @@ reproduces that with 63 on one core: a median of 1.09 s, and 11.4 ms of CPU for 
 | Close a clone early, and keep it if no sample follows | Not built. It doubles the memory, and helps only a simulated feed. |
 | Forecast each line on a copy of its series, redo the lines that get more samples, learn later | Shipped. |
 
-Twelve windows each, at the same time and with the same aggregator, seed 23, on a machine with a load over 100:
+Twenty windows each, at the same time and with the same aggregator, seed 41, on a machine with a load over 100:
 
 | | CPU in the second from a close | in the rest of the window | set readable, median | worst |
 | --- | --- | --- | --- | --- |
-| Before | 11.7 ms | 1.1 ms | 751 ms | 1,041 ms |
-| After | 0.95 ms | 17.0 ms | 64 ms | 108 ms |
+| Before | 10.8 ms | 1.2 ms | 653 ms | 1,068 ms |
+| After | 0.44 ms | 15.4 ms | 36 ms | 117 ms |
 
-The price is that each series is scored twice. The simulated poller now runs in mid-window, so it hands over samples before
-their timestamps. The last is stamped 0.5 s before the close, and no forecast starts earlier than that, so none sees a
-sample that a prompt feed would not have delivered.
+The price is that each series is scored at least twice.
 
-**Wrong guess.** That one forecast, 0.2 to 0.5 s ahead, was enough. A real collector whose feed wrote all lines once a second
-still took 28 ms at one close, since a write after the forecast makes every line stale. There is now a second forecast, 30 to 60 ms
-ahead. In 20 closes after that, 17 took under 0.2 ms and the worst 16 ms.
+**Wrong guess.** That one forecast, 0.2 to 0.5 s ahead, was enough. It was too early for a real collector whose feed writes all
+lines once a second: a write after the forecast makes every line stale, and one close took 28 ms. With another forecast 30 to 60 ms
+ahead, 17 of 20 closes took under 0.2 ms and the worst 16 ms. And it was too late for a crowded core, which `perf` showed still
+forecasting after the close. With a third, 0.5 to 2 s ahead, the worst of 12 windows fell from 262 to 89 ms.
+
+**What the simulation flatters.** Its poller now runs in mid-window, and hands over samples before their timestamps. So its first
+forecast is complete, where a feed with a sample a second would make it stale. A crowded core thus stands in for collectors that
+have a core each. Sixty real ones with such a feed on one core would still be late; that was not measured.
 
 Saving baselines was already clear of the close. Rehearsals were not, and went out before the report; they now follow the learning.

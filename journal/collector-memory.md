@@ -15,7 +15,7 @@ about 19 MiB of the program's own pages.
 | Baselines streamed into their file, 128 series at a time | 38.9 | 38.9 | 1.5% |
 | The same, run for 690 s in place of 360 | 39.6 | 40.9 | 1.5% |
 | The same, for 660 s | 38.9 | 40.4 | 1.4% |
-| `GOGC=5` (shipped), for 360 s | 38.5 | 38.5 | 1.4% |
+| `GOGC=5`, for 360 s | 38.5 | 38.5 | 1.4% |
 | The same, twice for 660 s | 38.8, 39.1 | 39.9, 39.8 | 1.4% |
 
 The 50.5 was read a minute after a save. That the runtime had not yet returned the
@@ -29,5 +29,19 @@ buffers each value whole, and the file was built in memory too.
 **The price of streaming** is that the test's lock is held while the file is written,
 though not while it is synced. Saves fall between closes, so only a disk that blocks
 plain writes for a quarter of a window delays a report. At 35,000 lines the peak fell
-from 280 to 181 MiB. The target is met with almost nothing to spare, and no run was
-longer than 12 minutes.
+from 280 to 181 MiB. No run was longer than 12 minutes.
+
+## Finding slack
+
+Forecasts and a later settling took the process to 40.4 MiB. And every run above had set `GOMAXPROCS=2`, which users will not.
+These are peaks, one run each, of 320 to 660 s.
+
+| step | `GOMAXPROCS=2` | not set |
+| --- | --- | --- |
+| A pattern for token names counted to 63 over Unicode classes: 2.5 MB in every process. Removed. | 39.0, 38.8 | 41.1 |
+| The collector limits itself to two cores | | 40.0, 40.6 |
+| It does so before the command line's parser is built, and keeps no memory profile | | 39.2 |
+| That parser has only the collector's commands | | 37.8 |
+| Free pages are returned once a window (shipped) | | 36.2 |
+
+Unmapping the program's pages after start-up would lower the figure further and free nothing, since they stay in the page cache. Not built.
