@@ -50,6 +50,6 @@ A trial of the steps for separate machines also caught an aggregator crashing wh
   was nothing to lose. A hunt now waits for the windows to be current.
 - Readers who follow in order came to a published window 15 s after it was readable, which broke `true-label`. Counting the sight of any later
   window would have weakened the rule, as its test showed. The scenarios got a reader that skips the backlog instead.
-- When a backup failed on a corrupt replica, the scenario restored the one before, and blamed the product for the loss. It now tries the backup again.
+- When a backup failed on a corrupt replica, the scenario restored the one before, and blamed the product for the loss. A failed backup now breaks `recovers`, and `quorvet backup` itself tries the other replicas.
 - The late window after the long outage was first put down to starvation. It came again at a quarter of the load.
 - A window 17 s late was blamed on the rule for outages. The logs' `grace_ms` showed four elections, each of which restarted a slow gathering.

@@ -90,9 +90,7 @@ func (r *run) command(args ...string) error {
 func (r *run) restore(int) {
 	backup, all := filepath.Join(r.Dir, "backup"), r.order()
 	restored := r.note("restore", record.Undone, nil, nil)
-	var err error
-	// A replica with a corrupt block rightly fails to give one.
-	if !r.until(settleTimeout, func(context.Context) bool { err = r.command("backup", backup, r.Dir); return err == nil }) {
+	if err := r.command("backup", backup, r.Dir); err != nil {
 		r.violate(check.Recovers, "%v", err)
 		restored()
 		return

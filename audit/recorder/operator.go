@@ -159,9 +159,11 @@ func (o *operator) annotate(ctx context.Context, name string) {
 	}
 	o.make(ctx, change{
 		Key: record.Key{Kind: record.Acknowledge, Subject: fmt.Sprint("incident ", id)}, path: path + "/acknowledge", body: map[string]any{},
-		// It ends if the incident escalates or reopens, and a second attempt may then count too. Its history keeps it.
+		// It ends if the incident escalates or reopens, and only then may a second attempt count too. Its history keeps it.
 		shownAt: path + "/events?limit=10000", count: func(s shown) int {
-			return min(1, count(s.Items, func(s shown) bool { return s.Type == "acknowledged" }))
+			made := count(s.Items, func(s shown) bool { return s.Type == "acknowledged" })
+			ended := count(s.Items, func(s shown) bool { return s.Type == "unacknowledged" })
+			return max(min(1, made), made-ended)
 		},
 	})
 }
