@@ -47,7 +47,7 @@ func student2(a float64) float64 {
 // poisson maps a normal draw to a count with a small mean.
 func poisson(a, mean float64) float64 {
 	beyond, mass, count := -math.Expm1(-mean), math.Exp(-mean), 0.0
-	for p := max(above(a), 1e-15); beyond > p; beyond -= mass {
+	for p := max(above(a), 1e-15); beyond > p && mass > 0; beyond -= mass {
 		count++
 		mass *= mean / count
 	}
