@@ -3,6 +3,8 @@
 **Problem.** A lone alert is decided near p = 1e-9, where no collector has data. The test has to extrapolate, be right about it on
 ugly noise, and still hear faults.
 
+[detection-second-pass.md](detection-second-pass.md) has what changed since; the `shipped` figures here are of the first release.
+
 **Options.** Four are runnable in lab/detectors. Each cell is the worst share of p <= t over t, for t from 1e-3 to 1e-7 (valid is at
 most 1), and then the least fault that reaches 1e-12, over an oracle's. The commands are `calibrate --windows 1500` and
 `sensitivity`, with `--seed 9 --test NAME`, on 3,500 lines.

@@ -18,7 +18,7 @@ The last works because noise and faults differ in shape. Correlated noise decays
 learned whole. Bursts stop abruptly, but their size does not depend on their length, so the brief ones teach it. What is left,
 large, lasting and flat, is what an engineer calls a fault.
 
-**The price** is the `long-bursts` noise: a rise of 10 sigmas that lasts 50 s on average is called a fault, whoever says it is
+**The price** (since reduced: see [detection-second-pass.md](detection-second-pass.md)) is the `long-bursts` noise: a rise of 10 sigmas that lasts 50 s on average is called a fault, whoever says it is
 harmless. No test can both ignore it and find the demo's faults, which look the same.
 
 ## Bursts that nobody has seen yet
