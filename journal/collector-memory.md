@@ -45,3 +45,5 @@ These are peaks, one run each, of 320 to 660 s.
 | Free pages are returned once a window (shipped) | | 36.2 |
 
 Unmapping the program's pages after start-up would lower the figure further and free nothing, since they stay in the page cache. Not built.
+
+The forecasts and these collections cost CPU: 1.9 to 2.1% of a core, parsing included, where it was 1.4%.
