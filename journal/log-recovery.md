@@ -46,10 +46,11 @@ Two lost disks with an election did not finish in nine minutes at first, and now
 ignores the order of restarts as well as of nodes, and lets a node answer its own poll only when that is most harmful.
 
 **What this does not show.** With a change between four voters and five, the two disks are lost one after the other, since two of four are no minority.
+Both at once needs `-nodes 6 -restarts 2 -change -1`, which we stopped, with nothing found, after 147 core-minutes and 24 GiB. Only the schedules cover that.
 The model leaves out vouching and restores. It has never broken `counts-late`, so the rule that a suspect must have been running when the round began stays
 only because our argument needs it.
 
-The random schedules run the real code, but they are weak on rare coincidences. We removed one rule at a time from the first release and ran 4,000:
+The random schedules run the real code, and 100,000 from `-seed 5000000` pass. But they are weak on rare coincidences. We removed one rule at a time from the first release and ran 4,000:
 
 | rule removed | schedules that failed |
 | --- | --- |
