@@ -47,3 +47,25 @@ collector's size limit, a walk through 3,500 names on every request, however sma
 
 An acknowledgement for each report would put 7,200 writes on each aggregator just as it gathers. A status one second later acknowledges the report,
 carries the time, and usually says that the window is decided. It is still the largest single cost in a profile, at about an eighth of the CPU.
+
+## Where the second went on real machines
+
+With 12,000 collector processes on 68 machines the set took 1.12 s, against 0.5 s on one machine, and we suspected the network. The leader now logs a timeline
+for each window, and 63 collector processes on one local core gave the same second with no network at all. Collectors did their learning before they reported, and the
+grace was waited out in every window. [collector-close.md](collector-close.md) and [stopping-rule.md](stopping-rule.md) have the cures.
+
+A collection of garbage took about 0.25 core-seconds and came every third or fourth window, sometimes during the gathering. An aggregator now runs it in mid-window when
+one is near. That costs more collections, one in two windows before we stopped the suspects' tables from being garbage. We did not isolate its effect on the p99.
+
+## When to ask a second holder
+
+At 30 ms of round trip and 0.1% loss, about one window in twenty took 0.6 s rather than 0.3, because an order or its answer waited for TCP to send it again. A fixed 300 ms
+is too long for that, and too short for a storm, in which every merge is slow. So the wait now follows the slowest answer in the window. The builds ran in turn on the same machines:
+
+| | fixed 300 ms | adaptive |
+| --- | --- | --- |
+| Worst of 29 windows, twice each | 585, 624 ms | 636, 486 ms |
+| A 100% storm ranked, median (range) | 1,100 ms (736 to 1,662) of 12 | 935 ms (655 to 1,516) of 8 |
+
+We expected the slow windows to vanish, and they did not. Our guess is that an early merge, queued behind the reports, often makes the wait as long as before. Neither difference is
+beyond the noise. The adaptive one stays for the storm's sake, where it orders fewer merges.

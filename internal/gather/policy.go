@@ -43,8 +43,8 @@ const (
 )
 
 // hedge is how long a merge may take before another holder is asked too, given the
-// slowest that has been answered in the window. So a lost packet costs less than
-// TCP's 200 ms, and a storm, in which every merge is slow, is not merged three times.
+// slowest that has been answered in the window. So a storm, in which every merge
+// is slow, is not merged three times.
 func hedge(slowest time.Duration) time.Duration {
 	if slowest == 0 {
 		return 300 * time.Millisecond
