@@ -5,7 +5,7 @@ threshold is low, and false alerts are always new lines. The target is at most 5
 within a minute for a weak fault that keeps alerting.
 
 **Options.** Decisive evidence opens an incident at once under all of them. Weaker evidence must alert in n of 6 windows.
-`go run ./lab/incidents --seed 21 day --rho 1,0.9,0.5,0` scores them all on the same windows:
+At commit c10db51, `go run ./lab/incidents --seed 21 day --rho 1,0.9,0.5,0` scored them all on the same windows:
 
 | policy | false a day at rho 0 / 0.5 / 0.9 / 1 | delay of a steady weak fault | all incidents, rho 0 | events, rho 0 |
 | --- | --- | --- | --- | --- |
@@ -26,10 +26,32 @@ that pass the test by luck, one by one, for hours. Sending lone lines that come 
 203 a day at rho 0. The cost is that a new fault of that kind may get no incident of its own. The remaining 160 to 200
 still outnumber the day's 100 new causes.
 
-**What no option fixes.** With the noise held for six windows (`--hold 6`), every policy opened over 300 false incidents
-in 72 minutes. A false alert that lasts a minute cannot be told from a fault that must open within one. Noise that a whole
-port shares (`--noise port`) has not been measured.
+## Alerts with pauses, and lines that are always broken
 
-**Storm cost.** `BenchmarkStorm` on two cores of a loaded machine took 560 ms and 226 MB for the first window of 2,000,000
-alerts, and 266 ms and 105 MB once traces were merged in place. Before that change, a live run with a storm every fourth
-window and the leader killed every tenth had its worst event at 2.69 s. That run was not repeated.
+Under 4 of 6, an intermittent fault waited up to 160 s. Opening sooner lets in more of the always-broken lines, so the two had to be solved
+together. Six hours with 100 causes (`--seed 47 day --rho 0.9 --windows 2160 --causes 400 --compare`), all with the new summary but the last:
+
+| policy | false | on always-broken lines | intermittent faults within a minute | longest wait |
+| --- | --- | --- | --- | --- |
+| **4 of 6, or 3 in 8 that span four windows** | 0 | 8 | 5 of 5 | 60 s |
+| 2 with pauses | 0 | 36 | 3 of 3 | 30 s |
+| 1 of 6 | 3,334 | 7 | | 0 s |
+| 2 of 6 | 0 | 7 | 4 of 4 | 30 s |
+| 3 of 6 | 0 | 7 | 4 of 5 | 70 s |
+| 4 of 6 | 0 | 12 | 3 of 5 | 110 s |
+| the chosen rule, with no line sent to the summary | 0 | 133 | 5 of 5 | 60 s |
+
+Two of six looks best here, but it used the whole budget above, and any noise that straddles two windows would pass it.
+
+The summary takes a line at 3 alerts in 32 windows, and an incident needs 3 in 8. A line that alerts rarely nearly always meets the first
+before the second, and is known from then on. A new fault that alerts often meets the second first.
+
+**A wrong guess.** I took the extra incidents for weak lines passing by luck, as the section above does. Printing them showed that most were
+clearly broken lines whose modems had been off when the cluster started. A first count that took any five alerts in 32 windows also opened a false
+incident: a fault that had ended, and one false alert. It now needs three separate runs.
+
+## Storm cost
+
+`BenchmarkStorm`'s first window of 2,000,000 alerts took 280 to 350 ms on two cores of a loaded machine, and 130 to 155 ms once traces held no
+pointer and lines were summed in place. The benchmark had hidden a worse case: with the inventory in no order, a map of ports made it
+1.7 to 2.1 s. Indexing by id gives 0.3 to 0.6 s. On a running cluster the incident still comes 0.5 s after the window's commit.
