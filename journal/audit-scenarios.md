@@ -17,7 +17,7 @@ None of the alternatives was built, so none has numbers.
 
 ## The runs
 
-All were on a 32-core shared virtual machine, whose load average was 60 to 360. Lateness is therefore hard to assign, and each case was read in the logs.
+All were on a 32-core shared virtual machine, whose load average was 60 to 360, and 14 to 95 in the last two. Lateness is therefore hard to assign, and each case was read in the logs.
 
 | build | run | faults | broken |
 | --- | --- | --- | --- |
@@ -27,8 +27,10 @@ All were on a 32-core shared virtual machine, whose load average was 60 to 360. 
 | 339d172 | `all`, seed 586841 | 1,494 and 705 | Two clusters never recovered (5); 4 needlessly blind (4); 7 deferred; a restore of the wrong backup (below) |
 | 78fcaed | `all`, seed 245516 | 1,355 and 876 | 2 needlessly blind (4); 2 deferred at a load over 300; 2 deferred after the long outage (6) |
 | 1f74ecc | `all`, seed 245516, ordinary clusters | 1,322 | none |
-| 1f74ecc | the same run, scenarios | 804 | 15 deferred in the first minute of `upgrade` |
+| 1f74ecc | the same run, scenarios | 804 | 15 deferred in the first minute of `upgrade` (7) |
 | d8907c4 | `long-outage` | 6 | none |
+| 7d34a3c | `all`, seed 175350 | 1,763 and 773 | `upgrade` never recovered (8) |
+| 7d34a3c | ordinary, seed 25824 | 1,699 | none; at a load over 200 an earlier build had broken `not-deferred` and `true-label` on it |
 
 1. **A backlog was committed one window at a time**, and only after a dark window at its head had waited out a new cutoff. The windows that closed
    after the majority's return had 5 s for all of it. A backlog now takes a few round trips.
@@ -41,6 +43,11 @@ All were on a 32-core shared virtual machine, whose load average was 60 to 360. 
    the promise, and the cluster rightly refused to go on. The audit now spares a third disk while `status` warns of a repair. In one case the
    replica had gone by answers 0.3 s old, when three peers were already down; it now acts only on fresh ones.
 6. **A dark window early in a backlog of 600** holds it for the cutoff, and the rest then take 5 s. Those behind it are now gathered while it waits.
+7. **Leaders of c10db51 worked through a backlog of 69 windows at under 3 a second.** They led for all 15 s of the first window that was wrongly deferred. That is not the whole cause:
+   an upgraded aggregator then led for 2.4 s, at a load of 160, and decided no set. Its log does not say what it waited for. When it led again, it decided 26 in 1.4 s.
+8. **All five stopped with three upgraded.** Those three had to copy the log of the last leader, which ran c10db51 and could give only its applied state. They fetched that again and again, and
+   never voted. On a copy of the disks the wait survived a restart and the upgrade of the other old aggregator. It ended with the upgrade of that leader; `verify` passed, and the last window read before had the same digest.
+   The rule was not loosened, so `upgrade` from c10db51 can fail this way. `status` does not say what the cluster waits for. The scenario ended there, so this build was not audited with four or five upgraded.
 
 A trial of the steps for separate machines also caught an aggregator crashing when a collector dialled it on an empty disk, in a build that lasted minutes.
 
