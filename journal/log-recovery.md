@@ -91,6 +91,19 @@ Every start deposes the leader. On loopback that holds up a command for about 10
 If every voter answers in one term, the fence could probably be left out. That would be a second path, with a proof of its own, and no help when a voter is down.
 Putting the fence off while the leader has a window open needs no proof, so we do that. It adds up to 2 s to a start.
 
+## A power cut in mid-upgrade
+
+The audit stopped all five aggregators when three were upgraded, and brought two back on old disks. The most up-to-date log was on a voter of the first release, which gives its
+applied state to a peer but hands out later entries only as leader. The three would not vote without those entries, so nobody led.
+
+| option | outcome |
+| --- | --- |
+| Take the applied state as enough | Unsafe: one holder and two disks that may have forgotten are a majority, so the entries may be committed. |
+| Vote for that voter first, as the first release did | Safe, but it is a vote before catching up, on a second path that only this one upgrade would ever use. |
+| Wait, and have `status` name the voters to upgrade | Chosen. It costs time while an operator is at work anyway. On a copy of the disks, upgrading them cured it in 7 s. |
+
+The audit's `recovers` rule is unchanged, so its `upgrade` scenario fails when it draws this case.
+
 ## Wrong guesses
 
 - We passed an operator's vouch on as "vouch for whoever you hear". A survivor that had not heard the others yet dropped it and waited for

@@ -123,7 +123,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		m := own.Members[i]
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
-			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
+			status.Warnings = append(status.Warnings, answer.Reply.describe(&row, own)...)
 			for committee, seats := range answer.Reply.Heard {
 				heard[committee] |= seats
 			}
@@ -139,8 +139,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	return status
 }
 
-// describe fills in an aggregator's row, and returns what an operator should see to.
-func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
+// describe fills in an aggregator's row, and returns what an operator should see to, given this one's own status.
+func (h health) describe(row *client.AggregatorStatus, own ledger.Status) (warnings []string) {
 	row.Reachable, row.Serving, row.Phase, row.Applied = true, h.Log.Serving, h.Log.Phase, h.Log.Applied
 	row.LastWindow, row.Links, row.Version = h.LastWindow, h.Links, h.Version
 	for _, id := range h.Log.WaitingFor {
@@ -151,6 +151,9 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 		if row.ClockOffsetMS = offset.Milliseconds(); offset.Abs() > time.Second {
 			warnings = append(warnings, fmt.Sprintf("The clock of aggregator %d is off by %v.", row.Index, offset.Round(time.Second)))
 		}
+	}
+	if own.Leader == 0 && own.Phase == ledger.PhaseCatchingUp && row.Voter && h.Level < state.KnownLevel {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build. If the cluster stays without a leader, upgrade it.", row.Index))
 	}
 	if h.Log.Damaged {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))
