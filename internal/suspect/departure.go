@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 )
 
 // Levels of evidence besides the cut and evidence.Strong.
@@ -19,7 +20,7 @@ type tally struct{ listed, strong, flagrant, noData uint8 }
 
 // consensus is what a majority says about one line. A majority always holds
 // an honest collector, so liars cannot make one up.
-type consensus struct{ seen, passed, faulty, beyondDoubt bool }
+type consensus struct{ seen, dark, passed, faulty, beyondDoubt bool }
 
 // conduct compares one report with its committee's consensus.
 type conduct struct {
@@ -28,10 +29,15 @@ type conduct struct {
 
 	unbacked, invented int // its entries, and its strong ones, on lines that a majority passed
 	hidden, denied     int // faulty lines, and those beyond doubt, that it passed
+	dark               int // its strong entries on lines of which a majority has no data
 }
 
 // departure is how badly a seat behaved in one window, and on how many lines.
-type departure struct{ weight, lines int }
+type departure struct {
+	weight, lines int
+	claim         lineset.Bitmap // those lines, for as long as the committee may yet confirm them
+	backers       lineset.Bitmap // the seats that have, at one time or another
+}
 
 // The weights of departures. An honest collector can make a slight one when
 // liars side with its most extreme honest peer; a grave one is far beyond that.
@@ -46,7 +52,7 @@ type panel struct {
 	lines    int
 	tallies  []tally     // by position
 	verdicts []consensus // by position
-	total    struct{ seen, faulty, beyondDoubt int }
+	total    struct{ seen, dark, faulty, beyondDoubt int }
 }
 
 // panels lends its tables, which would otherwise be a quarter of an aggregator's garbage.
@@ -54,7 +60,7 @@ var panels = sync.Pool{New: func() any { return new(panel) }}
 
 // departures judges each seat, for each Behaviour. It returns nil if too few
 // reported to hold a majority.
-func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *onsets) [][behaviours]departure {
+func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *onsets, since *hindsight) [][behaviours]departure {
 	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
 	if len(present) < rule.Need() {
 		return nil
@@ -64,13 +70,16 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past
 	*p = panel{rule: rule, lines: lines, tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
 	p.agree(present)
 	past.excuse(p)
+	since.recall(p, len(reports))
 
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
 	markedLines, invented := slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
-			c := p.compare(report)
+			led := since.lead(seat)
+			c := p.compare(report, led)
+			since.unbacked(report, rule.Cut(), led)
 			conducts[seat], listed[seat], markedLines[seat] = c, c.listed+c.noData, c.marked+c.noData
 			invented[seat] = c.invented
 		}
@@ -80,6 +89,10 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past
 	judged := make([][behaviours]departure, len(reports))
 	for seat, c := range conducts {
 		judged[seat] = [behaviours]departure{p.flooding(c, usual, ahead), hiding(c, usualMarked), p.withholding(c, reports[seat])}
+		// No poll, however early, finds a fault on every modem that is off.
+		if d := &judged[seat][flooding]; d.weight > 0 && c.dark < max(3, p.total.dark) {
+			d.claim, d.backers = since.unbacked(reports[seat], rule.Cut(), lineset.NewBitmap(lines)), lineset.NewBitmap(len(reports))
+		}
 	}
 	return judged
 }
@@ -103,19 +116,29 @@ func (p *panel) agree(reports []*evidence.Report) {
 		verdicts := len(reports) - int(t.noData)
 		c := consensus{
 			seen:        verdicts >= need,
+			dark:        int(t.noData) >= need,
 			passed:      verdicts-int(t.listed) >= need,
 			faulty:      int(t.strong) >= need,
 			beyondDoubt: int(t.flagrant) >= need || int(t.strong) >= most,
 		}
 		p.verdicts[line] = c
 		p.total.seen += int(one(c.seen))
+		p.total.dark += int(one(c.dark))
 		p.total.faulty += int(one(c.faulty))
 		p.total.beyondDoubt += int(one(c.beyondDoubt))
 	}
 }
 
-func (p *panel) compare(report *evidence.Report) conduct {
+// compare does not count it as hiding to pass the lines on which the report's seat led.
+func (p *panel) compare(report *evidence.Report, led lineset.Bitmap) conduct {
 	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()
+	clears := func(v consensus) {
+		c.hidden -= int(one(v.faulty))
+		c.denied -= int(one(v.beyondDoubt))
+	}
+	for _, line := range led.IDs() {
+		clears(p.verdicts[line])
+	}
 	for i, line := range report.Lines {
 		v, value := p.verdicts[line], report.P[i]
 		if value < cut {
@@ -125,14 +148,17 @@ func (p *panel) compare(report *evidence.Report) conduct {
 		c.marked += int(one(value >= marked))
 		c.unbacked += int(one(v.passed))
 		c.invented += int(one(v.passed && value >= evidence.Strong))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
+		c.dark += int(one(v.dark && value >= evidence.Strong))
+		if v.faulty && !led.Has(line) {
+			clears(v)
+		}
 	}
 	for _, line := range report.NoData {
 		v := p.verdicts[line]
 		c.noData += int(one(v.seen))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
+		if v.faulty && !led.Has(line) {
+			clears(v)
+		}
 	}
 	return c
 }
@@ -150,7 +176,7 @@ func (p *panel) typical(counts []int) int {
 func (p *panel) flooding(c conduct, usual, ahead int) departure {
 	byChance := 20 + int(4*float64(p.lines)*p.rule.Cut().Float())
 	if c.invented >= 3+usual/4+3*ahead || c.unbacked > byChance+2*usual {
-		return departure{grave, c.unbacked}
+		return departure{weight: grave, lines: c.unbacked}
 	}
 	return departure{}
 }
@@ -158,9 +184,9 @@ func (p *panel) flooding(c conduct, usual, ahead int) departure {
 func hiding(c conduct, usualMarked int) departure {
 	switch {
 	case c.denied > usualMarked/10:
-		return departure{grave, c.hidden}
+		return departure{weight: grave, lines: c.hidden}
 	case c.hidden > usualMarked/3:
-		return departure{slight, c.hidden}
+		return departure{weight: slight, lines: c.hidden}
 	}
 	return departure{}
 }
@@ -168,9 +194,9 @@ func hiding(c conduct, usualMarked int) departure {
 func (p *panel) withholding(c conduct, report *evidence.Report) departure {
 	switch {
 	case report == nil:
-		return departure{slight, p.total.seen}
+		return departure{weight: slight, lines: p.total.seen}
 	case 2*c.noData > p.total.seen:
-		return departure{slight, c.noData}
+		return departure{weight: slight, lines: c.noData}
 	}
 	return departure{}
 }

@@ -7,8 +7,11 @@ package suspect
 // behind or ahead, until the count of strong reports has stood for a whole Span.
 type onsets struct {
 	// rising marks the lines that, in each of the last two windows, had many strong reports while a majority passed them.
+	// With a seat missing, a line goes on rising while neither side has a majority.
 	rising  [2]map[uint32]bool
 	gradual map[uint32]count // the faulty lines that had been rising
+	// ahead is how many seats have claimed most lines, and may yet be right. They are no flood.
+	ahead int
 }
 
 // count is a line's number of strong reports, and the windows for which it has stood.
@@ -19,12 +22,12 @@ type count struct {
 
 // excuse takes a window's consensus, and withdraws it where it may still be forming.
 func (o *onsets) excuse(p *panel) {
-	many := p.floods() + max(1, p.rule.Need()/4)
+	many := max(0, p.floods()-o.ahead) + max(1, p.rule.Need()/4)
 	rising, gradual := map[uint32]bool{}, map[uint32]count{}
 	for position, t := range p.tallies {
 		line := uint32(position)
 		if !p.verdicts[line].faulty {
-			if p.verdicts[line].passed && int(t.strong) >= many {
+			if int(t.strong) >= many && (p.verdicts[line].passed || o.rising[0][line]) {
 				rising[line] = true
 			}
 			continue

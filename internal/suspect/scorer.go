@@ -11,7 +11,11 @@ import (
 // Span is how many windows of conduct count.
 const Span = 30
 
-const behaviours = 3
+// The behaviours, as they are indexed.
+const (
+	flooding   = 0
+	behaviours = 3
+)
 
 // charges lists the behaviours, gravest first, with the weight of departures
 // within the Span that names a collector for each.
@@ -33,6 +37,7 @@ type Scorer struct {
 	names     []string
 	windows   []judged // the last Span, in order
 	onsets    onsets
+	hindsight hindsight
 }
 
 type judged struct {
@@ -50,8 +55,30 @@ func NewScorer(committee int, names []string) *Scorer {
 // They must be well formed for so many lines. Windows come in order, each once.
 func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
 	s.expire(window)
-	if seats := departures(lines, reports, rule, &s.onsets); seats != nil {
+	if seats := departures(lines, reports, rule, &s.onsets, &s.hindsight); seats != nil {
 		s.windows = append(s.windows, judged{window, seats})
+		s.onsets.ahead = 0
+		for seat, report := range reports {
+			s.settle(window, seat, report, rule.Need())
+			if d := seats[seat][flooding]; d.claim != nil && 2*d.lines > lines {
+				s.onsets.ahead++
+			}
+		}
+	}
+}
+
+// settle reviews a seat's claims. One that is found false takes the later ones
+// with it, and a collector that is named already is not waited for.
+func (s *Scorer) settle(now int64, seat int, report *evidence.Report, need int) {
+	weight, refuted := 0, false
+	for _, j := range s.windows {
+		d := &j.seats[seat][flooding]
+		if d.claim != nil && (refuted || weight >= charges[flooding].weight || s.hindsight.settle(d, now-j.window, report, seat, need)) {
+			d.claim, refuted = nil, true
+		}
+		if d.claim == nil {
+			weight += d.weight
+		}
 	}
 }
 
@@ -84,7 +111,7 @@ func (s *Scorer) find(seat int) (Finding, bool) {
 		f := Finding{Collector: s.names[seat], Committee: s.committee, Seats: len(s.names), Behaviour: charge.behaviour, Stance: charge.stance}
 		weight := 0
 		for _, j := range s.windows {
-			if d := j.seats[seat][b]; d.weight > 0 {
+			if d := j.seats[seat][b]; d.weight > 0 && d.claim == nil {
 				weight += d.weight
 				f.Windows, f.Lines, f.Last = f.Windows+1, d.lines, j.window
 			}

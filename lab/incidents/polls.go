@@ -85,13 +85,18 @@ func (c committeePolls) honest(collector uint32) *evidence.Report {
 	if window%c.every == 0 || c.polling.Repeat == "always" {
 		return report
 	}
-	before, repeated := c.at(window-c.every).Honest(collector), &evidence.Report{NoData: report.NoData}
+	return repeat(report, c.at(window-c.every).Honest(collector), c.rule.Cut())
+}
+
+// repeat returns what a collector says between polls, from the reports of its last two.
+func repeat(report, before *evidence.Report, cut evidence.P) *evidence.Report {
+	repeated := &evidence.Report{NoData: report.NoData}
 	for i, line := range report.Lines {
 		earlier := 1.0
 		if at, listed := slices.BinarySearch(before.Lines, line); listed {
 			earlier = before.P[at].Float()
 		}
-		if p, err := evidence.ParseP(detect.Repeated(report.P[i].Float(), earlier)); err == nil && p >= c.rule.Cut() {
+		if p, err := evidence.ParseP(detect.Repeated(report.P[i].Float(), earlier)); err == nil && p >= cut {
 			repeated.Lines, repeated.P = append(repeated.Lines, line), append(repeated.P, p)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -76,17 +77,24 @@ func (c *suspectsCommand) trials(f *fleet, w *world.World) (trials []trial) {
 	return trials
 }
 
+// newScorer names a committee's collectors by their ids.
+func newScorer(n int, committee placement.Committee) *suspect.Scorer {
+	var names []string
+	for _, id := range committee.Members {
+		names = append(names, strconv.Itoa(int(id)))
+	}
+	return suspect.NewScorer(n, names)
+}
+
 func (t *trial) run() (named, liars, framed int) {
 	scorers := make([]*suspect.Scorer, t.committees)
 	for n, committee := range t.epoch.Committees[:t.committees] {
-		var names []string
 		for _, id := range committee.Members {
-			names = append(names, strconv.Itoa(int(id)))
 			if t.liars.Has(id) {
 				liars++
 			}
 		}
-		scorers[n] = suspect.NewScorer(n, names)
+		scorers[n] = newScorer(n, committee)
 	}
 	var first sync.Map // the window in which each collector was first named
 	for window := range int64(t.windows) {

@@ -1,0 +1,102 @@
+package suspect_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/suspect"
+)
+
+// script plays windows in which each seat lists a range of lines at one p-value.
+// It returns the window in which each collector was first named.
+func (b *bench) script(windows int, p evidence.P, lists func(window, seat int) (from, to int)) map[string]int {
+	b.Docket = suspect.Docket{}
+	named := map[string]int{}
+	for window := range windows {
+		reports := make([]*evidence.Report, seats)
+		for seat := range reports {
+			r := new(evidence.Report)
+			for line, to := lists(window, seat); line < to; line++ {
+				r.Lines, r.P = append(r.Lines, uint32(line)), append(r.P, p)
+			}
+			reports[seat] = r
+		}
+		b.window++
+		b.Observe(b.window, b.epoch, 0, reports, b.rule)
+		for _, f := range b.findings() {
+			if _, known := named[f.Collector]; !known {
+				named[f.Collector] = window
+			}
+		}
+	}
+	return named
+}
+
+func TestPollingAllLinesFirstIsNotFlooding(t *testing.T) {
+	const lasts = 60
+	b, random := newBench(t, 0), rand.New(rand.NewPCG(2, 2))
+	for _, every := range []int{6, 12, suspect.Span} {
+		together, scattered := slices.Repeat([]int{every - 1}, seats), make([]int, seats)
+		for seat := range scattered {
+			scattered[seat] = random.IntN(every)
+		}
+		together[0], scattered[0] = 0, 0
+		for _, phases := range [][]int{together, scattered} {
+			for _, faulty := range []int{1, 3, 170, lines} {
+				for _, p := range []evidence.P{evidence.Strong / 2, ^evidence.P(0)} {
+					if named := b.script(lasts+2*suspect.Span, p, func(window, seat int) (int, int) {
+						if window < phases[seat] || window >= lasts+phases[seat] {
+							return 0, 0
+						}
+						return 0, faulty
+					}); len(named) > 0 {
+						t.Errorf("polls at %v, %d faults at p = %.0e: named %v", phases, faulty, p.Float(), named)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFloodThatNobodyConfirmsIsNamedWithinASpan(t *testing.T) {
+	b := newBench(t, 0)
+	for name, flood := range map[string]func(window int) (from, to int){
+		"steady":   func(int) (int, int) { return 0, 170 },
+		"total":    func(int) (int, int) { return 0, lines },
+		"moving":   func(w int) (int, int) { return 20 * w, 20*w + 20 },
+		"drifting": func(w int) (int, int) { return w, w + 170 },
+		"growing":  func(w int) (int, int) { return 0, 10 + 10*w },
+		"in turns": func(w int) (int, int) { return 0, 170 * (1 - w%2) },
+		"a burst":  func(w int) (int, int) { return 0, 170 * (1 - min(1, w/5)) },
+	} {
+		named := b.script(suspect.Span, evidence.Strong, func(window, seat int) (int, int) {
+			if seat > 0 {
+				return 0, 0
+			}
+			return flood(window)
+		})
+		if _, is := named["0"]; !is || len(named) > 1 {
+			t.Errorf("%s: named %v", name, named)
+		}
+	}
+}
+
+func TestAFlooderStaysNamedForAsLongAsItFloods(t *testing.T) {
+	b := newBench(t, 0)
+	for windows := suspect.Span; windows < 3*suspect.Span; windows += 3 {
+		b.script(windows, evidence.Strong, func(_, seat int) (int, int) { return 0, 170 * (1 - min(1, seat)) })
+		if f := b.findings(); len(f) != 1 || f[0].Windows != suspect.Span {
+			t.Fatalf("after %d windows: %+v", windows, f)
+		}
+	}
+}
+
+func TestAFloodOfLinesThatAreOffIsNamedAtOnce(t *testing.T) {
+	b := newBench(t, 0.5)
+	if b.play(5, 0, 0, attacking(liar.Flood, 1)); len(b.findings()) != 1 {
+		t.Errorf("%+v", b.findings())
+	}
+}
