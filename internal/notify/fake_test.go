@@ -33,9 +33,9 @@ func (a alert) name() string {
 }
 
 type hush struct {
-	ID, CreatedBy string
-	Matchers      []struct{ Name, Value string }
-	EndsAt        time.Time
+	ID, CreatedBy    string
+	Matchers         []struct{ Name, Value string }
+	StartsAt, EndsAt time.Time
 }
 
 // manager stands in for one Alertmanager. It pages when an alert that is not firing starts to.
@@ -82,6 +82,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case call == "POST silences":
 		h := hush{ID: rand.Text()}
 		err = json.NewDecoder(r.Body).Decode(&h)
+		h.StartsAt = time.Now()
 		m.hushes = append(m.hushes, h)
 	default:
 		m.hushes = slices.DeleteFunc(m.hushes, func(h hush) bool { return call == "DELETE silence/"+h.ID })

@@ -42,18 +42,19 @@ func (l labels) matchers() []matcher {
 	return []matcher{{Name: "cluster", Value: l.Cluster}, {Name: "incident", Value: l.Incident}, {Name: "severity", Value: string(l.Severity)}}
 }
 
+func (h hush) lifted() bool { return h.Status.State == "expired" }
+
 func (h hush) covers(a alert) bool {
 	return !slices.ContainsFunc(a.Labels.matchers(), func(m matcher) bool { return !slices.Contains(h.Matchers, m) })
 }
 
-// hushes returns this cluster's hushes. People's own silences are never touched.
+// hushes returns this cluster's hushes, lifted ones too. People's own silences are never touched.
 func (r *receiver) hushes(ctx context.Context) (hushes []hush, err error) {
 	if err := r.list(ctx, "silences", &hushes); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(hushes, func(h hush) bool {
-		ours := h.CreatedBy == hushAuthor && slices.Contains(h.Matchers, matcher{Name: "cluster", Value: r.cluster})
-		return !ours || h.Status.State == "expired"
+		return h.CreatedBy != hushAuthor || !slices.Contains(h.Matchers, matcher{Name: "cluster", Value: r.cluster})
 	}), nil
 }
 
@@ -66,7 +67,7 @@ func (r *receiver) hush(ctx context.Context, b bulletin) error {
 		return err
 	}
 	for _, a := range b.taken {
-		if slices.ContainsFunc(hushes, func(h hush) bool { return h.covers(a) && h.EndsAt.Sub(b.now) > lifetime }) {
+		if slices.ContainsFunc(hushes, func(h hush) bool { return !h.lifted() && h.covers(a) && h.EndsAt.Sub(b.now) > lifetime }) {
 			continue
 		}
 		if err := r.confirm(ctx); err != nil {
@@ -86,7 +87,7 @@ func (r *receiver) hush(ctx context.Context, b bulletin) error {
 func (r *receiver) unhush(ctx context.Context, b bulletin) error {
 	hushes, err := r.hushes(ctx)
 	for _, h := range hushes {
-		if slices.ContainsFunc(b.taken, h.covers) {
+		if h.lifted() || slices.ContainsFunc(b.taken, h.covers) {
 			continue
 		}
 		if err := r.confirm(ctx); err != nil {

@@ -84,8 +84,9 @@ func TestARealAlertmanagerLearnsOfAnEndThatItMissedLongAgo(t *testing.T) {
 	d.leadUntil(1, "resolved "+critical)
 }
 
+// The acknowledgement outlasts Alertmanager's memory of the last page, which is two repeat intervals.
 func TestARealAlertmanagerStopsRepeatingWhatIsAcknowledged(t *testing.T) {
-	d := newDesk(t, time.Second)
+	d := newDesk(t, 2*time.Second)
 	d.leadUntil(3, "firing "+critical)
 	d.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
 	d.leadFor(3 * time.Second)
@@ -95,7 +96,19 @@ func TestARealAlertmanagerStopsRepeatingWhatIsAcknowledged(t *testing.T) {
 	}
 	d.resolve(time.Now())
 	d.leadUntil(1, "resolved "+critical)
-	if got := d.heard(); len(got) != len(told)+1 {
+	if got := d.heard(); !slices.Equal(got[len(told):], []string{"firing " + critical, "resolved " + critical}) {
 		t.Errorf("the pager was told %q, and then %q", told, got)
+	}
+}
+
+func TestARealAlertmanagerThatRemembersItsPageOnlyResolves(t *testing.T) {
+	d := newDesk(t, time.Hour)
+	d.leadUntil(1, "firing "+critical)
+	d.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+	d.leadFor(2 * time.Second)
+	d.resolve(time.Now())
+	d.leadUntil(1, "resolved "+critical)
+	if got := d.heard(); len(got) != 2 {
+		t.Errorf("the pager was told %q", got)
 	}
 }

@@ -25,6 +25,8 @@ type bulletin struct {
 	taken []alert
 }
 
+func (b bulletin) over(a alert) bool { return !a.EndsAt.After(b.now) }
+
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
 	manager
@@ -33,7 +35,8 @@ type receiver struct {
 	confirm func(context.Context) error
 	latest  chan bulletin // holds at most the newest offer
 
-	caughtUp bool // it has taken every bulletin since it was last told of old ends
+	caughtUp bool          // it has taken every bulletin since it was last told of old ends
+	due      time.Duration // from its last bulletin until a lingering alert can end, or 0
 	troubles map[string]bool
 }
 
@@ -50,17 +53,21 @@ func (r *receiver) offer(b bulletin) {
 // run delivers each offer, and tries again until it succeeds or a newer comes.
 func (r *receiver) run(ctx context.Context) {
 	var b bulletin
-	var again <-chan time.Time
+	var again, due <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case b = <-r.latest:
 		case <-again:
+		case <-due:
+			b.now = b.now.Add(r.due)
 		}
 		err := r.deliver(ctx, b)
-		if again = nil; err != nil {
+		if again, due = nil, nil; err != nil {
 			again, r.caughtUp = time.After(retry), false
+		} else if r.due > 0 {
+			due = time.After(r.due)
 		}
 		r.note(ctx, "delivering alerts", err)
 	}
@@ -85,10 +92,10 @@ func (r *receiver) deliver(ctx context.Context, b bulletin) error {
 	if len(b.taken) > 0 { // First, since an Alertmanager that has restarted notifies at once.
 		r.note(ctx, "silencing acknowledged incidents", r.hush(ctx, b))
 	}
-	if err := r.send(ctx, b.alerts); err != nil {
+	if err := r.send(ctx, slices.DeleteFunc(slices.Clone(b.alerts), b.over)); err != nil {
 		return err
 	}
-	if err := r.endStale(ctx, b); err != nil {
+	if err := r.end(ctx, b); err != nil {
 		return err
 	}
 	r.note(ctx, "lifting silences", r.unhush(ctx, b)) // Last, or an alert that is over could page again.

@@ -70,7 +70,8 @@ func startManager(t *testing.T, address string, repeat time.Duration) *pager {
 	config := filepath.Join(dir, "config.yml")
 	check(t, os.WriteFile(config, fmt.Appendf(nil, managerConfig, repeat.Seconds(), hook.URL), 0o600))
 	cmd := exec.CommandContext(t.Context(), program,
-		"--config.file="+config, "--storage.path="+dir, "--web.listen-address="+address, "--cluster.listen-address=")
+		"--config.file="+config, "--storage.path="+dir, "--web.listen-address="+address, "--cluster.listen-address=",
+		"--data.maintenance-interval=1s") // It forgets a page as soon as it may.
 	check(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed.
 	return p

@@ -10,6 +10,11 @@ import (
 type shownAlert struct {
 	alert
 	UpdatedAt time.Time `json:"updatedAt"`
+	Receivers []named   `json:"receivers"`
+}
+
+type named struct {
+	Name string `json:"name"`
 }
 
 // shown returns the alerts that a leader sent and that still fire. A watchdog's
@@ -25,10 +30,10 @@ func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, err error) {
 	}), nil
 }
 
-// endStale ends the alerts that Alertmanager shows and should not, as when it
-// could not be reached at their end. Where it cannot be asked, it is told once
-// of all that it may have missed.
-func (r *receiver) endStale(ctx context.Context, b bulletin) error {
+// end sends the recent ends, and one for each alert that Alertmanager shows and
+// should not, as when it could not be reached at their end. Where it cannot be
+// asked, it is told once of all that it may have missed.
+func (r *receiver) end(ctx context.Context, b bulletin) error {
 	shown, err := r.shown(ctx)
 	r.note(ctx, "listing alerts", err)
 	ends := b.ends(shown)
@@ -36,6 +41,9 @@ func (r *receiver) endStale(ctx context.Context, b bulletin) error {
 		ends = b.ended
 	}
 	r.caughtUp = true
+	recent := slices.DeleteFunc(slices.Clone(b.alerts), func(a alert) bool { return !b.over(a) })
+	ends = append(recent, ends...)
+	r.due = r.linger(ctx, ends, shown, b.now)
 	return r.send(ctx, ends)
 }
 

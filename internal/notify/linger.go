@@ -1,0 +1,105 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"go.yaml.in/yaml/v3"
+)
+
+// Alertmanager tells a pager of an alert's end only if it remembers its last
+// page, which it keeps for two repeat intervals. A hush can outlast that. Such
+// an alert lingers: its hush is lifted, it fires until Alertmanager has notified
+// once more, and then it ends.
+
+const (
+	// Alertmanager's defaults.
+	groupInterval  = model.Duration(5 * time.Minute)
+	repeatInterval = model.Duration(4 * time.Hour)
+	// longestMemory is well inside the five days for which it keeps any record, by default.
+	longestMemory = 24 * time.Hour
+	// slack allows for a slow notification, and for clocks that differ.
+	slack = time.Minute
+)
+
+// route is a node of Alertmanager's routing tree.
+type route struct {
+	Receiver string         `yaml:"receiver"`
+	Group    model.Duration `yaml:"group_interval"`
+	Repeat   model.Duration `yaml:"repeat_interval"`
+	Routes   []route        `yaml:"routes"`
+}
+
+// routing returns Alertmanager's routing tree, or its defaults along with an error.
+func (m *manager) routing(ctx context.Context) (route, error) {
+	var status struct{ Config struct{ Original string } }
+	config := struct{ Route route }{route{Group: groupInterval, Repeat: repeatInterval}}
+	err := m.call(ctx, http.MethodGet, m.url.JoinPath("status"), nil, &status)
+	if err == nil {
+		err = yaml.Unmarshal([]byte(status.Config.Original), &config)
+	}
+	return config.Route, err
+}
+
+// leadingTo returns the routes that an alert may have taken, with what they inherit.
+func (r route) leadingTo(a shownAlert) (routes []route) {
+	if r.Receiver == "" || slices.Contains(a.Receivers, named{r.Receiver}) {
+		routes = append(routes, r)
+	}
+	for _, child := range r.Routes {
+		child.Receiver, child.Group, child.Repeat = cmp.Or(child.Receiver, r.Receiver), cmp.Or(child.Group, r.Group), cmp.Or(child.Repeat, r.Repeat)
+		routes = append(routes, child.leadingTo(a)...)
+	}
+	return routes
+}
+
+// wait returns how much longer an alert must fire, for a page to follow a hush
+// under which the last may have been forgotten.
+func (r route) wait(a shownAlert, hushes []hush, now time.Time) (wait time.Duration) {
+	for _, h := range hushes {
+		if !h.covers(a.alert) {
+			continue
+		}
+		lifted := now
+		if h.lifted() {
+			lifted = h.EndsAt
+		}
+		for _, taken := range r.leadingTo(a) {
+			// The last page can be a repeat interval and a flush older than the hush, and the end waits for a flush.
+			flush := time.Duration(taken.Group)
+			if lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
+				wait = max(wait, lifted.Sub(now)+flush+min(flush, slack))
+			}
+		}
+	}
+	return wait
+}
+
+// linger puts off, in place, the ends that would reach no pager yet. It returns
+// how soon the first of them is due, or 0. What it cannot find out, it ends.
+func (r *receiver) linger(ctx context.Context, ends []alert, shown []shownAlert, now time.Time) (due time.Duration) {
+	ending := map[labels]*alert{}
+	for i := range ends {
+		ending[ends[i].Labels] = &ends[i]
+	}
+	shown = slices.DeleteFunc(shown, func(a shownAlert) bool { return ending[a.Labels] == nil })
+	if len(shown) == 0 {
+		return 0
+	}
+	hushes, err := r.hushes(ctx)
+	if r.note(ctx, "listing silences", err); len(hushes) == 0 {
+		return 0
+	}
+	routing, err := r.routing(ctx)
+	r.note(ctx, "reading its intervals", err)
+	for _, a := range shown {
+		if wait := routing.wait(a, hushes, now); wait > 0 {
+			ending[a.Labels].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
+		}
+	}
+	return due
+}
