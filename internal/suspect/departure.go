@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/lineset"
 )
 
 // Levels of evidence besides the cut and evidence.Strong.
@@ -35,8 +34,7 @@ type conduct struct {
 // departure is how badly a seat behaved in one window, and on how many lines.
 type departure struct {
 	weight, lines int
-	claim         lineset.Bitmap // those lines, for as long as the committee may yet confirm them
-	backers       lineset.Bitmap // the seats that have, at one time or another
+	dispute       *dispute // until it is settled
 }
 
 // The weights of departures. An honest collector can make a slight one when
@@ -60,7 +58,7 @@ var panels = sync.Pool{New: func() any { return new(panel) }}
 
 // departures judges each seat, for each Behaviour. It returns nil if too few
 // reported to hold a majority.
-func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *onsets, since *hindsight) [][behaviours]departure {
+func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *hindsight) [][behaviours]departure {
 	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
 	if len(present) < rule.Need() {
 		return nil
@@ -69,17 +67,14 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past
 	defer panels.Put(p)
 	*p = panel{rule: rule, lines: lines, tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
 	p.agree(present)
-	past.excuse(p)
-	since.recall(p, len(reports))
+	past.recall(p, reports)
 
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
 	markedLines, invented := slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
-			led := since.lead(seat)
-			c := p.compare(report, led)
-			since.unbacked(report, rule.Cut(), led)
+			c := p.compare(report)
 			conducts[seat], listed[seat], markedLines[seat] = c, c.listed+c.noData, c.marked+c.noData
 			invented[seat] = c.invented
 		}
@@ -90,8 +85,11 @@ func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past
 	for seat, c := range conducts {
 		judged[seat] = [behaviours]departure{p.flooding(c, usual, ahead), hiding(c, usualMarked), p.withholding(c, reports[seat])}
 		// No poll, however early, finds a fault on every modem that is off.
-		if d := &judged[seat][flooding]; d.weight > 0 && c.dark < max(3, p.total.dark) {
-			d.claim, d.backers = since.unbacked(reports[seat], rule.Cut(), lineset.NewBitmap(lines)), lineset.NewBitmap(len(reports))
+		if d := &judged[seat][floods]; d.weight > 0 && c.dark < max(3, p.total.dark) {
+			d.dispute = past.flood(seat)
+		}
+		if d := &judged[seat][hides]; d.weight > 0 {
+			d.dispute = past.hide(seat, reports[seat].NoData)
 		}
 	}
 	return judged
@@ -129,16 +127,8 @@ func (p *panel) agree(reports []*evidence.Report) {
 	}
 }
 
-// compare does not count it as hiding to pass the lines on which the report's seat led.
-func (p *panel) compare(report *evidence.Report, led lineset.Bitmap) conduct {
+func (p *panel) compare(report *evidence.Report) conduct {
 	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()
-	clears := func(v consensus) {
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
-	}
-	for _, line := range led.IDs() {
-		clears(p.verdicts[line])
-	}
 	for i, line := range report.Lines {
 		v, value := p.verdicts[line], report.P[i]
 		if value < cut {
@@ -149,16 +139,14 @@ func (p *panel) compare(report *evidence.Report, led lineset.Bitmap) conduct {
 		c.unbacked += int(one(v.passed))
 		c.invented += int(one(v.passed && value >= evidence.Strong))
 		c.dark += int(one(v.dark && value >= evidence.Strong))
-		if v.faulty && !led.Has(line) {
-			clears(v)
-		}
+		c.hidden -= int(one(v.faulty))
+		c.denied -= int(one(v.beyondDoubt))
 	}
 	for _, line := range report.NoData {
 		v := p.verdicts[line]
 		c.noData += int(one(v.seen))
-		if v.faulty && !led.Has(line) {
-			clears(v)
-		}
+		c.hidden -= int(one(v.faulty))
+		c.denied -= int(one(v.beyondDoubt))
 	}
 	return c
 }

@@ -11,10 +11,12 @@ import (
 // Span is how many windows of conduct count.
 const Span = 30
 
-// The behaviours, as they are indexed.
+// The indexes of the behaviours.
 const (
-	flooding   = 0
-	behaviours = 3
+	floods = iota
+	hides
+	withholds
+	behaviours
 )
 
 // charges lists the behaviours, gravest first, with the weight of departures
@@ -23,10 +25,13 @@ var charges = [behaviours]struct {
 	behaviour Behaviour
 	stance    Stance
 	weight    int
+	// patience is the weight from which its disputes are no longer waited for. The
+	// first poll of a weak fault is a flood that is taken back, so one proves little.
+	patience int
 }{
-	{Flooding, Contradicting, 5 * grave},
-	{Hiding, Contradicting, 5 * grave},
-	{Withholding, Silent, silentWindows * slight},
+	floods:    {Flooding, Contradicting, 5 * grave, 5 * grave},
+	hides:     {Hiding, Contradicting, 5 * grave, slight},
+	withholds: {Withholding, Silent, silentWindows * slight, 0},
 }
 
 const silentWindows = 20
@@ -36,8 +41,7 @@ type Scorer struct {
 	committee int
 	names     []string
 	windows   []judged // the last Span, in order
-	onsets    onsets
-	hindsight hindsight
+	past      hindsight
 }
 
 type judged struct {
@@ -55,30 +59,33 @@ func NewScorer(committee int, names []string) *Scorer {
 // They must be well formed for so many lines. Windows come in order, each once.
 func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
 	s.expire(window)
-	if seats := departures(lines, reports, rule, &s.onsets, &s.hindsight); seats != nil {
-		s.windows = append(s.windows, judged{window, seats})
-		s.onsets.ahead = 0
-		for seat, report := range reports {
-			s.settle(window, seat, report, rule.Need())
-			if d := seats[seat][flooding]; d.claim != nil && 2*d.lines > lines {
-				s.onsets.ahead++
-			}
-		}
+	seats := departures(lines, reports, rule, &s.past)
+	if seats == nil {
+		return
+	}
+	s.windows = append(s.windows, judged{window, seats})
+	for seat, report := range reports {
+		at := hearing{seat: seat, present: report != nil}
+		s.settle(window, floods, at, s.past.settleFlood)
+		s.settle(window, hides, at, s.past.settleHide)
 	}
 }
 
-// settle reviews a seat's claims. One that is found false takes the later ones
-// with it, and a collector that is named already is not waited for.
-func (s *Scorer) settle(now int64, seat int, report *evidence.Report, need int) {
-	weight, refuted := 0, false
+// settle hears a seat's disputes of one behaviour. One that is proven takes the
+// later ones with it.
+func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute, hearing) outcome) {
+	weight, last := 0, undecided
 	for _, j := range s.windows {
-		d := &j.seats[seat][flooding]
-		if d.claim != nil && (refuted || weight >= charges[flooding].weight || s.hindsight.settle(d, now-j.window, report, seat, need)) {
-			d.claim, refuted = nil, true
+		d := &j.seats[at.seat][behaviour]
+		if d.dispute != nil && last != proven && weight < charges[behaviour].patience {
+			at.overdue = now-j.window >= Span-1
+			if last = hear(d.dispute, at); last == undecided {
+				continue
+			} else if last == explained {
+				*d = departure{}
+			}
 		}
-		if d.claim == nil {
-			weight += d.weight
-		}
+		d.dispute, weight = nil, weight+d.weight
 	}
 }
 
@@ -111,7 +118,7 @@ func (s *Scorer) find(seat int) (Finding, bool) {
 		f := Finding{Collector: s.names[seat], Committee: s.committee, Seats: len(s.names), Behaviour: charge.behaviour, Stance: charge.stance}
 		weight := 0
 		for _, j := range s.windows {
-			if d := j.seats[seat][b]; d.weight > 0 && d.claim == nil {
+			if d := j.seats[seat][b]; d.weight > 0 && d.dispute == nil {
 				weight += d.weight
 				f.Windows, f.Lines, f.Last = f.Windows+1, d.lines, j.window
 			}

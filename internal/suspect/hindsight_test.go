@@ -35,7 +35,7 @@ func (b *bench) script(windows int, p evidence.P, lists func(window, seat int) (
 	return named
 }
 
-func TestPollingAllLinesFirstIsNotFlooding(t *testing.T) {
+func TestPollingAllLinesFirstOrLastIsNotLying(t *testing.T) {
 	const lasts = 60
 	b, random := newBench(t, 0), rand.New(rand.NewPCG(2, 2))
 	for _, every := range []int{6, 12, suspect.Span} {
@@ -43,8 +43,9 @@ func TestPollingAllLinesFirstIsNotFlooding(t *testing.T) {
 		for seat := range scattered {
 			scattered[seat] = random.IntN(every)
 		}
-		together[0], scattered[0] = 0, 0
-		for _, phases := range [][]int{together, scattered} {
+		last := make([]int, seats)
+		together[0], scattered[0], last[0] = 0, 0, every-1
+		for _, phases := range [][]int{together, scattered, last} {
 			for _, faulty := range []int{1, 3, 170, lines} {
 				for _, p := range []evidence.P{evidence.Strong / 2, ^evidence.P(0)} {
 					if named := b.script(lasts+2*suspect.Span, p, func(window, seat int) (int, int) {

@@ -1,0 +1,162 @@
+package suspect
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
+)
+
+// hindsight tells a collector that is ahead or behind from one that lies.
+//
+// Collectors that poll seldom, each at its own time, learn of a fault one by
+// one, and of its recovery too. The first looks like a flooder and the last like
+// a hider. So a contradiction starts as a dispute, which has no weight until
+// later windows settle it against the collector.
+type hindsight struct {
+	need int
+	// left is, by position, the windows for which a majority's report of the line still counts.
+	left    []uint8
+	vouched lineset.Bitmap // the lines for which it does
+	// The lines that a majority finds faulty now, passes now, and passes without having vouched for them.
+	faulty, passed, sound lineset.Bitmap
+	// By seat: the lines that it lists now, and those that it has listed while they were vouched for.
+	lists, listed []lineset.Bitmap
+}
+
+// dispute is a contradiction that polling at another time could explain.
+type dispute struct {
+	lines   lineset.Bitmap
+	backers []int // the seats that have since listed most of them
+}
+
+// outcome is what has become of a dispute.
+type outcome int
+
+const (
+	undecided outcome = iota
+	explained
+	proven
+)
+
+// recall takes a window's reports and consensus. A line that a majority has lately
+// reported no longer counts as passed, since the last to poll it has yet to see it recover.
+func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
+	if len(h.left) != p.lines || len(h.lists) != len(reports) {
+		h.reset(p.lines, len(reports))
+	}
+	h.need = p.rule.Need()
+	for _, set := range []lineset.Bitmap{h.vouched, h.faulty, h.passed, h.sound} {
+		clear(set)
+	}
+	for position, t := range p.tallies {
+		line, v := uint32(position), &p.verdicts[position]
+		if v.faulty {
+			h.faulty.Add(line)
+		} else if v.passed {
+			h.passed.Add(line)
+		}
+		if int(t.listed) >= h.need {
+			h.left[line] = Span
+		}
+		if h.left[line] > 0 {
+			h.left[line]--
+			h.vouched.Add(line)
+			v.passed = false
+		} else if v.passed {
+			h.sound.Add(line)
+		}
+	}
+	for seat, report := range reports {
+		h.hear(seat, report, p.rule.Cut())
+	}
+}
+
+func (h *hindsight) reset(lines, seats int) {
+	empty := func() lineset.Bitmap { return lineset.NewBitmap(lines) }
+	*h = hindsight{left: make([]uint8, lines), vouched: empty(), faulty: empty(), passed: empty(), sound: empty()}
+	for range seats {
+		h.lists, h.listed = append(h.lists, empty()), append(h.listed, empty())
+	}
+}
+
+func (h *hindsight) hear(seat int, report *evidence.Report, cut evidence.P) {
+	lists, listed := h.lists[seat], h.listed[seat]
+	for i := range lists {
+		listed[i], lists[i] = (listed[i]|lists[i])&h.vouched[i], 0
+	}
+	if report == nil {
+		return
+	}
+	for i, line := range report.Lines {
+		if report.P[i] >= cut {
+			lists.Add(line)
+		}
+	}
+}
+
+// flood opens a dispute on the sound lines that a seat lists.
+func (h *hindsight) flood(seat int) *dispute {
+	lines := slices.Clone(h.sound)
+	for i := range lines {
+		lines[i] &= h.lists[seat][i]
+	}
+	return &dispute{lines: lines}
+}
+
+// hide opens a dispute on the faulty lines that a seat passes.
+func (h *hindsight) hide(seat int, noData []uint32) *dispute {
+	lines := make(lineset.Bitmap, len(h.faulty))
+	lines.Add(noData...)
+	for i := range lines {
+		lines[i] = h.faulty[i] &^ h.lists[seat][i] &^ lines[i]
+	}
+	return &dispute{lines: lines}
+}
+
+// hearing is one look at a seat's dispute.
+type hearing struct {
+	seat    int
+	present bool // the seat has reported in this window
+	overdue bool // every collector has polled since the dispute opened
+}
+
+func (h *hindsight) settleFlood(d *dispute, at hearing) outcome {
+	size := common(d.lines, d.lines)
+	for seat, lists := range h.lists { // A weak fault shows only in the window of each one's first poll.
+		if !slices.Contains(d.backers, seat) && 2*common(d.lines, lists) > size {
+			d.backers = append(d.backers, seat)
+		}
+	}
+	sound := common(d.lines, h.sound)
+	takenBack := at.present && 2*(sound-common(d.lines, h.lists[at.seat])) > size
+	switch {
+	case len(d.backers) >= h.need || 4*common(d.lines, h.vouched) >= size:
+		return explained
+	case takenBack || at.overdue && 2*sound > size:
+		return proven
+	}
+	return undecided
+}
+
+func (h *hindsight) settleHide(d *dispute, at hearing) outcome {
+	for i := range min(len(d.lines), len(h.passed)) { // It has caught up, or was the first to see a recovery.
+		d.lines[i] &^= h.lists[at.seat][i] | h.passed[i]&h.listed[at.seat][i]
+	}
+	switch {
+	case common(d.lines, d.lines) == 0:
+		return explained
+	case common(d.lines, h.passed) > 0 || at.overdue && at.present && common(d.lines, h.faulty) > 0:
+		return proven
+	}
+	return undecided
+}
+
+// common returns how many lines are in both sets.
+func common(a, b lineset.Bitmap) (n int) {
+	for i := range min(len(a), len(b)) {
+		n += bits.OnesCount64(a[i] & b[i])
+	}
+	return n
+}
