@@ -36,6 +36,7 @@ type hush struct {
 	ID, CreatedBy    string
 	Matchers         []struct{ Name, Value string }
 	StartsAt, EndsAt time.Time
+	Status           struct{ State string }
 }
 
 // manager stands in for one Alertmanager. It pages when an alert that is not firing starts to.
@@ -43,6 +44,7 @@ type manager struct {
 	mu       sync.Mutex
 	status   int  // 0 takes alerts, and -1 never answers
 	postOnly bool // as behind a proxy that allows nothing else
+	noDelete bool
 	alerts   map[string]alert
 	hushes   []hush
 	pages    []string
@@ -73,7 +75,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 		return m.status
 	case call == "POST alerts":
 		return m.take(r.Body)
-	case m.postOnly:
+	case m.postOnly, m.noDelete && r.Method == http.MethodDelete:
 		return http.StatusForbidden
 	case call == "GET alerts":
 		err = json.NewEncoder(w).Encode(m.firing())
@@ -85,7 +87,9 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 		h.StartsAt = time.Now()
 		m.hushes = append(m.hushes, h)
 	default:
-		m.hushes = slices.DeleteFunc(m.hushes, func(h hush) bool { return call == "DELETE silence/"+h.ID })
+		if i := slices.IndexFunc(m.hushes, func(h hush) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
+			m.hushes[i].EndsAt, m.hushes[i].Status.State = time.Now(), "expired"
+		}
 	}
 	if err != nil {
 		return http.StatusBadRequest
@@ -119,7 +123,7 @@ func (m *manager) firing() []alert {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing() })
 }
 
-// expectHushes checks the silences, each as its matchers' values.
+// expectHushes checks the silences in force, each as its matchers' values.
 func (m *manager) expectHushes(t *testing.T, want ...string) {
 	t.Helper()
 	synctest.Wait()
@@ -127,6 +131,9 @@ func (m *manager) expectHushes(t *testing.T, want ...string) {
 	defer m.mu.Unlock()
 	var got []string
 	for _, h := range m.hushes {
+		if h.Status.State == "expired" {
+			continue
+		}
 		var values []string
 		for _, matcher := range h.Matchers {
 			values = append(values, matcher.Value)

@@ -87,7 +87,7 @@ func (r *receiver) linger(ctx context.Context, ends []alert, shown []shownAlert,
 		ending[ends[i].Labels] = &ends[i]
 	}
 	shown = slices.DeleteFunc(shown, func(a shownAlert) bool { return ending[a.Labels] == nil })
-	if len(shown) == 0 {
+	if len(shown) == 0 || r.cannotLift {
 		return 0
 	}
 	hushes, err := r.hushes(ctx)

@@ -35,9 +35,10 @@ type receiver struct {
 	confirm func(context.Context) error
 	latest  chan bulletin // holds at most the newest offer
 
-	caughtUp bool          // it has taken every bulletin since it was last told of old ends
-	due      time.Duration // from its last bulletin until a lingering alert can end, or 0
-	troubles map[string]bool
+	caughtUp   bool          // it has taken every bulletin since it was last told of old ends
+	due        time.Duration // from its last bulletin until a lingering alert can end, or 0
+	cannotLift bool          // it refuses to lift hushes, so no page could follow one
+	troubles   map[string]bool
 }
 
 // offer replaces whatever the receiver has yet to be told. It never blocks,
@@ -98,7 +99,10 @@ func (r *receiver) deliver(ctx context.Context, b bulletin) error {
 	if err := r.end(ctx, b); err != nil {
 		return err
 	}
-	r.note(ctx, "lifting silences", r.unhush(ctx, b)) // Last, or an alert that is over could page again.
+	err := r.unhush(ctx, b) // Last, or an alert that is over could page again.
+	refused, _ := errors.AsType[refusal](err)
+	r.cannotLift = refused.status/100 == 4
+	r.note(ctx, "lifting silences", err)
 	return nil
 }
 
