@@ -21,6 +21,7 @@ type hindsight struct {
 	vouched lineset.Bitmap // the lines for which it does
 	// The lines that a majority finds faulty now, passes now, and passes without having vouched for them.
 	faulty, passed, sound lineset.Bitmap
+	over                  lineset.Bitmap // the passed lines that only known flooders list
 	// By seat: the lines that it lists now, and those that it has listed while they were vouched for.
 	lists, listed []lineset.Bitmap
 }
@@ -75,7 +76,7 @@ func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
 
 func (h *hindsight) reset(lines, seats int) {
 	empty := func() lineset.Bitmap { return lineset.NewBitmap(lines) }
-	*h = hindsight{left: make([]uint8, lines), vouched: empty(), faulty: empty(), passed: empty(), sound: empty()}
+	*h = hindsight{left: make([]uint8, lines), vouched: empty(), faulty: empty(), passed: empty(), sound: empty(), over: empty()}
 	for range seats {
 		h.lists, h.listed = append(h.lists, empty()), append(h.listed, empty())
 	}
@@ -115,6 +116,19 @@ func (h *hindsight) hide(seat int, noData []uint32) *dispute {
 	return &dispute{lines: lines}
 }
 
+// findOver finds the faults that have ended. A majority that passes a line does not
+// show that: liars may have backed the first to poll it, and then changed sides.
+func (h *hindsight) findOver(seats [][behaviours]departure) {
+	copy(h.over, h.passed)
+	for seat, lists := range h.lists {
+		if d := seats[seat][floods]; d.weight == 0 || d.dispute != nil {
+			for i, word := range lists {
+				h.over[i] &^= word
+			}
+		}
+	}
+}
+
 // hearing is one look at a seat's dispute.
 type hearing struct {
 	seat    int
@@ -147,7 +161,7 @@ func (h *hindsight) settleHide(d *dispute, at hearing) outcome {
 	switch {
 	case common(d.lines, d.lines) == 0:
 		return explained
-	case common(d.lines, h.passed) > 0 || at.overdue && at.present && common(d.lines, h.faulty) > 0:
+	case common(d.lines, h.over) > 0 || at.overdue && at.present && common(d.lines, h.faulty)+common(d.lines, h.passed) > 0:
 		return proven
 	}
 	return undecided

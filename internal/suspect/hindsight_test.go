@@ -101,3 +101,20 @@ func TestAFloodOfLinesThatAreOffIsNamedAtOnce(t *testing.T) {
 		t.Errorf("%+v", b.findings())
 	}
 }
+
+// Ten liars and the first to poll are a majority, which the liars can then take away.
+func TestLiarsCannotFrameThoseWhoHaveYetToPoll(t *testing.T) {
+	const liars, every, lasts = 10, suspect.Span, 60
+	named := newBench(t, 0).script(lasts+2*every, ^evidence.P(0), func(window, seat int) (int, int) {
+		phase := min(1, seat-liars) * (every - 1)
+		if seat < liars && window < 10 || seat >= liars && window >= phase && window < lasts+phase {
+			return 0, 5
+		}
+		return 0, 0
+	})
+	for name := range named {
+		if len(name) > 1 {
+			t.Fatalf("named %v", named)
+		}
+	}
+}

@@ -65,9 +65,11 @@ func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, ru
 	}
 	s.windows = append(s.windows, judged{window, seats})
 	for seat, report := range reports {
-		at := hearing{seat: seat, present: report != nil}
-		s.settle(window, floods, at, s.past.settleFlood)
-		s.settle(window, hides, at, s.past.settleHide)
+		s.settle(window, floods, hearing{seat: seat, present: report != nil}, s.past.settleFlood)
+	}
+	s.past.findOver(seats)
+	for seat, report := range reports {
+		s.settle(window, hides, hearing{seat: seat, present: report != nil}, s.past.settleHide)
 	}
 }
 
