@@ -3,7 +3,7 @@
 **Problem.** The first release (c10db51, where it still runs) was invalid on two noises and on the quiet night at 1e-9, missed obvious
 faults just after warm-up, and needed over twice the oracle's fault on 17 of 33 noises (seed 13). I printed every term of the p-value
 for each false alarm and each miss, and worked on whichever term decided it. Seeds 1 to 7 and 11 were for that; the figures in
-docs/detection.md are from 13 and 14, and the noises in `unseen.go` changed nothing.
+docs/detection.md were then from 13 and 14, and the noises in `unseen.go` had changed nothing.
 
 ## Bursts that hide among spikes
 

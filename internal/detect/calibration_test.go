@@ -63,7 +63,7 @@ func TestTailsBoundTheLawsTheyAreFittedTo(t *testing.T) {
 		for bin := 1; bin < bins; bin++ {
 			fit.Seen.Counts[bin] = math.Round(windows*law.chance(edgeOf(bin))) - math.Round(windows*law.chance(edgeOf(bin+1)))
 		}
-		fit.refresh(windows, anyShape)
+		fit.refresh(windows, shapes{most: anyShape})
 		for bin := 1; edgeOf(bin) < law.at1e12; bin++ {
 			if got, want := fit.chance(float32(edgeOf(bin))), law.chance(edgeOf(bin)); got*margin < want {
 				t.Errorf("%s: the chance of %g is %g, but the fit says %g", name, edgeOf(bin), want, got)

@@ -12,8 +12,17 @@ const (
 	levelShape = 0.25
 	// burstShape is for that check, while a pool has seen too few bursts to fit them.
 	burstShape = 0.5
+	// spikeShape is the least for single values among spikes. A rarer kind, with a
+	// power law of index 3, cannot be seen until it has overtaken the common kind.
+	spikeShape = 2.0 / 3
 	anyShape   = math.MaxFloat64
 )
+
+// shapes are the limits on one tail, beyond its data.
+type shapes struct {
+	least float64 // holds only if the top scores are too far to be Gaussian; 0 is no limit
+	most  float64
+}
 
 // shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.
 const shapePenalty = 6

@@ -41,7 +41,7 @@ func (m *metric) refresh() {
 			p.compare(all)
 		}
 		if key&keyClass == 0 || p.distinct() {
-			p.refresh()
+			p.refresh(key)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (m *metric) pool(key poolKey) *pool {
 	if m.Pools[key] == nil {
 		m.Pools[key] = &pool{Sparse: key&keySparse != 0}
 		if key&keyClass == 0 {
-			m.Pools[key].refresh()
+			m.Pools[key].refresh(key)
 		}
 	}
 	m.byKey[key] = m.Pools[key]

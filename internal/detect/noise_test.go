@@ -33,6 +33,78 @@ func TestSlightShiftsThatKeepPassingAreNoise(t *testing.T) {
 	b.alerting(100, lasting) // It has outlasted the shifts, and has not become the baseline meanwhile.
 }
 
+func TestASmallPoolWaitsOutItsFirstTinyShift(t *testing.T) {
+	b := newBench(t, 3, Config{})
+	level := plus(b.noisy, 900)
+	b.quiet(300, level)
+	shifted := with(plus(level, 15), level)
+	b.sighted(20, shifted)
+	b.sighted(5, level)
+
+	b.alerting(1, with(plus(level, -70), level)) // This is over a twentieth of the level.
+	b.sighted(5, level)
+	for range 350 {
+		b.next(shifted)
+	}
+	b.alerting(50, shifted)
+}
+
+// Rare spikes with a power law overtake the common ones just where the data end.
+func TestSpikesMayHideAHeavierKind(t *testing.T) {
+	const windows = 3e6
+	chance := func(z float64) float64 { return 0.02*math.Exp(-z/10) + 2e-5*math.Pow(max(z/30, 1), -3) }
+	p := pool{Sparse: true}
+	p.Levels.Seen.Total = windows
+	for bin := 1; bin < bins; bin++ {
+		p.Peaks.Seen.Counts[bin] = math.Round(windows*chance(edgeOf(bin))) - math.Round(windows*chance(edgeOf(bin+1)))
+	}
+	p.refresh(keySparse)
+	for z := 100.0; chance(z) > 1e-13; z *= 2 {
+		if got := p.Peaks.chance(float32(z)); got*margin < chance(z) {
+			t.Errorf("the chance of %g is %g, but the fit says %g", z, chance(z), got)
+		}
+	}
+}
+
+func TestCountsWhoseRateWandersAreToldFromOtherCounts(t *testing.T) {
+	for name, mean := range map[string]func(b *bench, state *float64) float64{
+		"wandering": func(b *bench, state *float64) float64 {
+			*state = 0.95**state + 0.25*b.random.NormFloat64()
+			return 0.05 * math.Exp(*state)
+		},
+		"steady": func(*bench, *float64) float64 { return 0.07 },
+		"bursts among strays": func(b *bench, state *float64) float64 {
+			if b.random.Float64() < 0.002+0.3**state {
+				*state = 1
+			} else {
+				*state = 0
+			}
+			return 0.01 + 3**state
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const lines = 500
+			b, states := newBench(t, lines, Config{}), make([]float64, lines)
+			b.quiet(400, func(line, _ int) (count float64) {
+				for left := mean(b, &states[line]) - b.random.ExpFloat64(); left > 0; left -= b.random.ExpFloat64() {
+					count++
+				}
+				return count
+			})
+			wanders := name == "wandering"
+			if got := b.metrics[0].Pools[keyMostlyZero].wandering; got != wanders {
+				t.Errorf("wandering = %v", got)
+			}
+			trial := &bench{Detector: b.Clone(), window: b.window}
+			if p := trial.next(constant(4))[0]; wanders && !(p > 1e-11) {
+				t.Errorf("four in every sample gives p = %g, and is not that rare", p)
+			}
+			b.alerting(1, with(constant(20), constant(0)))
+		})
+	}
+}
+
 func TestLargeFaultsThatKeepPassingExcuseNothing(t *testing.T) {
 	b := newBench(t, 50, Config{})
 	b.quiet(150, b.noisy)

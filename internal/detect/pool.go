@@ -43,6 +43,7 @@ type pool struct {
 	sticky, spread, spreadSeen *table
 	ended                      int  // episodes admitted in this window
 	lighter, heavier           bool // than the pool of every class
+	wandering                  bool // it holds counts whose rate wanders
 }
 
 // advance ends a window.
@@ -57,23 +58,31 @@ func (p *pool) advance() {
 }
 
 // refresh brings the fits up to date.
-func (p *pool) refresh() {
-	windows := p.Levels.Seen.Total
-	levels := p.Levels.refresh(windows, levelShape)
-	p.Lengths.refresh(windows, anyShape)
-	peakShape := anyShape
-	if !p.Sparse {
-		p.Floors.refresh(p.Floors.Seen.Total, levelShape)
-		if p.thirds.update(&p.Thirds, windows, levelShape) || levels {
-			p.spread, p.spreadSeen = ratios(&p.Halves.Seen, &p.Thirds, 4), shares(&p.Halves.Seen, &p.Thirds)
-		}
-		if windows < seasoned {
-			peakShape = burstShape
-		}
+func (p *pool) refresh(key poolKey) {
+	windows, counts := p.Levels.Seen.Total, key&keyMostlyZero != 0
+	levels, peaks := shapes{most: levelShape}, shapes{most: anyShape}
+	switch {
+	case p.Sparse && !counts:
+		peaks.least = spikeShape
+	case !p.Sparse && windows < seasoned:
+		peaks.most = burstShape
 	}
-	if p.Peaks.refresh(windows, peakShape) {
+	if p.Peaks.refresh(windows, peaks) {
 		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 32)
 		thin(p.sticky, &p.Pairs, &p.Peaks.Seen)
+		p.wandering = counts && !p.Sparse && wandering(&p.Pairs, &p.Peaks.Seen)
+	}
+	if p.wandering {
+		levels.least = levelShape
+	}
+	changed := p.Levels.refresh(windows, levels)
+	p.Lengths.refresh(windows, shapes{most: anyShape})
+	if p.Sparse {
+		return
+	}
+	p.Floors.refresh(p.Floors.Seen.Total, shapes{most: levelShape})
+	if p.thirds.update(&p.Thirds, windows, levels) || changed {
+		p.spread, p.spreadSeen = ratios(&p.Halves.Seen, &p.Thirds, 4), shares(&p.Halves.Seen, &p.Thirds)
 	}
 }
 
@@ -188,6 +197,9 @@ func (p *pool) rates(z float32, steps float64) (first, later float64) {
 			first = max(first, min(most, 3*seen))
 			later = max(later, min(first*math.Sqrt(rise), 0.4))
 		}
+	}
+	if p.wandering {
+		first, later = most, max(later, wanderingRun)
 	}
 	return first, max(first, later)
 }

@@ -13,6 +13,8 @@ const (
 	// Until then, a line is presumed to be in one this share of the time.
 	watchful = 96
 	presumed = 1e-4
+	// mostUnmet is that share in the smallest pools, for shifts that are at most half as large.
+	mostUnmet = 2e-3
 )
 
 func slight(move, level float64) bool { return math.Abs(move) < slightShare*math.Abs(level) }
@@ -63,4 +65,15 @@ func (p *pool) excuse(z float32, length uint16) float64 {
 	beyond := max(math.Log(float64(z))-s.Highest, 0) / spread
 	lasted := float64(length) / (doubt * s.Windows / s.All)
 	return min(max(chance, s.Windows/seen*math.Exp(-beyond*beyond/2-lasted)), 1)
+}
+
+// unmet is excuse for a pool that has too few windows to have met its lines' shifts.
+// It supposes that one was missed. A small pool may stay so for good, so the chance
+// falls with length, and a fault that stays alerts in the end.
+func (p *pool) unmet(z float32, length uint16) float64 {
+	seen := p.Levels.fitted + 1
+	if seen >= seasoned || p.Shifts.Odd >= enoughShifts {
+		return 0
+	}
+	return min(longest/seen, mostUnmet) * math.Sqrt(calmScore/float64(z)) * math.Exp(-2*float64(length)/longest)
 }

@@ -44,11 +44,13 @@ func (t *fit) note(h *histogram, z float32) {
 
 func (t *fit) chance(z float32) float64 { return t.table.at(z) }
 
-func (t *tail) refresh(windows, heaviest float64) bool { return t.update(&t.Seen, windows, heaviest) }
+func (t *tail) refresh(windows float64, limits shapes) bool {
+	return t.update(&t.Seen, windows, limits)
+}
 
 // update fits the table again if it is out of date, and reports whether it did.
-// Windows is how many could have added a score. Beyond its data, the tail's shape is at most heaviest.
-func (t *fit) update(h *histogram, windows, heaviest float64) bool {
+// Windows is how many could have added a score.
+func (t *fit) update(h *histogram, windows float64, limits shapes) bool {
 	t.idle++
 	if t.table != nil && !t.stale && windows <= 1.25*t.fitted && t.idle < 128 {
 		return false
@@ -64,10 +66,14 @@ func (t *fit) update(h *histogram, windows, heaviest float64) bool {
 	total := windows + priorWindows
 	curves, caps := fitCurves(&steadied, &above, total), ceilings(&steadied, &above, total)
 	caps = append(caps, lightCeilings(&steadied, &above, total)...)
-	if heaviest < anyShape {
-		caps = append(caps, powerLaw(startOfTop(&above, 2), heaviest, &above, total))
+	if limits.most < anyShape {
+		caps = append(caps, powerLaw(startOfTop(&above, 2), limits.most, &above, total))
 	}
-	model := model{curves, caps, anchored(startOfTop(&above, 0.9), &above, total)}
+	floors := []curve{anchored(startOfTop(&above, 0.9), &above, total)}
+	if from := startOfTop(&above, 6); limits.least > 0 && edgeOf(from) >= 1.5*farScore {
+		floors = append(floors, powerLaw(from, limits.least, &above, total))
+	}
+	model := model{curves, caps, floors}
 	chance := 1.0
 	for bin := range bins {
 		if bin > 0 && chance > leastChance {
@@ -79,11 +85,8 @@ func (t *fit) update(h *histogram, windows, heaviest float64) bool {
 	return true
 }
 
-// A model is a tail's pieces, the curves that it lies under, and one that it lies over.
-type model struct {
-	pieces, caps []curve
-	least        curve
-}
+// A model is a tail's pieces, the curves that it lies under, and those that it lies over.
+type model struct{ pieces, caps, floors []curve }
 
 func (m *model) chance(bin int) float64 {
 	fitted := math.Inf(-1)
@@ -98,8 +101,10 @@ func (m *model) chance(bin int) float64 {
 			fitted = min(fitted, c.logChance(bin))
 		}
 	}
-	if m.least.from <= bin {
-		fitted = max(fitted, m.least.logChance(bin))
+	for _, c := range m.floors {
+		if c.from <= bin {
+			fitted = max(fitted, c.logChance(bin))
+		}
 	}
 	return math.Exp(fitted)
 }

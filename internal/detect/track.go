@@ -116,8 +116,11 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	}
 	f.p = f.pools.test(f, &w, s, t)
 	f.Odd = f.pools.all.odd(f.p)
-	if slight(f.level-t.Level, t.Level) {
+	if move := f.level - t.Level; slight(move, t.Level) {
 		f.excuse = f.pools.all.excuse(f.own(s), t.Episode.Length)
+		if slight(2*move, t.Level) {
+			f.excuse = max(f.excuse, f.pools.all.unmet(f.own(s), t.Episode.Length))
+		}
 	}
 }
 

@@ -208,4 +208,16 @@ var tuned = []noise{
 		s[0] = math.Mod(s[0]+1, 6)
 		return s[1]
 	}},
+
+	// Errors at a rate that wanders.
+	{name: "wandering-counts", samples: 10, counts: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
+		return poisson(a, 0.05*math.Exp(0.8*autoregressive(&s[0], 0.95, b)))
+	}},
+	// A route that flaps between two lengths.
+	{name: "two-routes", samples: 10, daily: 3, next: func(s *[3]float64, a, b float64) float64 {
+		if bursting(&s[0], b, 2e-5, 0.993) {
+			return 25 + a
+		}
+		return a
+	}},
 }

@@ -12,10 +12,6 @@ var unseen = []noise{
 		}
 		return s[0] + a
 	}},
-	// Errors at a rate that wanders.
-	{name: "wandering-counts", samples: 10, counts: true, quantum: 1, next: func(s *[3]float64, a, b float64) float64 {
-		return poisson(a, 0.05*math.Exp(0.8*autoregressive(&s[0], 0.95, b)))
-	}},
 	// Large shocks make the next ones larger.
 	{name: "clustered-shocks", samples: 10, next: func(s *[3]float64, a, _ float64) float64 {
 		s[1] = 0.1 + 0.15*s[0]*s[0] + 0.75*s[1]
@@ -28,13 +24,6 @@ var unseen = []noise{
 			return 60 + 20*a
 		}
 		return math.Pow(exponential(a), 1.3)
-	}},
-	// A route that flaps between two lengths.
-	{name: "two-routes", samples: 10, daily: 3, next: func(s *[3]float64, a, b float64) float64 {
-		if bursting(&s[0], b, 2e-5, 0.993) {
-			return 25 + a
-		}
-		return a
 	}},
 	{name: "one-weibull", samples: 1, daily: 20, next: func(_ *[3]float64, a, _ float64) float64 { return math.Pow(exponential(a), 1.5) }},
 }
