@@ -33,3 +33,16 @@ and may leave no leader to lift it.
 An acknowledgement used to stand for ever. That would now mute an incident that came back, or grew from a port to a region, so those
 end it. Old logs must replay as they did, so this is a new kind of command. I first used that kind for every window, which would have
 kept any upgraded cluster from going back to the first release. It is now used only when an acknowledgement ends.
+
+**The end of a long acknowledgement.** Alertmanager keeps a notification's record for two repeat intervals (`SetNotifiesStage`), and without one it
+says nothing of an alert that is only resolved. With its clean-up run every second, version 0.25 sent no "resolved" after a silence of four intervals.
+Only a "firing" notification makes a new record, so one more cannot be avoided.
+
+| option | why or why not |
+| --- | --- |
+| Ask for a long `repeat_interval` | The default would stay wrong. |
+| Lift the silence now and then | It pages throughout the acknowledgement. |
+| Lift it at the end, and fire for one more flush | One notification, and an end that is a group interval late. Chosen, only where the record may be gone. |
+
+The wait runs from the lifted silence's own end time, so a new leader finishes it. I first did the same for any Alertmanager that had started after the
+alert. That paged from a peer that had merely joined late, which cannot be told from one that lost its storage.

@@ -30,3 +30,5 @@ I took that for the whole fix. With a phase for each line as well, a fault on 40
 of the majority somewhere. So that limit now grows with how far ahead a typical member is. `TestPollingSeldomIsNotLying` covers both.
 A collector that polls all its lines at once, and first, still looks like a flooder in a large fault. At that moment nothing tells them apart.
 Over 600 trials on another seed (polls of 30 s to 5 minutes, 1 to 170 lines), one still named one honest collector.
+
+Option 3 has since been replaced: see [suspects-hindsight.md](suspects-hindsight.md).
