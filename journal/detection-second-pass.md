@@ -59,3 +59,17 @@ windows that are not independent. Widening that and the heavy shapes fixed it, a
 **What got worse.** `nearly-constant` went from 19 to 29, for the sake of cached gauges, which it resembles. DSL fades of 50 at five
 samples a window fell from 93% to 4% clear. At 1e-6 the RIPE traces give 0 events and 4 other alarms, where they gave 3 and 11; one
 version on the way gave 8 and 8, so I read little into either.
+
+## What it cost in faint faults
+
+None of the lab's tables showed this, since they ask when a fault becomes clear. The fleet on real machines did: 15% of its weak faults alerted, where 56% had.
+On the demo, with the same seed for each build:
+
+| build | 200 windows, seed 23 | 1,200 windows, seed 24 |
+| --- | --- | --- |
+| c10db51 | 51% | 60% |
+| After the first rework | 13% | |
+| After the guards on unseen tails | 8% | 9% |
+
+So it does not wear off with history. We kept both changes, because the old test gave p-values up to 310 times too small and the bound on false alerts rests on them.
+We have not found which change costs the most. The caution about shifts under a tenth of the level is the first suspect.

@@ -84,3 +84,9 @@ We did not cut it. A lower `GOGC` would save about a fifth, and collect more oft
 
 Letting collectors wait at a starting aggregator meant asking it whether it was gathering, which divided by the window's length, which an empty disk does not know. The audit's wiped disks found
 the crash. No unit test had an aggregator without a schedule.
+
+## Ten times the size, on real machines
+
+Two starts of everything at once both worked ([figures](../docs/performance.md#ten-times-the-size)). Each had eight to twelve elections in its first three minutes, and the second had six more
+later, with nothing failing. While the fleet connected, every line was blind, and leaders then used 7 to 12 core-seconds a window. We did not profile them. Our guesses are the incident
+tracker's work on 20 million blind lines, and heartbeats that queue behind 18,000 readers at a close.

@@ -115,8 +115,14 @@ func (b browser) misses(text string) {
 // activate puts the focus on the first control with that text, and presses Enter.
 func (b browser) activate(text string) {
 	b.t.Helper()
-	b.until(fmt.Sprintf(`(c => c && (c.focus(), document.activeElement === c))(
-		[...document.querySelectorAll("a, button:enabled")].find(c => c.textContent.includes(%q)))`, text))
+	b.activateWhere(fmt.Sprintf("c.textContent.includes(%q)", text))
+}
+
+// activateWhere does the same for the first control c of which an expression is true.
+func (b browser) activateWhere(expression string) {
+	b.t.Helper()
+	b.until(`(c => c && (c.focus(), document.activeElement === c))(
+		[...document.querySelectorAll("a, button:enabled")].find(c => ` + expression + `))`)
 	b.press("\r")
 }
 

@@ -69,6 +69,6 @@ func TestEveryViewOfTheDemo(t *testing.T) {
 		look(view, strings.Split(texts, ",")...)
 	}
 	b.visit("windows")
-	b.activate(":")
+	b.activateWhere(`c.textContent.includes(":") && parseInt(c.closest("tr")?.cells[2]?.textContent) > 0`) // Some windows have no alerts.
 	look("window", "e-value", "Digest")
 }
