@@ -60,3 +60,9 @@ A trial of the steps for separate machines also caught an aggregator crashing wh
 - When a backup failed on a corrupt replica, the scenario restored the one before, and blamed the product for the loss. A failed backup now breaks `recovers`, and `quorvet backup` itself tries the other replicas.
 - The late window after the long outage was first put down to starvation. It came again at a quarter of the load.
 - A window 17 s late was blamed on the rule for outages. The logs' `grace_ms` showed four elections, each of which restarted a slow gathering.
+
+## The last runs
+
+`all --seed 175350`, at 7d34a3c, passed its ordinary clusters (1,763 faults) and six scenarios. `upgrade` stalled, for the reason in [log-recovery.md](log-recovery.md#a-power-cut-in-mid-upgrade).
+The run before it deferred 15 windows in `upgrade`, mostly behind leaders of the first release, although an upgraded leader also decided nothing for 2.4 s at a load of 160.
+After the last changes, seed 63258 passed everything. That does not show the stall to be cured: nothing was changed that could cure it.
