@@ -38,25 +38,14 @@ var alertEndings = func() (endings [256]string) {
 
 // blindDocument is the answer to GET /v1/windows/{number}/blind.
 func blindDocument(record *wire.Record, lines *placement.Inventory) document {
-	blind := blindLines(record, lines)
+	blind := record.Blind
+	if record.AllBlind {
+		blind = lines.ActiveIDs()
+	}
 	head := fmt.Appendf(nil, `{"window":%d,"all":%t,"lines":[`, record.Window, record.AllBlind)
 	return document{head: head, items: len(blind), appendItem: func(dst []byte, i int) []byte {
 		return appendString(dst, lines.Name(blind[i]))
 	}}
-}
-
-// blindLines spells out a record's blind lines, given the inventory of its epoch.
-func blindLines(record *wire.Record, lines *placement.Inventory) []uint32 {
-	if !record.AllBlind {
-		return record.Blind
-	}
-	all := make([]uint32, 0, lines.Count())
-	for id := range uint32(lines.Len()) {
-		if lines.Active(id) {
-			all = append(all, id)
-		}
-	}
-	return all
 }
 
 // appendString quotes UTF-8 text, escaping only what JSON requires.

@@ -71,7 +71,10 @@ func (h *history) add(record *wire.Record, inventory topology) {
 	if !published {
 		return
 	}
-	blind := blindLines(record, inventory)
+	blind := record.Blind
+	if record.AllBlind {
+		blind = inventory.ActiveIDs()
+	}
 	h.touch(len(blind), func(i int) uint32 { return blind[i] }, func(_ int, t *trace) {
 		t.blind |= 1
 		if int(t.line) >= h.issued {
@@ -79,19 +82,6 @@ func (h *history) add(record *wire.Record, inventory topology) {
 		}
 	})
 	h.issued = inventory.Len()
-}
-
-func blindLines(record *wire.Record, inventory topology) []uint32 {
-	if !record.AllBlind {
-		return record.Blind
-	}
-	all := make([]uint32, 0, inventory.Count())
-	for line := range uint32(inventory.Len()) {
-		if inventory.Active(line) {
-			all = append(all, line)
-		}
-	}
-	return all
 }
 
 // age makes room for a window in every trace, and drops those left empty.

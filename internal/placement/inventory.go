@@ -126,3 +126,14 @@ func (v *Inventory) Namesakes(line uint32) []uint32 {
 	}
 	return ids
 }
+
+// ActiveIDs lists the ids that are active, ascending.
+func (v *Inventory) ActiveIDs() []uint32 {
+	all := make([]uint32, 0, v.Count())
+	for id := range uint32(v.Len()) {
+		if v.Active(id) {
+			all = append(all, id)
+		}
+	}
+	return all
+}
