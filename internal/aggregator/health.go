@@ -78,11 +78,10 @@ func (s *Server) keepTime(ctx context.Context) {
 // pulsePause is short while the time is unknown. It is also while a window nears its
 // deadline, so that a new leader knows early which aggregators are too silent to wait for.
 func (s *Server) pulsePause() time.Duration {
-	head := s.store.Head()
-	switch age := s.Now().Sub(head.Schedule.Close(head.Last + 1)); {
+	switch age, ok := s.undecidedFor(); {
 	case !s.clock.Known():
 		return pulse / 10
-	case wire.Cutoff-2*pulse < age && age < wire.Deadline:
+	case ok && wire.Cutoff-2*pulse < age && age < wire.Deadline:
 		return pulse / 4
 	}
 	return pulse

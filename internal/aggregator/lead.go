@@ -105,14 +105,17 @@ func (s *Server) publish(leading context.Context) error {
 	return errors.Join(publisher.Run(leading), leading.Err())
 }
 
+// undecidedFor returns how long ago the oldest undecided window closed, which is
+// negative until it does. ok is false while the cluster has no epoch.
+func (s *Server) undecidedFor() (age time.Duration, ok bool) {
+	head := s.store.Head()
+	return s.Now().Sub(head.Schedule.Close(head.Last + 1)), head.Current != nil
+}
+
 // deciding says that the next window is about to close, or has closed and can still be published.
 func (s *Server) deciding() bool {
-	head := s.store.Head()
-	if head.Current == nil {
-		return false
-	}
-	late := s.Now().Sub(head.Schedule.Close(head.Last + 1))
-	return -min(500*time.Millisecond, head.Schedule.Window/4) < late && late < wire.Deadline
+	age, ok := s.undecidedFor()
+	return ok && -min(500*time.Millisecond, s.Folder.Schedule.Window/4) < age && age < wire.Deadline
 }
 
 // mirrorMembers keeps the state's list of aggregators equal to the log's, and moves on to the denser records once they all may.

@@ -68,8 +68,8 @@ func newMetrics(s *Server) *metrics {
 		return float64(s.Folder.Credentials.Expires().Unix())
 	})
 	gauge("undecided_seconds", "How long ago the oldest undecided window closed, or 0.", func() float64 {
-		if head := s.store.Head(); head.Current != nil {
-			return max(0, s.Now().Sub(head.Schedule.Close(head.Last+1)).Seconds())
+		if age, ok := s.undecidedFor(); ok {
+			return max(0, age.Seconds())
 		}
 		return 0
 	})
