@@ -48,8 +48,9 @@ func (p *Publisher) follow(ctx context.Context) error {
 	defer cancel()
 	head := p.Head()
 	schedule, line := head.Schedule, p.gatherFrom(ctx, head)
-	for last := (round{}); schedule.LastClosed(p.now())-p.Head().Last <= 2*schedule.Horizon(); {
-		next := p.plan(schedule, line, last.unlabelled)
+	var unlabelled *gathering
+	for schedule.LastClosed(p.now())-p.Head().Last <= 2*schedule.Horizon() {
+		next := p.plan(schedule, line, unlabelled)
 		if len(next.commands) == 0 {
 			return ctx.Err()
 		}
@@ -59,7 +60,7 @@ func (p *Publisher) follow(ctx context.Context) error {
 		for _, g := range next.labelled {
 			p.report(ctx, g, schedule.Close(g.window))
 		}
-		last = next
+		unlabelled = next.unlabelled
 	}
 	return nil
 }
