@@ -31,6 +31,7 @@ type series struct {
 	Slack      float32 // doubt about the baseline after a silence, in scales
 	P          float32 // the last verdict; 0 is none
 	Before     float32 // the verdict before P
+	Latest     float32 // the last window's level, as the first track saw it
 	Age        uint16  // windows learned from, up to memory
 	Steps      uint8   // healthy windows that had a step, up to trustedSteps
 	Still      uint8   // of the windows in Age, those that only repeated the value before
@@ -67,6 +68,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	wasCalm := s.calm()
 	first, last := sidesOf(m.Config.Bad)
+	s.Latest = float32(j.findings[first].level)
 	for side := first; side <= last; side++ {
 		s.Tracks[side].learn(&j.findings[side], s)
 	}
