@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strings"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/placement"
@@ -67,7 +66,7 @@ func (f *rows) parse(reader *table.Reader, fields []string) (line uint32, row en
 	if row.collector, err = f.collectors.Number(fields[1]); err != nil {
 		return 0, row, reader.Errorf("collector: %w", err)
 	}
-	if row.missing = isMissing(fields[2]); row.missing {
+	if row.missing = table.Missing(fields[2]); row.missing {
 		return line, row, nil
 	}
 	p, err := reader.Float(fields[2])
@@ -78,19 +77,6 @@ func (f *rows) parse(reader *table.Reader, fields []string) (line uint32, row en
 		return 0, row, reader.Errorf("%w", err)
 	}
 	return line, row, nil
-}
-
-// isMissing knows how R, spreadsheets and databases write an absent value.
-// NaN is not among them: it is a failed calculation, and the cluster refuses it.
-func isMissing(field string) bool {
-	if len(field) > len("NULL") {
-		return false
-	}
-	switch strings.ToUpper(field) {
-	case "", "NA", "N/A", "#N/A", "NULL":
-		return true
-	}
-	return false
 }
 
 func (f *rows) add(line uint32, row entry) error {

@@ -86,7 +86,7 @@ func readHeader(line []byte, delimiter rune, columns []Column) header {
 	h := header{delimiter: delimiter, names: trim(record), width: len(record)}
 	keys := make([]string, len(h.names))
 	for i, name := range h.names {
-		keys[i] = fold(name)
+		keys[i] = Fold(name)
 	}
 	for _, column := range columns {
 		at := column.find(keys)
@@ -107,14 +107,15 @@ func readHeader(line []byte, delimiter rune, columns []Column) header {
 // find prefers the column's own name to its aliases.
 func (c Column) find(keys []string) int {
 	for _, name := range append([]string{c.Name}, c.Aliases...) {
-		if at := slices.Index(keys, fold(name)); at >= 0 {
+		if at := slices.Index(keys, Fold(name)); at >= 0 {
 			return at
 		}
 	}
 	return -1
 }
 
-func fold(name string) string {
+// Fold returns a name without its case, spaces, hyphens, underscores and points.
+func Fold(name string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsSpace(r) || strings.ContainsRune("_-.\ufeff", r) {
 			return -1

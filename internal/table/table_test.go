@@ -3,9 +3,11 @@ package table
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
+	"fmt"
 	"io"
 	"reflect"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -17,16 +19,10 @@ import (
 var columns = []Column{{Name: "line", Aliases: []string{"line id"}}, {Name: "p"}, {Name: "note", Optional: true}}
 
 func readAll(r io.Reader) (rows [][]string, err error) {
-	reader, err := NewReader(r, columns...)
-	for err == nil {
-		var fields []string
-		if fields, err = reader.Next(); err == nil {
-			rows = append(rows, append([]string(nil), fields...))
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
+	err = Each(r, columns, func(_ *Reader, fields []string) error {
+		rows = append(rows, slices.Clone(fields))
+		return nil
+	})
 	return rows, err
 }
 
@@ -73,6 +69,28 @@ func TestRefusalsNameTheRowAndCause(t *testing.T) {
 	}
 }
 
+func TestTheFirstErrorOfALongFileIsTheOneReported(t *testing.T) {
+	text := "line,p\n"
+	for row := 2; row < 3*batchRows; row++ {
+		text += fmt.Sprintf("%d,1\n", row)
+	}
+	text += "\"unclosed"
+	for stopAt, want := range map[int]string{2: "row 2: stop", 3*batchRows - 1: fmt.Sprint("row ", 3*batchRows-1, ": stop"), 0: fmt.Sprint("row ", 3*batchRows, ": extraneous")} {
+		err := Each(strings.NewReader(text), columns, func(rows *Reader, fields []string) error {
+			if fields[0] != strconv.Itoa(rows.Row()) {
+				t.Errorf("row %s was given as %d", fields[0], rows.Row())
+			}
+			if rows.Row() == stopAt {
+				return rows.Errorf("stop")
+			}
+			return nil
+		})
+		if !strings.HasPrefix(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
 func TestFloat(t *testing.T) {
 	for field, want := range map[string]float64{
 		"1.234": 1.234, "0,125": 0.125, "3,5E-09": 3.5e-9, "1,234.5": 1234.5, "1.234,5": 1234.5,
@@ -95,6 +113,12 @@ func TestFloat(t *testing.T) {
 	}
 	if got, err := r.Float("1.234"); err == nil {
 		t.Errorf("1.234 after 0,5 was read as %v", got)
+	}
+	// It also puts what came before in doubt.
+	r = Reader{position: position{2}}
+	_, _ = r.Float("12.000")
+	if _, err := r.Float("0,5"); err == nil || !strings.Contains(err.Error(), `"12.000" in row 2`) {
+		t.Errorf("0,5 after 12.000: %v", err)
 	}
 }
 
@@ -135,9 +159,6 @@ func BenchmarkRows(b *testing.B) {
 	text := "line,note,p\n" + strings.Repeat("line-1234567,collector-1234,0.123456789\n", 1_000_000)
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		r, err := NewReader(strings.NewReader(text), columns...)
-		for err == nil {
-			_, err = r.Next()
-		}
+		_ = Each(strings.NewReader(text), columns, func(*Reader, []string) error { return nil })
 	}
 }

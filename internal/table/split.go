@@ -1,0 +1,153 @@
+package table
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// batchRows is how many rows are handed over at once.
+const batchRows = 512
+
+// A batch is consecutive rows, and the error that ended them, if any.
+type batch struct {
+	fields []string // of all its rows
+	rows   []int    // their numbers
+	err    error
+}
+
+// A splitter turns the text under a header into rows of fields.
+type splitter struct {
+	position
+	csv     *csv.Reader
+	columns []Column
+	header  header
+	fields  []string
+}
+
+func newSplitter(r io.Reader, columns []Column) (*splitter, error) {
+	text, err := openText(r)
+	if err != nil {
+		return nil, err
+	}
+	head, err := findHeader(text, columns)
+	if err != nil {
+		return nil, err
+	}
+	records := csv.NewReader(text)
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord = head.delimiter, -1, true
+	records.TrimLeadingSpace = head.delimiter != '\t'
+	return &splitter{position{head.row}, records, columns, head, make([]string, len(columns))}, nil
+}
+
+// send hands over the rows until one fails, or they are no longer wanted.
+func (s *splitter) send(ctx context.Context, batches chan<- batch) {
+	for ctx.Err() == nil {
+		b := s.nextBatch()
+		select {
+		case batches <- b:
+		case <-ctx.Done():
+		}
+		if b.err != nil {
+			return
+		}
+	}
+}
+
+// nextBatch stops early if the rows are long.
+func (s *splitter) nextBatch() batch {
+	b := batch{fields: make([]string, 0, batchRows*len(s.columns)), rows: make([]int, 0, batchRows)}
+	for end := s.csv.InputOffset() + bufferSize; len(b.rows) < batchRows && s.csv.InputOffset() < end; {
+		var fields []string
+		if fields, b.err = s.next(); b.err != nil {
+			break
+		}
+		b.fields, b.rows = append(b.fields, fields...), append(b.rows, s.row)
+	}
+	return b
+}
+
+// next returns the next row's wanted fields, or io.EOF. The slice is reused.
+func (s *splitter) next() ([]string, error) {
+	for {
+		record, err := s.csv.Read()
+		if err != nil {
+			return nil, s.explain(err)
+		}
+		line, _ := s.csv.FieldPos(0)
+		s.row = s.header.row + line
+		filled := trim(record)
+		if len(filled) == 0 || slices.Equal(filled, s.header.names) {
+			continue
+		}
+		if len(filled) > s.header.width {
+			return nil, s.Errorf("%d fields, but the header has %d; put quotes around a value that contains %q",
+				len(filled), s.header.width, s.header.delimiter)
+		}
+		if err := s.pick(record); err != nil {
+			return nil, err
+		}
+		return s.fields, nil
+	}
+}
+
+// pick copies the wanted fields. A row may stop short of optional columns,
+// unless it is a lone cell, which is more likely a note than a record.
+func (s *splitter) pick(record []string) error {
+	for i, at := range s.header.index {
+		switch {
+		case at >= 0 && at < len(record):
+			s.fields[i] = unguard(record[at])
+			if isASCII(record[at]) {
+				continue
+			}
+			if !utf8.ValidString(record[at]) {
+				return s.Errorf("%s %.60q is not UTF-8; save the file as CSV UTF-8", s.columns[i].Name, record[at])
+			}
+			s.fields[i] = strings.ReplaceAll(s.fields[i], "\u00a0", " ")
+		case at < 0 || (s.columns[i].Optional && len(record) > 1):
+			s.fields[i] = ""
+		default:
+			return s.Errorf("%.60q has no %s field: it has %d of the header's %d fields",
+				strings.Join(record, string(s.header.delimiter)), s.columns[i].Name, len(record), len(s.header.names))
+		}
+	}
+	return nil
+}
+
+func isASCII(field string) bool {
+	for i := range len(field) {
+		if field[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *splitter) explain(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.EOF
+	}
+	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+		s.row = s.header.row + malformed.StartLine
+		return s.Errorf("%w", malformed.Err)
+	}
+	return fmt.Errorf("after row %d: %w", s.row, err)
+}
+
+// trim removes the space around each field, and returns the record up to its
+// last field that is not empty.
+func trim(record []string) []string {
+	filled := 0
+	for i, field := range record {
+		if record[i] = strings.TrimSpace(field); record[i] != "" {
+			filled = i + 1
+		}
+	}
+	return record[:filled]
+}
