@@ -34,11 +34,7 @@ func (c *samples) read(ctx context.Context, logger *slog.Logger) (recording *rep
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", c.File.Name(), err)
 	}
-	// A misspelt name is a metric of its own, and this is where it shows.
-	logger.Info("read", "samples", recording.Samples, "lines", len(recording.Lines), "metrics", recording.Metrics)
-	if recording.Samples == 0 && recording.Ignored > 0 {
-		logger.Warn("the config ignores every metric in the file: check their names", "rows", recording.Ignored)
-	}
+	logMetrics(logger, recording)
 	if recording.Empty > 0 {
 		logger.Warn("skipped rows that have no finite value", "rows", recording.Empty)
 	}
@@ -46,4 +42,19 @@ func (c *samples) read(ctx context.Context, logger *slog.Logger) (recording *rep
 	return recording, func() {
 		progress.Do(func() { logger.Info("testing", "done", windows-recording.Remaining(), "windows", windows) })
 	}, nil
+}
+
+// logMetrics says what became of each metric, since a wrong name in the file or the config shows nowhere else.
+func logMetrics(logger *slog.Logger, recording *replay.Recording) {
+	names := recording.Metrics
+	logger.Info("read", "samples", recording.Samples, "lines", len(recording.Lines), "metrics", names.Tested)
+	if len(names.Rare) > 0 {
+		logger.Warn("these metrics have too few rows to be tested", "metrics", names.Rare)
+	}
+	if len(names.Ignored) > 0 {
+		logger.Warn("the config ignores these metrics", "metrics", names.Ignored)
+	}
+	if len(names.Absent) > 0 {
+		logger.Warn("the file has no metric for these entries of the config", "entries", names.Absent)
+	}
 }

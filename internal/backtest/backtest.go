@@ -37,7 +37,10 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 	}
 	result := newResult(len(recording.Lines))
 	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
-	for window := range recording.Windows() {
+	for window, err := range recording.Windows() {
+		if err != nil {
+			return nil, err
+		}
 		record, err := c.decide(window)
 		if err != nil {
 			return nil, err

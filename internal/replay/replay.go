@@ -2,17 +2,15 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"iter"
-	"maps"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/table"
 )
 
@@ -23,42 +21,29 @@ type Options struct {
 	Window time.Duration
 	// Progress, if set, is called now and then with the number of rows read so far.
 	Progress func(rows int)
+	// Memory is how many bytes of samples are held before they go to a temporary file. The default is 16 MiB.
+	Memory int
 }
 
-// A Recording is a file's samples, sorted into windows. It takes 24 bytes a sample.
+// A Recording is a file's samples, sorted into windows.
 type Recording struct {
 	// Lines are the lines' names, in the order in which they first appear.
-	Lines []string
-	// Metrics are the names of the tested metrics, in the same order.
-	Metrics []string
-	// Samples counts the rows that are tested, Empty those with no finite value,
-	// and Ignored those of metrics that the config ignores.
-	Samples, Empty, Ignored int
+	Lines   []string
+	Metrics Names
+	// Samples counts the rows that are tested, and Empty those with no finite value.
+	Samples, Empty int
 
 	window   time.Duration
 	detector *detect.Detector
-	position map[string]uint32
-	byWindow map[int64]*[]sample
-}
-
-type sample struct {
-	at           int64
-	value        float64
-	line, metric uint32
-}
-
-// Window is the test's result for one window.
-type Window struct {
-	Number int64
-	Start  time.Time
-	// P holds each line's p-value, NaN where there is no verdict. It is reused for the next window.
-	P []float64
+	lines    placement.Numbering
+	metrics  metrics
+	spool    spool
 }
 
 var columns = []table.Column{
 	{Name: "time", Aliases: []string{"timestamp", "datetime", "date", "epoch"}},
 	{Name: "line", Aliases: []string{"line_id"}},
-	{Name: "metric", Aliases: []string{"metric_name"}},
+	{Name: "metric", Aliases: []string{"metric_name", "field"}},
 	{Name: "value"},
 }
 
@@ -70,8 +55,8 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 	r := &Recording{
 		window:   options.Window,
 		detector: detect.New(options.Config, options.Window),
-		position: map[string]uint32{},
-		byWindow: map[int64]*[]sample{},
+		metrics:  metrics{config: options.Config, byName: map[string]*metric{}},
+		spool:    spool{memory: cmp.Or(options.Memory, defaultMemory), windows: map[int64]*bucket{}},
 	}
 	var last cursor
 	count := 0
@@ -86,65 +71,61 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 		}
 		return r.add(rows, fields, &last)
 	})
+	if err == nil {
+		err = r.metrics.check()
+	}
 	if err != nil {
+		r.spool.close()
 		return nil, err
 	}
-	r.Lines = r.detector.Lines()
+	r.Lines, r.Metrics = r.detector.Lines(), r.metrics.names()
 	return r, nil
 }
 
 // A cursor remembers the previous row's time and line, which the next row usually shares.
 type cursor struct {
 	time, name string
-	at         int64
+	offset     int64
 	line       uint32
-	samples    *[]sample
+	bucket     *bucket
 }
 
 func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error {
-	when, name, metric, text := fields[0], fields[1], fields[2], fields[3]
-	if name == "" || metric == "" {
+	when, name, metricName, text := fields[0], fields[1], fields[2], fields[3]
+	if name == "" || metricName == "" {
 		return rows.Errorf("the line or the metric is empty")
 	}
-	if err := r.seek(rows, when, last); err != nil {
+	if err := r.seekTime(rows, when, last); err != nil {
 		return err
 	}
-	if name != last.name {
-		last.name, last.line = name, r.line(name)
+	if err := r.seekLine(rows, name, last); err != nil {
+		return err
 	}
-	id, tested := r.detector.Metric(metric)
-	if !tested && !r.detector.Ignores(metric) {
-		return rows.Errorf("metric %q is one too many: name it in the config, or ignore some (%d are tested without)", metric, detect.MaxMetrics)
-	}
-	if !tested {
-		r.Ignored++
-		return nil
-	}
-	if int(id) == len(r.Metrics) {
-		r.Metrics = append(r.Metrics, strings.Clone(metric))
-	}
-	value, err := valueOf(rows, text)
+	m, err := r.metrics.find(rows, metricName, r.detector)
 	if err != nil {
 		return err
 	}
-	if math.IsNaN(value) || math.IsInf(value, 0) {
-		r.Empty++
+	if m.rows++; !m.tested {
 		return nil
 	}
-	if math.Abs(value) > detect.MaxValue {
+	value, err := valueOf(rows, text)
+	switch {
+	case err != nil:
+		return err
+	case math.IsNaN(value) || math.IsInf(value, 0):
+		r.Empty++
+		return nil
+	case math.Abs(value) > detect.MaxValue:
 		return rows.Errorf("value %q is over %g", text, detect.MaxValue)
-	}
-	if len(*last.samples) == detect.MaxWaiting {
+	case last.bucket.count == detect.MaxWaiting:
 		return rows.Errorf("one window has over %d samples: use a shorter one", detect.MaxWaiting)
 	}
-	*last.samples = append(*last.samples, sample{last.at, value, last.line, uint32(id)})
 	r.Samples++
-	return nil
+	return r.spool.add(last.bucket, sample{last.offset, value, last.line, uint32(m.id)})
 }
 
-// seek moves the cursor to a row's time.
-func (r *Recording) seek(rows *table.Reader, when string, last *cursor) error {
-	if when == last.time && last.samples != nil {
+func (r *Recording) seekTime(rows *table.Reader, when string, last *cursor) error {
+	if when == last.time && last.bucket != nil {
 		return nil
 	}
 	t, err := rows.Time(when)
@@ -154,65 +135,28 @@ func (r *Recording) seek(rows *table.Reader, when string, last *cursor) error {
 	if year := t.UTC().Year(); year < 1970 || year > 2200 {
 		return rows.Errorf("time %q is not between 1970 and 2200", when)
 	}
-	last.time, last.at = when, t.UnixNano()
-	window := last.at / int64(r.window)
-	if last.samples = r.byWindow[window]; last.samples == nil {
-		last.samples = new([]sample)
-		r.byWindow[window] = last.samples
+	at := t.UnixNano()
+	last.time, last.offset, last.bucket = when, at%int64(r.window), r.spool.bucket(at/int64(r.window))
+	return nil
+}
+
+func (r *Recording) seekLine(rows *table.Reader, name string, last *cursor) (err error) {
+	if name == last.name {
+		return nil
+	}
+	if last.line, err = r.lines.Number(name); err != nil {
+		return rows.Errorf("line: %w", err)
+	}
+	if last.name = name; int(last.line) == len(r.detector.Lines()) {
+		r.detector.AddLine(r.lines.Name(last.line))
 	}
 	return nil
 }
 
-func (r *Recording) line(name string) uint32 {
-	line, ok := r.position[name]
-	if !ok {
-		name = strings.Clone(name)
-		line = uint32(r.detector.AddLine(name))
-		r.position[name] = line
-	}
-	return line
-}
-
 // valueOf reads the ways of writing "no reading" as NaN.
 func valueOf(rows *table.Reader, text string) (float64, error) {
-	switch text {
-	case "", "-", "NA", "N/A", "n/a", "#N/A", "null", "NULL", "None":
+	if table.Missing(text) {
 		return math.NaN(), nil
 	}
 	return rows.Float(text)
 }
-
-// longestGap is how many windows in a row are yielded when they hold neither samples nor verdicts.
-const longestGap = 1000
-
-// Windows tests the recording, and can do so only once. It yields the windows
-// from the first sample's to the last's, in order, cutting short any gap in
-// which nothing at all is heard.
-func (r *Recording) Windows() iter.Seq[Window] {
-	return func(yield func(Window) bool) {
-		numbers := slices.Sorted(maps.Keys(r.byWindow))
-		for i, number := range numbers {
-			r.detector.Close(number - 1)
-			for _, s := range *r.byWindow[number] {
-				r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, s.at), s.value)
-			}
-			delete(r.byWindow, number)
-			next := numbers[min(i+1, len(numbers)-1)]
-			for blind := 0; blind <= longestGap; {
-				w := Window{number, time.Unix(0, number*int64(r.window)).UTC(), r.detector.Close(number)}
-				if !yield(w) {
-					return
-				}
-				if number++; number >= next {
-					break
-				}
-				if !slices.ContainsFunc(w.P, func(p float64) bool { return !math.IsNaN(p) }) {
-					blind++
-				}
-			}
-		}
-	}
-}
-
-// Remaining returns how many windows with samples Windows has yet to test.
-func (r *Recording) Remaining() int { return len(r.byWindow) }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"strconv"
@@ -18,8 +19,8 @@ func (r *Recording) WriteCSV(ctx context.Context, to io.Writer, progress func())
 	if err := out.Write("start", "line", "p"); err != nil {
 		return 0, err
 	}
-	for w := range r.Windows() {
-		if err := ctx.Err(); err != nil {
+	for w, err := range r.Windows() {
+		if err = errors.Join(err, ctx.Err()); err != nil {
 			return verdicts, err
 		}
 		start := w.Start.Format(time.RFC3339Nano)
