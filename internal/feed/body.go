@@ -43,13 +43,15 @@ func (w *workspace) body(r *http.Request, encoding string) ([]byte, error) {
 	w.sent.Reset()
 	w.sent.Grow(int(max(0, r.ContentLength)) + bytes.MinRead) // Doubling would leave as much again as garbage.
 	sent, err := fill(&w.sent, r.Body)
-	if err != nil {
+	if errors.Is(err, errTooLarge) {
 		return nil, err
+	} else if err != nil { // It stalled or broke on the way, and may be whole the next time.
+		return nil, &refusal{http.StatusServiceUnavailable, err.Error()}
 	}
 	switch strings.ToLower(encoding) {
 	case "", "identity":
 		return sent, nil
-	case "gzip":
+	case "gzip", "x-gzip":
 		if err := w.gzip.Reset(bytes.NewReader(sent)); err != nil {
 			return nil, fmt.Errorf("the body is not gzip: %w", err)
 		}

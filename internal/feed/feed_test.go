@@ -3,12 +3,15 @@ package feed
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -152,6 +155,10 @@ func TestWrites(t *testing.T) {
 			target: "/write", body: []byte("dsl,alias=K\xf6ln\x00,line=Köln snr=1,vendor=\"\xb5\""), status: 204,
 			samples: []string{"Köln dsl_snr 1 now"}, dropped: [...]int{Ignored: 1},
 		},
+		"tabs and carriage returns": {
+			target: "/write", body: []byte("\t \tdsl,alias=a\tb\rc\\ \td,line=A \tsnr=1\r\n\tdsl,line=B snr=2\r"), status: 204,
+			samples: []string{"A dsl_snr 1 now", "B dsl_snr 2 now"},
+		},
 		"a stray byte in a number": {target: "/write", body: []byte("dsl,line=A snr=1\x002"), status: 400, reason: "line 1"},
 		"native histograms and metadata": {
 			target: "/api/v1/write", body: remote(good, nested(nil, 1, nested(nil, 4, nil)), nested(nil, 3, nil)), status: 204,
@@ -190,15 +197,30 @@ func TestWrites(t *testing.T) {
 	}
 }
 
-func TestASenderOfVersion2IsToldWhatWasWritten(t *testing.T) {
-	// Two histograms and an exemplar, with references that are not packed.
-	histograms := nested(nil, 5, []byte("\x08\x01\x08\x02\x1a\x00\x1a\x00\x22\x00"))
-	body := slices.Concat(symbols, histograms, bytes.Repeat(promSeries2(1, 1, 2, 3, 4), 3), promSeries2(1, 9, 9))
-	header := post(&recorder{}, DefaultNaming(), "/api/v1/write", snappy.Encode(nil, body), second...).Header()
-	for kind, want := range map[string]string{"Samples": "3", "Histograms": "2", "Exemplars": "1"} {
-		if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
-			t.Errorf("%s written: %q, want %s", kind, got, want)
+func TestASenderIsToldWhatWasWritten(t *testing.T) {
+	// Each has three good samples, a bad one, two histograms and an exemplar. The second's references are not packed.
+	for message, body := range map[string][]byte{
+		remoteWrite1: slices.Concat(nested(nil, 1, []byte("\x22\x00\x22\x00\x1a\x00")),
+			bytes.Repeat(promSeries(1, 5000, "__name__", "snr", "line", "A"), 3), nested(nil, 1, []byte("\x12\x01\x09"))),
+		remoteWrite2: slices.Concat(symbols, nested(nil, 5, []byte("\x08\x01\x08\x02\x1a\x00\x1a\x00\x22\x00")),
+			bytes.Repeat(promSeries2(1, 1, 2, 3, 4), 3), promSeries2(1, 9, 9)),
+	} {
+		header := post(&recorder{}, DefaultNaming(), "/api/v1/write", snappy.Encode(nil, body), "Content-Type", "application/x-protobuf;proto="+message).Header()
+		for kind, want := range map[string]string{"Samples": "3", "Histograms": "2", "Exemplars": "1"} {
+			if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
+				t.Errorf("%s: %s written: %q, want %s", message, kind, got, want)
+			}
 		}
+	}
+}
+
+func TestAWriteThatStallsIsToBeSentAgain(t *testing.T) {
+	var sink recorder
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	Register(mux, DefaultNaming(), &sink)
+	body := io.MultiReader(strings.NewReader("m,line=A v=1\n"), iotest.ErrReader(os.ErrDeadlineExceeded))
+	if mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/write", body)); response.Code != http.StatusServiceUnavailable || sink.samples != nil {
+		t.Errorf("got %d and took %q, want 503 and nothing", response.Code, sink.samples)
 	}
 }
 
@@ -259,7 +281,7 @@ func FuzzInflux(f *testing.F) {
 }
 
 func FuzzRemoteWrite(f *testing.F) {
-	fuzz(f, promSeries(1, 2, "__name__", "snr", "line", "A"), parseRemoteWrite)
+	fuzz(f, promSeries(1, 2, "__name__", "snr", "line", "A"), func(body []byte, b *batch) { parseRemoteWrite(body, b) })
 }
 
 func FuzzRemoteWrite2(f *testing.F) {

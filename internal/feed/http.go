@@ -26,6 +26,14 @@ const (
 	remoteWrite2 = "io.prometheus.write.v2.Request"
 )
 
+var remoteWriteParsers = map[string]func([]byte, *batch) written{remoteWrite1: parseRemoteWrite, remoteWrite2: parseRemoteWrite2}
+
+// errorCodes are Influx's names for the statuses.
+var errorCodes = map[int]string{
+	http.StatusBadRequest: "invalid", http.StatusRequestEntityTooLarge: "request too large",
+	http.StatusUnsupportedMediaType: "unsupported media type", http.StatusServiceUnavailable: "unavailable",
+}
+
 type receiver struct {
 	sink       Sink
 	turns      chan struct{}
@@ -57,20 +65,18 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 	encoding := cmp.Or(r.Header.Get("Content-Encoding"), "snappy")
 	// A content type that is absent or unreadable names no version, which means 1.0.
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
-	switch message := params["proto"]; message {
-	case "", remoteWrite1:
-		return rc.write(r, encoding, parseRemoteWrite)
-	case remoteWrite2:
-		var count written
-		err := rc.write(r, encoding, func(body []byte, b *batch) { count = parseRemoteWrite2(body, b) })
-		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples))
-		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
-		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
-		return err
-	default:
+	message := cmp.Or(params["proto"], remoteWrite1)
+	parse, ok := remoteWriteParsers[message]
+	if !ok {
 		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType,
 			fmt.Sprintf("message %.60q: send %s or %s", message, remoteWrite1, remoteWrite2)})
 	}
+	var count written
+	err := rc.write(r, encoding, func(body []byte, b *batch) { count = parse(body, b) })
+	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
+	return err
 }
 
 func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) error {
@@ -112,13 +118,11 @@ func answer(handle func(http.ResponseWriter, *http.Request) error) http.HandlerF
 		}
 		refused := &refusal{status: http.StatusBadRequest}
 		errors.As(err, &refused)
-		code := "invalid"
 		if refused.status == http.StatusServiceUnavailable {
-			code = "unavailable"
 			w.Header().Set("Retry-After", "1")
 		}
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(refused.status)
-		_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "message": err.Error(), "error": err.Error()})
+		_ = json.NewEncoder(w).Encode(map[string]string{"code": errorCodes[refused.status], "message": err.Error(), "error": err.Error()})
 	}
 }

@@ -40,8 +40,9 @@ type field struct {
 }
 
 func parseInflux(body []byte, unit time.Duration, b *batch) {
+	body = bytes.TrimPrefix(body, []byte("\ufeff"))
 	maskStrayBytes(body)
-	decoder := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
+	decoder := lineprotocol.NewDecoderWithBytes(body)
 	p := point{labels: labels{
 		nameIndex:        {name: []byte(NameLabel)},
 		measurementIndex: {name: []byte(MeasurementLabel)},
@@ -59,10 +60,14 @@ func parseInflux(body []byte, unit time.Duration, b *batch) {
 // maskStrayBytes turns control characters, and bytes that are not UTF-8, into
 // question marks. Telegraf passes them on from a device's descriptions and
 // InfluxDB takes them, while the decoder would refuse the point's readings too.
+// A control character that indents a line or a field becomes a space, and so renames no metric.
 func maskStrayBytes(body []byte) {
 	for i := 0; i < len(body); i++ {
 		switch c := body[i]; {
-		case c >= ' ' && c <= '~', c == '\n', c == '\r', c == '\t':
+		case c >= ' ' && c <= '~', c == '\n':
+		case c == '\r' && (i+1 == len(body) || body[i+1] == '\n'):
+		case c < utf8.RuneSelf && (i == 0 || body[i-1] == '\n' || body[i-1] == ' ' && (i == 1 || body[i-2] != '\\')):
+			body[i] = ' '
 		case c < utf8.RuneSelf:
 			body[i] = '?'
 		default:

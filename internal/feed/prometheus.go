@@ -15,6 +15,7 @@ const (
 	requestSeries   = 1
 	seriesLabel     = 1
 	seriesSample    = 2
+	seriesExemplar  = 3
 	seriesHistogram = 4
 	labelName       = 1
 	labelValue      = 2
@@ -76,19 +77,27 @@ func walk(message []byte, visit func(protoField) error) error {
 
 // A timeSeries is read whole before any of it is used, so that a malformed one yields nothing.
 type timeSeries struct {
-	labels     labels
-	readings   []reading
-	histograms int // native ones, which are not tested
+	labels   labels
+	readings []reading
+	// Native histograms and exemplars are not tested.
+	histograms, exemplars int
 }
 
-func (t *timeSeries) reset() { t.labels, t.readings, t.histograms = t.labels[:0], t.readings[:0], 0 }
+func (t *timeSeries) reset() { *t = timeSeries{labels: t.labels[:0], readings: t.readings[:0]} }
+
+// written counts what a write was not refused, which its sender must be told.
+type written struct{ samples, histograms, exemplars int }
+
+func (w *written) add(t *timeSeries) {
+	*w = written{w.samples + len(t.readings), w.histograms + t.histograms, w.exemplars + t.exemplars}
+}
 
 type reading struct {
 	millis int64
 	value  float64
 }
 
-func parseRemoteWrite(body []byte, b *batch) {
+func parseRemoteWrite(body []byte, b *batch) (count written) {
 	malformed := func(err error) {
 		b.drop(Malformed, 1, func() string { return "not a remote write 1.0 message: " + err.Error() })
 	}
@@ -105,12 +114,14 @@ func parseRemoteWrite(body []byte, b *batch) {
 			malformed(err)
 		} else {
 			series.emit(b)
+			count.add(&series)
 		}
 		return nil
 	})
 	if err != nil {
 		malformed(err)
 	}
+	return count
 }
 
 func (t *timeSeries) readField(f protoField) error {
@@ -125,6 +136,8 @@ func (t *timeSeries) readField(f protoField) error {
 		return t.addReading(f.bytes)
 	case f.is(seriesHistogram, protowire.BytesType):
 		t.histograms++
+	case f.is(seriesExemplar, protowire.BytesType):
+		t.exemplars++
 	}
 	return nil
 }

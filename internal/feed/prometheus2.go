@@ -22,15 +22,11 @@ const (
 	maxLabelSize = 4096
 )
 
-// written counts what a 2.0 write was not refused, which its sender must be told.
-type written struct{ samples, histograms, exemplars int }
-
 // A series2 is a timeSeries whose labels refer to a request's symbols.
 type series2 struct {
 	timeSeries
-	symbols   [][]byte
-	refs      int // read so far: a name's, then its value's
-	exemplars int
+	symbols [][]byte
+	refs    int // read so far: a name's, then its value's
 }
 
 // parseRemoteWrite2 takes nothing from a message whose symbols cannot all be read.
@@ -53,7 +49,7 @@ func parseRemoteWrite2(body []byte, b *batch) (count written) {
 			return nil
 		}
 		series.emit(b)
-		count = written{count.samples + len(series.readings), count.histograms + series.histograms, count.exemplars + series.exemplars}
+		count.add(&series.timeSeries)
 		return nil
 	})
 	return count
@@ -74,7 +70,7 @@ func (t *series2) readSymbol(f protoField) error {
 
 func (t *series2) read(message []byte) error {
 	t.reset()
-	t.refs, t.exemplars = 0, 0
+	t.refs = 0
 	if err := walk(message, t.readField); err != nil {
 		return err
 	}
