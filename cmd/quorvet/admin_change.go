@@ -177,7 +177,7 @@ func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 type enrolCommand struct {
 	Name   string      `arg:"" help:"The new collector's name. A name is never used twice."`
-	Host   string      `help:"Its machine, if that runs other collectors too."`
+	Host   string      `placeholder:"HOST" help:"Its machine, if that runs other collectors too."`
 	Change changeFlags `embed:""`
 }
 
@@ -194,7 +194,7 @@ func (c enrolCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type replaceCommand struct {
 	Old    string      `arg:"" help:"The collector that leaves. It counts until the new one is warm."`
 	New    string      `arg:"" help:"The new collector's name. A name is never used twice."`
-	Host   string      `help:"The new one's machine, if that runs other collectors too."`
+	Host   string      `placeholder:"HOST" help:"The new one's machine, if that runs other collectors too."`
 	Change changeFlags `embed:""`
 }
 

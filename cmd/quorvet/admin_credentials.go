@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api"
@@ -16,7 +17,7 @@ import (
 type revokeCommand struct {
 	Name    string       `arg:"" help:"The collector. Its seat stays empty until you replace or remove it."`
 	Cluster clusterFlags `embed:""`
-	Reason  string       `help:"Why, for the record."`
+	Reason  string       `placeholder:"TEXT" help:"Why, for the record."`
 	Yes     bool         `short:"y" help:"Go ahead even if lines would be left blind."`
 }
 
@@ -49,10 +50,11 @@ func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 type renewCommand struct {
-	Dir        string   `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
-	Collector  []string `placeholder:"NAME" help:"Renew these collectors."`
-	Aggregator []int    `placeholder:"INDEX" help:"Renew these aggregators."`
-	All        bool     `help:"Renew every aggregator, and every collector that has a folder in DIR."`
+	Dir        string        `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
+	Collector  []string      `placeholder:"NAME" help:"Renew these collectors."`
+	Aggregator []int         `placeholder:"INDEX" help:"Renew these aggregators."`
+	All        bool          `help:"Renew every aggregator, and every collector that has a folder in DIR."`
+	ValidFor   time.Duration `placeholder:"DURATION" default:"1095d" help:"How long they last (default: ${default}). For Safari and iOS, give 790d or less."`
 }
 
 func (renewCommand) Help() string {
@@ -65,10 +67,14 @@ Example:
 }
 
 func (c renewCommand) Run() error {
+	if c.ValidFor < 24*time.Hour {
+		return errors.New("--valid-for must be at least 1d")
+	}
 	home, err := folder.LoadOperator(c.Dir)
 	if err != nil {
 		return err
 	}
+	home.Validity = c.ValidFor
 	var members []folder.Member
 	for _, index := range c.Aggregator {
 		member, ok := home.Member(index)
@@ -98,7 +104,7 @@ func (c renewCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Renewed %d certificates, for %.0f days. Copy key.pem and cert.pem to each node.\n",
-		len(members)+len(c.Collector), identity.DefaultValidity.Hours()/24)
+		len(members)+len(c.Collector), c.ValidFor.Hours()/24)
 	return nil
 }
 
@@ -129,7 +135,7 @@ func (c tokenCommand) Run() error {
 type revokeTokenCommand struct {
 	Name    string       `arg:"" help:"The token's name. Those that init made are named reader and operator."`
 	Cluster clusterFlags `embed:""`
-	Reason  string       `help:"Why, for the record."`
+	Reason  string       `placeholder:"TEXT" help:"Why, for the record."`
 }
 
 func (revokeTokenCommand) Help() string {

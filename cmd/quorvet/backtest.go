@@ -12,10 +12,6 @@ import (
 	"github.com/quorvet/quorvet/internal/placement"
 )
 
-type backtestCommands struct {
-	Backtest backtestCommand `cmd:"" help:"Show the incidents and pages that recorded metrics would have raised."`
-}
-
 type backtestCommand struct {
 	samples
 	Lines     *os.File `placeholder:"FILE" help:"The inventory, as for init. Without it, lines are not grouped by port, node and region."`

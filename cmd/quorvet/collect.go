@@ -24,11 +24,6 @@ import (
 	"github.com/quorvet/quorvet/internal/uplink"
 )
 
-type collectCommands struct {
-	Collector collectorCommand `cmd:"" help:"Run one collector."`
-	Accept    acceptCommand    `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
-}
-
 type collectorCommand struct {
 	Dir         string   `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
 	Listen      string   `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`

@@ -10,10 +10,6 @@ import (
 	"github.com/quorvet/quorvet/internal/decide"
 )
 
-type decideCommands struct {
-	Decide decideCommand `cmd:"" help:"Decide one window offline, from a CSV file of p-values."`
-}
-
 type decideCommand struct {
 	File    *os.File `arg:"" help:"CSV with the columns line, collector and p, in any order of rows; - for standard input. An empty p is a missing report."`
 	Lines   *int     `placeholder:"M" help:"Lines in the inventory. Default: the lines that the file names."`

@@ -9,10 +9,6 @@ import (
 	"github.com/quorvet/quorvet/internal/detect"
 )
 
-type detectCommands struct {
-	Detect detectCommand `cmd:"" help:"Run the collector's test over a CSV of samples."`
-}
-
 type detectCommand struct {
 	Samples samples `embed:""`
 }

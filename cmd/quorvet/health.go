@@ -70,7 +70,7 @@ func (c verifyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 type vouchCommand struct {
 	Cluster clusterFlags `embed:""`
-	Yes     bool         `help:"Do not ask."`
+	Yes     bool         `short:"y" help:"Do not ask."`
 }
 
 func (vouchCommand) Help() string {

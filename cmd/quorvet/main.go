@@ -16,17 +16,36 @@ import (
 // commands is the whole command line. A command's Run method may ask for a
 // context.Context, which ends on SIGINT or SIGTERM, and a *slog.Logger.
 type commands struct {
-	Common   commonFlags      `embed:""`
-	Sim      simCommands      `embed:""`
-	Setup    setupCommands    `embed:""`
-	Serve    serveCommands    `embed:""`
-	Collect  collectCommands  `embed:""`
-	Read     readCommands     `embed:""`
-	Admin    adminCommands    `embed:""`
-	Decide   decideCommands   `embed:""`
-	Detect   detectCommands   `embed:""`
-	Backtest backtestCommands `embed:""`
-	About    aboutCommands    `embed:""`
+	Common commonFlags   `embed:""`
+	Try    tryCommands   `embed:"" group:"Try it, with no cluster"`
+	Setup  runCommands   `embed:"" group:"Set up and run"`
+	Read   readCommands  `embed:""`
+	Admin  adminCommands `embed:""`
+	Sim    simCommands   `embed:"" group:"Test a cluster with a simulated fleet"`
+	About  aboutCommands `embed:"" group:"This program"`
+}
+
+type tryCommands struct {
+	Demo     demoCommand     `cmd:"" help:"Start a local cluster on synthetic lines, with liars, and score it."`
+	Decide   decideCommand   `cmd:"" help:"Decide one window offline, from a CSV file of p-values."`
+	Detect   detectCommand   `cmd:"" help:"Run the collector's test over a CSV of samples."`
+	Backtest backtestCommand `cmd:"" help:"Show the incidents and pages that recorded metrics would have raised."`
+}
+
+type runCommands struct {
+	Plan       planCommand       `cmd:"" help:"Size a fleet: how many collectors must test each line."`
+	Init       initCommand       `cmd:"" help:"Create a cluster's folders and credentials."`
+	Aggregator aggregatorCommand `cmd:"" help:"Run one aggregator."`
+	Collect    collectCommands   `embed:""`
+}
+
+type collectCommands struct {
+	Collector collectorCommand `cmd:"" help:"Run one collector."`
+}
+
+type simCommands struct {
+	Fleet fleetCommand `cmd:"" help:"Host simulated collectors, honest and lying, for a running cluster."`
+	Score scoreCommand `cmd:"" help:"Check a running cluster's answers against a simulated fleet's truth."`
 }
 
 type commonFlags struct {

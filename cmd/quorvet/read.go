@@ -34,6 +34,7 @@ type onCallCommands struct {
 	Note        noteCommand        `cmd:"" help:"Add a note to an incident."`
 	Silence     silenceCommand     `cmd:"" help:"Keep a place from paging during maintenance."`
 	Unsilence   unsilenceCommand   `cmd:"" help:"End a silence early."`
+	Accept      acceptCommand      `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
 	Suspects    suspectsCommand    `cmd:"" help:"Rank the collectors that depart from their committees."`
 	Quarantine  quarantineCommand  `cmd:"" help:"Make collectors' reports count as missing."`
 	Release     releaseCommand     `cmd:"" help:"End the quarantine of collectors."`

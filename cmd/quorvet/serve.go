@@ -14,10 +14,6 @@ import (
 	"github.com/quorvet/quorvet/internal/notify"
 )
 
-type serveCommands struct {
-	Aggregator aggregatorCommand `cmd:"" help:"Run one aggregator."`
-}
-
 type aggregatorCommand struct {
 	Folder       string          `arg:"" type:"existingdir" help:"The aggregator's folder, as init made it."`
 	Listen       string          `placeholder:"ADDRESS" help:"Where to listen. The default is the address given to init."`

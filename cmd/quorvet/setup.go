@@ -13,11 +13,6 @@ import (
 	"github.com/quorvet/quorvet/internal/placement"
 )
 
-type setupCommands struct {
-	Plan planCommand `cmd:"" help:"Size a fleet: how many collectors must test each line."`
-	Init initCommand `cmd:"" help:"Create a cluster's folders and credentials."`
-}
-
 type initCommand struct {
 	Dir         string        `arg:"" help:"A new or empty folder. Keep it private: it can enrol any node."`
 	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node and port; or a count of synthetic lines."`

@@ -10,12 +10,6 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/watch"
 )
 
-type simCommands struct {
-	Demo  demoCommand  `cmd:"" help:"Start a local cluster on synthetic lines, with liars, and score it."`
-	Fleet fleetCommand `cmd:"" help:"Host simulated collectors, honest and lying, for a running cluster."`
-	Score scoreCommand `cmd:"" help:"Check a running cluster's answers against a simulated fleet's truth."`
-}
-
 // scoringFlags are shared by demo and score.
 type scoringFlags struct {
 	Windows int  `default:"30" help:"Windows to score; 0 goes on until Ctrl-C."`

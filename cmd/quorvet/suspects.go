@@ -41,7 +41,7 @@ type quarantineCommand struct {
 	Collectors string       `arg:"" help:"Collectors' names, with commas between them."`
 	Cluster    clusterFlags `embed:""`
 	Reason     string       `placeholder:"TEXT" help:"Why."`
-	Yes        bool         `help:"Go ahead without asking, even if that blinds lines."`
+	Yes        bool         `short:"y" help:"Go ahead without asking, even if that blinds lines."`
 }
 
 func (quarantineCommand) Help() string {

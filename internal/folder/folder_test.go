@@ -121,3 +121,16 @@ func TestANameThatIsLoopbackOnlyHereMeansEveryInterface(t *testing.T) {
 		}
 	}
 }
+
+func TestARenewalCanBeShortEnoughForSafari(t *testing.T) {
+	const day = 24 * time.Hour
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	operator := must.Get(LoadOperator(dir))
+	operator.Validity = 790 * day
+	must.Do(operator.WriteAggregator(operator.Aggregators[0]))
+	leaf := must.Get(must.Get(LoadAggregator(AggregatorDir(dir, 0))).Credentials.ServerTLS().GetCertificate(&tls.ClientHelloInfo{})).Leaf
+	if span := leaf.NotAfter.Sub(leaf.NotBefore); span > 825*day || time.Until(leaf.NotAfter) < 789*day {
+		t.Errorf("it spans %v days, until %v; Apple allows 825", span.Hours()/24, leaf.NotAfter)
+	}
+}

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +22,10 @@ import (
 // Operator is the content of the operator's folder, from which nodes' folders are made.
 type Operator struct {
 	Cluster
-	Dir       string
-	Tokens    *Keyring
+	Dir    string
+	Tokens *Keyring
+	// Validity is how long the certificates that it makes last. Zero means identity.DefaultValidity.
+	Validity  time.Duration
 	authority *identity.Authority
 }
 
@@ -95,7 +99,7 @@ func (o *Operator) publicFiles() []file {
 // writeNode gives a node a new key and certificate. The certificate is written
 // after its key, since a running node reloads when the certificate changes.
 func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, extra ...file) error {
-	pair, err := o.authority.Issue(id, identity.DefaultValidity, hosts...)
+	pair, err := o.authority.Issue(id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
 	if err != nil {
 		return err
 	}
