@@ -56,13 +56,17 @@ func (c *Clock) Now() time.Time {
 // Observe takes what a voter's Wall showed in answer to a question asked at
 // the given moment. voters is how many the cluster has.
 func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
-	epoch, ok := c.epochOf(wall, asked)
-	if !ok {
-		return
-	}
+	possible := c.spanOf(wall, asked)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readings[voter] = reading{epoch: epoch, taken: time.Now()}
+	if !possible.narrow() {
+		// It tells no time, but can show that the voter's clock has been set since.
+		if !possible.has(c.readings[voter].epoch) {
+			delete(c.readings, voter)
+		}
+		return
+	}
+	c.readings[voter] = reading{epoch: c.likeliest(possible), taken: time.Now()}
 	var epochs []int64
 	for _, r := range c.readings {
 		if time.Since(r.taken) <= fresh {
@@ -78,20 +82,33 @@ func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
 
 // Borrow takes a peer's Now, if this clock has nothing better.
 func (c *Clock) Borrow(now, asked time.Time) {
-	if epoch, ok := c.epochOf(now, asked); ok {
-		c.epoch.CompareAndSwap(0, epoch)
+	if possible := c.spanOf(now, asked); possible.narrow() {
+		c.epoch.CompareAndSwap(0, c.likeliest(possible))
 	}
 }
 
-// epochOf returns the epoch that a reading implies. The reading was taken at any
-// moment of its round trip, so it moves a known epoch no further than it must.
-func (c *Clock) epochOf(shown, asked time.Time) (epoch int64, ok bool) {
-	trip := time.Since(asked)
+// span has the epochs that one answer allows: it was given at any moment of its round trip.
+type span struct{ earliest, latest int64 }
+
+func (c *Clock) spanOf(shown, asked time.Time) span {
 	latest := shown.UnixNano() - int64(asked.Sub(c.origin))
-	if !c.Known() {
-		return latest - int64(trip/2), trip <= tolerance
+	return span{earliest: latest - int64(time.Since(asked)), latest: latest}
+}
+
+func (s span) narrow() bool { return s.latest-s.earliest <= int64(tolerance) }
+
+func (s span) has(epoch int64) bool { return s.earliest <= epoch && epoch <= s.latest }
+
+// likeliest moves a known epoch no further than it must. Without one it takes this
+// machine's, if that fits: a first trip includes a handshake, so its middle is too early.
+func (c *Clock) likeliest(possible span) int64 {
+	if known := c.epoch.Load(); known != 0 {
+		return min(max(known, possible.earliest), possible.latest)
 	}
-	return min(max(c.epoch.Load(), latest-int64(trip)), latest), trip <= tolerance
+	if own := Wall().UnixNano() - int64(time.Since(c.origin)); possible.has(own) {
+		return own
+	}
+	return possible.earliest + (possible.latest-possible.earliest)/2
 }
 
 // SleepUntil returns once the cluster's time has reached t, or ctx has ended.

@@ -63,3 +63,38 @@ func TestADelayInOneDirectionDoesNotMoveTheTime(t *testing.T) {
 		}
 	})
 }
+
+// A first question waits for a handshake, so it is answered at the end of its trip.
+func TestASlowFirstAnswerDoesNotSetTheTimeAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := time.Now()
+		observer, borrower := New(), New()
+		time.Sleep(900 * time.Millisecond)
+		for voter := range uint64(3) {
+			observer.Observe(voter, Wall(), asked, 3)
+		}
+		borrower.Borrow(observer.Now(), asked)
+		for _, c := range []*Clock{observer, borrower} {
+			if off := c.Now().Sub(Wall()); !c.Known() || off != 0 {
+				t.Fatalf("the time is off by %v", off)
+			}
+		}
+	})
+}
+
+func TestClocksThatAreWrongInTurnDoNotOutvote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New()
+		for voter := range uint64(3) {
+			c.Observe(voter, Wall(), time.Now(), 3)
+		}
+		c.Observe(0, Wall().Add(time.Hour), time.Now(), 3)
+		asked := time.Now()
+		time.Sleep(2 * tolerance)
+		c.Observe(0, Wall(), asked, 3)
+		c.Observe(1, Wall().Add(time.Hour), time.Now(), 3)
+		if off := c.Now().Sub(Wall()); off != 0 {
+			t.Fatalf("the time moved by %v", off)
+		}
+	})
+}
