@@ -58,17 +58,16 @@ func (s *Server) latestAnywhere(ctx context.Context) int64 {
 }
 
 func (s *Server) wireSuspects() {
-	docket := new(suspect.Docket)
 	s.reviews = append(s.reviews, func(key shard.Key) {
 		err := s.shard.Review(key, func(term *state.Term, committee int, reports []*evidence.Report) {
-			docket.Observe(key.Window, term.Epoch, committee, reports, term.Merger)
+			s.docket.Observe(key.Window, term.Epoch, committee, reports, term.Merger)
 		})
 		if err != nil {
 			s.Logger.Warn("cannot review a window for suspects", "window", key.Window, "error", err)
 		}
 	})
 	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspect.Opinion, error) {
-		return docket.Opinions(last), nil
+		return s.docket.Opinions(last), nil
 	})
 }
 

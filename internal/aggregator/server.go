@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/suspect"
 )
 
 // Config describes one aggregator.
@@ -47,6 +48,7 @@ type Server struct {
 	mesh    *peer.Mesh
 	shard   *shard.Shard
 	intake  *intake.Intake
+	docket  suspect.Docket
 	roster  *gather.Roster
 	streak  gather.Streak
 	metrics *metrics
@@ -106,7 +108,7 @@ func open(config Config) (*Server, error) {
 	s.shard = shard.New(s.store.Head, s.clock.Now)
 	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
-	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Rehearsals: &s.admin.rehearsals})
+	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals})
 
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)

@@ -72,6 +72,7 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 func (c *Collector) settle(int64) {
 	c.mu.Lock()
 	c.detector.Settle()
+	c.uplink.SetPolling(c.detector.Interval())
 	c.rehearse()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

@@ -4,6 +4,7 @@
 package intake
 
 import (
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type Config struct {
 	Ready func() bool
 	// Answered is told the HTTP status of each report, whichever way it came.
 	Answered func(code int)
+	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.
+	Polling func(collector uint32, windows int)
 	// Rehearsals may be nil.
 	Rehearsals Rehearsals
 }
@@ -123,6 +126,12 @@ func (c caller) mostLines() (lines int) {
 
 // cost prices a body of the given size, out of a limit.
 func cost(size, limit int) int { return min(largest, 1+largest*size/max(limit, 4096)) }
+
+func (in *Intake) polling(c caller, windows uint64) {
+	if in.Polling != nil {
+		in.Polling(c.id, int(min(windows, math.MaxUint16)))
+	}
+}
 
 func (in *Intake) answered(refusal *wire.Refusal) *wire.Refusal {
 	code := http.StatusAccepted

@@ -20,10 +20,11 @@ import (
 // jsonReport is the body of POST /v1/reports. P stays raw until the report is
 // known to be admissible, and is then read token by token, since floods are large.
 type jsonReport struct {
-	Epoch  *uint64        `json:"epoch"`
-	Window *int64         `json:"window"`
-	P      jsontext.Value `json:"p"`
-	NoData []string       `json:"no_data"`
+	Epoch       *uint64        `json:"epoch"`
+	Window      *int64         `json:"window"`
+	P           jsontext.Value `json:"p"`
+	NoData      []string       `json:"no_data"`
+	PollWindows uint64         `json:"poll_windows"`
 }
 
 // Repeated lines are found by their position, which is cheaper than the library's check.
@@ -77,6 +78,7 @@ func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.R
 	if err != nil {
 		return 0, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
+	in.polling(c, report.PollWindows)
 	return key.Window, in.Shard.Take(c.id, key, findings)
 }
 

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/http"
@@ -44,6 +45,7 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 		return
 	}
 	in.Shard.Hear(c.id)
+	in.polling(c, 0)
 	l.sendStatus()
 	for limit := wire.MaxReportSize(c.mostLines()); ; {
 		var err error
@@ -107,6 +109,9 @@ func (l *link) serveFrame(limit int) (int, error) {
 	case wire.KindPing:
 		l.Shard.Hear(c.id)
 		l.seen(c)
+		if windows, n := binary.Uvarint(body); n > 0 {
+			l.polling(c, windows)
+		}
 	case wire.KindFetch:
 		l.seen(c)
 		var frame []byte

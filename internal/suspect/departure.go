@@ -3,33 +3,9 @@ package suspect
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 )
-
-// Levels of evidence besides the cut and evidence.Strong.
-const (
-	marked   evidence.P = 20 << 10 // p = 2^-20, about 1e-6
-	flagrant evidence.P = 60 << 10 // p = 2^-60, about 1e-18
-)
-
-// tally counts what a committee's reports say about one line.
-type tally struct{ listed, strong, flagrant, noData uint8 }
-
-// consensus is what a majority says about one line. A majority always holds
-// an honest collector, so liars cannot make one up.
-type consensus struct{ seen, dark, passed, faulty, beyondDoubt bool }
-
-// conduct compares one report with its committee's consensus.
-type conduct struct {
-	listed, marked int // its entries at or under the cut, and at or under marked
-	noData         int // lines that a majority has a verdict on, and it has not
-
-	unbacked, invented int // its entries, and its strong ones, on lines that a majority passed
-	hidden, denied     int // faulty lines, and those beyond doubt, that it passed
-	dark               int // its strong entries on lines of which a majority has no data
-}
 
 // departure is how badly a seat behaved in one window, and on how many lines.
 type departure struct {
@@ -40,141 +16,86 @@ type departure struct {
 // The weights of departures. An honest collector can make a slight one when
 // liars side with its most extreme honest peer; a grave one is far beyond that.
 const (
-	slight = 1
-	grave  = 3
+	slight  = 1
+	grave   = 3
+	damning = 5 * grave // names a collector
 )
 
-// panel is one committee's reports of one window.
-type panel struct {
-	rule     *evidence.Rule
-	lines    int
-	tallies  []tally     // by position
-	verdicts []consensus // by position
-	total    struct{ seen, dark, faulty, beyondDoubt int }
+// norms are what a typical member's report holds. Honest collectors disagree
+// about weak faults, so each limit is scaled to how many of those there may be.
+type norms struct {
+	listed, marked int // counting lines without data
+	ahead          int // faults that it has seen before its committee, when each polls the lines in an order of its own
 }
 
-// panels lends its tables, which would otherwise be a quarter of an aggregator's garbage.
-var panels = sync.Pool{New: func() any { return new(panel) }}
-
-// departures judges each seat, for each Behaviour. It returns nil if too few
-// reported to hold a majority.
-func departures(lines int, reports []*evidence.Report, rule *evidence.Rule, past *hindsight) [][behaviours]departure {
-	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
-	if len(present) < rule.Need() {
-		return nil
+// departures judges each seat's report, for each Behaviour.
+func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][behaviours]departure {
+	conducts, usual := p.survey(reports)
+	s.faults.follow(p, reports, s.past.lists)
+	judged := make([][behaviours]departure, len(reports))
+	for seat, report := range reports {
+		c, d := conducts[seat], &judged[seat]
+		if d[withholds] = p.withholding(c, report); report == nil {
+			continue
+		}
+		flooding := p.floods(c, usual)
+		s.habits[seat].note(c, usual, flooding)
+		switch flood := (departure{weight: s.habits[seat].floodWeight(every), lines: c.unbacked}); {
+		case flooding && c.dark >= max(3, p.total.dark): // No poll, however timed, finds a fault on every modem that is off.
+			d[floods] = departure{weight: grave, lines: c.unbacked}
+		case flood.weight > 0:
+			if d[floods] = flood; every <= 1 {
+				d[floods].dispute = s.past.flood(seat)
+			}
+		}
+		if every > 1 {
+			d[hides] = s.hidingSeldom(seat, c, usual, every)
+		} else if d[hides] = s.hiding(seat, c, usual); d[hides].weight > 0 {
+			d[hides].dispute = s.past.hide(seat, report.NoData)
+		}
 	}
-	p := panels.Get().(*panel)
-	defer panels.Put(p)
-	*p = panel{rule: rule, lines: lines, tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
-	p.agree(present)
-	past.recall(p, reports)
+	return judged
+}
 
+// survey returns each seat's conduct, and the committee's norms.
+func (p *panel) survey(reports []*evidence.Report) ([]conduct, norms) {
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
 	markedLines, invented := slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
 			c := p.compare(report)
-			conducts[seat], listed[seat], markedLines[seat] = c, c.listed+c.noData, c.marked+c.noData
-			invented[seat] = c.invented
+			conducts[seat], listed[seat], markedLines[seat], invented[seat] = c, c.listed+c.noData, c.marked+c.noData, c.invented
 		}
 	}
-	usual, usualMarked, ahead := p.typical(listed), p.typical(markedLines), p.typical(invented)
-
-	judged := make([][behaviours]departure, len(reports))
-	for seat, c := range conducts {
-		judged[seat] = [behaviours]departure{p.flooding(c, usual, ahead), hiding(c, usualMarked), p.withholding(c, reports[seat])}
-		// No poll, however early, finds a fault on every modem that is off.
-		if d := &judged[seat][floods]; d.weight > 0 && c.dark < max(3, p.total.dark) {
-			d.dispute = past.flood(seat)
-		}
-		if d := &judged[seat][hides]; d.weight > 0 {
-			d.dispute = past.hide(seat, reports[seat].NoData)
-		}
-	}
-	return judged
+	return conducts, norms{listed: p.typical(listed), marked: p.typical(markedLines), ahead: p.typical(invented)}
 }
 
-func (p *panel) agree(reports []*evidence.Report) {
-	tallies, cut := p.tallies, p.rule.Cut()
-	for _, report := range reports {
-		for i, line := range report.Lines {
-			t, value := &tallies[line], report.P[i]
-			t.listed += one(value >= cut)
-			t.strong += one(value >= evidence.Strong)
-			t.flagrant += one(value >= flagrant)
-		}
-		for _, line := range report.NoData {
-			tallies[line].noData++
-		}
-	}
-	need := p.rule.Need()
-	most := need + max(1, need/2) // holds several honest collectors
-	for line, t := range tallies {
-		verdicts := len(reports) - int(t.noData)
-		c := consensus{
-			seen:        verdicts >= need,
-			dark:        int(t.noData) >= need,
-			passed:      verdicts-int(t.listed) >= need,
-			faulty:      int(t.strong) >= need,
-			beyondDoubt: int(t.flagrant) >= need || int(t.strong) >= most,
-		}
-		p.verdicts[line] = c
-		p.total.seen += int(one(c.seen))
-		p.total.dark += int(one(c.dark))
-		p.total.faulty += int(one(c.faulty))
-		p.total.beyondDoubt += int(one(c.beyondDoubt))
-	}
-}
-
-func (p *panel) compare(report *evidence.Report) conduct {
-	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()
-	for i, line := range report.Lines {
-		v, value := p.verdicts[line], report.P[i]
-		if value < cut {
-			continue
-		}
-		c.listed++
-		c.marked += int(one(value >= marked))
-		c.unbacked += int(one(v.passed))
-		c.invented += int(one(v.passed && value >= evidence.Strong))
-		c.dark += int(one(v.dark && value >= evidence.Strong))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
-	}
-	for _, line := range report.NoData {
-		v := p.verdicts[line]
-		c.noData += int(one(v.seen))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
-	}
-	return c
-}
-
-// typical returns a count that a majority does not exceed, so liars cannot
-// push it under the least honest one. Honest collectors disagree about weak
-// faults, and it scales each limit to how many of those there may be.
-func (p *panel) typical(counts []int) int {
-	slices.Sort(counts)
-	return counts[p.rule.Need()-1]
-}
-
-// flooding allows for ahead: the faults that a typical member has seen before
-// its committee, when each polls the lines in an order of its own.
-func (p *panel) flooding(c conduct, usual, ahead int) departure {
+func (p *panel) floods(c conduct, usual norms) bool {
 	byChance := 20 + int(4*float64(p.lines)*p.rule.Cut().Float())
-	if c.invented >= 3+usual/4+3*ahead || c.unbacked > byChance+2*usual {
-		return departure{weight: grave, lines: c.unbacked}
-	}
-	return departure{}
+	return c.invented >= 3+usual.listed/4+3*usual.ahead || c.unbacked > byChance+2*usual.listed
 }
 
-func hiding(c conduct, usualMarked int) departure {
+// hiding weighs the faults that a seat passes by how long they have stood. One
+// that is over within a window can fall between two of its polls.
+func (s *Scorer) hiding(seat int, c conduct, usual norms) departure {
+	d, excused := departure{lines: c.hidden}, usual.marked/10
 	switch {
-	case c.denied > usualMarked/10:
-		return departure{weight: grave, lines: c.hidden}
-	case c.hidden > usualMarked/3:
-		return departure{weight: slight, lines: c.hidden}
+	case c.denied > excused && s.faults.denied(seat, 3) > excused,
+		c.hidden > excused && s.faults.hidden(seat, 5) > excused:
+		d.weight = damning
+	case c.denied > excused && s.faults.denied(seat, 2) > excused:
+		d.weight = grave
+	case c.denied > excused || c.hidden > usual.marked/3:
+		d.weight = slight
+	}
+	return d
+}
+
+// hidingSeldom is hiding for a committee that polls every so many windows.
+func (s *Scorer) hidingSeldom(seat int, c conduct, usual norms, every int) departure {
+	if c.hidden > 0 && s.faults.hidden(seat, lasting*every) > usual.marked/10 {
+		return departure{weight: damning, lines: c.hidden}
 	}
 	return departure{}
 }
@@ -187,11 +108,4 @@ func (p *panel) withholding(c conduct, report *evidence.Report) departure {
 		return departure{weight: slight, lines: c.noData}
 	}
 	return departure{}
-}
-
-func one(b bool) uint8 {
-	if b {
-		return 1
-	}
-	return 0
 }

@@ -13,15 +13,30 @@ import (
 type Docket struct {
 	mu      sync.Mutex
 	scorers map[int]*Scorer
+
+	polls sync.Map // collector id to its windows between polls, if more than one
+}
+
+// SetPolling takes a collector's word for how many windows pass between its
+// polls. It never waits for Observe.
+func (d *Docket) SetPolling(collector uint32, windows int) {
+	if windows > 1 {
+		d.polls.Store(collector, windows)
+	} else {
+		d.polls.Delete(collector)
+	}
 }
 
 // Observe is Scorer.Observe for any committee. A committee whose members have
 // changed starts afresh.
 func (d *Docket) Observe(window int64, epoch *placement.Epoch, committee int, reports []*evidence.Report, rule *evidence.Rule) {
-	names := make([]string, len(reports))
+	names, polls := make([]string, len(reports)), make([]int, len(reports))
 	for seat, id := range epoch.Committees[committee].Members {
 		if collector := epoch.Collectors[id]; !collector.Retired {
 			names[seat] = collector.Name
+		}
+		if windows, said := d.polls.Load(id); said {
+			polls[seat] = windows.(int)
 		}
 	}
 	d.mu.Lock()
@@ -32,6 +47,7 @@ func (d *Docket) Observe(window int64, epoch *placement.Epoch, committee int, re
 	if s := d.scorers[committee]; s == nil || !slices.Equal(s.names, names) {
 		d.scorers[committee] = NewScorer(committee, names)
 	}
+	d.scorers[committee].Polls = polls
 	d.scorers[committee].Observe(window, len(epoch.Committees[committee].Lines), reports, rule)
 }
 

@@ -19,6 +19,8 @@ type hindsight struct {
 	// left is, by position, the windows for which a majority's report of the line still counts.
 	left    []uint8
 	vouched lineset.Bitmap // the lines for which it does
+	// The lines that a majority lists now, and listed in the window before.
+	backed, backedBefore lineset.Bitmap
 	// The lines that a majority finds faulty now, passes now, and passes without having vouched for them.
 	faulty, passed, sound lineset.Bitmap
 	over                  lineset.Bitmap // the passed lines that only known flooders list
@@ -48,7 +50,8 @@ func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
 		h.reset(p.lines, len(reports))
 	}
 	h.need = p.rule.Need()
-	for _, set := range []lineset.Bitmap{h.vouched, h.faulty, h.passed, h.sound} {
+	h.backed, h.backedBefore = h.backedBefore, h.backed
+	for _, set := range []lineset.Bitmap{h.backed, h.vouched, h.faulty, h.passed, h.sound} {
 		clear(set)
 	}
 	for position, t := range p.tallies {
@@ -59,7 +62,7 @@ func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
 			h.passed.Add(line)
 		}
 		if int(t.listed) >= h.need {
-			h.left[line] = Span
+			h.vouch(line)
 		}
 		if h.left[line] > 0 {
 			h.left[line]--
@@ -74,9 +77,19 @@ func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
 	}
 }
 
+// vouch notes that a majority lists a line. One that flaps is remembered for
+// longer, since a few may catch it several times before a majority does again.
+func (h *hindsight) vouch(line uint32) {
+	if h.left[line] > 0 && !h.backedBefore.Has(line) {
+		h.left[line] = 4 * Span
+	}
+	h.left[line] = max(h.left[line], Span)
+	h.backed.Add(line)
+}
+
 func (h *hindsight) reset(lines, seats int) {
 	empty := func() lineset.Bitmap { return lineset.NewBitmap(lines) }
-	*h = hindsight{left: make([]uint8, lines), vouched: empty(), faulty: empty(), passed: empty(), sound: empty(), over: empty()}
+	*h = hindsight{left: make([]uint8, lines), vouched: empty(), backed: empty(), backedBefore: empty(), faulty: empty(), passed: empty(), sound: empty(), over: empty()}
 	for range seats {
 		h.lists, h.listed = append(h.lists, empty()), append(h.listed, empty())
 	}

@@ -14,6 +14,9 @@ import (
 // It returns the window in which each collector was first named.
 func (b *bench) script(windows int, p evidence.P, lists func(window, seat int) (from, to int)) map[string]int {
 	b.Docket = suspect.Docket{}
+	for seat := range uint32(b.slow) {
+		b.SetPolling(seat, b.every)
+	}
 	named := map[string]int{}
 	for window := range windows {
 		reports := make([]*evidence.Report, seats)

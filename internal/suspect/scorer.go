@@ -25,23 +25,31 @@ var charges = [behaviours]struct {
 	behaviour Behaviour
 	stance    Stance
 	weight    int
-	// patience is the weight from which its disputes are no longer waited for. The
-	// first poll of a weak fault is a flood that is taken back, so one proves little.
-	patience int
 }{
-	floods:    {Flooding, Contradicting, 5 * grave, 5 * grave},
-	hides:     {Hiding, Contradicting, 5 * grave, slight},
-	withholds: {Withholding, Silent, silentWindows * slight, 0},
+	floods:    {Flooding, Contradicting, damning},
+	hides:     {Hiding, Contradicting, damning},
+	withholds: {Withholding, Silent, silentWindows * slight},
 }
 
 const silentWindows = 20
 
+// lasting is for how many polls a contradiction must stand in a committee that
+// polls less often than once a window. There, each collector alone sees some brief
+// faults and misses others, and repeats that until its next poll.
+const lasting = 8
+
 // Scorer follows the conduct of one committee, as one aggregator hears it.
 type Scorer struct {
+	// Polls is, by seat, how many windows each collector says pass between its
+	// polls; 0 if it has not said. It is the majority's word that counts.
+	Polls []int
+
 	committee int
 	names     []string
 	windows   []judged // the last Span, in order
 	past      hindsight
+	faults    standing
+	habits    []habit // by seat
 }
 
 type judged struct {
@@ -52,18 +60,25 @@ type judged struct {
 // NewScorer returns a Scorer for a committee whose collectors are named by
 // seat. A vacant seat has no name.
 func NewScorer(committee int, names []string) *Scorer {
-	return &Scorer{committee: committee, names: names}
+	return &Scorer{committee: committee, names: names, Polls: make([]int, len(names)), habits: make([]habit, len(names))}
 }
 
 // Observe takes a decided window's reports by seat, nil where one is missing.
 // They must be well formed for so many lines. Windows come in order, each once.
 func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
 	s.expire(window)
-	seats := departures(lines, reports, rule, &s.past)
-	if seats == nil {
+	p := convene(lines, reports, rule)
+	if p == nil {
 		return
 	}
+	defer panels.Put(p)
+	s.past.recall(p, reports)
+	every := p.typical(slices.Clone(s.Polls))
+	seats := s.departures(p, reports, every)
 	s.windows = append(s.windows, judged{window, seats})
+	if every > 1 {
+		return // Any disputes are from before it said so, and expire unsettled.
+	}
 	for seat, report := range reports {
 		s.settle(window, floods, hearing{seat: seat, present: report != nil}, s.past.settleFlood)
 	}
@@ -74,12 +89,14 @@ func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, ru
 }
 
 // settle hears a seat's disputes of one behaviour. One that is proven takes the
-// later ones with it.
+// later ones with it, and so does enough weight to name the seat.
 func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute, hearing) outcome) {
 	weight, last := 0, undecided
 	for _, j := range s.windows {
 		d := &j.seats[at.seat][behaviour]
-		if d.dispute != nil && last != proven && weight < charges[behaviour].patience {
+		// The first poll of a weak fault is a flood that is taken back, so one flood proves little.
+		sure := last == proven || weight >= damning || behaviour == hides && weight > 0 && d.weight == damning
+		if d.dispute != nil && !sure {
 			at.overdue = now-j.window >= Span-1
 			if last = hear(d.dispute, at); last == undecided {
 				continue
@@ -125,7 +142,8 @@ func (s *Scorer) find(seat int) (Finding, bool) {
 				f.Windows, f.Lines, f.Last = f.Windows+1, d.lines, j.window
 			}
 		}
-		if weight >= charge.weight {
+		// A cautious test lists little too, so that alone is no charge.
+		if weight >= charge.weight || b == hides && weight > 0 && s.habits[seat].mute() {
 			f.Score = float64(f.Windows) / Span
 			return f, true
 		}

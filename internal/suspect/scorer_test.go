@@ -21,7 +21,8 @@ type bench struct {
 	rule  *evidence.Rule
 	world *world.World
 	suspect.Docket
-	window int64
+	window      int64
+	slow, every int // the first so many seats say that they poll every so many windows
 }
 
 func newBench(t testing.TB, rho float64) *bench {

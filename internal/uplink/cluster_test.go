@@ -38,7 +38,8 @@ type node struct {
 	down, frozen bool
 	old          bool // it knows no KindCopy
 	statuses     int
-	starting     bool // it turns every hello away
+	polling      []byte // the last ping that had a body
+	starting     bool   // it turns every hello away
 	ahead        time.Duration
 	refuse       int // the code for the next report
 	dials        int
@@ -175,6 +176,10 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch kind {
+	case wire.KindPing:
+		if len(body) > 0 {
+			n.polling = body
+		}
 	case wire.KindFetch:
 		c.fetches++
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision})

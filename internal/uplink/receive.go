@@ -69,7 +69,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	l.answers++
 	u.fetchIfStale(l)
 	if opened {
-		l.send(pingFrame) // The first Status may have queued behind handshakes: ask the time again.
+		l.send(u.pollingPing()) // The first Status may have queued behind handshakes: ask the time again.
 	}
 	u.renewTicket(l)
 	return opened

@@ -52,6 +52,7 @@ type Uplink struct {
 	routes    []*route   // in order of preference
 	pending   []pending  // undecided reports, oldest first
 	decided   int64
+	polling   int       // windows between polls
 	stranded  time.Time // since when there has been no link
 	first     *route    // the one that is being dialled for a first link
 	round     time.Time // when a collector with no link tries again

@@ -21,6 +21,8 @@ import (
 //   - KindReport and KindPing are answered with a Status after StatusDelay, one
 //     for all that came meanwhile. The delay keeps acknowledgements off the path
 //     to the decision, and lets the Status say that the window is decided.
+//   - A KindPing may have a body: a varint, the windows between the collector's polls.
+//     It holds until the collector says otherwise, or opens a new link.
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector

@@ -21,6 +21,7 @@ type options struct {
 	Collectors int     `default:"12000"`
 	PerLine    int     `default:"21"`
 	Liars      float64 `default:"0.1"`
+	Rival      rival   `default:"shipped" enum:"shipped,unsaid,count,median" help:"Who names the suspects. All but the first lost."`
 }
 
 type commands struct {

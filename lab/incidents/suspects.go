@@ -9,7 +9,6 @@ import (
 	"text/tabwriter"
 
 	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -28,14 +27,15 @@ type trial struct {
 	world      *world.World
 	faults     func(window int64) world.Faults
 	liars      liar.Set
-	attack     liar.Attack // or frame
+	attack     liar.Attack // or frame, or sly
 	committees int
 	windows    int
 }
 
 const (
 	frame   liar.Attack = "frame"
-	lateGap             = 0.1 // of honest reports miss their window
+	sly     liar.Attack = "hide faults only" // and report the chance outliers, as an honest collector would
+	lateGap             = 0.1                // of honest reports miss their window
 )
 
 func (c *suspectsCommand) Run(f *fleet) error {
@@ -58,7 +58,7 @@ func (c *suspectsCommand) Run(f *fleet) error {
 
 func (c *suspectsCommand) trials(f *fleet, w *world.World) (trials []trial) {
 	all := len(f.epoch.Committees)
-	for _, attack := range []liar.Attack{liar.Flood, liar.Hide, liar.Withhold, liar.Invert, liar.Creep, liar.Sleeper} {
+	for _, attack := range []liar.Attack{liar.Flood, liar.Hide, sly, liar.Withhold, liar.Invert, liar.Creep, liar.Sleeper} {
 		trials = append(trials, trial{f, string(attack), w, w.Faults, f.liars, attack, all, suspect.Span})
 	}
 	trials = append(trials, trial{f, "mixed", w, w.Faults, f.liars, liar.Mixed, all, c.Watch})
@@ -77,24 +77,15 @@ func (c *suspectsCommand) trials(f *fleet, w *world.World) (trials []trial) {
 	return trials
 }
 
-// newScorer names a committee's collectors by their ids.
-func newScorer(n int, committee placement.Committee) *suspect.Scorer {
-	var names []string
-	for _, id := range committee.Members {
-		names = append(names, strconv.Itoa(int(id)))
-	}
-	return suspect.NewScorer(n, names)
-}
-
 func (t *trial) run() (named, liars, framed int) {
-	scorers := make([]*suspect.Scorer, t.committees)
+	scorers := make([]scorer, t.committees)
 	for n, committee := range t.epoch.Committees[:t.committees] {
 		for _, id := range committee.Members {
 			if t.liars.Has(id) {
 				liars++
 			}
 		}
-		scorers[n] = newScorer(n, committee)
+		scorers[n] = t.Rival.scorer(t.liars, committee, 1)
 	}
 	var first sync.Map // the window in which each collector was first named
 	for window := range int64(t.windows) {
@@ -133,18 +124,33 @@ func (t *trial) play(view *world.Committee, members []uint32) []*evidence.Report
 			}
 		}
 	}
-	var lie *evidence.Report
+	var framing *evidence.Report
 	if t.attack == frame {
-		lie = frameFirst(honest)
+		framing = frameFirst(honest)
 	}
 	for seat, id := range members {
-		if t.liars.Has(id) {
-			if reports[seat] = lie; lie == nil {
-				reports[seat] = liar.Gang{Attack: t.attack, Seed: t.Seed}.Play(view, id).Report
-			}
+		switch {
+		case !t.liars.Has(id):
+		case t.attack == frame:
+			reports[seat] = framing
+		case t.attack == sly:
+			reports[seat] = hideFaults(view, id)
+		default:
+			reports[seat] = liar.Gang{Attack: t.attack, Seed: t.Seed}.Play(view, id).Report
 		}
 	}
 	return reports
+}
+
+func hideFaults(view *world.Committee, collector uint32) *evidence.Report {
+	truth := view.Honest(collector)
+	lie := &evidence.Report{NoData: truth.NoData}
+	for i, line := range truth.Lines {
+		if _, faulty := slices.BinarySearch(view.Faulty, line); !faulty {
+			lie.Lines, lie.P = append(lie.Lines, line), append(lie.P, truth.P[i])
+		}
+	}
+	return lie
 }
 
 // frameFirst is the report of liars who see all honest ones, and contradict the

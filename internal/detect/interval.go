@@ -1,0 +1,28 @@
+package detect
+
+import "math"
+
+// longestInterval bounds Interval, in windows.
+const longestInterval = 1024
+
+// Interval returns how many windows pass between polls: enough for 99% of the
+// series that have a verdict, so that one odd line does not speak for the rest.
+func (d *Detector) Interval() int {
+	var counts [longestInterval + 1]int32
+	total := int32(0)
+	for _, m := range d.metrics {
+		for line := range m.Series {
+			if s := &m.Series[line]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
+				const jitter = 0.25
+				windows := math.Ceil(float64(s.Interval)/float64(d.buffer.length) - jitter)
+				counts[int(min(max(windows, 1), longestInterval))]++
+				total++
+			}
+		}
+	}
+	windows := longestInterval
+	for spared := total / 100; windows > 1 && counts[windows] <= spared; windows-- {
+		spared -= counts[windows]
+	}
+	return windows
+}

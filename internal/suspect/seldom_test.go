@@ -1,0 +1,110 @@
+package suspect_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/suspect"
+)
+
+const certain = ^evidence.P(0)
+
+// polled returns the moment of a seat's last poll. The seats are spread evenly, or all but the first poll together.
+func polled(now, seat, every int, together bool) int {
+	phase := seat * every / seats
+	if together {
+		phase = min(1, seat) * every / 2
+	}
+	return now - (now+every-phase)%every
+}
+
+func TestAFaultBetweenPollsNamesNobody(t *testing.T) {
+	b := newBench(t, 0)
+	for _, every := range []int{6, 30, 90} {
+		b.slow, b.every = seats, every
+		for _, lasts := range []int{1, every / 3, 2 * every / 3, 2 * every} {
+			for _, start := range []int{every, every + every/2} {
+				for _, together := range []bool{false, true} {
+					if named := b.script(start+lasts+every+2*suspect.Span, certain, func(window, seat int) (int, int) {
+						if at := polled(window, seat, every, together); at < start || at >= start+lasts {
+							return 0, 0
+						}
+						return 0, 170
+					}); len(named) > 0 {
+						t.Errorf("a poll every %d windows, a fault for %d from %d: named %v", every, lasts, start, named)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFaultThatFlapsBetweenPollsNamesNobody(t *testing.T) {
+	const every, windows = 6, 3000
+	b, random := newBench(t, 0), rand.New(rand.NewPCG(3, 3))
+	b.slow, b.every = seats, every
+	for _, duty := range []float64{0.1, 0.5, 0.8} {
+		faulty := map[int]int{}
+		for window := range windows {
+			if random.Float64() < duty {
+				faulty[window] = 10
+			}
+		}
+		if named := b.script(windows, certain, func(window, seat int) (int, int) {
+			return 0, faulty[polled(window, seat, every, false)]
+		}); len(named) > 0 {
+			t.Errorf("faulty %g of the time: named %v", duty, named)
+		}
+	}
+}
+
+func TestAmongSlowPollersALieIsNamedInEightPolls(t *testing.T) {
+	const every = 12
+	b := newBench(t, 0)
+	b.slow, b.every = seats, every
+	for name, lists := range map[string]func(window, seat int) (from, to int){
+		"a steady flood": func(_, seat int) (int, int) { return 0, 170 * (1 - min(1, seat)) },
+		"a moving flood": func(w, seat int) (int, int) { return 20 * w, 20*w + 20*(1-min(1, seat)) },
+		"hiding":         func(_, seat int) (int, int) { return 0, min(1, seat) },
+	} {
+		if named := b.script(10*every, certain, lists); len(named) != 1 || named["0"] != 8*every-1 {
+			t.Errorf("%s: named %v", name, named)
+		}
+	}
+}
+
+func TestLiarsGainNoTimeByClaimingToPollSeldom(t *testing.T) {
+	b := newBench(t, 0)
+	b.slow, b.every = 10, 1000
+	if named := b.script(suspect.Span, certain, func(_, seat int) (int, int) { return 0, min(1, seat/10) }); len(named) != 10 {
+		t.Errorf("named %v", named)
+	}
+}
+
+func TestFaultsShorterThanAWindowNameNobody(t *testing.T) {
+	// In every third window three new lines fail for a moment. One seat misses them all, or alone sees them.
+	for _, alone := range []bool{false, true} {
+		if named := newBench(t, 0).script(3*suspect.Span, certain, func(window, seat int) (int, int) {
+			if window%3 != 0 || (seat == 0) != alone {
+				return 0, 0
+			}
+			return window, window + 3
+		}); len(named) > 0 {
+			t.Errorf("named %v", named)
+		}
+	}
+}
+
+func TestACollectorThatListsNothingIsNamedOnceItMissesAFault(t *testing.T) {
+	b := newBench(t, 0)
+	if b.play(suspect.Span, 0, 0, attacking(liar.Hide, 1)); len(b.findings()) > 0 {
+		t.Fatalf("with nothing to hide: %+v", b.findings())
+	}
+	b.play(1, 1, world.ClearShift, attacking(liar.Hide, 1))
+	if b.play(1, 0, 0, attacking(liar.Hide, 1)); len(b.findings()) != 1 {
+		t.Errorf("%+v", b.findings())
+	}
+}

@@ -1,0 +1,85 @@
+package suspect
+
+import (
+	"math/bits"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
+)
+
+// standing follows the faults that some seat has passed for as long as they
+// have stood, in ascending order of line.
+//
+// A fault stands while the same majority lists it. One that comes and goes
+// between polls is listed by a new majority each time, and anyone may miss it.
+type standing []fault
+
+type fault struct {
+	line               uint32
+	windows, doubtless int    // for how long it has stood, and been beyond doubt
+	witnesses, deniers uint64 // the seats that have listed it, and passed it, in all their reports since
+}
+
+// follow takes a window's reports, and the lines that each lists.
+func (s *standing) follow(p *panel, reports []*evidence.Report, lists []lineset.Bitmap) {
+	before, now := *s, standing(nil)
+	unseen := make([][]uint32, len(reports))
+	for seat, report := range reports {
+		if report != nil {
+			unseen[seat] = report.NoData
+		}
+	}
+	for position := 0; position < p.lines && p.total.faulty > 0; position++ {
+		v, t, line := p.verdicts[position], p.tallies[position], uint32(position)
+		if !v.faulty || int(t.listed)+int(t.noData) == p.present {
+			continue
+		}
+		f, absent := fault{line: line, windows: 1, doubtless: int(one(v.beyondDoubt))}, uint64(0)
+		for seat, report := range reports {
+			for len(unseen[seat]) > 0 && unseen[seat][0] < line {
+				unseen[seat] = unseen[seat][1:]
+			}
+			switch {
+			case report == nil:
+				absent |= 1 << seat
+			case lists[seat].Has(line):
+				f.witnesses |= 1 << seat
+			case len(unseen[seat]) == 0 || unseen[seat][0] != line:
+				f.deniers |= 1 << seat
+			}
+		}
+		for len(before) > 0 && before[0].line < line {
+			before = before[1:]
+		}
+		if len(before) > 0 && before[0].line == line {
+			f.prolong(before[0], absent, p.rule.Need())
+		}
+		now = append(now, f)
+	}
+	*s = now
+}
+
+// prolong joins a window's fault to that of the window before, if it still stands.
+func (f *fault) prolong(before fault, absent uint64, need int) {
+	witnesses, deniers := before.witnesses&(f.witnesses|absent), before.deniers&(f.deniers|absent)
+	if bits.OnesCount64(witnesses) >= need && deniers&f.deniers != 0 {
+		f.witnesses, f.deniers = witnesses, deniers
+		f.windows, f.doubtless = before.windows+1, f.doubtless*(before.doubtless+1)
+	}
+}
+
+// hidden counts the faults that a seat has passed for at least so many windows.
+func (s standing) hidden(seat, windows int) (n int) {
+	for _, f := range s {
+		n += int(one(f.deniers>>seat&1 != 0 && f.windows >= windows))
+	}
+	return n
+}
+
+// denied is hidden for faults that have been beyond doubt throughout.
+func (s standing) denied(seat, windows int) (n int) {
+	for _, f := range s {
+		n += int(one(f.deniers>>seat&1 != 0 && f.doubtless >= windows))
+	}
+	return n
+}
