@@ -86,8 +86,8 @@ func (r *run) aim() {
 func (r *run) awaitSight() {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
-	if latest, err := r.cluster.Reader().Latest(ctx); err == nil {
-		_, _ = r.cluster.Reader().Await(ctx, latest.Number+1, time.Second) // Any moment will do otherwise.
+	if latest, err := r.reader.Latest(ctx); err == nil {
+		_, _ = r.reader.Await(ctx, latest.Number+1, time.Second) // Any moment will do otherwise.
 	}
 }
 
@@ -159,7 +159,7 @@ func (r *run) chase() {
 	first := r.leader
 	r.aim()
 	undos := []func(){r.anyOf(fatal...)(r, []int{first})}
-	witness := r.cluster.Reader().Pin(r.public[r.members[(slices.Index(r.members, first)+1)%aggregators]])
+	witness := r.reader.Pin(r.public[r.members[(slices.Index(r.members, first)+1)%aggregators]])
 	if r.until(5*time.Second, func(ctx context.Context) bool {
 		status, err := witness.Status(ctx)
 		r.leader = status.Leader
@@ -264,7 +264,7 @@ func (r *run) neverReturn() {
 	r.crash("never-returns", r.lost, nil)
 	restart()
 	if !r.until(settleTimeout, func(ctx context.Context) bool {
-		status, _ := r.cluster.Reader().Status(ctx) // Without an answer, nobody waits.
+		status, _ := r.reader.Status(ctx) // Without an answer, nobody waits.
 		waiting := slices.DeleteFunc(status.Aggregators, func(a client.AggregatorStatus) bool { return !slices.Equal(a.WaitingFor, r.lost) })
 		return len(waiting) == aggregators-1
 	}) {

@@ -69,6 +69,8 @@ var traps = map[string]trap{
 	"no-guard":         {act: "amnesia", rules: wrongAnswers},
 	"early-serve":      {act: "lone-leader", rules: wrongAnswers},
 	"early-confirm":    {scenario: "clients", rules: []check.Rule{check.Confirmed}},
+	"hides-ack":        {scenario: "clients", rules: []check.Rule{check.Confirmed}},
+	"false-label":      {scenario: "late-epoch", rules: []check.Rule{check.TrueLabel}},
 	"json-all-clear":   {scenario: "clients", rules: []check.Rule{check.BlindNamed}},
 	"no-clock-warning": {scenario: "clients", rules: []check.Rule{check.ClockNamed}},
 	"no-quarantine":    {scenario: "collectors", rules: []check.Rule{check.BlindNamed}},

@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/rig"
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/child"
@@ -70,6 +71,8 @@ type run struct {
 	random  *rand.Rand
 	network *network
 	cluster *cluster.Cluster
+	// reader is made anew when its token is.
+	reader *client.Client
 	// scenario is empty in an ordinary run.
 	scenario scenario
 	// public has the address of every aggregator, also of those that are yet to be added.
@@ -78,6 +81,7 @@ type run struct {
 	members    []int
 	upgraded   []int
 	leader     int
+	oldTokens  []string
 	skewed     bool
 	changes    int
 	spoiled    int // disks that are bad, or were made so in this act
@@ -95,6 +99,7 @@ func Run(ctx context.Context, config Config) (check.Result, error) {
 		return check.Result{}, err
 	}
 	defer r.cluster.Close()
+	r.reader = r.cluster.Reader()
 	log, err := os.Create(r.cluster.LogPath("chaos"))
 	if err != nil {
 		return check.Result{}, err
@@ -219,7 +224,7 @@ func (r *run) shuffle() (deck []act) {
 func (r *run) settle() bool {
 	var amiss error
 	if r.until(settleTimeout, func(ctx context.Context) bool {
-		leader, err := r.cluster.Leader(ctx)
+		leader, err := r.wholeUnder(ctx)
 		if r.leader = leader; ctx.Err() == nil {
 			amiss = err
 		}
@@ -232,11 +237,31 @@ func (r *run) settle() bool {
 	return false
 }
 
+// wholeUnder returns the leader, unless a member that should be running does not serve.
+func (r *run) wholeUnder(ctx context.Context) (leader int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	status, err := r.reader.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	alive := r.except(r.lost)
+	if !slices.Contains(alive, status.Leader) {
+		return 0, fmt.Errorf("aggregator %d knows of no leader", status.Self)
+	}
+	for _, node := range alive {
+		if row, _ := status.Aggregator(node); !row.Serving {
+			return 0, fmt.Errorf("aggregator %d is not serving (%s)", node, row.Phase)
+		}
+	}
+	return status.Leader, nil
+}
+
 // warnings returns those of status that mention something. Without an answer there are none.
 func (r *run) warnings(about string) []string {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
-	status, _ := r.cluster.Reader().Status(ctx)
+	status, _ := r.reader.Status(ctx)
 	return slices.DeleteFunc(status.Warnings, func(w string) bool { return !strings.Contains(w, about) })
 }
 
@@ -245,7 +270,7 @@ func (r *run) warnings(about string) []string {
 func (r *run) catchUp() {
 	began := r.cluster.Schedule.LastClosed(time.Now())
 	r.until(settleTimeout, func(ctx context.Context) bool {
-		latest, err := r.cluster.Reader().Latest(ctx)
+		latest, err := r.reader.Latest(ctx)
 		return err == nil && latest.Number >= began
 	})
 }
@@ -261,11 +286,15 @@ func (r *run) revive() (whole bool) {
 	return len(dead) == 0
 }
 
-// startRecorders gives one collector in ten a wrong clock throughout. In an upgrade, nine in ten stay on the earlier release.
+// startRecorders gives one collector in ten a wrong clock throughout. In an upgrade nine in ten
+// stay on the earlier release, and on the way back one in ten is on it.
 func (r *run) startRecorders() []*child.Process {
 	var flags []string
 	if r.Scenario != "" {
 		flags = append([]string{"--keep-up"}, r.scenario.flags...)
+	}
+	if r.scenario.goesBack {
+		return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", flags...), r.record(r.Older.Recorder, r.anHour(), "9")}
 	}
 	if r.scenario.upgrades {
 		return []*child.Process{

@@ -25,6 +25,8 @@ type scenario struct {
 	// spares is how many aggregators may be added. upgrades starts the cluster on the earlier release.
 	spares   int
 	upgrades bool
+	// goesBack says that it returns to that release too.
+	goesBack bool
 	// tested reports whether a run came to what the scenario is for.
 	tested func(check.Result) bool
 }
@@ -54,10 +56,31 @@ var scenarios = map[string]scenario{
 		flags: []string{"--operate"}, play: (*run).upgrade, ordinary: 8, rounds: aggregators, upgrades: true,
 		tested: func(r check.Result) bool { return r.Faults["upgrade"] == aggregators },
 	},
+	"downgrade": {
+		flags: []string{"--operate"}, play: (*run).downgrade, ordinary: 6, rounds: aggregators + 1, upgrades: true, goesBack: true,
+		tested: func(r check.Result) bool { return r.Faults["downgrade"] == aggregators },
+	},
+	"rekey": {
+		flags: []string{"--json", "--revise", "--operate"}, play: (*run).rekey, ordinary: 4, rounds: 1,
+		tested: func(r check.Result) bool {
+			return r.Faults["rekey-finished"] > 0 && r.Confirmed[record.RevokeToken] > 0
+		},
+	},
+	"rotation":   moving("rotate", record.Rotate),
+	"evacuation": moving("evacuate", record.Evacuate),
+	"widening":   moving("widen", record.Widen),
 	"long-outage": {
 		flags: []string{"--operate"}, play: (*run).longOutage, ordinary: 1, rounds: 2,
 		tested: func(r check.Result) bool { return r.Abandoned > 0 },
 	},
+}
+
+// moving returns a scenario in which the recorder changes the committees while the ordinary acts go on.
+func moving(how string, kind record.Kind) scenario {
+	return scenario{
+		flags: []string{"--revise", "--move", how}, play: func(r *run, _ int) { r.one() }, ordinary: 4, rounds: 12,
+		tested: func(r check.Result) bool { return r.Confirmed[kind] > 0 },
+	}
 }
 
 // Scenarios returns the names of the scenarios.
@@ -99,7 +122,7 @@ func (r *run) wrongClock() {
 func (r *run) awaitWarnings(wrong ...int) {
 	var warnings []string
 	if !r.until(10*time.Second, func(ctx context.Context) bool {
-		status, err := r.cluster.Reader().Status(ctx)
+		status, err := r.reader.Status(ctx)
 		if err != nil {
 			return false
 		}

@@ -68,9 +68,9 @@ func (r *run) despiteFault(step string, effect record.Effect, node int, argument
 
 // removed reports whether the leader does not list an aggregator, as after a removal whose answer was lost.
 func (r *run) removed(node int) bool {
-	status, err := r.cluster.Reader().Status(r.ctx)
+	status, err := r.reader.Status(r.ctx)
 	if err == nil && status.Leader >= 0 {
-		status, err = r.cluster.Reader().Pin(r.public[status.Leader]).Status(r.ctx)
+		status, err = r.reader.Pin(r.public[status.Leader]).Status(r.ctx)
 	}
 	_, listed := status.Aggregator(node)
 	return err == nil && status.Leader == status.Self && !listed
@@ -108,37 +108,4 @@ func (r *run) restore(int) {
 	})
 	r.sleep(r.between(time.Second, 4*time.Second))
 	restart()
-}
-
-// upgrade restarts one more aggregator on the new build, so that the ordinary acts meet every mixture.
-func (r *run) upgrade(int) {
-	waiting := slices.DeleteFunc(r.order(), func(node int) bool { return slices.Contains(r.upgraded, node) })
-	if len(waiting) == 0 {
-		return
-	}
-	r.aim()
-	restart := r.stop(waiting[:1])
-	r.upgraded = append(r.upgraded, waiting[0])
-	r.note("upgrade", record.None, nil, nil)()
-	restart()
-}
-
-// program returns what the cluster runs. In an upgrade it is a link, which install points at one build or the other.
-func (r *run) program() string {
-	if r.scenario.upgrades {
-		return r.Dir + ".installed"
-	}
-	return r.Quorvet
-}
-
-// install readies the program for a node's start.
-func (r *run) install(node int) {
-	if !r.scenario.upgrades {
-		return
-	}
-	build := r.Older.Quorvet
-	if slices.Contains(r.upgraded, node) {
-		build = r.Quorvet
-	}
-	r.must(errors.Join(os.RemoveAll(r.program()), os.Symlink(build, r.program())))
 }

@@ -30,13 +30,15 @@ func (c *checker) checkChanges() {
 	for _, look := range c.Looks {
 		tried, wrong := attempts[look.Key], ""
 		switch known := since[look.Key]; {
+		case look.Contradicts:
+			wrong = "shows an incident that disagrees with its own history"
 		case slices.ContainsFunc(tried, func(a record.Change) bool { return c.undone(a.Began, a.Ended, look.Ended) }):
 		case look.Count > 1:
 			wrong = "shows it more than once"
 		case look.Count == 0 && known != 0 && known < look.Began:
 			wrong = "lacks it, though it was confirmed or shown at " + known.String()
-		case look.Count == 1 && !slices.ContainsFunc(tried, func(a record.Change) bool { return !a.Refused() }):
-			wrong = "shows it, though every attempt was refused"
+		case look.Count == 1 && !slices.ContainsFunc(tried, func(a record.Change) bool { return !a.Refused() && a.Began < look.Ended }):
+			wrong = "shows it, though every attempt so far was refused"
 		}
 		if wrong != "" && !reported[look.Key] {
 			reported[look.Key] = true
@@ -59,16 +61,19 @@ func (c *checker) excluded(w *window) map[string]bool {
 			if !release.Confirmed() {
 				release.Ended = release.Ended.Add(lingers)
 			}
-			return release.Key == record.Key{Kind: record.Release, Subject: ban.Subject} && release.Ended > ban.Began && release.Began < w.committed.Add(c.slack)
+			return release.Key == record.Key{Kind: record.Release, Subject: ban.Subject} && !release.Refused() &&
+				release.Ended > ban.Began && release.Began < w.committed.Add(c.slack)
 		})
 		excluded[ban.Subject] = excluded[ban.Subject] || !released
 	}
 	return excluded
 }
 
-// mayBeUntold reports whether a collector was revoked, and so may have a seat in an epoch that it never heard of.
-func (c *checker) mayBeUntold(e *epoch) bool {
-	return slices.ContainsFunc(c.Changes, func(change record.Change) bool {
-		return change.Kind == record.Revoke && e.duties[change.Subject] == nil
+// banPending reports whether a collector's ban fell between a window's close and its commit, or may have, so that
+// nobody can say whether its report counts.
+func (c *checker) banPending(collector string, w *window) bool {
+	return slices.ContainsFunc(c.Changes, func(ban record.Change) bool {
+		return (ban.Kind == record.Quarantine || ban.Kind == record.Revoke) && ban.Subject == collector && !ban.Refused() &&
+			ban.Began < w.committed.Add(c.slack) && (!ban.Confirmed() || ban.Ended > c.Close(w.Number).Add(-c.slack))
 	})
 }

@@ -61,21 +61,58 @@ func TestAnOperatorsChangeIsKeptOnce(t *testing.T) {
 	}
 }
 
+func TestALookMayNotForetellOrContradict(t *testing.T) {
+	for name, look := range map[string]record.Look{
+		"shown before it was asked for": {Began: second(victim - 2), Ended: second(victim - 1), Count: 1},
+		"at odds with its history":      {Began: second(victim + 1), Ended: second(victim + 2), Count: 1, Contradicts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil)
+			r.Changes = []record.Change{attempt(record.Acknowledge, "x", victim, 200)}
+			look.Key = r.Changes[0].Key
+			r.Looks = append(r.Looks, look)
+			expect(t, r, Confirmed)
+		})
+	}
+}
+
 func TestABannedCollectorsReportsMustNotCount(t *testing.T) {
 	// Without one of three collectors every line is degraded, and the story counts one.
 	for name, c := range map[string]struct {
 		changes []record.Change
 		want    []Rule
 	}{
-		"quarantined": {[]record.Change{attempt(record.Quarantine, "c", last, 200)}, []Rule{BlindNamed}},
-		"revoked":     {[]record.Change{attempt(record.Revoke, "c", last, 200)}, []Rule{BlindNamed}},
-		"in doubt":    {[]record.Change{attempt(record.Quarantine, "c", last, 504)}, nil},
-		"released":    {[]record.Change{attempt(record.Quarantine, "c", last, 200), attempt(record.Release, "c", last, 200)}, nil},
-		"again":       {[]record.Change{attempt(record.Release, "c", victim, 200), attempt(record.Quarantine, "c", last, 200)}, []Rule{BlindNamed}},
+		"quarantined":       {[]record.Change{attempt(record.Quarantine, "c", last, 200)}, []Rule{BlindNamed}},
+		"revoked":           {[]record.Change{attempt(record.Revoke, "c", last, 200)}, []Rule{BlindNamed}},
+		"in doubt":          {[]record.Change{attempt(record.Quarantine, "c", last, 504)}, nil},
+		"released":          {[]record.Change{attempt(record.Quarantine, "c", last, 200), attempt(record.Release, "c", last, 200)}, nil},
+		"a release refused": {[]record.Change{attempt(record.Quarantine, "c", last, 200), attempt(record.Release, "c", last, 503)}, []Rule{BlindNamed}},
+		"again":             {[]record.Change{attempt(record.Release, "c", victim, 200), attempt(record.Quarantine, "c", last, 200)}, []Rule{BlindNamed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := tellOfVictim(t, nil)
 			r.Changes = c.changes
+			expect(t, r, c.want...)
+		})
+	}
+}
+
+func TestOnlyABanThatMayPrecedeTheCommitExcusesAHiddenFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		ban  record.Change
+		want []Rule
+	}{
+		"at the close":     {attempt(record.Quarantine, "a", last+1, 200), nil},
+		"refused":          {attempt(record.Quarantine, "a", last+1, 409), []Rule{NotHidden}},
+		"after the commit": {attempt(record.Quarantine, "a", last+2, 200), []Rule{NotHidden}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := story(func(window int64, t *told) {
+				if window == last {
+					t.alerts = nil
+				}
+			})
+			r.Changes = []record.Change{c.ban}
 			expect(t, r, c.want...)
 		})
 	}

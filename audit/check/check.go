@@ -26,6 +26,7 @@ const (
 	Decided      Rule = "4 decided"
 	NotEarly     Rule = "4 not-early"
 	TrueLabel    Rule = "4 true-label"
+	Readable     Rule = "4 readable"
 	NotDeferred  Rule = "4 not-deferred"
 	NotInvented  Rule = "4 not-invented"
 	NotHidden    Rule = "5 not-hidden"
@@ -33,6 +34,9 @@ const (
 	NotBlinded   Rule = "6 not-blinded"
 	SameEvents   Rule = "same-events"
 	Confirmed    Rule = "confirmed"
+	Withdrawn    Rule = "withdrawn"
+	Seated       Rule = "seated"
+	Rekeyed      Rule = "rekeyed"
 	StaysLost    Rule = "stays-lost"
 	ClockNamed   Rule = "clock-named"
 	Recovers     Rule = "recovers"
@@ -79,6 +83,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.checkSweep()
 	c.checkEvents()
 	c.checkChanges()
+	c.checkWithdrawals()
 	c.checkRecovery()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {

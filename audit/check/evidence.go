@@ -16,43 +16,6 @@ const (
 	prompt = 200 * time.Millisecond
 )
 
-// epoch is who tests what, as the collectors were told.
-type epoch struct {
-	duties map[string]*record.Duty
-	// panels groups the collectors that were given the same lines.
-	panels []*panel
-}
-
-type panel struct {
-	lines   []string
-	members []*record.Duty
-}
-
-func (c *checker) epochs() map[uint64]*epoch {
-	epochs := map[uint64]*epoch{}
-	for i := range c.Duties {
-		duty := &c.Duties[i]
-		if epochs[duty.Epoch] == nil {
-			epochs[duty.Epoch] = &epoch{duties: map[string]*record.Duty{}}
-		}
-		e := epochs[duty.Epoch]
-		e.duties[duty.Collector] = duty
-		if at := slices.IndexFunc(e.panels, func(p *panel) bool { return slices.Equal(p.lines, duty.Lines) }); at >= 0 {
-			e.panels[at].members = append(e.panels[at].members, duty)
-		} else if len(duty.Lines) > 0 {
-			e.panels = append(e.panels, &panel{duty.Lines, []*record.Duty{duty}})
-		}
-	}
-	for number, e := range epochs {
-		for _, p := range e.panels {
-			if len(p.members) != c.PerLine && (len(p.members) != c.PerLine-1 || !c.mayBeUntold(e)) {
-				c.fail(WholeRecord, 0, "in epoch %d, %d recorded collectors test %s, not %d", number, len(p.members), p.lines[0], c.PerLine)
-			}
-		}
-	}
-	return epochs
-}
-
 // testimony is all that one line's collectors sent about it in one window.
 type testimony struct {
 	// p has each collector's least p-value among those sent before the commit, if it is under the cut.
@@ -72,16 +35,17 @@ func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) 
 	said := make([]float64, len(p.lines))
 	for _, member := range p.members {
 		strongest := slices.Repeat([]float64{math.Inf(1)}, len(p.lines)) // no verdict
+		owed := !member.Lies && !c.banPending(member.Collector, w)
 		for _, report := range reports[member.Collector] {
 			spell(said, report)
 			for i, value := range said {
 				if report.Sent <= w.committed.Add(c.slack) {
 					strongest[i] = min(strongest[i], value)
 				}
-				if !member.Lies && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit) {
+				if owed && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit) {
 					lines[i].honestClear++
 				}
-				if !member.Lies && value <= 1 && report.Sent <= closed.Add(prompt) {
+				if owed && value <= 1 && report.Sent <= closed.Add(prompt) {
 					lines[i].honestPrompt++
 				}
 			}
@@ -118,8 +82,10 @@ func spell(values []float64, report record.Report) {
 type hearing struct {
 	*checker
 	window *window
-	alerts map[string]uint64
-	blind  map[string]bool
+	// perLine is the size of the committees in its epoch.
+	perLine int
+	alerts  map[string]uint64
+	blind   map[string]bool
 	// abandoned says that the window is beyond the time for which reports are kept,
 	// and undisturbed that nothing excuses a blind line.
 	abandoned, undisturbed bool
@@ -137,7 +103,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	if e == nil || w.blind == nil {
 		return
 	}
-	h := c.newHearing(w)
+	h := c.newHearing(w, e)
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {
 		if excluded[report.Collector] {
@@ -172,15 +138,11 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	c.result.SumFDP += float64(h.falseAlerts) / float64(max(1, len(w.Alerts)))
 }
 
-func (e *epoch) lies(collector string) bool {
-	return e.duties[collector] != nil && e.duties[collector].Lies
-}
-
-func (c *checker) newHearing(w *window) *hearing {
+func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	closed := c.Close(w.Number)
 	horizon := max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
 	h := &hearing{
-		checker: c, window: w, alerts: map[string]uint64{}, blind: map[string]bool{}, failed: map[Rule]bool{},
+		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, blind: map[string]bool{}, failed: map[Rule]bool{},
 		abandoned:   w.blind.All && w.committed.Sub(closed) > horizon,
 		undisturbed: c.timeline.healthy(closed.Add(-deadline), w.committed) && !c.timeline.split(closed.Add(-deadline), w.committed),
 	}
@@ -202,14 +164,14 @@ func (h *hearing) fail(rule Rule, format string, args ...any) {
 
 // judge takes one line, of whose collectors so many are honest.
 func (h *hearing) judge(line string, t testimony, honest int) {
-	need := h.PerLine/2 + 1
+	need := h.perLine/2 + 1
 	e, alerts := h.alerts[line]
 	delete(h.alerts, line)
 	switch {
 	case !alerts:
 	case len(t.p) < need:
 		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(t.p))
-	case float64(e) > mostEvidence(t.p, need, h.PerLine):
+	case float64(e) > mostEvidence(t.p, need, h.perLine):
 		h.fail(NotInvented, "%s has e=%d, more than any calibrator makes of %v", line, e, t.p)
 	case h.blind[line]:
 		h.fail(BlindNamed, "%s both alerts and is blind", line)
@@ -229,7 +191,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	if h.blind[line] && t.honestPrompt >= need && h.undisturbed {
 		h.fail(NotBlinded, "%s is blind, though %d honest verdicts were sent promptly (%d ms)", line, t.honestPrompt, h.window.LatencyMS)
 	}
-	if 3*(h.PerLine-t.verdicts) >= h.PerLine {
+	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
 	}
 }

@@ -202,6 +202,6 @@ func (c *checker) checkTiming(w *window) {
 	case w.undecided > late:
 		c.fail(TrueLabel, w.Number, "it is published, and was still undecided at %v", w.undecided)
 	case w.seen > late && c.timeline.healthy(closed.Add(-c.slack), late):
-		c.fail(TrueLabel, w.Number, "it is published, and with a majority connected nobody could read it before %v", w.seen)
+		c.fail(Readable, w.Number, "it is published, and with a majority connected nobody had read it before %v", w.seen)
 	}
 }

@@ -19,6 +19,12 @@ const (
 	Revoke     Kind = "revoke"
 	// Unseat ends when another collector has taken the subject's seat.
 	Unseat Kind = "unseat"
+
+	// These end when the cluster says that their last step has taken effect.
+	Rotate   Kind = "rotate"
+	Evacuate Kind = "evacuate"
+	Enrol    Kind = "enrol"
+	Widen    Kind = "widen"
 )
 
 // Key names a change. Every attempt at it has the same.
@@ -50,4 +56,6 @@ type Look struct {
 	Ended   Time `json:"ended"`
 	// Count is how many times the answer shows it.
 	Count int `json:"count"`
+	// Contradicts says that an incident and its history disagree on whether it is acknowledged.
+	Contradicts bool `json:"contradicts,omitempty"`
 }

@@ -29,6 +29,7 @@ func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15
 type Event struct {
 	Header *Header `json:"header,omitempty"`
 	Duty   *Duty   `json:"duty,omitempty"`
+	Table  *Table  `json:"table,omitempty"`
 	Report *Report `json:"report,omitempty"`
 	Read   *Read   `json:"read,omitempty"`
 	Body   *Body   `json:"body,omitempty"`
@@ -69,6 +70,14 @@ type Duty struct {
 	Epoch     uint64   `json:"epoch"`
 	Cut       float64  `json:"cut"`
 	Lines     []string `json:"lines"`
+}
+
+// Table is who sits on which committee in an epoch, as an operator was told.
+type Table struct {
+	Epoch      uint64     `json:"epoch"`
+	PerLine    int        `json:"per_line"`
+	Lines      int        `json:"lines"`
+	Committees [][]string `json:"committees"`
 }
 
 // Report is one that a collector sent. Its lists hold positions in its duty's

@@ -88,6 +88,7 @@ type Record struct {
 	// Span holds the windows that every recorder played.
 	Span
 	Duties  []Duty
+	Tables  []Table
 	Reports []Report
 	// Reads are of windows, and EventReads of the incidents' events.
 	Reads, EventReads []Read
@@ -159,6 +160,8 @@ func (r *Record) add(e Event) error {
 		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last)}
 	case e.Duty != nil:
 		r.Duties = append(r.Duties, *e.Duty)
+	case e.Table != nil:
+		r.Tables = append(r.Tables, *e.Table)
 	case e.Report != nil:
 		r.Reports = append(r.Reports, *e.Report)
 	case e.Read != nil && e.Read.Ask == AskEvents:

@@ -19,7 +19,7 @@ const anyLines = 1 << 30
 // churn changes the collectors until ctx ends. Only liars are quarantined or
 // revoked, and a newcomer behaves as the one that it follows, so every clear fault must still be found.
 func (o *operator) churn(ctx context.Context, f *fleet) error {
-	cluster, err := client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token})
+	cluster, err := o.client()
 	if err != nil {
 		return err
 	}
@@ -61,11 +61,8 @@ func (o *operator) insist(ctx context.Context, key record.Key, path string, body
 
 // unseat revokes and replaces a liar, or enrols a spare and removes an honest collector. It returns once the newcomer has the seat.
 func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet, old *collector) error {
-	done, heir := record.Change{Key: record.Key{Kind: record.Unseat, Subject: old.name}, Began: now(), Code: 200}, old.seat
-	heir.name = fmt.Sprint("heir-", o.first, "-", len(f.seats))
-	if err := o.home.WriteCollectors([]string{heir.name}); err != nil {
-		return err
-	}
+	done := record.Change{Key: record.Key{Kind: record.Unseat, Subject: old.name}, Began: now(), Code: 200}
+	heir := o.heir(old.seat)
 	request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: heir.name}}, Trust: true, AcceptRisks: true, WarmUpMS: 2000}
 	if old.lies {
 		request.Enrol[0].Replaces = old.name
@@ -73,23 +70,15 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 	} else {
 		request.Remove = []string{old.name}
 	}
-	if err := stage(ctx, cluster, request); err != nil {
+	if _, err := stage(ctx, cluster, request); err != nil {
 		return err
 	}
 	f.seats[slices.Index(f.seats, old.seat)].name = ""
-	f.seats = append(f.seats, heir)
-	newcomer, err := f.link()
-	if err != nil {
+	if err := o.host(ctx, f, heir); err != nil {
 		return err
 	}
-	f.play(ctx, newcomer, o.header.LastClosed(now()))
-	for waited := 1; !seated(ctx, cluster, heir.name); waited++ {
-		if !pace.Sleep(ctx, time.Second) {
-			return ctx.Err()
-		}
-		if waited%30 == 0 { // The script's storms trouble most lines, which can hold up a committee's second change for good.
-			_, _ = cluster.Change(ctx, client.ChangeRequest{Force: true, AcceptRisks: true}) // It is tried again.
-		}
+	if err := seeThrough(ctx, cluster, func() bool { return seated(ctx, cluster, heir.name) }); err != nil {
+		return err
 	}
 	old.leave()
 	f.collectors = slices.DeleteFunc(f.collectors, func(c *collector) bool { return c == old })
@@ -98,8 +87,41 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 	return nil
 }
 
-// stage sends a request until it is taken. A refusal may mean that an earlier attempt was.
-func stage(ctx context.Context, cluster *client.Client, request client.ChangeRequest) error {
+// heir returns the part of a new collector that behaves as an old one.
+func (o *operator) heir(old seat) seat {
+	old.name = fmt.Sprint("heir-", o.first, "-", o.serial.Add(1))
+	return old
+}
+
+// host makes a new collector's folder, and starts it.
+func (o *operator) host(ctx context.Context, f *fleet, newcomer seat) error {
+	if err := o.home.WriteCollectors([]string{newcomer.name}); err != nil {
+		return err
+	}
+	f.seats = append(f.seats, newcomer)
+	c, err := f.link()
+	if err == nil {
+		f.play(ctx, c, o.header.LastClosed(now()))
+	}
+	return err
+}
+
+// seeThrough waits until a change is done. It forces it every half minute, since the script's
+// storms trouble most lines, which can hold up a committee's second step for good.
+func seeThrough(ctx context.Context, cluster *client.Client, done func() bool) error {
+	for waited := 1; !done(); waited++ {
+		if !pace.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+		if waited%30 == 0 {
+			_, _ = cluster.Change(ctx, client.ChangeRequest{Force: true, AcceptRisks: true}) // It is tried again.
+		}
+	}
+	return nil
+}
+
+// stage sends a request until it is taken. A refusal may mean that an earlier attempt was, which is then not confirmed.
+func stage(ctx context.Context, cluster *client.Client, request client.ChangeRequest) (confirmed bool, err error) {
 	for uncertain := false; pace.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, changeTimeout)
 		_, err := cluster.Change(asking, request)
@@ -108,12 +130,12 @@ func stage(ctx context.Context, cluster *client.Client, request client.ChangeReq
 			uncertain = true
 		case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrConflict):
 		case uncertain:
-			return nil
+			return err == nil, nil
 		default:
-			return err
+			return err == nil, err
 		}
 	}
-	return ctx.Err()
+	return false, ctx.Err()
 }
 
 func seated(ctx context.Context, cluster *client.Client, name string) bool {

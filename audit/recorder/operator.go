@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
@@ -25,8 +25,7 @@ const (
 // operator makes changes on any replica, and keeps looking for them on the others.
 type operator struct {
 	*readers
-	home  *folder.Operator
-	token string
+	home *folder.Operator
 
 	serial       atomic.Int64
 	acknowledged sync.Map // by incident
@@ -39,40 +38,23 @@ type change struct {
 	record.Key
 	path string
 	body map[string]any
-	// shownAt is a path whose answer has it count times. A revocation of token shows as a 401 there instead.
-	shownAt string
-	count   func(shown) int
-	token   string
-}
-
-// shown is what matters of an incident, or of a list of incidents, events or silences.
-type shown struct {
-	ID                 uint64
-	Type, Text, Reason string
-	Lifted             any
-	Notes, Items       []shown
-}
-
-func count(list []shown, match func(shown) bool) (n int) {
-	for _, item := range list {
-		if match(item) {
-			n++
-		}
-	}
-	return n
+	see  sight
+	// confirmed is when the cluster said that it was made, or 0.
+	confirmed record.Time
 }
 
 // newOperator returns nil if this recorder makes no changes.
 func (c Config) newOperator(r *readers) (*operator, error) {
-	if !c.hosts(0) || !c.Operate && !c.Churn {
+	if !c.hosts(0) || !c.Operate && !c.Churn && c.Move == "" {
 		return nil, nil
 	}
-	access, err := c.access(identity.Operator)
-	if err != nil {
-		return nil, err
-	}
 	home, err := folder.LoadOperator(c.Dir)
-	return &operator{readers: r, home: home, token: access.Token}, err
+	return &operator{readers: r, home: home}, err
+}
+
+// client returns the product's own, for the changes that take many steps.
+func (o *operator) client() (*client.Client, error) {
+	return client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token(string(identity.Operator))})
 }
 
 func (o *operator) run(ctx context.Context) {
@@ -108,14 +90,7 @@ func (o *operator) act(ctx context.Context) {
 	name := fmt.Sprint("audit-", o.first, "-", o.serial.Add(1))
 	switch draw := rand.N(10); {
 	case draw == 0:
-		token, err := o.home.IssueToken(identity.Identity{Role: identity.Reader, Name: name})
-		if err != nil {
-			return // The result shows how many were revoked.
-		}
-		o.make(ctx, change{
-			Key: record.Key{Kind: record.RevokeToken, Subject: name}, path: "/v1/revocations", body: map[string]any{"role": "reader", "name": name},
-			shownAt: "/v1/incidents?limit=1", token: token, count: func(shown) int { return 0 },
-		})
+		o.revokeToken(ctx, name)
 	case draw < 3:
 		o.silence(ctx, name)
 	default:
@@ -123,19 +98,32 @@ func (o *operator) act(ctx context.Context) {
 	}
 }
 
+// revokeToken issues a token, sees that it works, and revokes it.
+func (o *operator) revokeToken(ctx context.Context, name string) {
+	if _, err := o.home.IssueToken(identity.Identity{Role: identity.Reader, Name: name}); err != nil {
+		return // The result shows how many were revoked.
+	}
+	revocation := change{
+		Key: record.Key{Kind: record.RevokeToken, Subject: name}, path: "/v1/revocations", body: map[string]any{"role": "reader", "name": name},
+		see: o.refusal,
+	}
+	o.look(ctx, revocation, o.anyReplica())
+	o.make(ctx, revocation)
+}
+
 // silence makes a silence, and then lifts it.
 func (o *operator) silence(ctx context.Context, name string) {
 	const list = "/v1/silences?all=true&limit=10000"
 	silence, ok := o.make(ctx, change{
 		Key: record.Key{Kind: record.Silence, Subject: name}, path: "/v1/silences", body: map[string]any{"everything": true, "seconds": 86400, "reason": name},
-		shownAt: list, count: func(s shown) int { return count(s.Items, func(s shown) bool { return s.Reason == name }) },
+		see: o.countAt(list, func(s shown) int { return count(s.Items, func(s shown) bool { return s.Reason == name }) }),
 	})
 	if ok {
 		o.make(ctx, change{
 			Key: record.Key{Kind: record.Lift, Subject: name}, path: fmt.Sprintf("/v1/silences/%d/lift", silence.ID), body: map[string]any{},
-			shownAt: list, count: func(s shown) int {
+			see: o.countAt(list, func(s shown) int {
 				return count(s.Items, func(s shown) bool { return s.Reason == name && s.Lifted != nil })
-			},
+			}),
 		})
 	}
 }
@@ -153,18 +141,13 @@ func (o *operator) annotate(ctx context.Context, name string) {
 	if _, tried := o.acknowledged.LoadOrStore(id, true); tried {
 		o.make(ctx, change{
 			Key: record.Key{Kind: record.Note, Subject: fmt.Sprint(name, " on incident ", id)}, path: path + "/notes", body: map[string]any{"text": name},
-			shownAt: path, count: func(s shown) int { return count(s.Notes, func(s shown) bool { return s.Text == name }) },
+			see: o.countAt(path, func(s shown) int { return count(s.Notes, func(s shown) bool { return s.Text == name }) }),
 		})
 		return
 	}
 	o.make(ctx, change{
 		Key: record.Key{Kind: record.Acknowledge, Subject: fmt.Sprint("incident ", id)}, path: path + "/acknowledge", body: map[string]any{},
-		// It ends if the incident escalates or reopens, and only then may a second attempt count too. Its history keeps it.
-		shownAt: path + "/events?limit=10000", count: func(s shown) int {
-			made := count(s.Items, func(s shown) bool { return s.Type == "acknowledged" })
-			ended := count(s.Items, func(s shown) bool { return s.Type == "unacknowledged" })
-			return max(min(1, made), made-ended)
-		},
+		see: o.acknowledgement(path),
 	})
 }
 
@@ -177,11 +160,19 @@ func (o *operator) make(ctx context.Context, c change) (answer shown, confirmed 
 			break
 		}
 	}
+	if confirmed {
+		c.confirmed = now()
+	}
+	o.watch(ctx, c)
+	return answer, confirmed
+}
+
+// watch looks for a change now, and from time to time afterwards.
+func (o *operator) watch(ctx context.Context, c change) {
 	o.mu.Lock()
 	o.made = append(o.made, c)
 	o.mu.Unlock()
 	o.look(ctx, c, o.anyReplica())
-	return answer, confirmed
 }
 
 // attempt sends a change to any replica, and records the answer.
@@ -189,47 +180,8 @@ func (o *operator) attempt(ctx context.Context, key record.Key, path string, sen
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	attempt = record.Change{Key: key, Began: now()}
-	attempt.Code, body = call(ctx, o.http, o.access.Addresses[o.anyReplica()]+path, o.token, asJSON(send))
+	attempt.Code, body = call(ctx, o.http, o.access.Addresses[o.anyReplica()]+path, o.token(string(identity.Operator)), asJSON(send))
 	attempt.Ended = now()
 	o.out.Write(record.Event{Change: &attempt})
 	return attempt, body
-}
-
-// look asks a replica whether a change is made, and reports whether it knew.
-func (o *operator) look(ctx context.Context, c change, replica int) bool {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	look, token := record.Look{Key: c.Key, Replica: replica, Began: now()}, o.token
-	if c.token != "" {
-		token = c.token
-	}
-	var answer shown
-	switch code, body := call(ctx, o.http, o.access.Addresses[replica]+c.shownAt, token, nil); {
-	case code == http.StatusUnauthorized && c.token != "":
-		look.Count = 1
-	case code == http.StatusOK && json.Unmarshal(body, &answer) == nil:
-		look.Count = c.count(answer)
-	case code != http.StatusNotFound:
-		return false
-	}
-	look.Ended = now()
-	o.out.Write(record.Event{Look: &look})
-	return true
-}
-
-// sweep looks once more for every change on every replica, and gives up on one that stays away.
-func (o *operator) sweep(ctx context.Context) {
-	var group sync.WaitGroup
-	for replica := range o.access.Addresses {
-		group.Go(func() {
-			for _, c := range o.changes() {
-				asking, cancel := context.WithTimeout(ctx, readTimeout)
-				err := pace.Until(asking, func() bool { return o.look(asking, c, replica) })
-				if cancel(); err != nil {
-					return
-				}
-			}
-		})
-	}
-	group.Wait()
 }

@@ -11,16 +11,20 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
 const (
+	deadline     = 15 * time.Second
 	readTimeout  = 3 * time.Second
 	probeTimeout = time.Second
 	// pause is the time between the requests of a reader that does not wait for a window.
@@ -32,23 +36,27 @@ const (
 // readers read with plain HTTPS, one replica a request, so that no client
 // library hides an answer or a change of replica.
 type readers struct {
+	// dir is the folder that init made.
+	dir    string
 	header record.Header
 	access *folder.Client
 	http   *http.Client
 	out    *record.Writer
 	first  int64
+	// seen has the windows that some replica has shown.
+	seen sync.Map
 }
 
-func newReaders(access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
+func newReaders(dir string, access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(access.CA) {
 		return nil, errors.New("ca.pem holds no certificate")
 	}
 	transport := &http.Transport{
-		MaxIdleConnsPerHost: 2 * hoppers, TLSHandshakeTimeout: readTimeout,
+		MaxIdleConnsPerHost: sweepers + hoppers, TLSHandshakeTimeout: readTimeout,
 		TLSClientConfig: &tls.Config{RootCAs: roots},
 	}
-	return &readers{header: header, access: access, http: &http.Client{Transport: transport}, out: out, first: first}, nil
+	return &readers{dir: dir, header: header, access: access, http: &http.Client{Transport: transport}, out: out, first: first}, nil
 }
 
 // run reads until ctx ends.
@@ -62,6 +70,8 @@ func (r *readers) run(ctx context.Context) {
 		group.Go(func() { r.hop(ctx) })
 	}
 	group.Go(func() { r.followEvents(ctx) })
+	group.Go(func() { r.followTables(ctx) })
+	group.Go(func() { r.watchDeadlines(ctx) })
 	group.Wait()
 }
 
@@ -95,13 +105,30 @@ func (r *readers) follow(ctx context.Context, replica int) {
 // keepUp reads each window from any replica while it may still be on time, and skips the rest.
 // A follower that works through a backlog comes to a window too late to say when it was readable.
 func (r *readers) keepUp(ctx context.Context) {
-	const deadline = 15 * time.Second
 	for window := r.first; ctx.Err() == nil; {
 		window = max(window, r.header.LastClosed(now().Add(-deadline)))
 		if code, _ := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
 			window++
 		} else {
 			pace.Sleep(ctx, pause)
+		}
+	}
+}
+
+// watchDeadlines asks every replica for each window that nobody has read as its deadline nears, and again
+// after it. The other readers may be at work on a backlog, and a window that nobody asks for shows nothing.
+func (r *readers) watchDeadlines(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for window := r.first; pace.Sleep(ctx, r.header.Close(window).Add(deadline-time.Second/2).Sub(now())); window++ {
+		for replica := range r.access.Addresses {
+			asking.Go(func() {
+				for _, query := range []string{"?wait=2s", ""} {
+					if _, seen := r.seen.Load(window); !seen {
+						r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, query)
+					}
+				}
+			})
 		}
 	}
 }
@@ -191,6 +218,9 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) (cod
 	if code == http.StatusOK {
 		read.Sum = r.out.Keep(body)
 	}
+	if code == http.StatusOK && read.Ask == record.AskWindow {
+		r.seen.Store(read.Window, true)
+	}
 	if code != 0 {
 		r.out.Write(record.Event{Read: &read})
 	}
@@ -198,7 +228,13 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) (cod
 }
 
 func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {
-	return call(ctx, r.http, r.access.Addresses[replica]+path, r.access.Token, nil)
+	return call(ctx, r.http, r.access.Addresses[replica]+path, r.token(string(identity.Reader)), nil)
+}
+
+// token reads a token from the folder at each use, since a rekey issues it again.
+func (r *readers) token(name string) string {
+	token, _ := os.ReadFile(filepath.Join(r.dir, name+".token")) // Without it the answer is a 401, which the checker reports.
+	return strings.TrimSpace(string(token))
 }
 
 // call makes a GET, or a POST if there is a body to send. The code is 0 if there was no answer.

@@ -37,6 +37,7 @@ type Config struct {
 	KeepUp      bool          `help:"Add a reader that skips any backlog, to see whether the windows behind it are on time."`
 	Operate     bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
 	Churn       bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
+	Move        string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
 }
 
 const (
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config, ready func()) error {
 
 func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, fleet *fleet, out *record.Writer) error {
 	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1}
-	readers, err := newReaders(access, header, out, span.First)
+	readers, err := newReaders(c.Dir, access, header, out, span.First)
 	if err != nil {
 		return err
 	}
@@ -106,9 +107,12 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	if operator != nil && c.Operate {
 		operating.Go(func() { operator.run(ctx) })
 	}
-	var churned error
+	var churned, moved error
 	if operator != nil && c.Churn {
 		operating.Go(func() { churned = operator.churn(ctx, fleet) })
+	}
+	if operator != nil && c.Move != "" {
+		operating.Go(func() { moved = operator.move(ctx, fleet) })
 	}
 	<-ctx.Done()
 	span.Last = header.LastClosed(now().Add(-margin))
@@ -126,7 +130,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	finish()
 	reading.Wait()
 	out.Write(record.Event{Span: &span})
-	return churned
+	return errors.Join(churned, moved)
 }
 
 func (c Config) hosts(part int) bool { return len(c.Part) == 0 || slices.Contains(c.Part, part) }
@@ -187,7 +191,11 @@ func (c Config) cast(ctx context.Context, cluster *client.Client) (seats []seat,
 		for _, member := range committee.Members {
 			names = append(names, member.Name)
 		}
-		seats = append(seats, Script{c.Seed}.cast(committee.Index, names, c.Liars)...)
+		share := c.Liars
+		if c.Move != "" && committee.Index != 1 {
+			share = 0 // The liars are then a minority of any committee that they can be dealt into.
+		}
+		seats = append(seats, Script{c.Seed}.cast(committee.Index, names, share)...)
 	}
 	return seats, nil
 }

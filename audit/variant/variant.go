@@ -48,6 +48,11 @@ var Mutants = map[string][]Patch{
 	},
 	// Notes and acknowledgements are confirmed before they are committed.
 	"early-confirm": {{"internal/api/incidents.go", "if _, err := s.submit(c, command);", "go s.submit(c, command)\nif err := error(nil);"}},
+	// An incident never shows its acknowledgement, though its history does.
+	"hides-ack": {{"internal/api/incidents.go", "(*client.Stamp)(i.Acknowledged)", "nil"}},
+	// Every set is said to have been committed in time.
+	"false-label": {{"internal/state/chain.go", "func (s *Settle) apply(c *change) ([]byte, error) {", `func (s *Settle) apply(c *change) ([]byte, error) {
+		s.NowMS = min(s.NowMS, c.head.Schedule.Close(s.Window).UnixMilli()+14_000)`}},
 	// A JSON report's lines without data count as normal.
 	"json-all-clear":   {{"internal/intake/json.go", "range r.NoData {", "range r.NoData[:0] {"}},
 	"no-clock-warning": {{"internal/aggregator/health.go", "offset.Abs() > time.Second", "false"}},

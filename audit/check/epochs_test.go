@@ -1,0 +1,42 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+func TestEachLineHasTheCommitteeThatIsListed(t *testing.T) {
+	untold := func(name string) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Duties = slices.DeleteFunc(r.Duties, func(d record.Duty) bool { return d.Collector == name })
+		}
+	}
+	revoke := func(name string, code int) []record.Change {
+		return []record.Change{attempt(record.Revoke, name, last+100, code)}
+	}
+	for name, c := range map[string]struct {
+		change  func(*record.Record)
+		changes []record.Change
+		want    []Rule
+	}{
+		"as listed":                  {change: func(*record.Record) {}},
+		"a size raised since":        {change: func(r *record.Record) { r.PerLine = 1 }},
+		"another member":             {change: func(r *record.Record) { r.Tables[0].Committees[0][2] = "d" }, want: []Rule{Seated}},
+		"a line that nobody tests":   {change: func(r *record.Record) { r.Tables[0].Lines++ }, want: []Rule{Seated}},
+		"a member untold":            {change: untold("c"), want: []Rule{Seated, BlindNamed}},
+		"a revoked member untold":    {change: untold("c"), changes: revoke("c", 200), want: []Rule{BlindNamed}},
+		"another collector revoked":  {change: untold("c"), changes: revoke("d", 200), want: []Rule{Seated, BlindNamed}},
+		"a revocation refused":       {change: untold("c"), changes: revoke("c", 409), want: []Rule{Seated, BlindNamed}},
+		"no table, and a seat short": {change: func(r *record.Record) { untold("c")(r); r.Tables = nil }, changes: revoke("c", 200), want: []Rule{WholeRecord, BlindNamed}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil)
+			r.Tables, r.Changes = []record.Table{{Epoch: 1, PerLine: 3, Lines: 3, Committees: [][]string{{"a", "b", "c"}}}}, c.changes
+			c.change(r)
+			// Without c every line is degraded, and the story counts one.
+			expect(t, r, slices.Sorted(slices.Values(c.want))...)
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+)
+
+// happening is what matters of an incident's event.
+type happening struct {
+	Seq, Window, Incident int64
+	Type                  string
+}
+
+// checkWithdrawals wants an acknowledgement to end when its incident escalates or comes
+// back, and to stand unless it does so or widens. It reads each answer that starts at the first event.
+func (c *checker) checkWithdrawals() {
+	reported, judged := map[int64]bool{}, map[string]bool{}
+	for _, read := range c.EventReads {
+		if read.Code != http.StatusOK || read.After != 0 || judged[read.Sum] {
+			continue
+		}
+		judged[read.Sum] = true
+		var page struct {
+			Items []happening
+			Last  int64
+		}
+		c.parse(read, &page)
+		histories := map[int64][]happening{}
+		for _, h := range page.Items {
+			histories[h.Incident] = append(histories[h.Incident], h)
+		}
+		for incident, history := range histories {
+			// A page that was cut short may end amid one window's events.
+			cut := history[len(history)-1].Seq == page.Items[len(page.Items)-1].Seq && history[len(history)-1].Seq != page.Last
+			if h, wrong := misjudged(history); wrong != "" && !cut && !reported[h.Seq] {
+				reported[h.Seq] = true
+				c.fail(Withdrawn, 0, "incident %d %s, at event %d", incident, wrong, h.Seq)
+			}
+		}
+	}
+}
+
+// misjudged returns the first event of one incident that is wrong about its acknowledgement.
+func misjudged(history []happening) (_ happening, wrong string) {
+	var standing, resolved bool
+	for _, h := range history {
+		with := func(types ...string) bool {
+			return slices.ContainsFunc(history, func(other happening) bool { return other.Window == h.Window && slices.Contains(types, other.Type) })
+		}
+		renews := h.Type == "escalated" || h.Type == "relapsed" && resolved
+		switch {
+		case standing && renews && !with("unacknowledged"):
+			return h, "stays acknowledged, though it " + h.Type
+		case h.Type == "acknowledged" && standing:
+			return h, "is acknowledged a second time"
+		case h.Type == "unacknowledged" && (!standing || !with("escalated", "grew") && (!resolved || !with("relapsed"))):
+			return h, "loses an acknowledgement for no reason"
+		}
+		switch h.Type {
+		case "acknowledged":
+			standing = true
+		case "unacknowledged":
+			standing, resolved = false, false
+		case "resolved":
+			resolved = true
+		case "relapsed":
+			resolved = resolved && standing // The withdrawal follows.
+		}
+	}
+	return happening{}, ""
+}
