@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,10 +104,8 @@ func (c collectorCommand) feeds() (collector.Feeds, error) {
 	if c.TokenFile == "" {
 		return feeds, nil
 	}
-	text, err := os.ReadFile(c.TokenFile)
-	if feeds.Token = strings.TrimSpace(string(text)); err == nil && feeds.Token == "" {
-		err = fmt.Errorf("%s holds no token", c.TokenFile)
-	}
+	var err error
+	feeds.Token, err = folder.ReadToken(c.TokenFile)
 	return feeds, err
 }
 

@@ -44,7 +44,7 @@ func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.
 		config.Addresses = cluster.Addresses()
 	}
 	var err error
-	if config.CA, err = os.ReadFile(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile))); err != nil {
+	if config.CA, err = folder.ReadText(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile))); err != nil {
 		return nil, err
 	}
 	if config.Token, err = f.token(role); err != nil {
@@ -60,15 +60,15 @@ func (f clusterFlags) token(role identity.Role) (string, error) {
 	if f.TokenFile == "" && f.Dir == "" {
 		return "", errors.New("give --token-file, or set QUORVET_TOKEN")
 	}
-	text, err := os.ReadFile(cmp.Or(f.TokenFile, f.tokenPath(role)))
+	token, err := folder.ReadToken(cmp.Or(f.TokenFile, f.tokenPath(role)))
 	if errors.Is(err, fs.ErrNotExist) && f.TokenFile == "" {
 		return "", fmt.Errorf("%s has no %s.token: give --token-file, or set QUORVET_TOKEN", f.Dir, role)
 	}
-	return strings.TrimSpace(string(text)), err
+	return token, err
 }
 
 func (f clusterFlags) tokenPath(role identity.Role) string {
-	return filepath.Join(f.Dir, string(role)+".token")
+	return filepath.Join(f.Dir, folder.TokenFile(role))
 }
 
 // highestRole is for commands that show more to an operator, if DIR has such a token.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/internal/identity"
@@ -27,7 +26,7 @@ func (o *Operator) TokenPath(name string) (string, error) {
 		return "", fmt.Errorf("a token's name is up to 64 letters, digits and . _ @ -, not %q", name)
 	}
 	if role := identity.Role(name); role == identity.Reader || role == identity.Operator {
-		return filepath.Join(o.Dir, tokenFile(role)), nil
+		return filepath.Join(o.Dir, TokenFile(role)), nil
 	}
 	return filepath.Join(o.Dir, tokensDir, name+".token"), nil
 }
@@ -59,13 +58,13 @@ func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
 	if err != nil {
 		return identity.Identity{}, err
 	}
-	token, err := os.ReadFile(path)
+	token, err := ReadToken(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity.Identity{}, fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
 	} else if err != nil {
 		return identity.Identity{}, err
 	}
-	return o.Tokens.Verify(strings.TrimSpace(string(token)))
+	return o.Tokens.Verify(token)
 }
 
 // CollectorNames lists the collectors that have folders.

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -118,7 +117,7 @@ func (c Cluster) encode() []byte {
 // LoadCluster reads cluster.json from the operator's folder or a node's.
 func LoadCluster(dir string) (Cluster, error) {
 	path := filepath.Join(dir, clusterFile)
-	data, err := os.ReadFile(path)
+	data, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Cluster{}, fmt.Errorf("%s is not a folder made by `quorvet init`: it has no %s", dir, clusterFile)
 	} else if err != nil {

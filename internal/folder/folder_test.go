@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -132,5 +133,24 @@ func TestARenewalCanBeShortEnoughForSafari(t *testing.T) {
 	leaf := must.Get(must.Get(LoadAggregator(AggregatorDir(dir, 0))).Credentials.ServerTLS().GetCertificate(&tls.ClientHelloInfo{})).Leaf
 	if span := leaf.NotAfter.Sub(leaf.NotBefore); span > 825*day || time.Until(leaf.NotAfter) < 789*day {
 		t.Errorf("it spans %v days, until %v; Apple allows 825", span.Hours()/24, leaf.NotAfter)
+	}
+}
+
+func TestFilesThatAnEditorSavedStillRead(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	want := must.Get(LoadClient(dir, identity.Reader))
+	token := filepath.Join(dir, TokenFile(identity.Reader))
+	for _, path := range []string{token, filepath.Join(dir, clusterFile), filepath.Join(dir, identity.CAFile)} {
+		must.Do(os.WriteFile(path, append([]byte("\ufeff"), must.Get(os.ReadFile(path))...), 0o600))
+	}
+	if got, err := LoadClient(dir, identity.Reader); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for text, want := range map[string]string{" \r\n": "holds no token", "line\nL1\n": "more than a token"} {
+		must.Do(os.WriteFile(token, []byte(text), 0o600))
+		if _, err := ReadToken(token); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
 	}
 }

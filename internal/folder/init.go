@@ -143,7 +143,7 @@ func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
 	var tokens []file
 	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
 		token := o.Tokens.Issue(identity.Identity{Role: role, Name: string(role)})
-		tokens = append(tokens, file{tokenFile(role), []byte(token + "\n"), secret})
+		tokens = append(tokens, file{TokenFile(role), []byte(token + "\n"), secret})
 	}
 	return replaceFiles(o.Dir, append(tokens, o.publicFiles()...)...)
 }

@@ -112,29 +112,3 @@ func loadNode(dir string, role identity.Role) (Cluster, *identity.Credentials, e
 	}
 	return cluster, credentials, nil
 }
-
-// Client is what a program needs to call a cluster.
-type Client struct {
-	Addresses []string
-	CA        []byte
-	Token     string
-}
-
-// LoadClient reads cluster.json, ca.pem and the token of a reader or operator.
-func LoadClient(dir string, role identity.Role) (*Client, error) {
-	cluster, err := LoadCluster(dir)
-	if err != nil {
-		return nil, err
-	}
-	ca, err := os.ReadFile(filepath.Join(dir, identity.CAFile))
-	if err != nil {
-		return nil, err
-	}
-	token, err := os.ReadFile(filepath.Join(dir, tokenFile(role)))
-	if err != nil {
-		return nil, err
-	}
-	return &Client{cluster.Addresses(), ca, strings.TrimSpace(string(token))}, nil
-}
-
-func tokenFile(role identity.Role) string { return string(role) + ".token" }
