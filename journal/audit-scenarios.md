@@ -66,3 +66,14 @@ A trial of the steps for separate machines also caught an aggregator crashing wh
 `all --seed 175350`, at 7d34a3c, passed its ordinary clusters (1,763 faults) and six scenarios. `upgrade` stalled, for the reason in [log-recovery.md](log-recovery.md#a-power-cut-in-mid-upgrade).
 The run before it deferred 15 windows in `upgrade`, mostly behind leaders of the first release, although an upgraded leader also decided nothing for 2.4 s at a load of 160.
 After the last changes, seed 63258 passed everything. That does not show the stall to be cured: nothing was changed that could cure it.
+
+## Moves, rekeys and the way back
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| Liars under a rotation | Three in the whole fleet | A share of each committee | A new draw could then capture a committee, and the FDP would rightly fail. |
+| The size of a committee | Each epoch's table, as an operator reads it | Counting the collectors with the same lines | Counting had to excuse any committee that was one short once anyone was revoked. The table names the one. |
+| An acknowledgement | The incident, between two reads of its history | The history alone | A build whose incidents never showed it passed. It is now a mutant. |
+
+The first run of `evacuation` broke `not-hidden` and `not-blinded` in four windows. Each closed within 250 ms after its committee was quarantined, and named the lines blind.
+The checker had met only banned liars, who owe nothing. It now owes no fault to a collector whose ban falls between the close and the commit.
