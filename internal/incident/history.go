@@ -4,140 +4,156 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/wire"
 )
-
-// past holds one bit for each of the last Memory windows; bit 0 is the newest.
-type past uint32
-
-func (p past) last(windows int) past { return p & (1<<windows - 1) }
-func (p past) count() int            { return bits.OnesCount32(uint32(p)) }
-func (p past) streak() int           { return bits.TrailingZeros32(^uint32(p)) }
-
-// runs counts the stretches of set bits.
-func (p past) runs() int { return (p &^ (p >> 1)).count() }
-
-// fitful reports whether the bits have come and gone several times.
-func (p past) fitful() bool { return p.runs() >= 4 }
-
-// trace is the recent past of a line that has one worth keeping. A storm makes
-// one for every line, so it is small and holds no pointer.
-type trace struct {
-	line   uint32
-	alerts past
-	blind  past   // counts published windows only
-	packed uint32 // the owner, above a byte for the strength
-}
-
-// strength is that of the newest window's alert, if any.
-func (t *trace) strength() wire.Strength { return wire.Strength(t.packed) }
-
-// owner is the seat of the incident that the line is now part of, or 0.
-func (t *trace) owner() seat { return seat(t.packed >> 8) }
-
-func (t *trace) setStrength(s wire.Strength) { t.packed = t.packed&^0xff | uint32(s) }
-func (t *trace) setOwner(s seat)             { t.packed = t.packed&0xff | uint32(s)<<8 }
-
-// newlyBlind reports whether the line has stopped having verdicts of late. One
-// window is a blip, and a modem that is always off has no verdicts to lose.
-func (t *trace) newlyBlind() bool {
-	const before, seen = 12, 3
-	dark := t.blind.streak()
-	return dark >= 2 && dark+before <= Memory && (^t.blind>>dark).last(before).count() >= seen
-}
 
 // history is the recent past of all lines. Apart from the owners, it is a
 // function of the last records alone, so a new leader rebuilds it by reading them.
 type history struct {
 	traces   []trace // ascending by line
+	blind    planes  // counts published windows only
 	deferred past
 	issued   int // the line ids that existed at the last published window
+
+	recalled     planes // the alerts, from recall until restore
+	dark, wanted lineset.Bitmap
 }
 
-// add shifts one window in. A deferred window says nothing about which lines
-// are blind, since it is the cluster that could not see.
-func (h *history) add(record *wire.Record, inventory topology) {
-	published := record.Status == wire.Published
-	h.deferred <<= 1
-	if !published {
-		h.deferred |= 1
+// add shifts one window in, for an inventory of so many line ids.
+func (h *history) add(record *wire.Record, ids int) {
+	issued := h.issued
+	published := h.see(record, ids)
+	h.want(record.Alerts)
+	if published {
+		h.blind.addStreaks(h.wanted, shortestDark, longestDark+1)
 	}
-	h.age(published)
-
-	h.touch(len(record.Alerts), func(i int) uint32 { return record.Alerts[i].Line }, func(i int, t *trace) {
-		t.alerts |= 1
-		t.setStrength(record.Alerts[i].E)
-	})
-	if !published {
-		return
-	}
-	blind := record.Blind
-	if record.AllBlind {
-		blind = inventory.ActiveIDs()
-	}
-	h.touch(len(blind), func(i int) uint32 { return blind[i] }, func(_ int, t *trace) {
-		t.blind |= 1
-		if int(t.line) >= h.issued {
-			t.blind = ^past(0) // It has never been seen.
-		}
-	})
-	h.issued = inventory.Len()
-}
-
-// age makes room for a window in every trace, and drops those left empty.
-func (h *history) age(published bool) {
-	kept := h.traces[:0]
-	for _, t := range h.traces {
-		t.alerts <<= 1
-		t.setStrength(0)
-		if published {
-			t.blind <<= 1
-		}
-		if t.alerts|t.blind != 0 || t.owner() != 0 {
-			kept = append(kept, t)
-		}
-	}
-	h.traces = kept
-	if cap(kept) > 1024+4*len(kept) {
-		h.traces = slices.Clone(kept) // Give a storm's memory back.
-	}
-}
-
-// touch updates the traces of n ascending lines, and creates those that are
-// missing. It merges from the back, in place, since a storm's traces are large.
-func (h *history) touch(n int, line func(i int) uint32, update func(i int, t *trace)) {
-	old, missing := len(h.traces), h.missing(n, line)
-	h.traces = slices.Grow(h.traces, missing)[:old+missing]
-	for i, to := n-1, len(h.traces)-1; i >= 0; to-- {
-		id := line(i)
-		if old == 0 || h.traces[old-1].line < id {
-			h.traces[to] = trace{line: id}
-		} else if old--; old != to {
-			h.traces[to] = h.traces[old]
-		}
-		if h.traces[to].line == id {
-			update(i, &h.traces[to])
-			i--
-		}
-	}
-}
-
-// missing counts those of n ascending lines that have no trace.
-func (h *history) missing(n int, line func(i int) uint32) (missing int) {
+	h.age(published, issued)
+	h.admitWanted()
 	at := 0
-	for i := range n {
-		if at == len(h.traces) {
-			return missing + n - i
-		}
-		id := line(i)
-		for at < len(h.traces) && h.traces[at].line < id {
+	for _, alert := range record.Alerts {
+		for h.traces[at].line < alert.Line {
 			at++
 		}
-		if at == len(h.traces) || h.traces[at].line != id {
-			missing++
+		h.traces[at].alerts |= 1
+		h.traces[at].setStrength(alert.E)
+	}
+}
+
+// recall is add for a window before restore. It makes no traces, so a storm's are made only once.
+func (h *history) recall(record *wire.Record, ids int) {
+	h.see(record, ids)
+	h.want(record.Alerts)
+	h.recalled.push(h.wanted)
+}
+
+// restore makes the traces of the recalled alerts, and of the members of each seat.
+func (h *history) restore(members map[seat][]uint32) {
+	for _, lines := range members {
+		if len(lines) > 0 {
+			h.cover(int(lines[len(lines)-1]) + 1)
+		}
+		h.wanted.Add(lines...)
+	}
+	h.recalled.addMarked(h.wanted)
+	h.admitWanted()
+	for i := range h.traces {
+		h.traces[i].alerts = h.recalled.past(h.traces[i].line)
+	}
+	h.recalled = planes{}
+	positions := h.wanted.Positions()
+	for owner, lines := range members {
+		for _, line := range lines {
+			h.traces[positions.Of(line)].setOwner(owner)
 		}
 	}
-	return missing
+}
+
+// cover makes room for so many line ids.
+func (h *history) cover(ids int) {
+	if ids > 64*len(h.wanted) {
+		wanted := lineset.NewBitmap(ids)
+		copy(wanted, h.wanted)
+		h.dark, h.wanted = lineset.NewBitmap(ids), wanted
+	}
+}
+
+// see notes whether a window was published, and if so its blind lines. A deferred
+// window says nothing about those, since it is the cluster that could not see.
+func (h *history) see(record *wire.Record, ids int) (published bool) {
+	h.cover(ids)
+	if h.deferred <<= 1; record.Status != wire.Published {
+		h.deferred |= 1
+		return false
+	}
+	clear(h.dark)
+	h.dark.Add(record.Blind...)
+	for first := 0; record.AllBlind && first < ids; first += 64 {
+		h.dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
+	}
+	h.blind.push(h.dark)
+	h.blind.backfill(h.dark, h.issued) // Those have never been seen.
+	h.issued = ids
+	return true
+}
+
+// want starts the set of lines that need a trace.
+func (h *history) want(alerts []wire.Alert) {
+	clear(h.wanted)
+	for _, alert := range alerts {
+		h.wanted.Add(alert.Line)
+	}
+}
+
+// age makes room for a window in every trace, and drops those left empty. The
+// lines that keep one are no longer wanted. Those from the id issued on are new.
+func (h *history) age(published bool, issued int) {
+	kept := 0
+	for _, t := range h.traces {
+		word, bit := t.line/64, t.line%64
+		t.alerts <<= 1
+		t.setStrength(0)
+		if t.alerts == 0 && t.owner() == 0 && h.wanted[word]>>bit&1 == 0 {
+			continue
+		}
+		if int(t.line) >= issued {
+			t.blind = h.blind.past(t.line)
+		} else if published {
+			t.blind = t.blind<<1 | past(h.dark[word]>>bit&1)
+		}
+		h.wanted[word] &^= 1 << bit
+		h.traces[kept] = t
+		kept++
+	}
+	if h.traces = h.traces[:kept]; cap(h.traces) > 1024+4*kept {
+		h.traces = slices.Clone(h.traces) // Give a storm's memory back.
+	}
+}
+
+// admitWanted makes a trace for each wanted line. It merges from the back, in
+// place, since a storm's traces are large.
+func (h *history) admitWanted() {
+	old, missing := len(h.traces), 0
+	for _, word := range h.wanted {
+		missing += bits.OnesCount64(word)
+	}
+	if room := old + missing; room > cap(h.traces) {
+		h.traces = append(make([]trace, 0, min(room+room/8, 64*len(h.wanted))), h.traces...)
+	}
+	h.traces = h.traces[:old+missing]
+	to := len(h.traces)
+	for i, word := range slices.Backward(h.wanted) {
+		for word != 0 {
+			bit := bits.Len64(word) - 1
+			line := uint32(64*i + bit)
+			word &^= 1 << bit
+			for ; old > 0 && h.traces[old-1].line > line; old, to = old-1, to-1 {
+				h.traces[to-1] = h.traces[old-1]
+			}
+			to--
+			h.traces[to] = trace{line: line, blind: h.blind.past(line)}
+		}
+	}
 }
 
 // well reports whether the line has been seen, and quiet, for long enough.

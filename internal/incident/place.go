@@ -6,11 +6,11 @@ import (
 )
 
 // place gives an incident to the troubled lines that have none and deserve one.
-func (t *Tracker) place(kind Kind, troubled func(*trace) bool) {
+func (t *Tracker) place(kind Kind) {
 	var fresh []*trace
 	strays := 0
 	for i := range t.history.traces {
-		if trace := &t.history.traces[i]; trace.owner() == 0 && troubled(trace) && t.topology.Active(trace.line) {
+		if trace := &t.history.traces[i]; trace.owner() == 0 && trace.troubled(kind) && t.topology.Active(trace.line) {
 			if len(fresh) == 1024 { // A storm: grow once.
 				fresh = slices.Grow(fresh, len(t.history.traces)-i)
 			}

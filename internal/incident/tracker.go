@@ -59,31 +59,23 @@ func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
 	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, seats: []*tracked{nil}}
 }
 
-// Recall reads a window whose changes were already made. Windows come in order.
+// Recall reads a window whose changes were already made. Windows come in order, and Restore follows.
 func (t *Tracker) Recall(record *wire.Record, epoch *placement.Epoch) {
-	t.history.add(record, topology{epoch.Inventory})
+	t.history.recall(record, epoch.Inventory.Len())
 }
 
 // Restore takes over the incidents that are live or can still reopen, in order
 // of id. The next to open will be numbered next.
 func (t *Tracker) Restore(next ID, saved []Saved) {
 	t.next = next
-	type member struct {
-		line  uint32
-		owner seat
-	}
-	var members []member
+	members := map[seat][]uint32{}
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, ever: s.Ever}
 		c.Acknowledged, c.Notes, c.SilencedBy = nil, nil, 0
 		t.admit(c)
-		for _, line := range s.Members {
-			members = append(members, member{line, c.seat})
-		}
+		members[c.seat] = s.Members
 	}
-	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.line, b.line) })
-	t.history.touch(len(members), func(i int) uint32 { return members[i].line },
-		func(i int, trace *trace) { trace.setOwner(members[i].owner) })
+	t.history.restore(members)
 }
 
 // Step takes the next window, and returns its changes in order of id. Most
@@ -97,12 +89,12 @@ func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, e
 		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
 	}
 	t.window, t.now = record.Window, t.schedule.End(record.Window).UTC()
-	t.history.add(record, t.topology)
+	t.history.add(record, t.topology.Len())
 	t.forget()
 
-	t.place(Fault, func(trace *trace) bool { return trace.alerts.last(recent) != 0 })
+	t.place(Fault)
 	if record.Status == wire.Published {
-		t.place(Blind, (*trace).newlyBlind)
+		t.place(Blind)
 	} else {
 		t.raiseOutage()
 	}

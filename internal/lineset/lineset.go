@@ -77,6 +77,9 @@ func Decode(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, er
 // Xor returns the ids that are in exactly one of two ascending sets.
 func Xor(a, b []uint32) []uint32 {
 	var out []uint32
+	if 2*min(len(a), len(b)) < max(len(a), len(b)) { // Then at least a third of them are.
+		out = make([]uint32, 0, len(a)+len(b))
+	}
 	for len(a) > 0 && len(b) > 0 {
 		switch {
 		case a[0] < b[0]:

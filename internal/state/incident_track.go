@@ -104,8 +104,10 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 	moved := len(change.Joined)+len(change.Left) > 0
 	if saved.ID == 0 {
 		err = c.save(keyIncidentCount, id)
-	} else if c.tx.Delete(indexKey(&saved.Incident)); moved {
+	} else if c.tx.Delete(indexKey(&saved.Incident)); len(change.Joined) > 0 {
 		err = readMembers(c.tx, &saved)
+	} else if moved { // The tail of a storm has few members, and millions that once were.
+		saved.Members, err = readLines(c.tx, tableMembers, id)
 	}
 	if err != nil {
 		return err

@@ -75,7 +75,7 @@ func (m *meter) takeOver() {
 			return m.Commit(command)
 		},
 	}}
-	must.Do(m.pass.resume(m.Head()))
+	must.Do(m.pass.resume(context.Background(), m.Head()))
 }
 
 func (m *meter) decide(faulty, blind []uint32, weak ...uint32) *state.Decide {

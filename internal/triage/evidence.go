@@ -17,33 +17,51 @@ import (
 
 const (
 	fetchers = 8
-	attempts = 4
-	retry    = 500 * time.Millisecond
+	// An attempt that fails is made again after a pause that doubles, for 30 s in all.
+	firstPause = 500 * time.Millisecond
+	attempts   = 7
+	// wholeAttempts are those that settle for no less than the whole sample.
+	wholeAttempts = 2
 )
 
 var errNoTestimony = errors.New("no aggregator has the reports")
 
+// fetch is an incident whose evidence is not kept yet, and why.
+type fetch struct {
+	*incident.Incident
+	err error
+}
+
 // keepEvidence copies the opening evidence of incidents from their owners'
 // memory to the log. It follows their opening, so a slow owner delays no page.
 func (r *Runner) keepEvidence(ctx context.Context, incidents []incident.Incident) {
-	var group errgroup.Group
-	group.SetLimit(fetchers)
-	for _, i := range incidents {
-		if len(i.Sample) == 0 {
-			continue
+	var due []fetch
+	for n, i := range incidents {
+		if len(i.Sample) > 0 {
+			due = append(due, fetch{Incident: &incidents[n]})
 		}
-		group.Go(func() error {
-			err := r.tryKeep(ctx, &i, false)
-			for attempt := 2; err != nil && attempt <= attempts && clock.Sleep(ctx, retry) == nil; attempt++ {
-				err = r.tryKeep(ctx, &i, attempt == attempts)
-			}
-			if err != nil && ctx.Err() == nil {
-				r.Logger.Warn("an incident's opening evidence could not be kept", "incident", i.ID, "error", err)
-			}
-			return nil
-		})
 	}
-	_ = group.Wait() // Each failure is logged above.
+	for attempt := 0; len(due) > 0 && attempt < attempts; attempt++ {
+		if attempt > 0 && clock.Sleep(ctx, firstPause<<(attempt-1)) != nil {
+			return // The next leader goes on.
+		}
+		var group errgroup.Group
+		group.SetLimit(fetchers)
+		for n := range due {
+			group.Go(func() error {
+				due[n].err = r.tryKeep(ctx, due[n].Incident, attempt >= wholeAttempts)
+				return nil
+			})
+		}
+		_ = group.Wait() // Each failure is in due.
+		due = slices.DeleteFunc(due, func(f fetch) bool { return f.err == nil })
+	}
+	for _, f := range due {
+		// Lines are also blind when no collector has reported, and then there is nothing to keep.
+		if ctx.Err() == nil && (f.Kind != incident.Blind || !errors.Is(f.err, errNoTestimony)) {
+			r.Logger.Warn("an incident's opening evidence could not be kept", "incident", f.ID, "error", f.err)
+		}
+	}
 }
 
 // tryKeep commits the evidence of an incident's whole sample or, if partial is

@@ -3,6 +3,7 @@
 package triage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,8 +20,10 @@ import (
 const (
 	// Retention is how long an incident and its evidence are kept after it ends.
 	Retention = 90 * 24 * time.Hour
-	// checkpoint is the most windows without a change that a new leader reads again.
+	// A new leader goes again through the windows since the last command. These
+	// bound their number, and the work that they took.
 	checkpoint = 30
+	mostWork   = 200 * time.Millisecond
 )
 
 // Runner does the work, for one term of leadership at a time.
@@ -56,6 +59,7 @@ type pass struct {
 	schedule  wire.Schedule
 	epoch     *placement.Epoch // the last one used
 	committed int64
+	work      time.Duration // on the windows since
 }
 
 func (p *pass) follow(ctx context.Context) error {
@@ -63,7 +67,7 @@ func (p *pass) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := p.resume(head); err != nil {
+	if err := p.resume(ctx, head); err != nil {
 		return err
 	}
 	for window := max(p.committed+1, head.Oldest); ; window++ {
@@ -82,7 +86,7 @@ func (p *pass) await(ctx context.Context, window int64) (*state.Head, error) {
 }
 
 // resume rebuilds the Tracker that made the committed changes.
-func (p *pass) resume(head *state.Head) error {
+func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	tracking, err := p.Store.Tracking()
 	if err != nil {
 		return err
@@ -102,9 +106,9 @@ func (p *pass) resume(head *state.Head) error {
 	if err != nil {
 		return err
 	}
-	for i := len(windows) - 1; i >= 0; i-- {
-		record, err := p.read(windows[i])
-		if err != nil {
+	for _, window := range slices.Backward(windows) {
+		record, err := p.read(window)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		if record != nil {
@@ -154,7 +158,8 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	read := time.Since(began)
 	changes, err := p.tracker.Step(record, p.epoch)
 	tracked := time.Since(began)
-	if err != nil || len(changes) == 0 && window-p.committed < checkpoint {
+	p.work += tracked
+	if err != nil || len(changes) == 0 && window-p.committed < checkpoint && p.work < mostWork {
 		return err
 	}
 	command := state.NewTrack(p.committed, window, changes)
@@ -165,7 +170,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	if _, err := p.Commit(ctx, command); err != nil {
 		return err
 	}
-	p.committed = window
+	p.committed, p.work = window, 0
 	p.Logger.Debug("incidents changed", "window", window, "alerts", len(record.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
 
 	var opened []incident.Incident

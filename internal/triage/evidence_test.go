@@ -1,0 +1,57 @@
+package triage_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/triage/triagetest"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+func TestEvidenceIsKeptThoughItsOwnersAreBusyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		working, free := c.Runner.Evidence, time.Now().Add(25*time.Second)
+		c.Runner.Evidence = func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error) {
+			if time.Now().Before(free) {
+				return nil, nil
+			}
+			return working(ctx, window, line)
+		}
+		c.Lead()
+		if c.Play(4, port...); len(must.Get(c.OpeningEvidence(1))) != 8 {
+			t.Error("it was not kept")
+		}
+	})
+}
+
+func TestOnlyEvidenceThatThereWasIsMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, log := triagetest.New(t), make(lines, 10)
+		c.Runner.Logger = slog.New(slog.NewTextHandler(log, nil))
+		c.Runner.Evidence = func(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, nil }
+		c.Lead()
+		c.Play(5, 9000)
+		for range 2 {
+			window := c.Head().Last + 1
+			c.Must(t, state.NewDecide(window, 1, nil, port, 0), &state.Settle{Window: window})
+		}
+		time.Sleep(time.Minute)
+		if len(must.Get(c.Current(time.Time{}))) != 2 || len(log) != 1 || !strings.Contains(<-log, "incident=1") {
+			t.Error("the fault's evidence should be missed, and not that of the lines on which nobody reported")
+		}
+	})
+}
+
+type lines chan string
+
+func (l lines) Write(p []byte) (int, error) {
+	l <- string(p)
+	return len(p), nil
+}
