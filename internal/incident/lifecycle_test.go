@@ -42,6 +42,16 @@ func TestNoDataIsNotRecovery(t *testing.T) {
 	}
 }
 
+func TestASmallFaultOutlivesTheBlindnessOfItsNode(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(3, seen{clear: span(7, 1)})
+	s.play(20, seen{blind: span(0, node)})
+	s.play(100, seen{blind: span(7, 1)})
+	if fault, cut := s.saved[0], s.saved[len(s.saved)-1]; fault.State != incident.Open || cut.State != incident.Resolved {
+		t.Errorf("the fault is %+v, and the cut %+v", fault.Incident, cut.Incident)
+	}
+}
+
 func TestAFlappingSourceIsOneIncident(t *testing.T) {
 	for _, c := range []struct{ on, off, resolutions int }{{1, 1, 0}, {3, 5, 0}, {2, 15, 0}, {10, 100, 1}, {5, 300, 1}} {
 		s := newScene(t, 10*node)

@@ -82,6 +82,9 @@ func (t *Tracker) scatteredBlind(lines []*trace) []*cluster {
 
 // house adds a cluster to an incident that exists, if it belongs to one.
 func (t *Tracker) house(c *cluster) bool {
+	if c.kind == Blind { // A small fault would be let go with the cut's last blind lines, though nobody saw it recover.
+		c.seeds = slices.DeleteFunc(c.seeds, func(seed *tracked) bool { return seed.Kind == Fault && 20*seed.Lines <= len(c.lines) })
+	}
 	var host *tracked
 	if len(c.seeds) > 0 {
 		host = t.unite(c)
