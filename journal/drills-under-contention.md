@@ -17,4 +17,5 @@ down with them. It now runs by itself, with the same workload and checks. It sti
 
 **A committee with no member to spare.** The seat drill revokes one of three members, so the other two are both needed. When one is later than the grace, the leader
 does not wait: that one report could not make a clear fault, and waiting would let one seat slow every window. It names the lines blind. The drill expected no blind line at all, which was
-never promised. It now allows them only while the seat is empty, and only in a window that took at least the grace.
+never promised. For a time it allowed them while the seat was empty. That would also have excused a leader that
+blinded lines for any other reason in a slow window, so it allows none again, and fails if its collectors are starved for half a second.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 func TestANewInventoryLeavesThePastAlone(t *testing.T) {
@@ -119,14 +118,13 @@ func TestASeatWaitsForItsNewCollector(t *testing.T) {
 		return slices.ContainsFunc(c.Members, isHeir)
 	})].Members
 	others := slices.DeleteFunc(seats, isHeir)
-	d.thin.From = d.now() - int64(wire.Cutoff/window) // Windows that are not yet decided lose the report too.
 	d.run("admin", "revoke", others[0].Name)
 	d.refused("too few collectors to alert", "admin", "revoke", others[1].Name)
 	d.until("the revoked collector is missed", func(w *client.Window) bool { return w.DegradedLines == 100 && w.BlindLines == 0 })
 	d.run("admin", "replace", others[0].Name, "second")
 	d.collect("second")
 	d.settle()
-	d.thin.Through = d.until("the seat is filled", func(w *client.Window) bool { return w.DegradedLines == 0 }).Number
+	d.until("the seat is filled", func(w *client.Window) bool { return w.DegradedLines == 0 })
 	d.sound(d.first)
 }
 

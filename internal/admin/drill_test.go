@@ -18,13 +18,11 @@ import (
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
-	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/uplink"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -47,9 +45,6 @@ type drill struct {
 	*cluster.Cluster
 	operator *client.Client
 	first    int64 // the first window in which every line had a verdict
-	// thin are the windows in which a committee has no member to spare. The leader
-	// does not wait past the grace for one report, and names those lines blind.
-	thin state.Span
 
 	faults  sync.Map // line name to the window in which it collapsed
 	starved sync.Map // the names of collectors whose feeds are down
@@ -239,8 +234,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 		if err != nil {
 			d.Fatal(err)
 		}
-		late := d.thin.From <= w.Number && w.Number < d.thin.Through && w.LatencyMS >= gather.Grace.Milliseconds()
-		if w.Status != "published" || (w.BlindLines > 0 && !late) || slices.ContainsFunc(alerting, func(line string) bool { return !alerts(w, line) }) {
+		if w.Status != "published" || w.BlindLines > 0 || slices.ContainsFunc(alerting, func(line string) bool { return !alerts(w, line) }) {
 			d.Fatalf("window %d of %d, in epoch %d: %s after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, w.Status, w.LatencyMS, w.BlindLines, w.Alerts)
 		}
 		if w.Number >= end {
