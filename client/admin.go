@@ -69,7 +69,7 @@ type ChangePlan struct {
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
 	// AlertsAtRisk alerted lately, and are evacuated or forced to another committee,
-	// which will learn a fault that is still there as normal.
+	// which cannot judge them. They stay blind until they improve or are accepted.
 	AlertsAtRisk Names `json:"alerts_at_risk"`
 	// Enrolled lists in full the collectors that this request adds.
 	Enrolled []string `json:"enrolled,omitempty"`

@@ -139,7 +139,7 @@ func readZipped(path string) ([]byte, error) {
 type changesCommand struct {
 	Cluster clusterFlags `embed:""`
 	Wait    bool         `help:"Return only when all have taken effect."`
-	Force   bool         `xor:"act" help:"Stop waiting for collectors and for troubled lines. A fault on such a line may be learnt as normal."`
+	Force   bool         `xor:"act" help:"Stop waiting for collectors and for troubled lines. One that alerts is then blind until it improves or is accepted."`
 	Cancel  bool         `xor:"act" help:"Drop whatever has not yet taken effect."`
 	JSON    bool         `help:"Print JSON."`
 }
@@ -248,7 +248,7 @@ type evacuateCommand struct {
 
 func (evacuateCommand) Help() string {
 	return `Its members are quarantined at once, so its lines read as blind until their new committees
-have learnt them. A fault that is already on one of those lines may be learnt as normal.
+have learnt them. One that was alerting stays blind, and in its incident, until it improves or is accepted.
 
 Example:
 

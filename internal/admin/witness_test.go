@@ -184,28 +184,3 @@ func TestAMoveWaitsForEveryMetric(t *testing.T) {
 		t.Errorf("the lines did not move: %+v", all)
 	}
 }
-
-// This pins the limits that docs/placement.md states: where nobody that is left has seen a line healthy, its fault is lost.
-func TestWhereAFaultIsLearntAsNormal(t *testing.T) {
-	t.Run("evacuation", func(t *testing.T) {
-		d := newDrill(t, 400, 10, 5)
-		epoch := d.firstEpoch()
-		early, late := epoch.Inventory.Name(epoch.Committees[1].Lines[0]), epoch.Inventory.Name(epoch.Committees[1].Lines[1])
-		d.collapse(early)
-		d.run("admin", "evacuate", "1", "--accept-risks")
-		d.pass(detect.WarmUp + 5)
-		d.faults.Store(late, d.now())
-		d.settle()
-		if w := d.latest(); alerts(w, early) || !alerts(w, late) || w.BlindLines > 0 {
-			t.Errorf("want %s lost and %s kept: %+v", early, late, w)
-		}
-	})
-	t.Run("most baselines lost", func(t *testing.T) {
-		d := newDrill(t, 200, 5, 5)
-		d.collapse("line-7")
-		d.wipe(collectors(0, 3)...)
-		if w := d.latest(); alerts(w, "line-7") || w.BlindLines > 0 {
-			t.Errorf("want the fault lost: %+v", w)
-		}
-	})
-}

@@ -99,7 +99,7 @@ func (s *Server) found(ctx context.Context) error {
 
 func (s *Server) publish(leading context.Context) error {
 	publisher := publish.Publisher{
-		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now()},
+		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(), Trouble: s.store.Trouble},
 		Head:     s.store.Head, Commit: s.commitAll, Published: s.metrics.published, Logger: s.Logger,
 	}
 	return errors.Join(publisher.Run(leading), leading.Err())

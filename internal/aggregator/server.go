@@ -108,7 +108,7 @@ func open(config Config) (*Server, error) {
 	s.shard = shard.New(s.store.Head, s.clock.Now)
 	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
-	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals})
+	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals, Trouble: s.store.Trouble})
 
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)

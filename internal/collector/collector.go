@@ -41,10 +41,12 @@ type Collector struct {
 	disk     disk
 	assigned chan struct{} // signals a new assignment
 	tally    tally
+	trouble  func() wire.Trouble // the uplink's
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
 	roster       roster
+	doubts       doubts
 	readings     []reading
 	sources      sources
 	skew         time.Duration              // the cluster's clock less this machine's, in whole seconds
@@ -77,6 +79,7 @@ func New(config Config) (*Collector, error) {
 		}
 	}
 	c.uplink = uplink.New(config.Uplink)
+	c.trouble = c.uplink.Trouble
 	return c, nil
 }
 
@@ -91,12 +94,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { c.uplink.Run(ctx) })
 
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-c.assigned:
-	}
-	if err := c.adopt(c.uplink.Assignment()); err != nil {
+	if err := c.adoptNext(ctx, nil); err != nil || ctx.Err() != nil {
 		return err
 	}
 	if c.disk != "" {

@@ -36,9 +36,10 @@ type bench struct {
 
 	random    *rand.Rand
 	polled    []string
-	broken    string        // the line whose signal has collapsed
-	every     time.Duration // between polls
-	flush     time.Duration // between writes
+	broken    string             // the line whose signal has collapsed
+	shift     map[string]float64 // of other lines' signals
+	every     time.Duration      // between polls
+	flush     time.Duration      // between writes
 	unflushed strings.Builder
 
 	reportsMu sync.Mutex
@@ -57,12 +58,16 @@ func assignment(lag time.Duration, lines []string) *wire.Assignment {
 }
 
 func newBench(t *testing.T, data string, a *wire.Assignment) *bench {
+	return newBenchFor(t, data, a, detect.Both)
+}
+
+func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direction) *bench {
 	b := &bench{t: t, random: rand.New(rand.NewPCG(1, 2)), polled: a.Lines, every: time.Second, flush: time.Second}
 	var err error
 	b.Collector, err = New(Config{
 		Uplink: uplink.Config{Logger: slog.New(slog.NewTextHandler(&b.log, nil))},
 		Window: window, Data: data,
-		Test: detect.Config{Metrics: map[string]detect.MetricConfig{"dsl_uptime": {Ignore: true}}},
+		Test: detect.Config{Metrics: map[string]detect.MetricConfig{"dsl_uptime": {Ignore: true}, "dsl_snr": {Bad: bad}}},
 		OnReport: func(r wire.Report) {
 			b.reportsMu.Lock()
 			defer b.reportsMu.Unlock()
@@ -115,7 +120,7 @@ func (b *bench) poll(d time.Duration) {
 		}
 		if (time.Duration(now.Unix()+3)*time.Second)%b.every == 0 {
 			for _, line := range b.polled {
-				snr := 30 + 0.3*b.random.NormFloat64()
+				snr := 30 + b.shift[line] + 0.3*b.random.NormFloat64()
 				if line == b.broken {
 					snr -= 27
 				}

@@ -1,7 +1,9 @@
 package collector
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -13,6 +15,7 @@ import (
 // The files of a collector's data folder.
 const (
 	baselinesFile = "baselines"
+	doubtsFile    = "doubts.json"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
 	addressFile   = "address"
@@ -33,6 +36,22 @@ func (d disk) read(name string) ([]byte, error) {
 		return nil, nil
 	}
 	return data, err
+}
+
+// jsonVersion is the "version" of each JSON file.
+const jsonVersion = 1
+
+// readJSON leaves value alone if the file was never written.
+func (d disk) readJSON(name string, value any) error {
+	data, err := d.read(name)
+	if data == nil {
+		return err
+	}
+	var file struct{ Version int }
+	if json.Unmarshal(data, &file) != nil || file.Version != jsonVersion || json.Unmarshal(data, value) != nil {
+		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", d.path(name))
+	}
+	return nil
 }
 
 func (d disk) write(name string, data []byte) error {

@@ -28,7 +28,8 @@ func (c *Collector) rehearse() {
 	values := last.values()
 	var cold []uint32
 	for position, name := range next.Lines {
-		if line := c.roster.index[name]; math.IsNaN(values[line]) || c.detector.Learning(line, awaitedPoll) {
+		line, doubted := c.roster.index[name], c.doubts.byName[name] != nil // Waiting would not end a doubt.
+		if math.IsNaN(values[line]) && !doubted || c.detector.Learning(line, awaitedPoll) {
 			cold = append(cold, uint32(position))
 		}
 	}

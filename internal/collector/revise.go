@@ -28,10 +28,7 @@ func (c *Collector) keep(window int64, values []float64) {
 	over := max(c.uplink.Decided(), window-a.Schedule().Horizon())
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.window <= over })
 	r := reading{window: window, epoch: a.For(window).Epoch, roster: c.roster}
-	cut := a.Cut
-	if a.Next != nil {
-		cut = max(cut, a.Next.Cut)
-	}
+	cut := c.roster.cut()
 	for line, p := range values {
 		if p <= cut || math.IsNaN(p) {
 			r.notable = append(r.notable, verdict{line, p})

@@ -46,12 +46,13 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	r := newRoster(a)
 	c.mu.Lock()
+	kept := c.doubts.move(c.detector.Lines(), r)
 	if c.roster.assignment == nil || !slices.Equal(r.lines, c.roster.lines) {
 		c.detector.SetLines(r.lines)
 		c.sources = sources{lines: len(r.lines)}
 	}
 	c.roster = r
-	c.accept(a.Accepted)
+	c.accept(kept)
 	revised := c.revise()
 	c.mu.Unlock()
 	for _, report := range revised {
@@ -65,19 +66,30 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	return nil
 }
 
-// accept acts on the acceptances that are new to this collector. The caller holds the lock.
-func (c *Collector) accept(acceptances []wire.Acceptance) {
-	for _, a := range acceptances {
-		if a.Serial <= c.accepted {
-			continue
-		}
-		c.accepted = a.Serial
-		for _, name := range a.Lines {
-			if line, ok := c.roster.index[name]; ok {
-				c.detector.Accept(line)
+// accept acts on the acceptances that are new to this collector, for the lines that
+// it already had: one from before a line came may be about an earlier fault. The caller holds the lock.
+func (c *Collector) accept(had []bool) {
+	done := c.accepted
+	for _, duty := range c.roster.assignment.Duties() {
+		for _, a := range duty.Accepted {
+			c.accepted = max(c.accepted, a.Serial)
+			for _, name := range a.Lines {
+				if line, ok := c.roster.index[name]; ok && had[line] && a.Serial > done {
+					c.detector.Accept(line)
+					c.doubts.untried[line] = false
+					delete(c.doubts.byName, name)
+				}
 			}
 		}
 	}
+}
+
+// cut returns the largest p-value that any of the roster's duties reports.
+func (r roster) cut() (cut float64) {
+	for _, duty := range r.assignment.Duties() {
+		cut = max(cut, duty.Cut)
+	}
+	return cut
 }
 
 // text lists the roster's lines, one to a row.

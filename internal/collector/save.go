@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,9 +30,7 @@ type memo struct {
 	Accepted int64 `json:"accepted"`
 }
 
-const memoVersion = 1
-
-// restore loads the baselines, and adds the aggregators last heard of to the seeds.
+// restore loads the baselines and the doubts, and adds the aggregators last heard of to the seeds.
 // Baselines that cannot be read stop the start, because learning afresh would
 // take every present fault for normal.
 func (c *Collector) restore(config *uplink.Config) error {
@@ -44,11 +43,11 @@ func (c *Collector) restore(config *uplink.Config) error {
 	}
 
 	var known memo
-	if data, err := c.disk.read(memoFile); data == nil {
+	var doubts savedDoubts
+	if err := errors.Join(c.disk.readJSON(memoFile, &known), c.disk.readJSON(doubtsFile, &doubts)); err != nil {
 		return err
-	} else if json.Unmarshal(data, &known) != nil || known.Version != memoVersion {
-		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", c.disk.path(memoFile))
 	}
+	c.restoreDoubts(doubts)
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
 	c.accepted = known.Accepted
 	return nil
@@ -72,21 +71,27 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 
 // save streams the baselines, since a copy in memory would be a quarter of the
 // process. It holds the lock while it fills the page cache, but not for the sync.
+//
+// A crash between the files must not lose a doubt or an acceptance. So the doubts
+// are in place before the baselines that they are about, and the memo after them.
 func (c *Collector) save() error {
-	var known memo
-	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
+	var known, doubts []byte
+	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		known = memo{memoVersion, c.roster.assignment.Aggregators, c.accepted}
-		return c.detector.Save(w)
+		var memoErr, doubtsErr error
+		known, memoErr = json.Marshal(memo{jsonVersion, c.roster.assignment.Aggregators, c.accepted})
+		doubts, doubtsErr = json.Marshal(c.savedDoubts())
+		return errors.Join(memoErr, doubtsErr, c.detector.Save(w))
+	}
+	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
+		if err := snapshot(w); err != nil {
+			return err
+		}
+		return c.disk.write(doubtsFile, doubts)
 	})
-	// In this order, a crash between the two files repeats an acceptance and never loses one.
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(known)
-	if err != nil {
-		return err
-	}
-	return c.disk.write(memoFile, text)
+	return c.disk.write(memoFile, known)
 }

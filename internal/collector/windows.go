@@ -48,7 +48,7 @@ func (c *Collector) reportWindows(ctx context.Context) error {
 
 // await adopts new assignments until a moment of the cluster's time, or the end of ctx.
 func (c *Collector) await(ctx context.Context, due time.Time) error {
-	for {
+	for ctx.Err() == nil {
 		var elapsed <-chan time.Time
 		wait := due.Sub(c.uplink.Now())
 		if wait > 0 {
@@ -56,16 +56,22 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 		} else if len(c.assigned) == 0 {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-c.assigned:
-			if err := c.adopt(c.uplink.Assignment()); err != nil {
-				return err
-			}
-		case <-elapsed:
+		if err := c.adoptNext(ctx, elapsed); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// adoptNext adopts the next assignment, unless ctx ends or giveUp fires first.
+func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) error {
+	select {
+	case <-c.assigned:
+		return c.adopt(c.uplink.Assignment())
+	case <-ctx.Done():
+	case <-giveUp:
+	}
+	return nil
 }
 
 // settle does what the window before left for later.
@@ -73,6 +79,7 @@ func (c *Collector) settle(int64) {
 	c.mu.Lock()
 	c.detector.Settle()
 	c.uplink.SetPolling(c.detector.Interval())
+	c.reconsider()
 	c.rehearse()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

@@ -30,6 +30,9 @@ type View struct {
 	// blind ones included.
 	Degraded  int
 	Unsettled []Unsettled
+	// Contested lines are not blind, but some members have no data on them, and the
+	// others are split: no majority calls them clear faults, and none passes them.
+	Contested []uint32
 }
 
 // tally counts what the reports say about one line.
@@ -47,6 +50,8 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		if r.params.PerLine-absent < r.need {
 			view.Blind = append(view.Blind, uint32(line))
 			view.BlindVerdicts = max(view.BlindVerdicts, r.params.PerLine-absent)
+		} else if passes := r.params.PerLine - absent - int(t.votes); t.noData > 0 && int(t.strong) < r.need && passes < r.need {
+			view.Contested = append(view.Contested, uint32(line))
 		}
 		if 3*absent >= r.params.PerLine {
 			view.Degraded++

@@ -76,17 +76,18 @@ func TestMergeMatchesReference(t *testing.T) {
 		for _, cut := range []P{r.Cut(), 0} { // A sparse report says as much as a full one.
 			got := r.Merge(lines, w.reports(upTo(lines), cut))
 			if !slices.Equal(got.Candidates, want.Candidates) || !slices.Equal(got.Blind, want.Blind) ||
-				!slices.Equal(got.Unsettled, want.Unsettled) || got.Degraded != want.Degraded {
+				!slices.Equal(got.Unsettled, want.Unsettled) || !slices.Equal(got.Contested, want.Contested) || got.Degraded != want.Degraded {
 				t.Fatalf("seed %d, k %d:\n got %+v\nwant %+v", seed, k, got, want)
 			}
 		}
 		seen.Candidates = append(seen.Candidates, want.Candidates...)
 		seen.Blind = append(seen.Blind, want.Blind...)
 		seen.Unsettled = append(seen.Unsettled, want.Unsettled...)
+		seen.Contested = append(seen.Contested, want.Contested...)
 	}
-	if min(len(seen.Candidates), len(seen.Blind), len(seen.Unsettled)) < 200 {
-		t.Errorf("the windows were too dull: %d candidates, %d blind, %d unsettled",
-			len(seen.Candidates), len(seen.Blind), len(seen.Unsettled))
+	if min(len(seen.Candidates), len(seen.Blind), len(seen.Unsettled), len(seen.Contested)) < 200 {
+		t.Errorf("the windows were too dull: %d candidates, %d blind, %d unsettled, %d contested",
+			len(seen.Candidates), len(seen.Blind), len(seen.Unsettled), len(seen.Contested))
 	}
 }
 

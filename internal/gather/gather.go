@@ -34,6 +34,8 @@ type Gatherer struct {
 	Streak *Streak
 	// Since is when the leadership began.
 	Since time.Time
+	// Trouble says which lines have a standing fault. It may be nil.
+	Trouble func() (*state.Trouble, error)
 }
 
 // run is the gathering of one window. Only the goroutine that reads news touches tally.
@@ -95,6 +97,7 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		clear(r.heard)
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
+			g.withhold(set)
 			set.Timeline = r.tally.timeline
 			return set, nil
 		}

@@ -17,6 +17,8 @@ type Set struct {
 	// Reports is how many reports it rests on.
 	Reports  int
 	Timeline Timeline
+	// contested has the lines of evidence.View.Contested.
+	contested []uint32
 }
 
 // Has reports whether a line is among the alerts.
@@ -51,6 +53,9 @@ func (t *Tally) rank() *Set {
 		for _, position := range c.view.Blind {
 			blind.Add(lines[position])
 		}
+		for _, position := range c.view.Contested {
+			set.contested = append(set.contested, lines[position])
+		}
 		set.Degraded += c.view.Degraded
 		set.Reports += count(c.view.Seats)
 	}
@@ -62,4 +67,18 @@ func (t *Tally) rank() *Set {
 	}
 	t.set = set
 	return set
+}
+
+// withhold names blind the contested lines that have a standing fault and do not alert.
+// Liars could otherwise end a fault that few members can still judge. If the
+// faults cannot be read, any line may have one.
+func (g *Gatherer) withhold(set *Set) {
+	if len(set.contested) == 0 || g.Trouble == nil {
+		return
+	}
+	trouble, err := g.Trouble()
+	held := slices.DeleteFunc(set.contested, func(line uint32) bool { return set.Has(line) || err == nil && !trouble.Faulty(line) })
+	slices.Sort(held)
+	set.Blind = lineset.Xor(set.Blind, held) // They share no line.
+	set.Degraded = max(set.Degraded, len(set.Blind))
 }

@@ -96,6 +96,7 @@ func (in *Intake) getAssignment(w http.ResponseWriter, _ *http.Request, c caller
 	in.seen(c)
 	assignment := c.assignment()
 	assignment.Decided = c.head.Last
+	in.nameFaulty(c, assignment)
 	reply(w, http.StatusOK, assignment)
 	return nil
 }

@@ -20,7 +20,7 @@ type link struct {
 	conn net.Conn
 	who  identity.Identity
 	// id and meter were looked up at this revision of the assignments.
-	id       uint32
+	id       atomic.Uint32
 	meter    *meter
 	revision uint64
 	// owed says that a Status is due, and timer sends it.
@@ -61,11 +61,12 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 // caller is recognise, less the look-ups by name while their answers cannot have changed.
 func (l *link) caller() (caller, *wire.Refusal) {
 	if head := l.Head(); l.meter != nil && l.revision == head.Revision && l.Ready() && !head.IsRevoked(l.who) {
-		return caller{id: l.id, head: head, meter: l.meter}, nil
+		return caller{id: l.id.Load(), head: head, meter: l.meter}, nil
 	}
 	c, refusal := l.recognise(l.who)
 	if refusal == nil {
-		l.id, l.meter, l.revision = c.id, c.meter, c.head.Revision
+		l.id.Store(c.id)
+		l.meter, l.revision = c.meter, c.head.Revision
 	}
 	return c, refusal
 }
@@ -147,6 +148,7 @@ func (l *link) sendStatus() {
 	l.owed.Store(false)
 	head := l.Head()
 	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision, TakesCopies: true}
+	status.Trouble = l.notice(head, l.id.Load())
 	l.send(wire.Frame(wire.KindStatus, status.Encode()))
 }
 

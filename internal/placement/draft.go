@@ -123,7 +123,7 @@ func (d *Draft) Trust() {
 }
 
 // Force lets the unfinished work go on although lines alert or are blind.
-// Collectors that meet such a line may learn its fault as normal.
+// Collectors that first meet such a line cannot report its fault.
 func (d *Draft) Force() { d.next.Change.Forced = true }
 
 // Cancel returns an epoch that, staged in place of the given one (which may be

@@ -39,6 +39,7 @@ var (
 type Store struct {
 	read      func(func(ledger.Reader) error) error
 	published atomic.Pointer[publication]
+	trouble   lastTrouble
 
 	// Only the ledger's calls touch these.
 	head  Head

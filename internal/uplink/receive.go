@@ -12,6 +12,9 @@ import (
 // revision before it is believed: the cluster was restored from a backup.
 const restoreAfter = 2 * wire.PingInterval
 
+// troubleLife is for how many windows a wire.Trouble stands while only aggregators of an older build answer.
+const troubleLife = 30
+
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
 	switch kind {
@@ -63,6 +66,9 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	l.offsets.add(offset)
 	u.setClock()
 	u.decided = max(u.decided, status.Decided)
+	if age := status.Decided - u.troubleAt; age >= 0 && status.Trouble != nil || age > troubleLife {
+		u.trouble, u.troubleAt = status.Trouble, status.Decided
+	}
 	u.forget(u.decided)
 	u.resend(l)
 	l.revision, l.takesCopies = status.Revision, status.TakesCopies

@@ -52,7 +52,9 @@ type Uplink struct {
 	routes    []*route   // in order of preference
 	pending   []pending  // undecided reports, oldest first
 	decided   int64
-	polling   int       // windows between polls
+	polling   int // windows between polls
+	trouble   wire.Trouble
+	troubleAt int64     // the last window that was decided when trouble was told
 	stranded  time.Time // since when there has been no link
 	first     *route    // the one that is being dialled for a first link
 	round     time.Time // when a collector with no link tries again
@@ -142,6 +144,13 @@ func (u *Uplink) Decided() int64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.decided
+}
+
+// Trouble returns the newest word on the collector's lines, or nil if its aggregators give none.
+func (u *Uplink) Trouble() wire.Trouble {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.trouble
 }
 
 // Refused returns how many times an aggregator has refused a report for good.

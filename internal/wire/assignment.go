@@ -25,6 +25,8 @@ type Duty struct {
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.
 	Accepted []Acceptance `json:"accepted,omitempty"`
+	// Faulty names the lines that have a standing fault. Frames leave it to Status.
+	Faulty []string `json:"faulty,omitempty"`
 }
 
 // Assignment is the answer to GET /v1/assignment, and the body of a KindAssignment frame.
@@ -42,6 +44,14 @@ type Assignment struct {
 // Schedule returns the cluster's schedule.
 func (a *Assignment) Schedule() Schedule {
 	return Schedule{Window: time.Duration(a.WindowMS) * time.Millisecond, Lag: time.Duration(a.LagMS) * time.Millisecond}
+}
+
+// Duties returns the current duty, and then any coming one.
+func (a *Assignment) Duties() []*Duty {
+	if a.Next == nil {
+		return []*Duty{&a.Duty}
+	}
+	return []*Duty{&a.Duty, a.Next}
 }
 
 // For returns the duty that holds for a window.

@@ -102,15 +102,17 @@ type Status struct {
 	Revision uint64
 	// TakesCopies says that the aggregator knows KindCopy. It is the lowest bit of an optional byte.
 	TakesCopies bool
+	// Trouble follows that byte. It is nil from an older build, and for a collector with no lines.
+	Trouble Trouble
 }
 
 // Encode returns the body of a KindStatus frame.
 func (s Status) Encode() []byte {
-	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25), uint64(s.NowMS))
+	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25+len(s.Trouble)), uint64(s.NowMS))
 	body = binary.BigEndian.AppendUint64(body, uint64(s.Decided))
 	body = binary.BigEndian.AppendUint64(body, s.Revision)
 	if s.TakesCopies {
-		body = append(body, 1)
+		body = append(append(body, 1), s.Trouble...)
 	}
 	return body
 }
@@ -121,10 +123,14 @@ func DecodeStatus(body []byte) (Status, error) {
 		return Status{}, errors.New("short status frame")
 	}
 	field := binary.BigEndian.Uint64
-	return Status{
+	s := Status{
 		NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:]),
 		TakesCopies: len(body) > 24 && body[24]&1 == 1,
-	}, nil
+	}
+	if len(body) > 25 {
+		s.Trouble = body[25:]
+	}
+	return s, nil
 }
 
 // Refusal says why a report or a connection was not taken. Nothing was changed.

@@ -1,0 +1,170 @@
+package collector
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+var l3 = []uint32{3}
+
+func (b *bench) tell(trouble wire.Trouble) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.trouble = func() wire.Trouble { return trouble }
+}
+
+func troubleOf(faulty, blind []uint32) wire.Trouble {
+	return wire.Trouble(nil).Append(1, faulty, blind)
+}
+
+// meetFaulty starts a collector while L3 is 15 under its healthy level, and the cluster knows it.
+func meetFaulty(t *testing.T, data string, bad detect.Direction) *bench {
+	b := newBenchFor(t, data, assignment(0, names(0, 20)), bad)
+	b.tell(troubleOf(l3, l3))
+	b.neverPasses(warmUp/window, -15)
+	b.wantLast(nil, l3)
+	return b
+}
+
+// neverPasses polls with L3 shifted, and checks that no report calls it healthy.
+func (b *bench) neverPasses(windows time.Duration, shift float64) {
+	b.t.Helper()
+	from := len(b.sent())
+	b.shift = map[string]float64{"L3": shift}
+	b.poll(windows * window)
+	for i, r := range b.sent()[from:] {
+		if !slices.Contains(r.NoData, 3) && !slices.Contains(r.Lines, 3) {
+			b.t.Fatalf("report %d calls L3 healthy: %+v", i, r)
+		}
+	}
+}
+
+func eachDirection(t *testing.T, test func(*testing.T, detect.Direction)) {
+	for _, bad := range []detect.Direction{detect.Low, detect.Both} {
+		t.Run(string(bad), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, bad) }) })
+	}
+}
+
+func TestARepairEndsADoubtAndIsNoAlert(t *testing.T) {
+	eachDirection(t, func(t *testing.T, bad detect.Direction) {
+		b := meetFaulty(t, "", bad)
+		from := len(b.sent())
+		b.neverPasses(detect.WarmUp, 0)
+		b.poll(5 * window)
+		b.wantLast(nil, nil)
+		for _, r := range b.sent()[from:] {
+			if slices.ContainsFunc(r.P, func(p evidence.P) bool { return p >= evidence.Strong }) {
+				t.Fatalf("the repair was reported as a fault: %+v", r)
+			}
+		}
+		b.poll(warmUp)
+		b.neverPasses(3, -15)
+		b.wantLast(l3, nil)
+	})
+}
+
+func TestADoubtOutlastsAnyOtherChange(t *testing.T) {
+	eachDirection(t, func(t *testing.T, bad detect.Direction) {
+		b := meetFaulty(t, "", bad)
+		b.neverPasses(40, -28) // A worse fault alerts.
+		b.wantLast(l3, nil)
+		b.neverPasses(40, -15)
+		b.wantLast(nil, l3)
+		for range 3 {
+			b.neverPasses(3, 0) // It flaps.
+			b.neverPasses(40, -15)
+		}
+		b.polled = names(4, 20) // It is switched off.
+		b.poll(warmUp)
+		b.polled = names(0, 20)
+		b.neverPasses(40, -15)
+		b.wantLast(nil, l3)
+	})
+}
+
+func TestOnlyASightingOfHealthByOthersEndsADoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := meetFaulty(t, "", detect.Low)
+		for _, trouble := range []wire.Trouble{
+			troubleOf(l3, nil), troubleOf(nil, l3), nil, wire.Trouble(nil).Append(2, nil, nil), {1, 200},
+		} {
+			b.tell(trouble)
+			b.neverPasses(3, -15)
+		}
+		b.tell(troubleOf(nil, nil))
+		b.poll(2 * window)
+		b.wantLast(nil, nil)
+	})
+}
+
+func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 20))
+		b := newBench(t, data, a)
+		b.poll(warmUp)
+		b.stop()
+		if err := os.Remove(disk(data).path(doubtsFile)); err != nil { // As an older build leaves the folder.
+			t.Fatal(err)
+		}
+		b = newBench(t, data, a)
+		b.tell(troubleOf(l3, l3))
+		b.poll(warmUp)
+		b.wantLast(nil, nil)
+	})
+}
+
+func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
+	for name, windows := range map[string]time.Duration{"in doubt": 60, "warming up": 10} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 20)))
+				b.tell(troubleOf(l3, l3))
+				b.neverPasses(windows, -15)
+				b.stop()
+				meetFaulty(t, data, detect.Both)
+			})
+		})
+	}
+}
+
+func TestANewConfigThatDropsAFaultsBaselineRaisesADoubt(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchFor(t, data, assignment(0, names(0, 20)), detect.Low)
+		b.poll(warmUp)
+		b.shift = map[string]float64{"L3": -15}
+		b.poll(5 * window)
+		b.wantLast(l3, nil)
+		b.stop()
+		meetFaulty(t, data, detect.Both)
+	})
+}
+
+func TestOnlyALaterAcceptanceEndsADoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		coming := wire.Duty{Epoch: 1, Cut: 1e-3, Lines: names(0, 20), Accepted: []wire.Acceptance{{Serial: 5, Lines: []string{"L3"}}}}
+		spare := assignment(0, nil)
+		spare.Epoch, spare.Next = 0, &coming
+		b := newBench(t, "", spare)
+		b.polled = coming.Lines
+		b.tell(troubleOf(l3, l3))
+		b.neverPasses(warmUp/window, -15)
+		b.assign(&wire.Assignment{Duty: coming, WindowMS: spare.WindowMS})
+		b.neverPasses(10, -15)
+
+		again := &wire.Assignment{Duty: coming, WindowMS: spare.WindowMS}
+		again.Accepted = []wire.Acceptance{{Serial: 6, Lines: []string{"L3"}}}
+		b.assign(again)
+		b.poll(window)
+		b.wantLast(nil, nil)
+	})
+}
