@@ -41,7 +41,7 @@ The cap counted every member who kept a seat as a witness. Four new drills each 
 | option | verdict |
 | --- | --- |
 | Mask newcomers for blind lines too | One dead line would stop its committee's rotation for good. Not built. |
-| Tell collectors which lines alert, so that they refuse to learn them | Lets other collectors shape an honest one's test. Not built. |
+| Tell collectors which lines alert, so that they refuse to learn them | Lets other collectors shape an honest one's test. Not built, though they now [abstain](placement-standing-faults.md). |
 | Refuse a baseline that is far from the collector's other lines | It could only blind the line, and would blind healthy lines that are unusual. Not built. |
 | Ask who really reports each clear fault, and keep a majority of them | Shipped. An alert's strength says how many report it, so few need asking about. |
 
