@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
 
@@ -24,6 +26,8 @@ type nightCommand struct {
 	Faults    int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
 	Liars     float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
 	OneMetric bool    `help:"One metric a line, as in the demo."`
+	Demo      bool    `help:"Take the demo's faults, which are far more common, and its one metric a line."`
+	Samples   int     `default:"10" enum:"1,2,5,10" help:"Samples in a window."`
 	Seed      uint64  `default:"1"`
 }
 
@@ -32,7 +36,7 @@ type night struct {
 	*nightCommand
 	rule   *evidence.Rule
 	source telemetry.Source
-	faults []map[uint32]telemetry.Fault // by spell
+	faults []map[uint32]telemetry.Fault // by window
 
 	mu               sync.Mutex
 	candidates       [][]evidence.Candidate // by window
@@ -46,12 +50,19 @@ func (c *nightCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength, OneMetric: c.OneMetric}}
+	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength, Samples: c.Samples, OneMetric: c.OneMetric || c.Demo}}
 	if n.rule, err = evidence.NewRule(params); err != nil {
 		return err
 	}
 	n.candidates = make([][]evidence.Candidate, c.Windows)
-	n.plant()
+	if c.Demo {
+		err = n.plantAsInDemo()
+	} else {
+		n.plant()
+	}
+	if err != nil {
+		return err
+	}
 	inParallel((c.Lines+committeeLines-1)/committeeLines, n.runCommittee)
 	n.print()
 	return nil
@@ -68,8 +79,25 @@ func (n *night) plant() {
 			}
 			faults[random.Uint32N(uint32(n.Lines))] = fault
 		}
+		n.faults = append(n.faults, slices.Repeat([]map[uint32]telemetry.Fault{faults}, spell)...)
+	}
+}
+
+func (n *night) plantAsInDemo() error {
+	s := scenario.Default()
+	s.Seed = n.Seed
+	w, err := s.World(n.Lines)
+	if err != nil {
+		return err
+	}
+	for window := range int64(n.Windows) {
+		faults := map[uint32]telemetry.Fault{}
+		for _, fault := range w.Faults(firstWindow + window) {
+			faults[fault.Line] = telemetry.FaultOf(fault)
+		}
 		n.faults = append(n.faults, faults)
 	}
+	return nil
 }
 
 // warmed returns a collector's test for count lines from first, just warmed up.
@@ -95,7 +123,7 @@ func (n *night) runCommittee(committee int) {
 	}
 	var healthy, obvious tally
 	for window := range n.Windows {
-		faults := n.faults[window/spell]
+		faults := n.faults[window]
 		n.source.Feed(d, lines, firstWindow+int64(window), func(line uint32) telemetry.Fault { return faults[line] })
 		honest, lying = evidence.Report{}, evidence.Report{Lines: lying.Lines[:0], P: lying.P[:0]}
 		for position, p := range d.Close(firstWindow + int64(window)) {
@@ -128,32 +156,42 @@ func (n *night) report(to *evidence.Report, position int, p float64) {
 	}
 }
 
+// starts reports whether an obvious fault begins on a line in a window.
+func (n *night) starts(window int, line uint32) bool {
+	fault := n.faults[window][line]
+	return slices.Contains(telemetry.Obvious, fault.Kind) && (window == 0 || n.faults[window-1][line] != fault)
+}
+
 func (n *night) print() {
-	var noisy, falseAlerts, obvious, obviousFound, fades int
+	var noisy, falseAlerts, obvious, obviousFound, fades, fadesFound int
 	fdp := 0.0
 	for window, candidates := range n.candidates {
-		faults, alerts, wrong := n.faults[window/spell], n.rule.Rank(candidates), 0
+		faults, alerts, wrong := n.faults[window], n.rule.Rank(candidates), 0
 		for _, alert := range alerts {
 			switch kind := faults[alert.Line].Kind; {
 			case kind == telemetry.Healthy:
 				wrong++
 			case kind == telemetry.Fade:
-				fades++
-			case window%spell == 0:
+				fadesFound++
+			case n.starts(window, alert.Line):
 				obviousFound++
 			}
 		}
-		if window%spell == 0 {
-			obvious += (len(faults) + 1) / 2
+		for line, fault := range faults {
+			if fault.Kind == telemetry.Fade {
+				fades++
+			} else if n.starts(window, line) {
+				obvious++
+			}
 		}
 		noisy, falseAlerts, fdp = noisy+min(wrong, 1), falseAlerts+wrong, fdp+float64(wrong)/float64(max(1, len(alerts)))
 	}
-	header("lines", "windows", "faults", "liars", "windows with a false alert", "false alerts", "mean FDP", "obvious faults found at once", "fade-windows found")
-	fmt.Printf("| %d | %d | %d | %.0f%% | %d | %d | %.2f%% | %d of %d | %d of %d |\n\n", n.Lines, n.Windows, n.Faults, 100*n.Liars,
-		noisy, falseAlerts, 100*fdp/float64(n.Windows), obviousFound, obvious, fades, n.Faults/2*n.Windows)
+	header("lines", "windows", "liars", "windows with a false alert", "false alerts", "mean FDP", "obvious faults found at once", "fade-windows found")
+	fmt.Printf("| %d | %d | %.0f%% | %d | %d | %.2f%% | %d of %d | %d of %d |\n\n", n.Lines, n.Windows, 100*n.Liars,
+		noisy, falseAlerts, 100*fdp/float64(n.Windows), obviousFound, obvious, fadesFound, fades)
 	thresholdHeader("healthy line-windows")
 	fmt.Printf("| %.2g | %s |\n", n.healthy.verdicts, n.healthy.ratios())
-	if n.Faults > 0 {
+	if obvious > 0 {
 		fmt.Printf("\n%.0f of the %.0f windows of obvious faults reached 1e-12.\n", n.obvious.under[len(thresholds)-1], n.obvious.verdicts)
 	}
 }

@@ -162,10 +162,8 @@ func (p *poller) state(line uint32, faults world.Faults) telemetry.Fault {
 		return telemetry.Fault{Kind: telemetry.Silent}
 	case !faulty:
 		return telemetry.Fault{}
-	case fault.Shift >= world.ClearShift:
-		return telemetry.Fault{Kind: telemetry.Obvious[int(line)%len(telemetry.Obvious)]}
 	default:
-		return telemetry.Fault{Kind: telemetry.Fade, Size: float64(fault.Shift)}
+		return telemetry.FaultOf(fault)
 	}
 }
 

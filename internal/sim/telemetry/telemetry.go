@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
 const (
@@ -68,6 +69,14 @@ type Fault struct {
 	Size float64
 	// Since is the fault's first window. Counters need it, to add up what the fault did to them.
 	Since int64
+}
+
+// FaultOf returns the physical form of one of a world's faults.
+func FaultOf(fault world.Fault) Fault {
+	if fault.Shift >= world.ClearShift {
+		return Fault{Kind: Obvious[int(fault.Line)%len(Obvious)]}
+	}
+	return Fault{Kind: Fade, Size: float64(fault.Shift)}
 }
 
 // Config returns the stories' kinds and bad directions.
