@@ -35,6 +35,14 @@ func (s *series) family() (key poolKey) {
 	return key
 }
 
+// noteRecord counts a healthy score once the next is clearly lower. A line that changed
+// class sooner would take the rest of its run along, and calm lines' runs would look short.
+func (t *track) noteRecord(z, next float32) {
+	if t.Record *= recordFade; next < 0.9*z {
+		t.Record = max(t.Record, z)
+	}
+}
+
 // A poolSet is the pools that one track is tested against and teaches.
 type poolSet struct {
 	all   *pool
@@ -110,8 +118,8 @@ func (ps *poolSet) learn(l *lesson) {
 }
 
 func (ps *poolSet) learnLength(length uint16) {
-	ps.all.Lengths.add(lengthScore(length))
+	ps.all.Lengths.learn(length)
 	if ps.class != nil {
-		ps.class.Lengths.add(lengthScore(length))
+		ps.class.Lengths.learn(length)
 	}
 }

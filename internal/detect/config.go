@@ -40,6 +40,8 @@ type MetricConfig struct {
 	Kind   Kind      `yaml:"kind"`
 	Bad    Direction `yaml:"bad"`
 	Ignore bool      `yaml:"ignore"`
+
+	Tolerance Tolerance `yaml:"tolerance"`
 }
 
 // Config describes the metrics. The zero value tests every metric in both directions.

@@ -15,13 +15,17 @@ const (
 	// spikeShape is the least for single values among spikes. A rarer kind, with a
 	// power law of index 3, cannot be seen until it has overtaken the common kind.
 	spikeShape = 2.0 / 3
-	anyShape   = math.MaxFloat64
+	// The power law for rare events starts at index 1, and gains one for each eventsPerIndex seen.
+	eventsPerIndex = 32
+	anyShape       = math.MaxFloat64
 )
 
 // shapes are the limits on one tail, beyond its data.
 type shapes struct {
 	least float64 // holds only if the top scores are too far to be Gaussian; 0 is no limit
 	most  float64
+	// events is for counts of rare events, of whose sizes the first few say little.
+	events bool
 }
 
 // shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.

@@ -8,6 +8,8 @@ const (
 	calmScore = 3
 	// brief is the most windows that an episode lasts and is taken for noise whatever its shape.
 	brief = 2
+	// longestGap is how many calm windows in a row an episode of events outlives.
+	longestGap = 2
 	// longest is the most windows of one episode that a pool learns from.
 	longest = 32
 	// clearAt is the p-value of a clear fault.
@@ -22,6 +24,9 @@ const (
 	pair             // that two in a row reached
 	peak             // the worst value
 	scoreKinds
+
+	// single is a sparse series' worst value. Its peak is the level that the window sustained.
+	single = half
 )
 
 // A lesson is what one window can teach a pool.
@@ -64,14 +69,16 @@ func (l *lesson) own(s *series) float32 {
 // an episode teaches nothing until it ends, and then only if it behaved like
 // noise: it was brief, or it died away. A fault stays until it is over.
 type episode struct {
-	Origin  float64 // the baseline's level at the start
-	Worst   lesson  // the most that each score reached
-	Least   float32 // the least of the windows' own scores
-	Rise    float32 // the last window's level, above Origin
-	Before  float32 // the same for the window before
-	Height  float32 // the most that Rise has been
-	Jumps   float32 // Rise, counting sudden moves only
+	Origin  float64    // the baseline's level at the start
+	Worst   lesson     // the most that each score reached
+	Least   float32    // the least of the windows' own scores
+	Rise    float32    // the last window's level, above Origin
+	Before  float32    // the same for the window before
+	Height  float32    // the most that Rise has been
+	Jumps   float32    // Rise, counting sudden moves only
+	Kept    roughScore // the least of the own scores after the first, whose window may be a partial one
 	Length  uint16
+	Gap     uint8 // calm windows since the last that counted
 	Alerted bool
 	Clear   bool // its p-value reached clearAt
 }
@@ -85,9 +92,9 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 		e.Jumps += move
 	}
 	e.Before, e.Rise, e.Height = e.Rise, rise, max(e.Height, rise)
-	e.Least = min(e.Least, f.own(s))
+	e.Least, e.Kept = min(e.Least, f.own(s)), roughly(e.kept(f.own(s)))
 	e.Length = min(e.Length, math.MaxUint16-2) + 1
-	e.Alerted = e.Alerted || s.Held
+	e.Gap, e.Alerted = 0, e.Alerted || s.Held
 	e.Clear = e.Clear || f.p <= clearAt
 	e.Worst.Valid, e.Worst.Odd = e.Worst.Valid || f.Valid, e.Worst.Odd || f.Odd
 	e.Worst.Floor = max(e.Worst.Floor, f.Floor)
@@ -95,6 +102,17 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 		e.Worst.Scores[i] = max(e.Worst.Scores[i], z)
 	}
 }
+
+// kept returns the score that the episode has kept to since its first window, if it goes on with a score of z.
+func (e *episode) kept(z float32) float32 {
+	if e.Length < 2 || e.Kept == 0 { // Older baselines do not hold it.
+		return z
+	}
+	return min(e.Kept.score(), z)
+}
+
+// dwarfs reports whether a score is too small to be more of a lasting episode. It may be a stray event after a fault.
+func (e *episode) dwarfs(z float32) bool { return e.Length > brief && z < e.Kept.score()/4 }
 
 // recovered reports whether a level jumps most of the way back. The line may
 // have drifted during a long fault, and then it comes back to somewhere other
@@ -110,7 +128,7 @@ func (e *episode) noise(s *series) bool {
 	if e.Length <= brief {
 		return !e.Clear || s.sparse()
 	}
-	return !e.Alerted && max(e.Rise, e.Before) < e.Height/2
+	return !e.Alerted && (max(e.Rise, e.Before) < e.Height/2 || s.eventful() && !e.Worst.Odd)
 }
 
 // shift reports whether an episode that ends with f was slight and flat, did not last long, and stopped at a stroke.
@@ -120,14 +138,28 @@ func (e *episode) shift(f *finding, s *series) bool {
 	return sudden && last > 0.8*e.Height && e.Length <= longest && slight(float64(e.Height), e.Origin)
 }
 
+// far returns the score at which an episode starts. A sparse series' one lost probe scores only 3.
+func (s *series) far() float32 {
+	if s.sparse() && s.mostlyZero() {
+		return farScore / 3
+	}
+	return farScore
+}
+
+// eventful marks a sparse series whose noise is rare events. A fault makes those
+// common, and may still spare a window: of ten pings, two get through.
+func (s *series) eventful() bool { return s.sparse() && (s.mostlyZero() || s.Flag) }
+
 // teach passes a finding on to the pools. A lesson waits for one window, and the
 // windows on either side of an episode teach nothing, since they hold its edges.
 func (t *track) teach(f *finding, s *series) {
 	e := &t.Episode
-	switch now := f.own(s); {
-	case now >= farScore || now >= calmScore && (e.Length > 0 || s.Held):
+	switch now, far := f.own(s), s.far(); {
+	case (now >= far || now >= far*calmScore/farScore && (e.Length > 0 || s.Held)) && !(s.eventful() && e.dwarfs(now)):
 		e.extend(f, t, s)
 		t.Pending.Valid = false
+	case e.Length > 0 && e.Gap < longestGap && s.eventful():
+		e.Gap++
 	case e.Length > 0:
 		t.conclude(f, s)
 	case s.Held: // The other side is alerting.
@@ -135,7 +167,7 @@ func (t *track) teach(f *finding, s *series) {
 	default:
 		if t.Pending.Valid {
 			f.pools.learn(&t.Pending)
-			t.Record = max(t.Record*recordFade, t.Pending.own(s))
+			t.noteRecord(t.Pending.own(s), now)
 		}
 		t.Pending = f.times(s.discount())
 	}
@@ -148,7 +180,7 @@ func (t *track) conclude(f *finding, s *series) {
 	if !e.Worst.Valid || !pools.admit() {
 		return
 	}
-	if !e.Alerted {
+	if !e.Alerted && (e.noise(s) || !e.Worst.Odd) {
 		pools.learnLength(e.Length)
 	}
 	if !e.noise(s) {

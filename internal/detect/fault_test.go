@@ -25,12 +25,6 @@ func TestObviousFaults(t *testing.T) {
 		// alone is set where one line's history is too little evidence for a clear fault.
 		alone float64
 	}
-	chance := func(b *bench, p, v float64) float64 {
-		if b.random.Float64() < p {
-			return v
-		}
-		return 0
-	}
 	stories := map[string]story{
 		"signal collapses": {
 			healthy: func(b *bench, _ int) float64 { return math.Round(200+5*b.random.NormFloat64()) / 10 },
@@ -39,7 +33,7 @@ func TestObviousFaults(t *testing.T) {
 		"delay rises among spikes": {
 			alone: holdAt,
 			healthy: func(b *bench, _ int) float64 {
-				return 20 + b.random.NormFloat64() + chance(b, 0.02, 500*b.random.ExpFloat64())
+				return 20 + b.random.NormFloat64() + b.chance(0.02, 500*b.random.ExpFloat64())
 			},
 			faulty: func(b *bench, _ int) float64 { return 200 + 10*b.random.NormFloat64() },
 		},
@@ -50,12 +44,12 @@ func TestObviousFaults(t *testing.T) {
 			faulty: func(b *bench, _ int) float64 { return 5 + 0.2*b.random.NormFloat64() },
 		},
 		"most probes are lost": {
-			healthy: func(b *bench, _ int) float64 { return chance(b, 0.02, 0.1) },
+			healthy: func(b *bench, _ int) float64 { return b.chance(0.02, 0.1) },
 			faulty:  func(b *bench, _ int) float64 { return float64(6+b.random.IntN(4)) / 10 },
 		},
 		"every single probe is lost": {
 			alone:   holdAt,
-			healthy: func(b *bench, _ int) float64 { return chance(b, 0.005, 1) },
+			healthy: func(b *bench, _ int) float64 { return b.chance(0.005, 1) },
 			faulty:  func(*bench, int) float64 { return 1 },
 		},
 		"errors start": {
@@ -77,7 +71,7 @@ func TestObviousFaults(t *testing.T) {
 		},
 		"error counter takes off": {
 			counter: true,
-			healthy: func(b *bench, _ int) float64 { return chance(b, 0.01, 1) },
+			healthy: func(b *bench, _ int) float64 { return b.chance(0.01, 1) },
 			faulty:  func(b *bench, _ int) float64 { return float64(200 + b.random.IntN(100)) },
 		},
 	}

@@ -8,11 +8,27 @@ const (
 	mostMoves   = 64
 )
 
-// A name only decides for a series that has hardly moved.
 var (
+	// These two decide only for a series that has hardly moved.
 	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr`)
 	gaugeName   = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
+	// levelName is of quantities that are never added up, however steadily they rise.
+	levelName = regexp.MustCompile(`(?i)(^|[^a-z])(db|dbm|celsius|volts|amperes|ber|[kmg]?bps)$|snr|attenuation|temperature`)
+	// errorName is of counts of which fewer is never worse.
+	errorName = regexp.MustCompile(`(?i)errors|errored|errs|discard|retrans|(^|[^a-z])(crc|fec|drops?|dropped|lost)([^a-z]|$)`)
 )
+
+// completed fills in what a metric's name settles and its config leaves open.
+func (c MetricConfig) completed(name string) MetricConfig {
+	isLevel := levelName.MatchString(name)
+	if c.Kind != Gauge && c.Kind != Counter && isLevel && !counterName.MatchString(name) {
+		c.Kind = Gauge
+	}
+	if c.Bad == "" && !isLevel && errorName.MatchString(name) {
+		c.Bad = High
+	}
+	return c
+}
 
 // likelyCounter is the guess for a series that has hardly moved: an error
 // counter at rest looks like a constant, and its first errors like a step. The
@@ -45,7 +61,7 @@ func (s *series) classify(m *metric, samples []sample) {
 	case s.wanders(m):
 		counter = false
 	case moves < enoughMoves:
-		counter = m.likelyCounter() || s.FirstValue == 0 && s.climbs()
+		counter = m.likelyCounter() || (s.FromZero || s.FirstValue == 0) && s.climbs()
 	case s.Rises >= 7*s.Falls:
 		counter = true
 	}
@@ -57,7 +73,7 @@ func (s *series) classify(m *metric, samples []sample) {
 func (s *series) countMoves(m *metric, samples []sample) {
 	last := s.LastValue
 	if s.LastTime == 0 {
-		last, s.FirstValue = samples[0].value, samples[0].value
+		last, s.FirstValue, s.FromZero = samples[0].value, samples[0].value, samples[0].value == 0
 	}
 	for _, one := range samples {
 		if s.Rises+s.Falls >= mostMoves {
@@ -70,7 +86,9 @@ func (s *series) countMoves(m *metric, samples []sample) {
 		case one.value > last:
 			s.Rises++
 		}
-		s.Rested, last = one.value == last, one.value
+		if s.Rested, last = one.value == last, one.value; s.Rested && s.Age < WarmUp {
+			s.FirstValue = last
+		}
 	}
 	switch {
 	case s.Voted:

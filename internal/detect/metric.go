@@ -15,6 +15,7 @@ type metric struct {
 }
 
 func newMetric(name string, config MetricConfig) *metric {
+	config = config.completed(name)
 	return &metric{Name: name, Config: config, CounterName: counterName.MatchString(name) && !gaugeName.MatchString(name)}
 }
 

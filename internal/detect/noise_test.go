@@ -130,14 +130,6 @@ func TestAnIdleCounterThatIsOftenResetStaysACounter(t *testing.T) {
 
 func TestALoneLineIsNotAlarmedByItsFirstSpike(t *testing.T) {
 	b := newBench(t, 1, Config{})
-	polled := func(s signal) signal {
-		return func(line, second int) float64 {
-			if second%10 > 0 {
-				return noSample
-			}
-			return s(line, second)
-		}
-	}
 	b.quiet(200, polled(b.noisy))
 	b.sighted(brief, polled(plus(b.noisy, 500)))
 	b.alerting(20, polled(plus(b.noisy, 500)))

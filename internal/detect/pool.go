@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"slices"
 
 	"gonum.org/v1/gonum/stat/combin"
 )
@@ -28,8 +27,9 @@ const (
 // A pool is the healthy history of lines that behave alike. One line's history
 // says nothing about one chance in a billion; thousands of lines' says something.
 type pool struct {
-	// Levels, Floors and Peaks are the tails of those scores, and Lengths that of episodes' lengths.
-	Levels, Floors, Peaks, Lengths tail
+	// The tails of those scores.
+	Levels, Floors, Peaks, Singles tail
+	Lengths                        lengths
 	Thirds, Pairs                  histogram
 	Halves                         struct{ Seen histogram } // nested, as it is in saved files
 	Shifts                         shifts
@@ -37,6 +37,8 @@ type pool struct {
 	Windows                        uint32
 
 	thirds fit
+	// common is Peaks without the allowance for a rarer kind of single spike.
+	common fit
 	// sticky is, by bin, the chance that a value is followed by another as high.
 	// spread is the chance that a run of a third of a window goes on to be half.
 	// spreadSeen is the share that did.
@@ -50,7 +52,7 @@ type pool struct {
 func (p *pool) advance() {
 	p.ended = 0
 	if p.Windows++; p.Windows%halfLife == 0 {
-		for _, h := range []*histogram{&p.Levels.Seen, &p.Floors.Seen, &p.Halves.Seen, &p.Peaks.Seen, &p.Lengths.Seen, &p.Thirds, &p.Pairs} {
+		for _, h := range []*histogram{&p.Levels.Seen, &p.Floors.Seen, &p.Halves.Seen, &p.Peaks.Seen, &p.Lengths.Seen, &p.Singles.Seen, &p.Thirds, &p.Pairs} {
 			h.halve()
 		}
 		p.Shifts.halve()
@@ -64,10 +66,16 @@ func (p *pool) refresh(key poolKey) {
 	switch {
 	case p.Sparse && !counts:
 		peaks.least = spikeShape
+	case p.Sparse:
+		peaks.events = true
 	case !p.Sparse && windows < seasoned:
 		peaks.most = burstShape
 	}
 	if p.Peaks.refresh(windows, peaks) {
+		if p.common = p.Peaks.fit; peaks.least > 0 && !counts {
+			p.common = fit{}
+			p.common.update(&p.Peaks.Seen, windows, shapes{most: anyShape})
+		}
 		p.sticky = ratios(&p.Pairs, &p.Peaks.Seen, 32)
 		thin(p.sticky, &p.Pairs, &p.Peaks.Seen)
 		p.wandering = counts && !p.Sparse && wandering(&p.Pairs, &p.Peaks.Seen)
@@ -76,8 +84,9 @@ func (p *pool) refresh(key poolKey) {
 		levels.least = levelShape
 	}
 	changed := p.Levels.refresh(windows, levels)
-	p.Lengths.refresh(windows, shapes{most: anyShape})
+	p.Lengths.refresh()
 	if p.Sparse {
+		p.Singles.refresh(p.Singles.Seen.Total, peaks)
 		return
 	}
 	p.Floors.refresh(p.Floors.Seen.Total, shapes{most: levelShape})
@@ -91,6 +100,7 @@ func (p *pool) learn(l *lesson) {
 	p.Pairs.add(binOf(l.Scores[pair]))
 	p.Peaks.add(l.Scores[peak])
 	if p.Sparse {
+		p.Singles.add(l.Scores[single])
 		return
 	}
 	p.Halves.Seen.add(binOf(l.Scores[half]))
@@ -106,24 +116,41 @@ func (p *pool) learn(l *lesson) {
 func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 	youth := s.youth()
 	var chance float64
-	single := &p.Levels
 	if s.sparse() {
-		single = &p.Peaks
-		z := f.Scores[sustained] / youth
-		spanned := max(min(p.Levels.seasonedChance(z), p.Peaks.seasonedChance(z)), p.run(z, span, span))
-		chance = min(spanned/spanShare, p.Peaks.seasonedChance(f.own(s)/youth)/singleShare)
+		chance = min(p.alone(f.own(s)/youth, s)/singleShare, p.spanned(f.Scores[sustained]/youth)/spanShare)
 	} else {
 		chance = min(p.level(f.Scores[sustained], youth, w)/levelShare, p.floor(f.Floor, youth, w)/floorShare)
 	}
-	if length := t.Episode.Length; length >= brief {
-		// The first window may be a partial one, so it counts towards the length only.
-		least := min(f.own(s), slices.Min(t.Recent[:min(int(length)-1, seeds)])) / youth
-		if first := p.Lengths.chance(lengthScore(1)); least >= farScore {
-			lasting := p.Lengths.seasonedChance(lengthScore(length+1)) / first
-			chance = min(chance, min(first, single.chance(least))*lasting/lastingShare)
-		}
+	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= s.far() && !e.dwarfs(f.own(s)) {
+		chance = min(chance, p.lasting(kept, e.Length, s)/lastingShare)
 	}
 	return min(chance, 1)
+}
+
+// alone returns the chance that one window of a sparse series scores z. Two samples
+// seldom get far together, which leaves little to fit, but no more often than one does.
+func (p *pool) alone(z float32, s *series) float64 {
+	chance := p.Peaks.seasonedChance(z)
+	if s.Samples > 1.5 && p.Singles.fitted > p.Peaks.fitted/4 {
+		one := p.Singles.seasonedChance(z)
+		chance = max(min(chance, one), one*one/4)
+	}
+	return chance
+}
+
+// spanned returns the chance that a sparse series' last few windows all score z.
+func (p *pool) spanned(z float32) float64 {
+	return max(min(p.Levels.seasonedChance(z), p.Peaks.seasonedChance(z)), p.run(z, span, span))
+}
+
+// lasting returns the chance of an episode that keeps to z for length windows after its first.
+// Values that are much alike, or read from a cache, last without being any rarer.
+func (p *pool) lasting(z float32, length uint16, s *series) float64 {
+	start := p.Levels.seasonedChance(z)
+	if p.Sparse {
+		start = p.common.seasonedChance(z)
+	}
+	return start * p.Lengths.chance(float64(length)+1, math.Pow(p.sticky.at(z), float64(s.Samples)))
 }
 
 // seasonedChance is chance with a margin for rare scores. The less a pool has
@@ -166,7 +193,7 @@ func (p *pool) burst(z float32, count int, w *view) float64 {
 func (p *pool) run(z float32, count, n int) float64 {
 	count = max(count, 1)
 	ways := max(0, combin.LogGeneralizedBinomial(float64(n), float64(count))-math.Log(float64(n)))
-	return p.Peaks.chance(z) * math.Exp(min(ways+float64(count-1)*math.Log(p.sticky.at(z)), 0))
+	return p.common.chance(z) * math.Exp(min(ways+float64(count-1)*math.Log(p.sticky.at(z)), 0))
 }
 
 // flood is run for bursts that are hidden among more common, single spikes, which
@@ -217,7 +244,3 @@ func (p *pool) novelty(z float32) float64 {
 	}
 	return math.Pow(float64(max(z/calmScore, 1)), -seen*seen/(enough*enough)) / seen
 }
-
-// lengthScore puts an episode's length on the scale of scores, where a
-// geometric law of lengths has a Gaussian tail.
-func lengthScore(length uint16) float32 { return 2 * float32(math.Sqrt(float64(length))) }

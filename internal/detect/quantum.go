@@ -2,8 +2,16 @@ package detect
 
 import "math"
 
-// trustedSteps is how many steps it takes to believe that the smallest is the quantum.
-const trustedSteps = 8
+const (
+	// trustedSteps is how many steps it takes to believe that the smallest is the quantum.
+	trustedSteps = 8
+	// guessedStep is the quantum until then, as a share of the level.
+	guessedStep = 0.05
+	// finestStep is the least for a value that seldom moves. With less, it could not follow the slowest drift.
+	finestStep = 0.001
+	// strideWeight makes a usual step score about 1.
+	strideWeight = 3.5
+)
 
 // leastScale keeps the first flicker of a constant or quantised series from
 // counting as infinitely many scales.
@@ -14,7 +22,7 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		quantum = 1e9 / float64(max(s.Interval, 1))
 	case quantum == 0 || s.Steps < trustedSteps || s.mostlyZero():
 		// The first steps are no measure of the quantum, since they may be spikes or the fault.
-		guess := 0.05 * math.Abs(level)
+		guess := guessedStep * math.Abs(level)
 		if worst := r.sorted[len(r.sorted)-1]; worst == math.Trunc(worst) {
 			guess = max(guess, 1)
 		} else if s.mostlyZero() {
@@ -23,14 +31,44 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		if quantum == 0 {
 			quantum = guess
 		}
-		if quantum = min(quantum, guess, r.step); s.stale() && s.Steps < trustedSteps/2 { // A cached value's few steps may be small by chance.
+		if quantum = min(quantum, guess, r.step); s.stale() { // Its few steps may be small by chance.
 			quantum = guess
 		}
+	}
+	if s.Stride > 0 && !s.mostlyZero() {
+		// A value that seldom moves has its noise in its steps, if they are of many sizes.
+		finest := finestStep * math.Abs(level)
+		if s.Steps < trustedSteps { // Two of them may be equal by chance.
+			finest *= 10
+		}
+		quantum = max(quantum, finest, min(strideWeight*float64(s.Stride-s.Quantum), guessedStep*math.Abs(level)))
 	}
 	if s.mostlyZero() {
 		quantum = max(quantum, s.Events.unit()) / float64(min(s.Samples, 10))
 	}
 	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
+}
+
+// learnStep takes the smallest step of a window that did not alert.
+func (s *series) learnStep(r *reading, calm bool) {
+	step, lay := float32(r.step), s.Lay
+	if s.Lay = s.repeats(r); step > math.MaxFloat32 {
+		return
+	}
+	switch {
+	case lay && slight(r.step, r.values[0]):
+		s.Stride += (step - s.Stride) / float32(min(s.Steps+1, trustedSteps))
+	case s.Stride < s.Quantum/16:
+		s.Stride = 0
+	default:
+		s.Stride *= 1 - 1.0/trustedSteps
+	}
+	if calm {
+		s.Steps = min(s.Steps+1, trustedSteps)
+		if s.Quantum == 0 || step < s.Quantum {
+			s.Quantum = step
+		}
+	}
 }
 
 // repeats reports whether a gauge's window holds nothing but the value before.

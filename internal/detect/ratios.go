@@ -35,6 +35,11 @@ func shares(part, whole *histogram) *table {
 // still. Those are independent spikes, which pair up less often as they get rarer.
 func thin(sticky *table, pairs, peaks *histogram) {
 	some, all := pairs.atLeast(), peaks.atLeast()
+	if blips := binOf(3 * float32(edgeOf(startOfTop(&some, 0.5)))); all[blips] > 0 {
+		for bin := blips; bin < bins; bin++ { // They are no part of the noise below, however sticky that is.
+			sticky[bin] = min(sticky[bin], float32(1.5/(min(all[blips], 32)+8)))
+		}
+	}
 	from := startOfTop(&some, 3) + 1
 	if from == bins || all[from] < 64 { // Among fewer, sticky values may fail to pair up by chance.
 		return

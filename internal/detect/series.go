@@ -20,13 +20,14 @@ type series struct {
 	Tracks     [2]track // by side
 	LastTime   int64    // of the last sample, in Unix nanoseconds; 0 before the first
 	LastValue  float64
-	FirstValue float64
+	FirstValue float64 // the last that it rested at while warming up, or else its first
 	HeldSince  int64
 	Until      int64   // the last verdict stands in windows that end by then
 	Interval   float32 // usual time between samples, in nanoseconds
 	Samples    float32 // usual number of values in a window that has any
 	Zeros      float32 // share of healthy values that are exactly 0
 	Quantum    float32 // smallest healthy step between values; 0 if there was none
+	Stride     float32 // usual size of the slight steps that follow a window with none
 	Events     eventSize
 	Slack      float32 // doubt about the baseline after a silence, in scales
 	P          float32 // the last verdict; 0 is none
@@ -39,7 +40,10 @@ type series struct {
 	Falls      uint8
 	Voted      bool // on its metric's kind
 	Counter    bool
+	FromZero   bool // its first sample was 0
+	Flag       bool // it is 1 for success and 0 for failure, so that its ones count as its zeros
 	Rested     bool // the last sample was the same as the one before
+	Lay        bool // the last healthy window only repeated the value before
 	Rare       bool // it has been mostly zero
 	Told       bool // P has been a window's verdict
 	// Held freezes the baseline while the series alerts, so that a fault never becomes normal.
@@ -72,7 +76,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	for side := first; side <= last; side++ {
 		s.Tracks[side].learn(&j.findings[side], s)
 	}
-	if !s.Held {
+	if !s.frozen() {
 		s.learn(&j.reading, wasCalm && s.calm())
 	} else {
 		s.Events.learn(&j.reading, false)
@@ -117,8 +121,11 @@ func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buf
 	}
 }
 
-// read returns a gauge's values, or a counter's rates. A counter that falls has
-// wrapped or been reset, and the rate across that step is unknown.
+// longestStep is the most polling intervals over which a counter's rate is believed.
+const longestStep = 8
+
+// read returns a gauge's values, or a counter's rates. A counter that falls has wrapped or
+// been reset, and the rate across that step is unknown. In a long gap it may do so unseen.
 func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 	r := reading{values: buffers.values[:0], step: math.Inf(1)}
 	lastTime, last := s.LastTime, s.LastValue
@@ -130,13 +137,13 @@ func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 			if size := math.Abs(change); size < r.step && size > 0 && lastTime != 0 {
 				r.step = size
 			}
-		case lastTime != 0 && change >= 0:
+		case lastTime != 0 && change >= 0 && (s.Interval == 0 || float32(now-lastTime) <= longestStep*s.Interval):
 			r.values = append(r.values, change*1e9/float64(now-lastTime))
 		}
 		lastTime, last = now, one.value
 	}
 	for _, v := range r.values {
-		if v == 0 {
+		if v == s.rest() {
 			r.zeros++
 		}
 	}
@@ -183,17 +190,13 @@ func (s *series) learn(r *reading, calm bool) {
 	n, gain := float32(len(r.values)), 1/float32(s.Age)
 	s.Samples += (n - s.Samples) * gain
 	s.Zeros += (float32(r.zeros)/n - s.Zeros) * gain
+	s.noticeFlag(r)
 	if s.Rare = s.mostlyZero() && s.Age >= WarmUp/2; s.family() != family {
 		for side := range s.Tracks { // What is waiting was scored in another way.
 			s.Tracks[side].Pending.Valid, s.Tracks[side].Episode = false, episode{}
 		}
 	}
-	if step := float32(r.step); step <= math.MaxFloat32 && calm {
-		s.Steps = min(s.Steps+1, trustedSteps)
-		if s.Quantum == 0 || step < s.Quantum {
-			s.Quantum = step
-		}
-	}
+	s.learnStep(r, calm)
 	s.Events.learn(r, calm && s.mostlyZero())
 	s.Slack /= 1 + s.Slack
 	if s.Slack < 0.1 {
@@ -204,7 +207,13 @@ func (s *series) learn(r *reading, calm bool) {
 // forget drops the baseline, so that the series warms up again.
 func (s *series) forget() {
 	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
-	s.Still = 0
+	s.Still, s.Stride, s.Flag = 0, 0, false
+}
+
+// frozen reports whether the baseline is kept from learning. A run of events may
+// take some windows to alert, and would soon pass for the usual level.
+func (s *series) frozen() bool {
+	return s.Held || s.eventful() && s.Age >= WarmUp && max(s.Tracks[high].Episode.Length, s.Tracks[low].Episode.Length) > brief
 }
 
 func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }

@@ -73,6 +73,9 @@ func (t *fit) update(h *histogram, windows float64, limits shapes) bool {
 	if from := startOfTop(&above, 6); limits.least > 0 && edgeOf(from) >= 1.5*farScore {
 		floors = append(floors, powerLaw(from, limits.least, &above, total))
 	}
+	if limits.events {
+		floors = append(floors, powerLaw(startOfTop(&above, 1.5), 2/(1+seen[binOf(1)]/eventsPerIndex), &above, total))
+	}
 	model := model{curves, caps, floors}
 	chance := 1.0
 	for bin := range bins {

@@ -57,6 +57,7 @@ type track struct {
 	Scale   float32        // mean distance from Level, in Gaussian sigmas
 	Recent  [seeds]float32 // the last scores, newest first; while seeding, offsets from Level
 	Record  float32        // the largest healthy score, fading
+	Room    float32        // how much worse than Level the line was, and healthy, before a fault on either side
 	Better  uint16         // windows of sudden improvement so far
 	Pace    pace
 	Episode episode
@@ -85,8 +86,10 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	}
 	if s.Held && t.Episode.recovered(f.level, t) {
 		s.shift(side, f.level-t.Level)
-		w.level = t.Level
+	} else if move := f.level - t.Level; t.Room > 0 && move > calmScore*float64(t.Scale) {
+		t.move(min(move, float64(t.Room)))
 	}
+	w.level = t.Level
 	f.scale = max(float64(t.Scale)*s.staleness(), s.leastScale(t.Level, r)-float64(t.Scale)/2) * float64(1+s.Slack)
 	n := float32(len(r.values))
 	if n < 0.75*s.Samples {
@@ -103,7 +106,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	f.pools = m.poolsFor(side, s, t)
 	if now := f.Scores[sustained]; s.sparse() {
 		two := min(now, t.Recent[0])
-		f.Scores = [scoreKinds]float32{sustained: min(two, slices.Min(t.Recent[:span-1])), pair: two, peak: now}
+		f.Scores = [scoreKinds]float32{sustained: min(two, slices.Min(t.Recent[:span-1])), pair: two, peak: now, single: w.worst(1)}
 	} else {
 		w.rank(&f.lesson)
 		if n >= 0.75*s.Samples {
@@ -111,12 +114,13 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 		}
 	}
 	f.Valid = n >= s.Samples/2 && s.Slack < 0.5
-	if f.own(s) < 1 {
+	move, tolerance := f.level-t.Level, m.Config.Tolerance
+	if f.own(s) < 1 || tolerance.allows(move, t.Level) {
 		return
 	}
 	f.p = f.pools.test(f, &w, s, t)
 	f.Odd = f.pools.all.odd(f.p)
-	if move := f.level - t.Level; slight(move, t.Level) {
+	if !tolerance.Stated && slight(move, t.Level) {
 		f.excuse = f.pools.all.excuse(f.own(s), t.Episode.Length)
 		if slight(2*move, t.Level) {
 			f.excuse = max(f.excuse, f.pools.all.unmet(f.own(s), t.Episode.Length))
@@ -134,8 +138,14 @@ func (t *track) farFromZero(s *series) bool {
 
 // shift moves both of a series' baselines, by an amount given for one side.
 func (s *series) shift(side side, by float64) {
-	s.Tracks[side].Level += by
-	s.Tracks[1-side].Level -= by
+	s.Tracks[side].move(by)
+	s.Tracks[1-side].move(-by)
+}
+
+// move changes the baseline on the word of windows that may not be typical. The way back stays open.
+func (t *track) move(by float64) {
+	t.Level += by
+	t.Room = max(t.Room-float32(by), 0)
 }
 
 // learn updates the baseline and the pools from a finding.
@@ -162,7 +172,7 @@ func (t *track) learn(f *finding, s *series) {
 		t.Better++
 		return
 	}
-	if s.Held {
+	if s.frozen() {
 		return
 	}
 	residual := f.level - t.Level
@@ -173,8 +183,15 @@ func (t *track) learn(f *finding, s *series) {
 	if t.Episode.Length == 0 {
 		gain *= float64(t.Pace.times())
 	}
-	t.Level += residual * max(gain, 1/(age+1), float64(s.Slack/(1+s.Slack)))
-	if s.Slack < 0.5 && (t.Episode.Length <= brief || s.Age < WarmUp) {
+	if step := residual * max(gain, 1/(age+1), float64(s.Slack/(1+s.Slack))); now <= -farScore {
+		t.move(step)
+	} else {
+		t.Level += step
+	}
+	if t.Room *= 1 - 1.0/memory; t.Room < t.Scale {
+		t.Room = 0
+	}
+	if s.Slack < 0.5 && (t.Episode.Length <= brief || t.Episode.Kept.score() < s.far()*s.youth() || s.Age < WarmUp) {
 		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
 		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)
 	}
