@@ -30,8 +30,8 @@ type View struct {
 	// blind ones included.
 	Degraded  int
 	Unsettled []Unsettled
-	// Contested lines are not blind, but some members have no data on them, and the
-	// others are split: no majority calls them clear faults, and none passes them.
+	// Contested lines are not blind, but the members without a verdict could have
+	// made them clear faults, or some have no data and no majority passes them.
 	Contested []uint32
 }
 
@@ -50,7 +50,7 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		if r.params.PerLine-absent < r.need {
 			view.Blind = append(view.Blind, uint32(line))
 			view.BlindVerdicts = max(view.BlindVerdicts, r.params.PerLine-absent)
-		} else if passes := r.params.PerLine - absent - int(t.votes); t.noData > 0 && int(t.strong) < r.need && passes < r.need {
+		} else if r.contested(t, absent) {
 			view.Contested = append(view.Contested, uint32(line))
 		}
 		if 3*absent >= r.params.PerLine {
@@ -67,6 +67,11 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		view.Candidates = r.candidates(lines, backed, reports)
 	}
 	return view
+}
+
+func (r *Rule) contested(t tally, absent int) bool {
+	strong, passes := int(t.strong), r.params.PerLine-absent-int(t.votes)
+	return strong < r.need && (strong+absent >= r.need || t.noData > 0 && passes < r.need)
 }
 
 func (r *Rule) count(lines int, reports []*Report) (tallies []tally, missing int) {

@@ -6,8 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/triage/triagetest"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -68,5 +71,32 @@ func TestAnAggregatorThatStartsKnowsWhichBlindLinesAlerted(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// One window's reading, and every committee's notice, with 0.3% of lines faulty and 2% blind.
+func BenchmarkTroubleAtFullSize(b *testing.B) {
+	epoch := must.Get(placement.Synthetic(2_000_000, 12_000, 21, placement.Key{}))
+	r := statetest.New(b, triagetest.Schedule, epoch, 1000)
+	faulty, blind := triagetest.Lines(1, 6000, 300), triagetest.Lines(0, 40_000, 50)
+	alerts := make([]wire.Alert, len(faulty))
+	for i, line := range faulty {
+		alerts[i].Line = line
+	}
+	decide := func() {
+		window := r.Head().Last + 1
+		r.Must(b, state.NewDecide(window, 1, alerts, blind, len(blind)), &state.Settle{Window: window})
+	}
+	decide()
+	r.Must(b, state.NewTrack(0, 1000, []incident.Change{{Incident: incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open}, Joined: faulty}}))
+	b.ReportAllocs()
+	for b.Loop() {
+		b.StopTimer()
+		decide()
+		b.StartTimer()
+		trouble := must.Get(r.Trouble())
+		for committee := range epoch.Committees {
+			trouble.Notice(r.Head().Current, committee)
+		}
 	}
 }
