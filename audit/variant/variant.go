@@ -58,7 +58,7 @@ var Mutants = map[string][]Patch{
 	"no-clock-warning": {{"internal/aggregator/health.go", "offset.Abs() > time.Second", "false"}},
 	"no-quarantine":    {{"internal/state/head.go", "Excluded(term *Term, committee int) (seats uint64) {", "Excluded(term *Term, committee int) (seats uint64) {\nreturn 0"}},
 	// The windows between a backup and its restore are decided a second time.
-	"decides-again": {{"internal/state/admin.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
+	"decides-again": {{"internal/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 }
 
 // Build compiles a main package of the module, such as "cmd/quorvet", into binary.

@@ -1,12 +1,9 @@
 package admin
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -76,106 +73,4 @@ func (r *Rehearsals) List(head *state.Head, reporting []uint64, epoch uint64) (l
 		list = append(list, entry)
 	}
 	return list
-}
-
-// review is how ready the collectors are for the staged epoch.
-type review struct {
-	// cold lines would be degraded in the committees that they are coming to.
-	cold   []uint32
-	coming int
-	// awaited collectors cannot yet take the seats that they are given.
-	awaited []uint32
-	// endangered lines would stop alerting, though they are still faulty.
-	endangered []uint32
-}
-
-type reviewer struct {
-	review
-	current, next *placement.Epoch
-	situation     placement.Situation
-	heard         map[uint32]Readiness
-}
-
-func reviewStaged(head *state.Head, situation placement.Situation, answers []Readiness) review {
-	r := reviewer{current: head.Current.Epoch, next: head.Next.Epoch, situation: situation, heard: map[uint32]Readiness{}}
-	for _, answer := range answers {
-		if held, ok := r.heard[answer.Collector]; !situation.Excluded[answer.Collector] && (!ok || answer.Window > held.Window || !held.Rehearses) {
-			r.heard[answer.Collector] = answer
-		}
-	}
-	for c, committee := range r.next.Committees {
-		if len(committee.Lines) > 0 {
-			r.committee(c, committee)
-		}
-	}
-	r.endangered = placement.Endangered(r.current, r.next, situation)
-	return r.review
-}
-
-func (r *reviewer) committee(c int, committee placement.Committee) {
-	kept, keptSighted := make([]bool, len(committee.Lines)), 0
-	for position, line := range committee.Lines {
-		was, _, had := r.current.Position(line)
-		if kept[position] = had && was == c; kept[position] && !r.situation.Blind[line] {
-			keptSighted++
-		}
-	}
-	missing, unready := make([]int, len(committee.Lines)), []int(nil) // by position; seats
-	for seat, id := range committee.Members {
-		lacks := 0
-		for _, position := range r.lacking(id, len(committee.Lines)) {
-			if missing[position]++; kept[position] && !r.situation.Blind[committee.Lines[position]] {
-				lacks++
-			}
-		}
-		if 10*lacks > keptSighted && committee.Newcomers>>seat&1 == 1 {
-			unready = append(unready, seat)
-		}
-	}
-	degraded := (len(committee.Members) + 2) / 3
-	for position, line := range committee.Lines {
-		if was, _, had := r.current.Position(line); kept[position] || (had && r.next.Committees[was].Evacuated) {
-			continue
-		}
-		if r.coming++; missing[position] >= degraded {
-			r.cold = append(r.cold, line)
-		}
-	}
-	r.await(c, unready, degraded)
-}
-
-// lacking returns the positions for which a collector would give no verdict.
-func (r *reviewer) lacking(id uint32, lines int) []uint32 {
-	heard, running := r.heard[id]
-	var report evidence.Report
-	if running && (!heard.Rehearses || heard.Findings.Decode(&report, lines) == nil) {
-		return report.NoData
-	}
-	all := make([]uint32, lines)
-	for position := range all {
-		all[position] = uint32(position)
-	}
-	return all
-}
-
-// await notes the unready newcomers that would make a committee worse: one from
-// outside the table that displaces a working member, or any who would leave it degraded.
-func (r *reviewer) await(c int, unready []int, degraded int) {
-	if len(unready) == 0 {
-		return
-	}
-	before, after := r.current.Committees[c].Members, r.next.Committees[c].Members
-	silent := func(id uint32) bool { _, running := r.heard[id]; return !running }
-	lost := len(unready)
-	for _, id := range after {
-		if slices.Contains(before, id) && silent(id) {
-			lost++
-		}
-	}
-	for _, seat := range unready {
-		displaces := seat >= len(before) || !silent(before[seat]) // A seat that is added raises what an alert needs.
-		if _, _, seated := r.current.Seat(after[seat]); displaces && (!seated || lost >= degraded) {
-			r.awaited = append(r.awaited, after[seat])
-		}
-	}
 }

@@ -90,16 +90,3 @@ func (o *Office) activate(ctx context.Context, head *state.Head, situation place
 	o.logger.Info("epoch activated", "epoch", next.Number, "first_window", first)
 	return nil
 }
-
-// mustWait reports whether the staged epoch would do better later. Lines that
-// stay cold are given up on in the end, but a seat is never handed to a
-// collector that is not ready, nor taken from one that a fault needs, unless
-// a committee is being evacuated.
-func (r review) mustWait(head *state.Head) bool {
-	change, evacuating := head.Next.Change, false
-	for c, committee := range head.Current.Committees {
-		evacuating = evacuating || (head.Next.Committees[c].Evacuated && len(committee.Lines) > 0)
-	}
-	patient := head.Last < change.Ready+(Patience-1)*change.WarmUp
-	return (patient || !evacuating) && len(r.awaited)+len(r.endangered) > 0 || patient && 50*len(r.cold) > r.coming
-}

@@ -8,11 +8,10 @@ const slack = 0.2
 // moveLines houses new lines and those of closed committees, and evens out
 // loads that have drifted. A troubled line stays with those who saw it healthy.
 func (s *step) moveLines() {
-	open := s.open()
+	open := s.openAtRandom()
 	if len(open) == 0 {
 		return
 	}
-	shuffle(s.random, open)
 	housed := 0
 	for _, c := range open {
 		housed += s.loads[c]

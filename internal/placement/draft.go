@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -77,25 +76,6 @@ func (d *Draft) SetInventory(inventory *Inventory) error {
 		}
 	}
 	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
-	return nil
-}
-
-// Rotate starts to draw every seat again under a new key, in batch committees
-// at a time, or a sixteenth of them if batch is 0.
-func (d *Draft) Rotate(key Key, batch int) error {
-	open := d.next.open()
-	switch {
-	case len(open) < 2:
-		return errors.New("a cluster with one committee has no placement to hide")
-	case batch == 0:
-		batch = max(4, len(open)/16)
-	case batch < 2:
-		return errors.New("a rotation mixes at least 2 committees at a time")
-	}
-	d.next.key, d.next.Change.Batch = key, batch
-	for _, c := range open {
-		d.next.Committees[c].Stale = 1<<d.next.Rule.PerLine - 1
-	}
 	return nil
 }
 

@@ -111,6 +111,24 @@ func (s *step) advance() {
 	s.moveLines()
 }
 
+func (s *step) openAtRandom() []int {
+	open := s.open()
+	shuffle(s.random, open)
+	return open
+}
+
+// openBy returns the open committees by ascending rank, with ties in random order.
+func (s *step) openBy(rank func(c int) int) []int {
+	open := s.openAtRandom()
+	slices.SortStableFunc(open, func(a, b int) int { return rank(a) - rank(b) })
+	return open
+}
+
+func (s *step) close(c int) {
+	s.Committees[c].Closed, s.Committees[c].Stale = true, 0
+	s.changed = true
+}
+
 // unwitnessed carries the masks forward for the lines that still alert, or have
 // gone blind since: no data is not recovery.
 func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {

@@ -67,12 +67,9 @@ func (s *step) closeSurplus() {
 
 // closeLightest closes up to count committees, and never the last.
 func (s *step) closeLightest(count int) {
-	open := s.open()
-	shuffle(s.random, open)
-	slices.SortStableFunc(open, func(a, b int) int { return s.loads[a] - s.loads[b] })
+	open := s.openBy(func(c int) int { return s.loads[c] })
 	for _, c := range open[:max(0, min(count, len(open)-1))] {
-		s.Committees[c].Closed, s.Committees[c].Stale = true, 0
-		s.changed = true
+		s.close(c)
 	}
 }
 

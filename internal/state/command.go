@@ -41,8 +41,8 @@ type change struct {
 }
 
 // commands makes an empty command of each kind. Kinds 1 to 31 are for windows
-// and epochs, 32 to 63 for incidents, and 64 to 95 for administration.
-var commands = byKind(chainCommands, setupCommands, incidentCommands, adminCommands)
+// and epochs, 32 to 63 for incidents, and 64 to 95 for restores.
+var commands = byKind(chainCommands, setupCommands, incidentCommands, restoreCommands)
 
 func byKind(groups ...[]func() Command) map[Kind]func() Command {
 	all := map[Kind]func() Command{}

@@ -12,6 +12,7 @@ import (
 var setupCommands = []func() Command{
 	func() Command { return new(Found) },
 	func() Command { return new(Stage) },
+	func() Command { return new(StageWider) },
 	func() Command { return new(Activate) },
 	func() Command { return new(SetAggregators) },
 	func() Command { return new(Quarantine) },
@@ -78,6 +79,14 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 	h.Revision++
 	return c.saveSetup()
 }
+
+// StageWider is Stage for an epoch of a cluster whose committees are being
+// widened. A build that cannot read such an epoch would refuse a Stage that the
+// others took; this kind makes it stop instead.
+type StageWider struct{ Stage }
+
+// Kind implements Command.
+func (*StageWider) Kind() Kind { return 320 }
 
 // keepsIDs reports whether every id of one epoch has the same name in the next.
 func keepsIDs(old, next *placement.Epoch) bool {
