@@ -110,16 +110,10 @@ func (ps *poolSet) admit() bool {
 	return true
 }
 
-func (ps *poolSet) learn(l *lesson) {
-	ps.all.learn(l)
-	if ps.class != nil {
-		ps.class.learn(l)
+func (ps *poolSet) each(do func(*pool)) {
+	if do(ps.all); ps.class != nil {
+		do(ps.class)
 	}
 }
 
-func (ps *poolSet) learnLength(length uint16) {
-	ps.all.Lengths.learn(length)
-	if ps.class != nil {
-		ps.class.Lengths.learn(length)
-	}
-}
+func (ps *poolSet) learn(l *lesson) { ps.each(func(p *pool) { p.learn(l) }) }

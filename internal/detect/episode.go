@@ -114,6 +114,11 @@ func (e *episode) kept(z float32) float32 {
 // dwarfs reports whether a score is too small to be more of a lasting episode. It may be a stray event after a fault.
 func (e *episode) dwarfs(z float32) bool { return e.Length > brief && z < e.Kept.score()/4 }
 
+// lingers reports whether the episode has just come to linger.
+func (e *episode) lingers() bool {
+	return e.Length == lingerAt && !e.Alerted && e.Kept.score() >= farScore && modest(float64(e.Height), e.Origin)
+}
+
 // recovered reports whether a level jumps most of the way back. The line may
 // have drifted during a long fault, and then it comes back to somewhere other
 // than the frozen baseline.
@@ -156,8 +161,12 @@ func (t *track) teach(f *finding, s *series) {
 	e := &t.Episode
 	switch now, far := f.own(s), s.far(); {
 	case (now >= far || now >= far*calmScore/farScore && (e.Length > 0 || s.Held)) && !(s.eventful() && e.dwarfs(now)):
-		e.extend(f, t, s)
+		if e.extend(f, t, s); e.lingers() && f.pools.admit() {
+			f.pools.each(func(p *pool) { p.Lengths.Lingered++ })
+		}
 		t.Pending.Valid = false
+	case e.Length > 0 && s.Flag && s.sparse() && f.Scores[single] >= far: // One of two was lost.
+		e.Gap = 0
 	case e.Length > 0 && e.Gap < longestGap && s.eventful():
 		e.Gap++
 	case e.Length > 0:
@@ -181,7 +190,7 @@ func (t *track) conclude(f *finding, s *series) {
 		return
 	}
 	if !e.Alerted && (e.noise(s) || !e.Worst.Odd) {
-		pools.learnLength(e.Length)
+		pools.each(func(p *pool) { p.Lengths.learn(e.Length) })
 	}
 	if !e.noise(s) {
 		if e.shift(f, s) {

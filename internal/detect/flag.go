@@ -1,19 +1,35 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"regexp"
+	"slices"
+)
 
-// noticeFlag finds a series of successes, such as answered pings. Its failures are
+// statusName is of metrics such as SNMP's ifOperStatus, where 1 is up and each larger number a way of being down.
+var statusName = regexp.MustCompile(`(?i)(status|state)$`)
+
+// binary reports whether a window holds only zeros and ones.
+func (r *reading) binary() bool {
+	return !slices.ContainsFunc(r.values, func(v float64) bool { return v != 0 && v != 1 })
+}
+
+// learnFlag finds a series of successes, such as answered pings. Its failures are
 // rare events like errors, and most of a window is enough of them.
-func (s *series) noticeFlag(r *reading) {
-	if s.Flag || s.Counter || s.Age < seeds || r.sorted[0] != 1 || r.sorted[len(r.sorted)-1] != 1 {
-		return
+func (s *series) learnFlag(r *reading) {
+	up := &s.Tracks[high]
+	if s.Flag && up.Level != 0 { // The return of its successes is no fault.
+		up.Level = max(up.Level, 1)
 	}
-	level := max(s.Tracks[high].Level, -s.Tracks[low].Level)
-	if math.Abs(level-1) < 0.05 && (s.Quantum == 0 || s.Quantum == 1) && s.Zeros < 0.1 {
-		if s.Flag = true; s.rest() == 1 {
-			s.Zeros = 1 - s.Zeros
-		}
+	flag := r.binary()
+	if !s.Flag {
+		atOne := math.Abs(max(up.Level, -s.Tracks[low].Level)-1) < 0.05 && r.sorted[0] == 1
+		flag = flag && atOne && !s.Counter && s.Age >= seeds && (s.Quantum == 0 || s.Quantum == 1) && s.Zeros < 0.1
 	}
+	if flag != s.Flag && !s.sparse() {
+		s.Zeros = 1 - s.Zeros
+	}
+	s.Flag = flag
 }
 
 // rest returns the value that stands for nothing having happened. A sparse
@@ -23,4 +39,9 @@ func (s *series) rest() float64 {
 		return 1
 	}
 	return 0
+}
+
+// down reports whether a flag's level says by its number that the line is down.
+func (s *series) down(m *metric, level float64) bool {
+	return s.Flag && level >= 2 && statusName.MatchString(m.Name)
 }

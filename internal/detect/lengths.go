@@ -10,11 +10,19 @@ const (
 	leastPrior, mostPrior = 0.15, 0.75
 	// leastStay is the least chance of going on that any number of brief episodes can show.
 	leastStay = 0.05
+	// An episode lingers if it gets to lingerAt windows without alerting, and
+	// moves the metric by under modestShare of its level, as a new route does.
+	lingerAt    = 8
+	modestShare = 0.5
 )
+
+func modest(move, level float64) bool { return math.Abs(move) < modestShare*math.Abs(level) }
 
 // lengths is how long a pool's harmless episodes lasted.
 type lengths struct {
 	Seen histogram // of lengthScore
+	// Lingered counts those that lingered. It does not wait for their ends, which may never come.
+	Lingered float64
 
 	reached *table // by bin, the share that lasted so long
 	// Beyond the length from, the longest few went on for stays windows, and ended ends times.
@@ -55,4 +63,9 @@ func (l *lengths) chance(length, prior float64) float64 {
 	stays := l.stays + 2*math.Sqrt(l.stays) + priorEpisodes*prior
 	stay := stays / (stays + l.ends + priorEpisodes*(1-prior))
 	return l.reached.at(lengthScore(l.from)) * math.Pow(max(stay, leastStay), length-l.from)
+}
+
+// lingering returns the chance that a modest episode reaches a length by being one that lingers.
+func (l *lengths) lingering(length float64) float64 {
+	return l.Lingered / (l.Seen.Total + l.Lingered + 1) * min(1, lingerAt/length)
 }

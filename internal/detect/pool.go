@@ -56,6 +56,7 @@ func (p *pool) advance() {
 			h.halve()
 		}
 		p.Shifts.halve()
+		p.Lengths.Lingered /= 2
 	}
 }
 
@@ -122,7 +123,7 @@ func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 		chance = min(p.level(f.Scores[sustained], youth, w)/levelShare, p.floor(f.Floor, youth, w)/floorShare)
 	}
 	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= s.far() && !e.dwarfs(f.own(s)) {
-		chance = min(chance, p.lasting(kept, e.Length, s)/lastingShare)
+		chance = min(chance, p.lasting(kept, e.Length, s, modest(f.level-e.Origin, e.Origin))/lastingShare)
 	}
 	return min(chance, 1)
 }
@@ -145,12 +146,16 @@ func (p *pool) spanned(z float32) float64 {
 
 // lasting returns the chance of an episode that keeps to z for length windows after its first.
 // Values that are much alike, or read from a cache, last without being any rarer.
-func (p *pool) lasting(z float32, length uint16, s *series) float64 {
+func (p *pool) lasting(z float32, length uint16, s *series, isModest bool) float64 {
 	start := p.Levels.seasonedChance(z)
 	if p.Sparse {
 		start = p.common.seasonedChance(z)
 	}
-	return start * p.Lengths.chance(float64(length)+1, math.Pow(p.sticky.at(z), float64(s.Samples)))
+	goesOn := p.Lengths.chance(float64(length)+1, math.Pow(p.sticky.at(z), float64(s.Samples)))
+	if isModest {
+		goesOn = max(goesOn, p.Lengths.lingering(float64(length)+1))
+	}
+	return start * goesOn
 }
 
 // seasonedChance is chance with a margin for rare scores. The less a pool has

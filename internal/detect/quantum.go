@@ -43,7 +43,7 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		}
 		quantum = max(quantum, finest, min(strideWeight*float64(s.Stride-s.Quantum), guessedStep*math.Abs(level)))
 	}
-	if s.mostlyZero() {
+	if s.mostlyZero() && (!s.Flag || r.binary()) {
 		quantum = max(quantum, s.Events.unit()) / float64(min(s.Samples, 10))
 	}
 	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)

@@ -190,7 +190,7 @@ func (s *series) learn(r *reading, calm bool) {
 	n, gain := float32(len(r.values)), 1/float32(s.Age)
 	s.Samples += (n - s.Samples) * gain
 	s.Zeros += (float32(r.zeros)/n - s.Zeros) * gain
-	s.noticeFlag(r)
+	s.learnFlag(r)
 	if s.Rare = s.mostlyZero() && s.Age >= WarmUp/2; s.family() != family {
 		for side := range s.Tracks { // What is waiting was scored in another way.
 			s.Tracks[side].Pending.Valid, s.Tracks[side].Episode = false, episode{}
@@ -213,7 +213,8 @@ func (s *series) forget() {
 // frozen reports whether the baseline is kept from learning. A run of events may
 // take some windows to alert, and would soon pass for the usual level.
 func (s *series) frozen() bool {
-	return s.Held || s.eventful() && s.Age >= WarmUp && max(s.Tracks[high].Episode.Length, s.Tracks[low].Episode.Length) > brief
+	length := max(s.Tracks[high].Episode.Length, s.Tracks[low].Episode.Length)
+	return s.Held || s.eventful() && s.Age >= WarmUp && (length > brief || s.Flag && length > 0)
 }
 
 func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }

@@ -6,9 +6,11 @@ import (
 )
 
 // polled keeps one sample of each window.
-func polled(s signal) signal {
+func polled(s signal) signal { return every(10, s) }
+
+func every(seconds int, s signal) signal {
 	return func(line, second int) float64 {
-		if second%10 > 0 {
+		if second%seconds > 0 {
 			return noSample
 		}
 		return s(line, second)
@@ -79,10 +81,11 @@ func TestALevelThatOnlyRisesIsNotTakenForACounter(t *testing.T) {
 func TestMostPingsLostAlerts(t *testing.T) {
 	for name, c := range map[string]struct {
 		feed   func(signal) signal
-		alerts int // of 200 windows, a fifth of which hold no loss at one sample each
+		alerts int // of 1,000 windows
 	}{
-		"ten a window": {func(s signal) signal { return s }, 180},
-		"one a window": {polled, 130},
+		"ten a window": {func(s signal) signal { return s }, 900},
+		"two a window": {func(s signal) signal { return every(5, s) }, 400}, // Both are lost in 640.
+		"one a window": {polled, 700},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 200, Config{})
@@ -90,7 +93,7 @@ func TestMostPingsLostAlerts(t *testing.T) {
 				return c.feed(func(int, int) float64 { return 1 - b.chance(share, 1) })
 			}
 			b.quiet(300, losing(0.002))
-			if got := b.alertsOf(200, with(losing(0.8), losing(0.002))); got < c.alerts {
+			if got := b.alertsOf(1000, with(losing(0.8), losing(0.002))); got < c.alerts {
 				t.Errorf("%d windows alerted, want %d", got, c.alerts)
 			}
 			b.next(c.feed(constant(1)))
@@ -105,6 +108,30 @@ func TestACountOfOneThatStaysAlerts(t *testing.T) {
 	b.quiet(300, strays)
 	b.alertsOf(12, with(lost, strays))
 	b.alerting(300, with(lost, strays))
+}
+
+func TestOneToTwoIsAFaultOnlyInAStatus(t *testing.T) {
+	for _, seconds := range []int{1, 10} {
+		one, two := every(seconds, constant(1)), every(seconds, constant(2))
+		status := newBench(t, 200, Config{})
+		status.metric = "ifOperStatus"
+		status.quiet(150, one)
+		status.alerting(300, with(two, one))
+		status.sighted(50, one)
+
+		clients := newBench(t, 200, Config{})
+		clients.quiet(150, one)
+		clients.quiet(300, with(two, one))
+		clients.alerting(5, with(every(seconds, constant(0)), one))
+	}
+}
+
+func TestARatioThatRestsAtOneIsStillAGauge(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	b.quiet(150, constant(1))
+	b.alerting(5, with(constant(0.2), constant(1)))
+	b.sighted(5, constant(1))
+	b.sighted(100, with(constant(0.99), constant(1)))
 }
 
 func TestAPoolsFirstErrorsAreNotAFaultUntilTheyLast(t *testing.T) {

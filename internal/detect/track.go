@@ -84,7 +84,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	if s.Age < seeds {
 		return
 	}
-	if s.Held && t.Episode.recovered(f.level, t) {
+	if s.Held && !s.eventful() && t.Episode.recovered(f.level, t) {
 		s.shift(side, f.level-t.Level)
 	} else if move := f.level - t.Level; t.Room > 0 && move > calmScore*float64(t.Scale) {
 		t.move(min(move, float64(t.Room)))
@@ -98,6 +98,9 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	w.perScale, w.zeroWeight = 1/f.scale, 1
 	if r.zeros > 0 && side == low && t.farFromZero(s) {
 		w.zeroWeight = zeroWeight
+	}
+	if s.down(m, f.level) {
+		w.perScale *= zeroWeight
 	}
 	f.Scores[sustained] = w.score(f.level)
 	if s.Age < WarmUp/2 {
