@@ -11,12 +11,22 @@ import (
 type Numbering struct {
 	list  pagedNames
 	index nameIndex
+	last  uint32 // the number that it gave last
 }
 
 // Number returns the number of name. It refuses a name that an inventory would.
 func (n *Numbering) Number(name string) (uint32, error) {
+	// A file mostly repeats a name, or goes through them in the same order again.
+	// Trying those first spares the index, in which every look misses the CPU's cache.
+	for id := n.last; id < min(n.last+2, n.list.count); id++ {
+		if n.list.at(id) == name {
+			n.last = id
+			return id, nil
+		}
+	}
 	if n.list.len() > 0 {
 		if id, ok := n.index.find(&n.list, name); ok {
+			n.last = id
 			return id, nil
 		}
 	}
@@ -26,7 +36,8 @@ func (n *Numbering) Number(name string) (uint32, error) {
 	if n.list.len() == MaxLines {
 		return 0, fmt.Errorf("there are more than %d different names", MaxLines)
 	}
-	return n.index.add(&n.list, name), nil
+	n.last = n.index.add(&n.list, name)
+	return n.last, nil
 }
 
 // Name returns the name that has a number.

@@ -82,12 +82,11 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 	return r, nil
 }
 
-// A cursor remembers the previous row's time and line, which the next row usually shares.
+// A cursor remembers the previous row's time, which the next row usually shares.
 type cursor struct {
-	time, name string
-	offset     int64
-	line       uint32
-	bucket     *bucket
+	time   string
+	offset int64
+	bucket *bucket
 }
 
 func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error {
@@ -95,11 +94,12 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if name == "" || metricName == "" {
 		return rows.Errorf("the line or the metric is empty")
 	}
-	if err := r.seekTime(rows, when, last); err != nil {
+	if err := r.seek(rows, when, last); err != nil {
 		return err
 	}
-	if err := r.seekLine(rows, name, last); err != nil {
-		return err
+	line, err := r.line(name)
+	if err != nil {
+		return rows.Errorf("line: %w", err)
 	}
 	m, err := r.metrics.find(rows, metricName, r.detector)
 	if err != nil {
@@ -121,10 +121,11 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 		return rows.Errorf("one window has over %d samples: use a shorter one", detect.MaxWaiting)
 	}
 	r.Samples++
-	return r.spool.add(last.bucket, sample{last.offset, value, last.line, uint32(m.id)})
+	return r.spool.add(last.bucket, sample{last.offset, value, line, uint32(m.id)})
 }
 
-func (r *Recording) seekTime(rows *table.Reader, when string, last *cursor) error {
+// seek moves the cursor to a row's time.
+func (r *Recording) seek(rows *table.Reader, when string, last *cursor) error {
 	if when == last.time && last.bucket != nil {
 		return nil
 	}
@@ -140,17 +141,12 @@ func (r *Recording) seekTime(rows *table.Reader, when string, last *cursor) erro
 	return nil
 }
 
-func (r *Recording) seekLine(rows *table.Reader, name string, last *cursor) (err error) {
-	if name == last.name {
-		return nil
+func (r *Recording) line(name string) (uint32, error) {
+	line, err := r.lines.Number(name)
+	if err == nil && int(line) == len(r.detector.Lines()) {
+		r.detector.AddLine(r.lines.Name(line))
 	}
-	if last.line, err = r.lines.Number(name); err != nil {
-		return rows.Errorf("line: %w", err)
-	}
-	if last.name = name; int(last.line) == len(r.detector.Lines()) {
-		r.detector.AddLine(r.lines.Name(last.line))
-	}
-	return nil
+	return line, err
 }
 
 // valueOf reads the ways of writing "no reading" as NaN.

@@ -3,11 +3,9 @@
 package table
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 )
 
 // Column is one that a caller wants. Case, spaces, hyphens and underscores do
@@ -42,32 +40,18 @@ type Reader struct {
 // tab or bar. The input may be gzipped, and is UTF-8 unless a byte order mark
 // says otherwise. Empty rows and repeats of the header are skipped.
 //
-// visit gets the trimmed fields in the order of the wanted columns. Meanwhile
-// the next rows are split, on another core.
+// visit gets the trimmed fields in the order of the wanted columns. The slice is
+// reused, but its strings may be kept.
 func Each(r io.Reader, columns []Column, visit func(rows *Reader, fields []string) error) error {
-	ahead, err := newSplitter(r, columns)
-	if err != nil {
-		return err
-	}
-	rows := &Reader{}
-	ctx, stop := context.WithCancel(context.Background())
-	batches := make(chan batch, 8)
-	var splitting sync.WaitGroup
-	splitting.Go(func() { ahead.send(ctx, batches) })
-	defer splitting.Wait()
-	defer stop()
-	for {
-		b := <-batches
-		for i, row := range b.rows {
-			rows.row = row
-			if err := visit(rows, b.fields[i*len(columns):][:len(columns)]); err != nil {
-				return err
-			}
-		}
-		if errors.Is(b.err, io.EOF) {
+	split, err := newSplitter(r, columns)
+	for rows := new(Reader); err == nil; {
+		var fields []string
+		if fields, err = split.next(); errors.Is(err, io.EOF) {
 			return nil
-		} else if b.err != nil {
-			return b.err
+		} else if err == nil {
+			rows.position = split.position
+			err = visit(rows, fields)
 		}
 	}
+	return err
 }

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,16 +9,6 @@ import (
 	"strings"
 	"unicode/utf8"
 )
-
-// batchRows is how many rows are handed over at once.
-const batchRows = 512
-
-// A batch is consecutive rows, and the error that ended them, if any.
-type batch struct {
-	fields []string // of all its rows
-	rows   []int    // their numbers
-	err    error
-}
 
 // A splitter turns the text under a header into rows of fields.
 type splitter struct {
@@ -43,33 +32,6 @@ func newSplitter(r io.Reader, columns []Column) (*splitter, error) {
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = head.delimiter, -1, true
 	records.TrimLeadingSpace = head.delimiter != '\t'
 	return &splitter{position{head.row}, records, columns, head, make([]string, len(columns))}, nil
-}
-
-// send hands over the rows until one fails, or they are no longer wanted.
-func (s *splitter) send(ctx context.Context, batches chan<- batch) {
-	for ctx.Err() == nil {
-		b := s.nextBatch()
-		select {
-		case batches <- b:
-		case <-ctx.Done():
-		}
-		if b.err != nil {
-			return
-		}
-	}
-}
-
-// nextBatch stops early if the rows are long.
-func (s *splitter) nextBatch() batch {
-	b := batch{fields: make([]string, 0, batchRows*len(s.columns)), rows: make([]int, 0, batchRows)}
-	for end := s.csv.InputOffset() + bufferSize; len(b.rows) < batchRows && s.csv.InputOffset() < end; {
-		var fields []string
-		if fields, b.err = s.next(); b.err != nil {
-			break
-		}
-		b.fields, b.rows = append(b.fields, fields...), append(b.rows, s.row)
-	}
-	return b
 }
 
 // next returns the next row's wanted fields, or io.EOF. The slice is reused.

@@ -3,11 +3,9 @@ package table
 import (
 	"bytes"
 	"compress/gzip"
-	"fmt"
 	"io"
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -65,28 +63,6 @@ func TestRefusalsNameTheRowAndCause(t *testing.T) {
 	} {
 		if _, err := readAll(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.30q: got %v, want %q", text, err, want)
-		}
-	}
-}
-
-func TestTheFirstErrorOfALongFileIsTheOneReported(t *testing.T) {
-	text := "line,p\n"
-	for row := 2; row < 3*batchRows; row++ {
-		text += fmt.Sprintf("%d,1\n", row)
-	}
-	text += "\"unclosed"
-	for stopAt, want := range map[int]string{2: "row 2: stop", 3*batchRows - 1: fmt.Sprint("row ", 3*batchRows-1, ": stop"), 0: fmt.Sprint("row ", 3*batchRows, ": extraneous")} {
-		err := Each(strings.NewReader(text), columns, func(rows *Reader, fields []string) error {
-			if fields[0] != strconv.Itoa(rows.Row()) {
-				t.Errorf("row %s was given as %d", fields[0], rows.Row())
-			}
-			if rows.Row() == stopAt {
-				return rows.Errorf("stop")
-			}
-			return nil
-		})
-		if !strings.HasPrefix(fmt.Sprint(err), want) {
-			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 }
