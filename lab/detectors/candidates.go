@@ -22,6 +22,7 @@ type setting struct {
 	bad    detect.Direction
 	// cumulative is told to the losers only. The shipped test has to notice.
 	cumulative  bool
+	intolerant  bool
 	acceptAfter time.Duration
 }
 
@@ -39,7 +40,8 @@ type shipped struct {
 }
 
 func newShipped(s setting) test {
-	d := detect.New(detect.Config{Others: detect.MetricConfig{Bad: s.bad}, AcceptAfter: s.acceptAfter}, s.length)
+	metrics := detect.MetricConfig{Bad: s.bad, Tolerance: detect.Tolerance{Stated: s.intolerant}}
+	d := detect.New(detect.Config{Others: metrics, AcceptAfter: s.acceptAfter}, s.length)
 	for i := range s.lines {
 		d.AddLine(fmt.Sprint(i))
 	}

@@ -26,12 +26,13 @@ type commands struct {
 
 // A population is one collector's lines, and the test that it runs.
 type population struct {
-	Test    string   `default:"shipped" enum:"shipped,robust-z,dspot,pooled-mean" help:"One of ${enum}."`
-	Noise   []string `help:"The kinds of noise; all by default."`
-	Lines   int      `default:"3500"`
-	Windows int      `default:"1000"`
-	Bad     string   `default:"high" enum:"high,both" help:"The metric's bad direction."`
-	Seed    uint64   `default:"1"`
+	Test       string   `default:"shipped" enum:"shipped,robust-z,dspot,pooled-mean" help:"One of ${enum}."`
+	Noise      []string `help:"The kinds of noise; all by default."`
+	Lines      int      `default:"3500"`
+	Windows    int      `default:"1000"`
+	Bad        string   `default:"high" enum:"high,both" help:"The metric's bad direction."`
+	Intolerant bool     `help:"Give the metric a tolerance of 0."`
+	Seed       uint64   `default:"1"`
 }
 
 func (p population) kinds() ([]*noise, error) {
@@ -48,7 +49,7 @@ func (p population) kinds() ([]*noise, error) {
 }
 
 func (p population) start(collector uint64, kinds ...*noise) (*fleet, test) {
-	s := setting{lines: p.Lines, length: windowLength, bad: detect.Direction(p.Bad), cumulative: kinds[0].cumulative}
+	s := setting{lines: p.Lines, length: windowLength, bad: detect.Direction(p.Bad), cumulative: kinds[0].cumulative, intolerant: p.Intolerant}
 	return newFleet(p.Seed<<32+collector, p.Lines, kinds...), candidates[p.Test](s)
 }
 

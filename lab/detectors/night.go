@@ -21,14 +21,15 @@ const (
 )
 
 type nightCommand struct {
-	Lines     int     `default:"2000000"`
-	Windows   int     `default:"200"`
-	Faults    int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
-	Liars     float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
-	OneMetric bool    `help:"One metric a line, as in the demo."`
-	Demo      bool    `help:"Take the demo's faults, which are far more common, and its one metric a line."`
-	Samples   int     `default:"10" enum:"1,2,5,10" help:"Samples in a window."`
-	Seed      uint64  `default:"1"`
+	Lines      int     `default:"2000000"`
+	Windows    int     `default:"200"`
+	Faults     int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
+	Liars      float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
+	OneMetric  bool    `help:"One metric a line, as in the demo."`
+	Demo       bool    `help:"Take the demo's faults, which are far more common, and its one metric a line."`
+	Intolerant bool    `help:"Give every metric a tolerance of 0."`
+	Samples    int     `default:"10" enum:"1,2,5,10" help:"Samples in a window."`
+	Seed       uint64  `default:"1"`
 }
 
 // A night is one run's truth and results.
@@ -101,8 +102,8 @@ func (n *night) plantAsInDemo() error {
 }
 
 // warmed returns a collector's test for count lines from first, just warmed up.
-func warmed(source telemetry.Source, first, count int) (*detect.Detector, []uint32) {
-	d, lines := detect.New(telemetry.Config(), source.Window), make([]uint32, count)
+func warmed(source telemetry.Source, config detect.Config, first, count int) (*detect.Detector, []uint32) {
+	d, lines := detect.New(config, source.Window), make([]uint32, count)
 	for i := range lines {
 		lines[i] = uint32(first + d.AddLine(fmt.Sprint(first+i)))
 	}
@@ -112,7 +113,12 @@ func warmed(source telemetry.Source, first, count int) (*detect.Detector, []uint
 
 func (n *night) runCommittee(committee int) {
 	first := committee * committeeLines
-	d, lines := warmed(n.source, first, min(committeeLines, n.Lines-first))
+	config := telemetry.Config()
+	for name, metric := range config.Metrics {
+		metric.Tolerance.Stated = n.Intolerant
+		config.Metrics[name] = metric
+	}
+	d, lines := warmed(n.source, config, first, min(committeeLines, n.Lines-first))
 	random := rand.New(rand.NewPCG(n.Seed, uint64(2+committee)))
 	var honest, lying evidence.Report
 	reports := make([]*evidence.Report, seats)

@@ -18,7 +18,7 @@ type recallCommand struct {
 // Run prints the share of each technology's lines that reach 1e-12 under each fault.
 func (c *recallCommand) Run() error {
 	source := telemetry.Source{Seed: c.Seed, Window: windowLength, Samples: c.Samples}
-	healthy, lines := warmed(source, 0, c.Lines)
+	healthy, lines := warmed(source, telemetry.Config(), 0, c.Lines)
 	start := int64(firstWindow + c.Windows)
 	for window := int64(firstWindow); window < start; window++ {
 		source.Feed(healthy, lines, window, nil)
