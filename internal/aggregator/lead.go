@@ -99,8 +99,12 @@ func (s *Server) found(ctx context.Context) error {
 
 func (s *Server) publish(leading context.Context) error {
 	publisher := publish.Publisher{
-		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(), Trouble: s.store.Trouble},
-		Head:     s.store.Head, Commit: s.commitAll, Published: s.metrics.published, Logger: s.Logger,
+		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now()},
+		Head:     s.store.Head, Published: s.metrics.published, Logger: s.Logger,
+		Commit: func(ctx context.Context, commands []state.Command) error {
+			_, err := s.commitAll(ctx, commands)
+			return err
+		},
 	}
 	return errors.Join(publisher.Run(leading), leading.Err())
 }

@@ -256,6 +256,15 @@ func (n *node) kill() {
 	check(n.c.t, n.wait())
 }
 
+// wipe gives a stopped node an empty disk.
+func (n *node) wipe() { n.disk = vfs.NewCrashableMem() }
+
+func (n *node) restartEmpty() {
+	n.stop()
+	n.wipe()
+	n.start()
+}
+
 // copyDisk returns what a power cut would leave.
 func (n *node) copyDisk() vfs.FS { return n.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
 

@@ -96,7 +96,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 			other.disk = old
 		case 3:
 			leader.kill()
-			leader.disk = vfs.NewCrashableMem()
+			leader.wipe()
 		}
 		cancel()
 		writers.Wait()

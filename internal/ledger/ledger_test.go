@@ -48,7 +48,7 @@ func TestTokenIsSpentAndEmptyDisksFoundNothing(t *testing.T) {
 			t.Fatalf("the token is still there: %v", err)
 		}
 		n.kill()
-		n.disk = vfs.NewCrashableMem()
+		n.wipe()
 	}
 	c.startAll()
 	n := c.nodes[1]
@@ -90,8 +90,8 @@ func TestPowerCutOfAllLosesNothing(t *testing.T) {
 func TestMinorityOfDisksForgets(t *testing.T) {
 	for name, forget := range map[string]func(n *node, old vfs.FS){
 		"old":           func(n *node, old vfs.FS) { n.disk = old },
-		"empty":         func(n *node, _ vfs.FS) { n.disk = vfs.NewCrashableMem() },
-		"never started": func(n *node, _ vfs.FS) { n.disk = vfs.NewCrashableMem(); n.giveToken() },
+		"empty":         func(n *node, _ vfs.FS) { n.wipe() },
+		"never started": func(n *node, _ vfs.FS) { n.wipe(); n.giveToken() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 5, 0)
@@ -123,7 +123,7 @@ func TestRestartsWithOneVoterGone(t *testing.T) {
 		n := c.nodes[id+1]
 		n.kill()
 		if id%2 == 0 {
-			n.disk = vfs.NewCrashableMem()
+			n.wipe()
 		}
 		n.start()
 		c.agree()

@@ -146,7 +146,7 @@ func TestReplicasCatchUpWithoutALeader(t *testing.T) {
 	behind.stop()
 	c.proposeMany(2500)
 	c.cutPower(c.running()...)
-	emptied.disk = vfs.NewCrashableMem()
+	emptied.wipe()
 	c.startAll()
 	c.agree()
 }
@@ -182,7 +182,7 @@ func TestRestoreFoundsAClusterThatOldDisksCannotJoin(t *testing.T) {
 		t.Fatal("a folder that holds data was overwritten")
 	}
 	for id := range uint64(4) {
-		c.nodes[id+2].disk = vfs.NewCrashableMem()
+		c.nodes[id+2].wipe()
 	}
 	c.nodes[3].giveToken() // Its folder came from a copy of init's.
 	c.acknowledged[count] = []byte("lost")
@@ -196,9 +196,7 @@ func TestRestoreFoundsAClusterThatOldDisksCannotJoin(t *testing.T) {
 	if err := kept.ledger.Load().Vouch(); err == nil {
 		t.Fatal("a superseded disk was vouched for")
 	}
-	kept.stop()
-	kept.disk = vfs.NewCrashableMem()
-	kept.start()
+	kept.restartEmpty()
 	c.agree()
 }
 
@@ -209,7 +207,7 @@ func TestADiskFromAnEarlierRestoreOfTheSameBackupCannotJoin(t *testing.T) {
 		c.cutPower(c.running()...)
 		clear(c.acknowledged)
 		for _, n := range nodes {
-			n.disk = vfs.NewCrashableMem()
+			n.wipe()
 			check(t, n.restore(backup))
 		}
 		c.startAll()
@@ -225,9 +223,7 @@ func TestADiskFromAnEarlierRestoreOfTheSameBackupCannotJoin(t *testing.T) {
 	if kept.status().Serving {
 		t.Fatal("a disk from the first restore serves in the second")
 	}
-	kept.stop()
-	kept.disk = vfs.NewCrashableMem()
-	kept.start()
+	kept.restartEmpty()
 	c.agree()
 }
 
@@ -238,7 +234,7 @@ func TestAnyVoterCanBeTheOneRestored(t *testing.T) {
 	backup := c.backup()
 	c.cutPower(c.running()...)
 	for _, n := range c.nodes {
-		n.disk = vfs.NewCrashableMem()
+		n.wipe()
 	}
 	if err := c.nodes[4].restore(backup); err == nil || !strings.Contains(err.Error(), "does not vote") {
 		t.Fatalf("restoring a learner gave %v", err)

@@ -21,7 +21,7 @@ type Publisher struct {
 	Gatherer *gather.Gatherer
 	Head     func() *state.Head
 	// Commit returns once the commands are applied on this node, in order. It fails if the last is refused.
-	Commit func(context.Context, []state.Command) ([]byte, error)
+	Commit func(context.Context, []state.Command) error
 	// Published is told of each window, and how long after its close it was gathered and readable.
 	Published func(label wire.Label, set *gather.Set, gathered, readable time.Duration)
 	Logger    *slog.Logger
@@ -54,7 +54,7 @@ func (p *Publisher) follow(ctx context.Context) error {
 		if len(next.commands) == 0 {
 			return ctx.Err()
 		}
-		if _, err := p.Commit(ctx, next.commands); err != nil {
+		if err := p.Commit(ctx, next.commands); err != nil {
 			return err
 		}
 		for _, g := range next.labelled {
@@ -126,7 +126,7 @@ func (p *Publisher) report(ctx context.Context, g *gathering, closed time.Time) 
 func (p *Publisher) catchUp(ctx context.Context) error {
 	if head := p.Head(); head.Pending {
 		settle := &state.Settle{Window: head.Last + 1, NowMS: p.now().UnixMilli()}
-		if _, err := p.Commit(ctx, []state.Command{settle}); err != nil {
+		if err := p.Commit(ctx, []state.Command{settle}); err != nil {
 			return err
 		}
 		p.Logger.Info("labelled a set that was already committed", "window", settle.Window, "status", settle.Label(head.Schedule))
@@ -139,7 +139,7 @@ func (p *Publisher) catchUp(ctx context.Context) error {
 		}
 		through := min(beyond, head.Last+state.MaxAbandoned)
 		p.Logger.Warn("deferring windows whose reports are gone", "from", head.Last+1, "through", through)
-		if _, err := p.Commit(ctx, []state.Command{&state.Abandon{Through: through, NowMS: now.UnixMilli()}}); err != nil {
+		if err := p.Commit(ctx, []state.Command{&state.Abandon{Through: through, NowMS: now.UnixMilli()}}); err != nil {
 			return err
 		}
 	}

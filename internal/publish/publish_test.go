@@ -41,8 +41,9 @@ func play(t *testing.T, schedule wire.Schedule, first, trip time.Duration, act f
 	r.Publisher = Publisher{
 		Gatherer: &gather.Gatherer{Mesh: mesh, Own: own, Clock: now, Roster: gather.NewRoster(schedule), Streak: &gather.Streak{}, Since: now.Now()},
 		Head:     r.replica.Head,
-		Commit: func(_ context.Context, commands []state.Command) (outcome []byte, err error) {
+		Commit: func(_ context.Context, commands []state.Command) (err error) {
 			time.Sleep(trip)
+			var outcome []byte
 			for _, command := range commands {
 				if outcome, err = r.replica.Commit(command); err != nil {
 					t.Errorf("%T: %v", command, err)
@@ -54,7 +55,7 @@ func play(t *testing.T, schedule wire.Schedule, first, trip time.Duration, act f
 					r.labels[c.Window] = wire.Label(outcome[0])
 				}
 			}
-			return outcome, err
+			return err
 		},
 		Published: func(wire.Label, *gather.Set, time.Duration, time.Duration) {},
 		Logger:    slog.New(slog.DiscardHandler),

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -69,10 +68,18 @@ func (*Settle) Kind() Kind { return 2 }
 
 // Label returns the label that s gives.
 func (s *Settle) Label(schedule wire.Schedule) wire.Label {
-	if s.NowMS-schedule.Close(s.Window).UnixMilli() <= wire.Deadline.Milliseconds() {
+	return labelAt(schedule, s.Window, s.NowMS)
+}
+
+func labelAt(schedule wire.Schedule, window, nowMS int64) wire.Label {
+	if latencyMS(schedule, window, nowMS) <= wire.Deadline.Milliseconds() {
 		return wire.Published
 	}
 	return wire.Deferred
+}
+
+func latencyMS(schedule wire.Schedule, window, nowMS int64) int64 {
+	return max(0, nowMS-schedule.Close(window).UnixMilli())
 }
 
 func (s *Settle) apply(c *change) ([]byte, error) {
@@ -119,7 +126,7 @@ func (a *Abandon) apply(c *change) ([]byte, error) {
 	switch {
 	case h.Current == nil || h.Pending || a.Through <= h.Last || a.Through > h.Last+MaxAbandoned:
 		return refuse("the windows up to %d are not the next to be decided", a.Through)
-	case time.UnixMilli(a.NowMS).Sub(h.Schedule.Close(a.Through)) <= wire.Deadline:
+	case labelAt(h.Schedule, a.Through, a.NowMS) == wire.Published:
 		return refuse("window %d can still be published", a.Through)
 	}
 	for h.Last < a.Through {
@@ -159,7 +166,7 @@ func (h *Head) nextRecord(nowMS int64) *wire.Record {
 	window := h.Last + 1
 	return &wire.Record{Summary: wire.Summary{
 		Window: window, Epoch: h.Current.Number, Status: wire.Deferred, Previous: h.Digest,
-		LatencyMS: max(0, nowMS-h.Schedule.Close(window).UnixMilli()),
+		LatencyMS: latencyMS(h.Schedule, window, nowMS),
 	}}
 }
 
