@@ -2,26 +2,50 @@ package aggregator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
+// nearest is how many aggregators, in a committee's order, its collectors link to while most are up.
+const nearest = wire.Owners + 2
+
 // Evidence implements api.Cluster. For a collector that told aggregators
 // different things, it gives the strongest claim, since an alert may rest on that.
 func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error) {
+	head := s.store.Head()
 	question := shard.Question{Key: shard.Key{Window: window}, Line: line}
-	err := s.store.Summaries(window, window+1, false, func(summary wire.Summary) bool {
+	near, far := memberIDs(s.ledger.Status()), []uint64(nil)
+	if term := head.Current; term != nil && max(term.First, head.Oldest) <= window && window <= head.Latest {
+		question.Epoch = term.Number
+		if committee, _, ok := term.Position(line); ok && len(head.Aggregators) > nearest {
+			owners := head.Owners(committee)
+			near, far = owners[:nearest], owners[nearest:]
+		}
+	} else if err := s.store.Summaries(window, window+1, false, func(summary wire.Summary) bool {
 		question.Epoch = summary.Epoch
 		return false
-	})
-	if err != nil || question.Epoch == 0 {
+	}); err != nil || question.Epoch == 0 {
 		return nil, err
 	}
+	joined := s.testify(ctx, near, question, nil)
+	if joined == nil || slices.ContainsFunc(joined, func(said wire.Testimony) bool { return said.Verdict == wire.Missing }) {
+		joined = s.testify(ctx, far, question, joined)
+	}
+	for seat, said := range joined {
+		if mark, ok := head.Quarantined[said.Collector]; ok && mark.AtMS <= head.Schedule.Close(window).UnixMilli() {
+			joined[seat] = wire.Testimony{Collector: said.Collector, Verdict: wire.Quarantined}
+		}
+	}
+	return joined, nil
+}
+
+// testify adds what some aggregators were told to the testimonies so far, if any.
+func (s *Server) testify(ctx context.Context, ids []uint64, question shard.Question, joined []wire.Testimony) []wire.Testimony {
 	ctx, cancel := context.WithTimeout(ctx, pulse/2)
 	defer cancel()
-	var joined []wire.Testimony
-	for _, answer := range shard.TestifyCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), question) {
+	for _, answer := range shard.TestifyCall.CallAll(ctx, s.mesh, ids, question) {
 		if joined == nil {
 			joined = answer.Reply
 		}
@@ -31,11 +55,5 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 			}
 		}
 	}
-	head := s.store.Head()
-	for seat, said := range joined {
-		if mark, ok := head.Quarantined[said.Collector]; ok && mark.AtMS <= head.Schedule.Close(window).UnixMilli() {
-			joined[seat] = wire.Testimony{Collector: said.Collector, Verdict: wire.Quarantined}
-		}
-	}
-	return joined, nil
+	return joined
 }

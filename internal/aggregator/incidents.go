@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/notify"
@@ -22,12 +23,19 @@ const opinionsCall peer.Method[int64, []suspect.Opinion] = "suspects"
 func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
-	runner := &triage.Runner{Store: s.store, Commit: s.commit, Evidence: s.Evidence, Policy: policy, Logger: s.Logger}
+	runner := &triage.Runner{Store: s.store, Commit: s.commit, Evidence: s.Evidence, Yield: s.yield, Policy: policy, Logger: s.Logger}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
 	if len(s.Alertmanagers) > 0 {
 		s.wireAlertmanagers()
 	}
+}
+
+// yield waits while a window is being gathered, for at most its lull.
+func (s *Server) yield(ctx context.Context) error {
+	for s.intake.Gathering() && clock.Sleep(ctx, 10*time.Millisecond) == nil {
+	}
+	return ctx.Err()
 }
 
 func (s *Server) wireAlertmanagers() {

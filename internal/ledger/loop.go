@@ -30,7 +30,7 @@ func (r *replica) loop(ctx context.Context) {
 		if leaveBy != nil && status.Leader != 0 && status.Leader != r.ledger.cfg.ID {
 			r.stop(ErrStopped)
 		}
-		idle := r.node.Idle()
+		idle := min(r.node.Idle(), int(core.HeartbeatInterval/core.TickInterval))
 		alarm.Reset(time.Until(ticked.Add(time.Duration(idle) * core.TickInterval)))
 		select {
 		case <-r.life.Done():
@@ -56,15 +56,19 @@ func (r *replica) loop(ctx context.Context) {
 }
 
 // tick delivers the ticks that are due since the last, and returns the time of
-// the latest. Any beyond the limit passed while this process was not running,
-// and say nothing about its peers, so they are dropped.
+// the latest. Any beyond the limit passed while this process was not running, and
+// say nothing about its peers, so they are dropped. Nor do those at which it is behind with its sockets.
 func (r *replica) tick(last time.Time, limit int) time.Time {
 	if r.store.damaged.Load() {
 		r.node.Damaged()
 	}
-	due := time.Since(last) / core.TickInterval
+	now := time.Now()
+	due, tick := now.Sub(last)/core.TickInterval, r.node.Tick
+	if r.echo.overdue(now) {
+		tick = r.node.TickDeaf
+	}
 	for range min(int(due), limit) {
-		r.node.Tick()
+		tick()
 	}
 	return last.Add(due * core.TickInterval)
 }

@@ -42,6 +42,7 @@ type replica struct {
 
 	// The rest belongs to the goroutine that owns the node.
 	node      *core.Node
+	echo      *echo
 	proposals map[uint64]proposal
 	barriers  []barrier
 	// meshRoster is the index of the roster that the mesh was last given.
@@ -73,6 +74,9 @@ func newReplica(l *Ledger, s *store) (*replica, error) {
 			return nil, err
 		}
 	}
+	if r.echo, err = newEcho(); err != nil {
+		return nil, err
+	}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	return r, nil
 }
@@ -92,7 +96,9 @@ func (r *replica) run(ctx context.Context) error {
 	r.work(func() error { return r.writes.consume(r.life, r.write) })
 	r.work(func() error { return r.steps.consume(r.life, r.apply) })
 	r.work(r.scrub)
+	r.workers.Go(r.echo.listen)
 	r.loop(ctx)
+	r.echo.close()
 
 	r.serving.Store(false)
 	last := r.ledger.Status()

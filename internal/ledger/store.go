@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -83,8 +84,25 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
+	options.Experimental.SpanPolicyFunc = streamsApart
 	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
 	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
+}
+
+// streamsApart gives each stream tables of its own. A search reads the block after
+// the place where its key would be, and another stream's item there can be tens of megabytes.
+func streamsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	from, to := span(spaceItems)
+	switch {
+	case first[0] < spaceItems:
+		end = from
+	case first[0] > spaceItems:
+	case len(first) > 1 && first[1] < math.MaxUint8:
+		end = []byte{spaceItems, first[1] + 1}
+	default:
+		end = to
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 func (s *store) open(dir string, options *pebble.Options) error {

@@ -117,6 +117,7 @@ func decodeEpoch(packed []byte) (*Epoch, error) {
 	v.summarise()
 	e.Inventory = v
 	e.setLines(homes)
+	e.linesOnce.Do(func() { e.homeOf = homes }) // Finding them again would outlast the first question for evidence.
 	return e, e.check()
 }
 

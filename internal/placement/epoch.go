@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -95,10 +96,10 @@ type Epoch struct {
 	ids       map[string]uint32
 
 	linesOnce sync.Once
-	positions []slot // by line
+	homeOf    []uint32 // the result of homes
 }
 
-// slot is a seat or a position in a committee.
+// slot is a seat in a committee.
 type slot struct {
 	committee, index uint32
 	taken            bool
@@ -136,22 +137,14 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 	return id, ok
 }
 
-func (e *Epoch) indexLines() {
-	e.positions = make([]slot, e.Inventory.Len())
-	for c, committee := range e.Committees {
-		for position, id := range committee.Lines {
-			e.positions[id] = slot{uint32(c), uint32(position), true}
-		}
-	}
-}
-
 // Position returns the committee that watches a line, and the line's place in
 // its list. A retired line has none.
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
-	e.linesOnce.Do(e.indexLines)
-	if int(line) >= len(e.positions) {
+	e.linesOnce.Do(func() { e.homeOf = e.homes() })
+	if int(line) >= len(e.homeOf) || e.homeOf[line] == nowhere {
 		return 0, 0, false
 	}
-	s := e.positions[line]
-	return int(s.committee), s.index, s.taken
+	committee = int(e.homeOf[line])
+	at, _ := slices.BinarySearch(e.Committees[committee].Lines, line)
+	return committee, uint32(at), true
 }

@@ -33,8 +33,10 @@ type Runner struct {
 	Commit func(ctx context.Context, command state.Command) ([]byte, error)
 	// Evidence returns what a line's collectors said in a recent window, if that is known.
 	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
-	Policy   incident.Policy
-	Logger   *slog.Logger
+	// Yield, if set, returns once no window needs the processor, or with ctx's error.
+	Yield  func(ctx context.Context) error
+	Policy incident.Policy
+	Logger *slog.Logger
 }
 
 // Run returns when ctx ends or anything fails. Each call starts from what is
@@ -48,6 +50,13 @@ func (r *Runner) Run(ctx context.Context) error {
 		fetches.Go(func() { r.keepEvidence(ctx, opened) })
 	}}
 	return p.follow(ctx)
+}
+
+func (r *Runner) yield(ctx context.Context) error {
+	if r.Yield == nil {
+		return ctx.Err()
+	}
+	return r.Yield(ctx)
 }
 
 // pass is a Tracker, and how much of its work is committed.
@@ -74,6 +83,9 @@ func (p *pass) follow(ctx context.Context) error {
 		if _, err := p.await(ctx, window); err != nil {
 			return err
 		}
+		if err := p.yield(ctx); err != nil {
+			return err
+		}
 		if err := p.step(ctx, window); err != nil {
 			return err
 		}
@@ -87,6 +99,9 @@ func (p *pass) await(ctx context.Context, window int64) (*state.Head, error) {
 
 // resume rebuilds the Tracker that made the committed changes.
 func (p *pass) resume(ctx context.Context, head *state.Head) error {
+	if err := p.yield(ctx); err != nil {
+		return err
+	}
 	tracking, err := p.Store.Tracking()
 	if err != nil {
 		return err
@@ -108,7 +123,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	}
 	for _, window := range slices.Backward(windows) {
 		record, err := p.read(window)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, p.yield(ctx)); err != nil {
 			return err
 		}
 		if record != nil {

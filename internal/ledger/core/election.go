@@ -39,6 +39,8 @@ type election struct {
 	heardAt int
 	// campaignAt is the tick at which to stand.
 	campaignAt int
+	// deaf counts the calls of TickDeaf since the last Tick.
+	deaf int
 	// ballots counts the votes held since there was a leader.
 	ballots   int
 	deference deference
@@ -60,6 +62,17 @@ const (
 	deferring
 	deferred
 )
+
+// HeartbeatInterval is the longest that a leader is silent.
+const HeartbeatInterval = heartbeatTicks * TickInterval
+
+// TickDeaf takes the place of Tick while messages may be waiting unread. Nobody's
+// silence counts, and a leader goes on with its heartbeats.
+func (n *Node) TickDeaf() {
+	if n.election.deaf++; n.election.deaf%heartbeatTicks == 1 && n.leads() {
+		n.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // Raft takes it only from a local sender.
+	}
+}
 
 func (n *Node) tickElection() {
 	if n.now-n.election.heardAt == leaseTicks {

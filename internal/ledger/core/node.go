@@ -115,6 +115,7 @@ func (n *Node) nonce() uint64 { return n.cfg.Rand.Uint64() | 1 }
 // Tick tells the node that TickInterval has passed.
 func (n *Node) Tick() {
 	n.now++
+	n.election.deaf = 0
 	if n.guard != nil {
 		n.guard.tick()
 	}
