@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/gather"
+	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/publish"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -97,9 +98,33 @@ func (s *Server) found(ctx context.Context) error {
 	}
 }
 
+func (s *Server) gatherer() *gather.Gatherer {
+	return &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(), HeadStart: &s.headStart}
+}
+
+// anticipate begins on the window that this aggregator will have to gather if it is elected.
+func (s *Server) anticipate() {
+	if s.ready() {
+		s.gatherer().Anticipate(s.store.Head())
+	}
+}
+
+// keepWarm gives a voter enough open connections to each member to begin a gathering without a handshake.
+func (s *Server) keepWarm(ctx context.Context) {
+	const connections, every = 4, 15 * time.Second
+	for clock.Sleep(ctx, every) == nil && s.yield(ctx) == nil {
+		status := s.ledger.Status()
+		if slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.ID == s.id && m.Voter }) {
+			asking, cancel := context.WithTimeout(ctx, dialTimeout)
+			healthCall.CallAll(asking, s.mesh, slices.Repeat(memberIDs(status), connections), checkup{})
+			cancel()
+		}
+	}
+}
+
 func (s *Server) publish(leading context.Context) error {
 	publisher := publish.Publisher{
-		Gatherer: &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now()},
+		Gatherer: s.gatherer(),
 		Head:     s.store.Head, Published: s.metrics.published, Logger: s.Logger,
 		Commit: func(ctx context.Context, commands []state.Command) error {
 			_, err := s.commitAll(ctx, commands)

@@ -41,19 +41,20 @@ type Config struct {
 // Server is a running aggregator.
 type Server struct {
 	Config
-	id      uint64
-	ledger  *ledger.Ledger
-	store   *state.Store
-	clock   *clock.Clock
-	mesh    *peer.Mesh
-	shard   *shard.Shard
-	intake  *intake.Intake
-	docket  suspect.Docket
-	roster  *gather.Roster
-	streak  gather.Streak
-	metrics *metrics
-	admin   administration
-	contact contact
+	id        uint64
+	ledger    *ledger.Ledger
+	store     *state.Store
+	clock     *clock.Clock
+	mesh      *peer.Mesh
+	shard     *shard.Shard
+	intake    *intake.Intake
+	docket    suspect.Docket
+	roster    *gather.Roster
+	streak    gather.Streak
+	headStart gather.HeadStart
+	metrics   *metrics
+	admin     administration
+	contact   contact
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
 
@@ -98,7 +99,7 @@ func open(config Config) (*Server, error) {
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
-		Machine: s.store, Busy: s.deciding, Logger: s.Logger,
+		Machine: s.store, Busy: s.deciding, Standing: s.anticipate, Logger: s.Logger,
 		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {
@@ -113,7 +114,7 @@ func open(config Config) (*Server, error) {
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = []func(context.Context){s.listen, s.keepTime, s.sweep, s.lead, s.collectGarbage}
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.keepWarm, s.sweep, s.lead, s.collectGarbage}
 	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })

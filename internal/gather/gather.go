@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
@@ -34,19 +35,22 @@ type Gatherer struct {
 	Streak *Streak
 	// Since is when the leadership began.
 	Since time.Time
-	// Trouble says which lines have a standing fault. It may be nil.
-	Trouble func() (*state.Trouble, error)
+	// HeadStart may be nil.
+	HeadStart *HeadStart
 }
 
 // run is the gathering of one window. Only the goroutine that reads news touches tally.
 type run struct {
 	*Gatherer
+	// leader gives the limits. It is nil during a head start.
+	leader atomic.Pointer[Gatherer]
+	head   *state.Head
 	term   *state.Term
 	key    shard.Key
 	tally  *Tally
 	news   chan func()
-	began  time.Time
-	limits func() Limits
+	// began is by this machine's clock, and start by the cluster's.
+	began, start time.Time
 	// heard has the seats that the censuses since the last look have heard from.
 	heard []uint64
 }
@@ -59,17 +63,35 @@ func (r *run) rest() time.Duration {
 
 // Gather returns the set of a window that has closed. It fails only if ctx ends.
 func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (*Set, error) {
+	if a := g.HeadStart.claim(head, window); a != nil {
+		return a.finish(ctx, g)
+	}
+	r := g.newRun(head, window)
+	r.leader.Store(g)
+	return r.gather(ctx)
+}
+
+func (g *Gatherer) newRun(head *state.Head, window int64) *run {
+	term := head.TermFor(window)
+	return &run{
+		Gatherer: g, head: head, term: term, key: shard.Key{Window: window, Epoch: term.Number}, news: make(chan func(), 64),
+		began: time.Now(), start: g.Clock.Now(), heard: make([]uint64, len(term.Committees)),
+	}
+}
+
+func (r *run) limits() Limits {
+	closed, now := r.head.Schedule.Close(r.key.Window), r.Clock.Now()
+	if leader := r.leader.Load(); leader != nil {
+		return LimitsFor(closed, now.Add(-leader.Streak.Extend(0)), leader.Since, r.start)
+	}
+	return LimitsFor(closed, now, now, r.start) // The cutoff recedes.
+}
+
+func (r *run) gather(ctx context.Context) (*Set, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	term := head.TermFor(window)
-	closed, start := head.Schedule.Close(window), g.Clock.Now()
-	limits := func() Limits { return LimitsFor(closed, g.Clock.Now().Add(-g.Streak.Extend(0)), g.Since, start) }
-	r := &run{
-		Gatherer: g, term: term, key: shard.Key{Window: window, Epoch: term.Number},
-		tally: NewTally(head, term, g.Mesh.Self(), limits()), news: make(chan func(), 64),
-		began: time.Now(), limits: limits, heard: make([]uint64, len(term.Committees)),
-	}
-	for _, aggregator := range head.Aggregators {
+	r.tally = NewTally(r.head, r.term, r.Mesh.Self(), r.limits())
+	for _, aggregator := range r.head.Aggregators {
 		go r.count(ctx, aggregator.ID)
 	}
 	ticker := time.NewTicker(tick)
@@ -85,16 +107,18 @@ func (g *Gatherer) Gather(ctx context.Context, head *state.Head, window int64) (
 		for range len(r.news) {
 			(<-r.news)()
 		}
-		now := g.Clock.Now()
-		r.tally.limits = limits() // They move if the whole cluster was frozen meanwhile.
+		now := r.Clock.Now()
+		r.tally.limits = r.limits() // They move if the whole cluster was frozen meanwhile.
 		// A new leader does not sit out a timeout that has already passed, which could cost the deadline.
-		for _, aggregator := range head.Aggregators {
-			if g.Mesh.Silence(aggregator.ID) >= countTimeout {
+		for _, aggregator := range r.head.Aggregators {
+			if r.Mesh.Silence(aggregator.ID) >= countTimeout {
 				r.tally.Forgo(aggregator.ID)
 			}
 		}
-		r.tally.Await(g.Roster.Awaited(term, r.heard, now))
-		clear(r.heard)
+		if r.leader.Load() != nil { // A candidate may be cut off, and would take the fleet for gone.
+			r.tally.Await(r.Roster.Awaited(r.term, r.heard, now))
+			clear(r.heard)
+		}
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
 			g.withhold(set)

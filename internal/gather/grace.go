@@ -1,6 +1,10 @@
 package gather
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
 
 // Timeline tells what a window waited for. A moment that was not reached is zero.
 type Timeline struct {
@@ -52,8 +56,10 @@ func (t *Tally) ripen(now time.Time) {
 	all := t.turnout()
 	most := func(n int) bool { return n > 0 && float64(n) >= Turnout*float64(all.awaited) }
 	t.habitual = most(all.expected)
+	// A leader that starts late need not dwell on the one that failed, since every committee has another owner.
+	informed := len(t.unheard) == 0 || len(t.unheard) < wire.Owners && !now.Before(t.limits.Due)
 	switch {
-	case t.habitual && len(t.unheard) == 0 && !all.thin && all.lacking <= all.expected/fewOverall:
+	case t.habitual && informed && !all.thin && all.lacking <= all.expected/fewOverall:
 		t.ripe = true
 	case !now.Before(t.limits.Grace):
 		t.ripe = most(all.arrived) || !now.Before(t.limits.Patience)

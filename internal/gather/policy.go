@@ -54,7 +54,8 @@ func hedge(slowest time.Duration) time.Duration {
 
 // Limits are the moments at which a window's wait changes.
 type Limits struct {
-	Grace, Patience, Cutoff time.Time
+	// Due ends the grace of a leader that starts at the close.
+	Due, Grace, Patience, Cutoff time.Time
 }
 
 // LimitsFor returns the limits of a window that closed at closed, for a leader
@@ -76,6 +77,7 @@ func LimitsFor(closed, resumed, leading, start time.Time) Limits {
 	}
 	soonest := start.Add(dwell)
 	return Limits{
+		Due:      closed.Add(Grace),
 		Grace:    later(closed.Add(Grace), soonest),
 		Patience: later(closed, leading).Add(Patience),
 		Cutoff:   later(cutoff, soonest),

@@ -50,12 +50,14 @@ func (n *node) rotHistory() {
 	dir := n.disk.PathJoin(n.dir, storeName)
 	names, err := n.disk.List(dir)
 	check(n.c.t, err)
+	slices.Sort(names)
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
 		data, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 		check(n.c.t, err)
 		// Items sort before the log, so the first copy of the bytes is the item.
 		if at := strings.Index(string(data), string(n.c.acknowledged[3][size/2:][:32])); at >= 0 {
 			data[at] ^= 4
+			break
 		}
 	}
 	n.start()

@@ -280,11 +280,12 @@ func (n *Node) sendRaft(m *pb.Message) {
 func (n *Node) Status() Status {
 	basic := n.raft.BasicStatus()
 	status := Status{
-		Leader:  basic.Lead,
-		Term:    basic.GetTerm(),
-		Leading: n.established(),
-		Applied: n.log.head.Applied.Index,
-		Roster:  n.log.head.Roster,
+		Leader:    basic.Lead,
+		Term:      basic.GetTerm(),
+		Leading:   n.established(),
+		Candidate: basic.RaftState == raft.StatePreCandidate || basic.RaftState == raft.StateCandidate,
+		Applied:   n.log.head.Applied.Index,
+		Roster:    n.log.head.Roster,
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
