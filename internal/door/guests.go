@@ -78,6 +78,12 @@ func newGuests(window time.Duration) *guests {
 
 // arrive admits a stranger. In a full house, the address with the most strangers loses one.
 func (g *guests) arrive(c *conn) bool {
+	var ousted *conn
+	defer func() {
+		if ousted != nil { // Before the next is accepted, or a rush would use the files that are kept in reserve.
+			ousted.Conn.Close()
+		}
+	}()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.crowd >= MaxStrangers || len(g.open) >= g.capacity {
@@ -90,7 +96,8 @@ func (g *guests) arrive(c *conn) bool {
 		if len(most) == 0 || most[0].source == c.source {
 			return false
 		}
-		g.expel(most[0])
+		ousted = most[0]
+		g.forget(ousted)
 	}
 	g.open[c] = struct{}{}
 	g.strangers[c.source] = append(g.strangers[c.source], c)

@@ -17,6 +17,8 @@ const (
 	retry = 50 * time.Millisecond
 	// tick is how often the limits are looked at while nothing else happens.
 	tick = 20 * time.Millisecond
+	// rollCall is how often the whole fleet's attendance is taken. Between times, only reports count as signs of life.
+	rollCall = 500 * time.Millisecond
 	// A window that has been open for long is followed less closely, so that a
 	// backlog cannot starve the leader: it rests for this part of its age, up to longestRest.
 	restShare   = 50
@@ -53,6 +55,8 @@ type run struct {
 	began, start time.Time
 	// heard has the seats that the censuses since the last look have heard from.
 	heard []uint64
+	// called is when that look was.
+	called time.Time
 }
 
 // rest shrinks again near the cutoff, after which the deadline leaves no time for it.
@@ -115,13 +119,12 @@ func (r *run) gather(ctx context.Context) (*Set, error) {
 				r.tally.Forgo(aggregator.ID)
 			}
 		}
-		if r.leader.Load() != nil { // A candidate may be cut off, and would take the fleet for gone.
-			r.tally.Await(r.Roster.Awaited(r.term, r.heard, now))
-			clear(r.heard)
-		}
+		r.callRoll(now)
 		orders := r.tally.Orders(now)
 		if set, done := r.tally.Done(now); done {
-			g.withhold(set)
+			if r.leader.Load() != nil {
+				r.Roster.Awaited(r.term, r.heard, now) // For the next window.
+			}
 			set.Timeline = r.tally.timeline
 			return set, nil
 		}
@@ -132,16 +135,32 @@ func (r *run) gather(ctx context.Context) (*Set, error) {
 	}
 }
 
+// callRoll updates the awaited seats, if that is due or one that was gone has been heard.
+func (r *run) callRoll(now time.Time) {
+	if r.leader.Load() == nil { // A candidate may be cut off, and would take the fleet for gone.
+		return
+	}
+	if time.Since(r.called) >= rollCall || !r.tally.Awaits(r.heard) {
+		r.tally.Await(r.Roster.Awaited(r.term, r.heard, now))
+		r.called = time.Now()
+		clear(r.heard)
+	}
+}
+
 // count follows one shard's census until ctx ends.
 func (r *run) count(ctx context.Context, id uint64) {
 	var version uint64
+	var called time.Time
 	for told := false; ; {
 		asked := r.Clock.Now()
 		if !told && !asked.Before(r.limits().Cutoff) {
 			told, version = true, 0 // The window waits for this census, so the shard must not wait for news.
 		}
-		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version}, countTimeout)
-		version = census.Version
+		brief := version != 0 && time.Since(called) < rollCall
+		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version, Brief: brief}, countTimeout)
+		if version = census.Version; !brief {
+			called = time.Now()
+		}
 		pause := pace
 		// A disk from before a restore may hold another epoch under the same number.
 		if err != nil || len(census.Held) != len(r.term.Committees) {
@@ -150,8 +169,10 @@ func (r *run) count(ctx context.Context, id uint64) {
 		r.tell(ctx, func() {
 			r.tally.Counted(id, census.Held, asked)
 			r.tally.Expect(census.Punctual)
-			for committee, seats := range census.Heard {
-				r.heard[committee] |= seats
+			for _, masks := range [][]uint64{census.Heard, census.Held} {
+				for committee, seats := range masks {
+					r.heard[committee] |= seats
+				}
 			}
 		})
 		if clock.Sleep(ctx, max(pause, 2*r.rest())) != nil {

@@ -142,7 +142,7 @@ func TestTheCutoffLosesNoReportThatASlowShardHolds(t *testing.T) {
 		{wire.Cutoff - time.Millisecond, 0}, {0, 13 * time.Second}, {0, time.Minute},
 	} {
 		scenario(t, func(t *testing.T, r *rig) {
-			r.slow = 700 * time.Millisecond
+			r.slow.Store(int64(700 * time.Millisecond))
 			r.prompt(1)
 			for seat := range need {
 				r.send(0, seat, c.reported, []uint64{2, 3, 4}, 5)
@@ -334,7 +334,7 @@ func TestNoTimelyVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
 				}
 				if last {
 					r.send(0, 0, c.sent, []uint64{2})
-					r.slow = c.slow
+					r.slow.Store(int64(c.slow))
 					for committee := 1; committee < committees; committee++ {
 						for seat := range seats {
 							r.send(committee, seat, 0, []uint64{leader})

@@ -18,7 +18,7 @@ func (r *rig) stand(after, election time.Duration) {
 
 func TestACandidateHasTheSetByItsElection(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
-		r.slow = 30 * time.Millisecond
+		r.slow.Store(int64(30 * time.Millisecond))
 		r.stalled.Store(uint64(2), time.Now())
 		r.prompt(0)
 		r.stand(Grace, 100*time.Millisecond)

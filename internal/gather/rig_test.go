@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ type rig struct {
 	// stalled has the moment from which a shard answers nothing.
 	stalled sync.Map
 	// slow is how long each answer takes to cross the network.
-	slow time.Duration
+	slow atomic.Int64
 	// astray, if set, answers for shard 5.
 	astray http.Handler
 }
@@ -75,7 +76,7 @@ func newRig(t *testing.T) *rig {
 				return
 			}
 			mesh.ServeHTTP(w, request)
-			time.Sleep(r.slow)
+			time.Sleep(time.Duration(r.slow.Load()))
 		})}
 		go server.Serve(listeners[id]) //nolint:errcheck // It ends by Close.
 		t.Cleanup(func() {

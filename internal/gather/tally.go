@@ -87,6 +87,16 @@ func (t *Tally) Await(seats []uint64) {
 	}
 }
 
+// Awaits reports whether none of the seats is gone.
+func (t *Tally) Awaits(seats []uint64) bool {
+	for i := range t.committees {
+		if c := &t.committees[i]; seats[i]&c.counted&^c.awaited != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Counted takes the census that a shard was asked for at some moment, or nil if it did not answer.
 func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
 	t.held[id], t.untold[id] = held, true

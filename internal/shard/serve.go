@@ -34,6 +34,8 @@ func (s *Shard) Serve(mesh *peer.Mesh) {
 type Count struct {
 	Key
 	Version uint64
+	// Brief leaves out Heard, which takes a look at every collector.
+	Brief bool
 }
 
 const countWait = 250 * time.Millisecond
@@ -71,7 +73,10 @@ func (s *Shard) Count(ctx context.Context, count Count) (Census, error) {
 		}
 		s.mu.Lock()
 	}
-	census := Census{Version: w.version + 1, Held: make([]uint64, len(w.slots)), Heard: s.heard(term)}
+	census := Census{Version: w.version + 1, Held: make([]uint64, len(w.slots))}
+	if !count.Brief {
+		census.Heard = s.heard(term)
+	}
 	if count.Version == 0 {
 		census.Punctual = s.punctual(term, count.Window)
 	}

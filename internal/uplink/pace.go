@@ -21,6 +21,8 @@ const (
 	headStart = 500 * time.Millisecond
 	// longestQueue is a little over the time for which an aggregator keeps a handshake waiting.
 	longestQueue = 9 * time.Second
+	// mostRebuffs is how often in a row an owner may turn a spare link away, and not be replaced.
+	mostRebuffs = 3
 )
 
 // crowding stretches the waits in a large cluster, where each aggregator has more
@@ -87,10 +89,28 @@ func (u *Uplink) firstInFlight(now time.Time) time.Duration {
 // rebuff paces a route whose handshake has failed. The time that it waited in the
 // aggregator's queue counts: that cost nothing, and in an outage it is the best place to be.
 func (u *Uplink) rebuff(r *route) {
-	r.retrySpare = r.dialled.Add(jitter(longestQueue * min(u.crowding(), 2)))
+	r.rebuffs++
+	r.retrySpare = r.dialled.Add(jitter(longestQueue * min(u.crowding(), 2*time.Duration(r.rebuffs))))
 	if time.Since(r.dialled) > wire.LinkTimeout {
 		r.retry = time.Now()
 	}
+	if at := slices.Index(u.routes, r); at >= 0 && u.queuesSingly() {
+		u.routes = append(slices.Delete(u.routes, at, at+1), r)
+		next := r.dialled.Add(jitter(longestQueue))
+		for _, other := range u.routes {
+			other.retry = next
+		}
+	}
+}
+
+// queuesSingly reports whether the collector waits at one seed after another. Without
+// an assignment it has no report to lose, and a large fleet that tried several at once would get nowhere.
+func (u *Uplink) queuesSingly() bool { return u.Assignment() == nil && u.crowding() > 1 }
+
+// worthAwaiting reports whether a route keeps its place although it has turned a spare link
+// away. In a large cluster that means a rush, in which any other link would only have to be moved.
+func (u *Uplink) worthAwaiting(r *route) bool {
+	return u.crowding() > 1 && u.hasLink() && 0 < r.rebuffs && r.rebuffs <= mostRebuffs
 }
 
 func jitter(backoff time.Duration) time.Duration { return backoff - rand.N(backoff/2) }

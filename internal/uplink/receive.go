@@ -56,7 +56,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		l.route.link, l.resendFrom = l, u.decided+1
 		u.nudge()
 	} else {
-		l.route.failures = 0 // Not at the opening: a link that always fails then must back off too.
+		l.route.failures, l.route.rebuffs = 0, 0 // Not at the opening: a link that always fails then must back off too.
 	}
 	if l.patience = wire.LinkTimeout; u.Assignment() == nil {
 		l.patience = handshakeTimeout // A fleet that starts has every committee's assignment built at once.

@@ -28,6 +28,7 @@ type route struct {
 	hangUp   context.CancelFunc // set while dialled or linked
 	dialled  time.Time
 	failures int // in a row
+	rebuffs  int // the last of those, that were handshakes
 	retry    time.Time
 	// retrySpare is retry for a spare link, after a handshake has failed.
 	retrySpare time.Time
@@ -43,6 +44,9 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	wanted, patience := wire.Owners, wire.LinkTimeout
 	if u.Assignment() == nil {
 		wanted, patience = 1, seedPatience
+	}
+	if u.crowding() > 1 && (u.queuesSingly() || u.hasLink()) {
+		patience = longestQueue
 	}
 	now, wait := time.Now(), time.Hour
 	reach := wanted + spares + u.strandedFor(now)
@@ -65,13 +69,18 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		case linked+expected >= wanted:
 		case r.hangUp == nil && u.delay(r, now) > 0:
 			wait = min(wait, u.delay(r, now))
+			if u.worthAwaiting(r) {
+				expected++
+			}
 		default:
 			if r.hangUp == nil {
 				u.dial(ctx, r, links)
 			}
-			if left := r.dialled.Add(patience).Sub(now); r.failures == 0 && left > 0 {
+			if left := r.dialled.Add(patience).Sub(now); (r.failures == 0 || u.queuesSingly()) && left > 0 {
 				expected++
 				wait = min(wait, left)
+			} else if u.worthAwaiting(r) {
+				expected++
 			}
 		}
 	}
@@ -137,6 +146,8 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	}
 	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
 		u.rebuff(r)
+	} else {
+		r.rebuffs = 0
 	}
 	r.failures++
 	return r.failures == 1
