@@ -285,3 +285,26 @@ func FuzzImage(f *testing.F) {
 		}
 	})
 }
+
+// Otherwise each read of a recent window would load the epoch that is stored next to it.
+func TestStreamsShareNoTable(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	update(t, s, func(tx Tx) {
+		for _, stream := range []Stream{0, 1, 3, 255} {
+			tx.Append(stream, 1, []byte("item"))
+		}
+	})
+	check(t, s.db.Flush())
+	levels, err := s.db.SSTables()
+	check(t, err)
+	tables := 0
+	for _, table := range slices.Concat(levels...) {
+		first, last := table.Smallest.UserKey, table.Largest.UserKey
+		if first[0] == spaceItems && bytes.Equal(first, last) {
+			tables++
+		}
+	}
+	if tables != 4 {
+		t.Fatalf("%d of 4 streams have a table of their own", tables)
+	}
+}

@@ -6,8 +6,11 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// overdue is how long after a report its acknowledgement is missed.
-const overdue = wire.StatusDelay + time.Second/2
+// overdue returns how long after a report its acknowledgement is missed. In a large cluster an
+// owner takes half a second to read all its reports, and the pings would come in a second rush.
+func (u *Uplink) overdue() time.Duration {
+	return wire.StatusDelay + min(u.crowding(), 3)*time.Second/2
+}
 
 // broadcast sends a report's frame on every link, and asks only the one that has
 // gone longest unasked to acknowledge it: a Status costs an aggregator about as much
@@ -30,7 +33,7 @@ func (u *Uplink) broadcast(frame []byte) {
 	}
 	if copied {
 		answers := witness.answers
-		time.AfterFunc(overdue, func() { u.pingAllUnlessAnswered(witness, answers) })
+		time.AfterFunc(u.overdue(), func() { u.pingAllUnlessAnswered(witness, answers) })
 	}
 }
 
