@@ -99,7 +99,10 @@ func (s *Server) found(ctx context.Context) error {
 }
 
 func (s *Server) gatherer() *gather.Gatherer {
-	return &gather.Gatherer{Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(), HeadStart: &s.headStart}
+	return &gather.Gatherer{
+		Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(),
+		Trouble: s.store.Trouble, HeadStart: &s.headStart,
+	}
 }
 
 // anticipate begins on the window that this aggregator will have to gather if it is elected.

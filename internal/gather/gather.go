@@ -37,6 +37,8 @@ type Gatherer struct {
 	Streak *Streak
 	// Since is when the leadership began.
 	Since time.Time
+	// Trouble says which lines have a standing fault. It may be nil.
+	Trouble func() (*state.Trouble, error)
 	// HeadStart may be nil.
 	HeadStart *HeadStart
 }
@@ -125,6 +127,7 @@ func (r *run) gather(ctx context.Context) (*Set, error) {
 			if r.leader.Load() != nil {
 				r.Roster.Awaited(r.term, r.heard, now) // For the next window.
 			}
+			r.withhold(set)
 			set.Timeline = r.tally.timeline
 			return set, nil
 		}
