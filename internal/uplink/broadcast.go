@@ -6,11 +6,12 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// overdue returns how long after a report its acknowledgement is missed. In a large cluster an
-// owner takes half a second to read all its reports, and the pings would come in a second rush.
-func (u *Uplink) overdue() time.Duration {
-	return wire.StatusDelay + min(u.crowding(), 3)*time.Second/2
-}
+// overdue is how long after a report its acknowledgement is missed.
+const overdue = wire.StatusDelay + time.Second/2
+
+// slack puts off the pings of a large cluster, whose owners take half a second to read their
+// reports: the whole fleet would ping in every window. It comes out of the time for the pings' answers.
+func (u *Uplink) slack() time.Duration { return min(u.crowding()-1, 2) * time.Second / 2 }
 
 // broadcast sends a report's frame on every link, and asks only the one that has
 // gone longest unasked to acknowledge it: a Status costs an aggregator about as much
@@ -33,7 +34,7 @@ func (u *Uplink) broadcast(frame []byte) {
 	}
 	if copied {
 		answers := witness.answers
-		time.AfterFunc(u.overdue(), func() { u.pingAllUnlessAnswered(witness, answers) })
+		time.AfterFunc(overdue+u.slack(), func() { u.pingAllUnlessAnswered(witness, answers) })
 	}
 }
 
@@ -43,6 +44,7 @@ func (u *Uplink) pingAllUnlessAnswered(witness *link, answers int) {
 	for l := range u.links {
 		if witness.answers == answers && !l.awaiting {
 			l.send(pingFrame)
+			_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - u.slack())) // It fails only if the next read will.
 		}
 	}
 }
