@@ -2,6 +2,7 @@ package gather
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -271,7 +272,7 @@ func TestANewLeaderWaitsAsLongAsTheDeadlineAllows(t *testing.T) {
 func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for resumed, want := range map[time.Duration]time.Duration{
-		4 * time.Second: 11 * time.Second, 6 * time.Second: 11 * time.Second, 7 * time.Second: 17 * time.Second,
+		time.Second: 11 * time.Second, 4 * time.Second: 14 * time.Second, 6 * time.Second: 16 * time.Second, 7 * time.Second: 17 * time.Second,
 		12 * time.Second: 22 * time.Second, time.Minute: time.Minute + wire.Cutoff,
 	} {
 		for elected := resumed; elected < want-dwell; elected += 2 * time.Second {
@@ -393,4 +394,30 @@ func TestSplitReportsOfCollectorsThatHaveSinceGoneAreCollected(t *testing.T) {
 			t.Fatalf("done is %v, after the orders %+v", done, orders)
 		}
 	})
+}
+
+// The only holder of a committee's reports has told of them, and is cut off until just after the cutoff.
+func TestAnOverdueWindowWaitsALittleForAHolderThatHasGoneSilent(t *testing.T) {
+	for _, back := range []time.Duration{wire.Cutoff + overtime - time.Second, time.Hour} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1)
+			for seat := range need {
+				r.send(0, seat, 0, []uint64{5}, 5)
+			}
+			time.Sleep(time.Until(r.closed().Add(time.Minute)))
+			resumed, mesh := time.Now(), peer.NewMesh(5, nil)
+			r.shards[5].Serve(mesh)
+			r.astray = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				if since := time.Since(resumed); since > 0 && since < back {
+					http.Error(w, "cut off", http.StatusServiceUnavailable)
+					return
+				}
+				mesh.ServeHTTP(w, request)
+			})
+			set, err := r.gatherer.Gather(t.Context(), r.replica.Head(), r.window)
+			if err != nil || (len(set.Alerts) == 1) != (back < time.Hour) || time.Since(resumed) > wire.Cutoff+overtime+longestRest {
+				t.Errorf("back after %v: %d alerts after %v, %v", back, len(set.Alerts), time.Since(resumed), err)
+			}
+		})
+	}
 }

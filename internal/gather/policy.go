@@ -40,6 +40,8 @@ const (
 	// reserve is the part of the deadline that is kept for that merging and the commit,
 	// and for a leader that fails silently just then: its successor waits countTimeout for it.
 	reserve = 4 * time.Second
+	// overtime comes out of the reserve of the first window after an outage.
+	overtime = reserve - time.Second
 )
 
 // hedge is how long a merge may take before another holder is asked too, given the
@@ -56,6 +58,9 @@ func hedge(slowest time.Duration) time.Duration {
 type Limits struct {
 	// Due ends the grace of a leader that starts at the close.
 	Due, Grace, Patience, Cutoff time.Time
+	// Overtime is set for a window that an outage has made late. Until then it
+	// waits for a silent shard that is known to hold what a committee lacks.
+	Overtime time.Time
 }
 
 // LimitsFor returns the limits of a window that closed at closed, for a leader
@@ -63,8 +68,8 @@ type Limits struct {
 // outage ended at resumed.
 //
 // A leader elected after the close gives collectors up to one cutoff to send
-// again, as far as the deadline allows. If an outage has left them no time for
-// that, they get a whole cutoff from its end. Later elections do not prolong it,
+// again, as far as the deadline allows. An outage may have destroyed reports that
+// were in time, so they get a whole cutoff from its end. Later elections do not prolong it,
 // since every window behind this one waits too.
 func LimitsFor(closed, resumed, leading, start time.Time) Limits {
 	leading = later(leading, resumed)
@@ -72,16 +77,18 @@ func LimitsFor(closed, resumed, leading, start time.Time) Limits {
 	if latest := closed.Add(wire.Deadline - reserve); cutoff.After(latest) {
 		cutoff = latest
 	}
-	if cutoff.Before(resumed.Add(wire.LinkTimeout)) {
-		cutoff = resumed.Add(wire.Cutoff)
-	}
+	cutoff = later(cutoff, resumed.Add(wire.Cutoff))
 	soonest := start.Add(dwell)
-	return Limits{
+	limits := Limits{
 		Due:      closed.Add(Grace),
 		Grace:    later(closed.Add(Grace), soonest),
 		Patience: later(closed, leading).Add(Patience),
 		Cutoff:   later(cutoff, soonest),
 	}
+	if cutoff.After(closed.Add(wire.Deadline - reserve)) {
+		limits.Overtime = limits.Cutoff.Add(overtime)
+	}
+	return limits
 }
 
 func later(a, b time.Time) time.Time {

@@ -43,6 +43,8 @@ type committee struct {
 	counted, awaited uint64
 	// punctual are the seats that some shard knows to report within the grace.
 	punctual uint64
+	// known are the seats that any shard has told of, even if it is silent now.
+	known uint64
 
 	view *shard.View
 	// current says that view holds all that one shard was known to have at some moment after the grace.
@@ -101,6 +103,9 @@ func (t *Tally) Awaits(seats []uint64) bool {
 func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
 	t.held[id], t.untold[id] = held, true
 	delete(t.unheard, id)
+	for c, seats := range held {
+		t.committees[c].known |= seats & t.committees[c].counted
+	}
 	if held == nil {
 		delete(t.held, id)
 	}
@@ -194,7 +199,11 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		if !t.doubtful(i) {
 			continue
 		}
-		if _, union := t.holdings(i); over && c.worth(t.usable(i, union)) <= c.worth(c.merged()) {
+		_, union := t.holdings(i)
+		if now.Before(t.limits.Overtime) {
+			union |= c.known
+		}
+		if over && c.worth(t.usable(i, union)) <= c.worth(c.merged()) {
 			continue
 		}
 		if t.dark(i, c.merged()) || t.curable(i) {
