@@ -15,8 +15,12 @@ type Page[T any] struct {
 	Next string `json:"next,omitempty"`
 }
 
-// pageSize is how many items the client asks for at once.
-const pageSize = 1000
+// The first page of a list is small, since many callers want only its top. The
+// rest are the largest allowed: for each, the aggregator may decode a whole storm.
+const (
+	pageSize      = 1000
+	laterPageSize = 10_000
+)
 
 // Period is the time from From up to To. A zero time leaves that end open.
 type Period struct{ From, To time.Time }
@@ -34,8 +38,7 @@ func (p Period) query() url.Values {
 // list yields every item of a paged list, or ends with an error.
 func list[T any](ctx context.Context, c *Client, path string, query url.Values) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		first := fmt.Sprintf("%s?limit=%d&%s", path, pageSize, query.Encode())
-		for next := first; ; {
+		for next := fmt.Sprintf("%s?limit=%d&%s", path, pageSize, query.Encode()); ; {
 			page, err := get[Page[T]](ctx, c, next)
 			if err != nil {
 				var none T
@@ -50,7 +53,7 @@ func list[T any](ctx context.Context, c *Client, path string, query url.Values) 
 			if page.Next == "" {
 				return
 			}
-			next = first + "&cursor=" + url.QueryEscape(page.Next)
+			next = fmt.Sprintf("%s?limit=%d&cursor=%s&%s", path, laterPageSize, url.QueryEscape(page.Next), query.Encode())
 		}
 	}
 }

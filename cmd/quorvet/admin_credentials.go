@@ -67,7 +67,7 @@ Example:
 }
 
 func (c renewCommand) Run() error {
-	if c.ValidFor < 24*time.Hour {
+	if c.ValidFor < day {
 		return errors.New("--valid-for must be at least 1d")
 	}
 	home, err := folder.LoadOperator(c.Dir)
@@ -103,8 +103,8 @@ func (c renewCommand) Run() error {
 	if err := errors.Join(err, home.WriteCollectors(c.Collector)); err != nil {
 		return err
 	}
-	fmt.Printf("Renewed %d certificates, for %.0f days. Copy key.pem and cert.pem to each node.\n",
-		len(members)+len(c.Collector), c.ValidFor.Hours()/24)
+	fmt.Printf("Renewed %d certificates, for %s. Copy key.pem and cert.pem to each node.\n",
+		len(members)+len(c.Collector), formatDuration(c.ValidFor))
 	return nil
 }
 

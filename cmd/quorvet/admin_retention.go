@@ -57,7 +57,7 @@ func (c retainCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if retention.Windows == 0 {
 		fmt.Println("Windows are kept for ever.")
 	} else {
-		fmt.Printf("The last %d windows are kept (%v).\n", retention.Windows, time.Duration(retention.Windows)*window)
+		fmt.Printf("The last %d windows are kept (%s).\n", retention.Windows, formatDuration(time.Duration(retention.Windows)*window))
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
+const day = 24 * time.Hour
+
 // readWith has parse read every flag and argument of its type.
 func readWith[T any](parse func(string) (T, error)) kong.Option {
 	kind := reflect.TypeFor[T]()
@@ -31,12 +33,20 @@ func parseDuration(text string) (time.Duration, error) {
 	if number, inDays := strings.CutSuffix(text, "d"); inDays {
 		var days uint64
 		days, err = strconv.ParseUint(number, 10, 16)
-		duration = time.Duration(days) * 24 * time.Hour
+		duration = time.Duration(days) * day
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%q is not a duration such as 10s, 2h or 7d", text)
 	}
 	return duration, nil
+}
+
+// formatDuration writes what parseDuration reads.
+func formatDuration(d time.Duration) string {
+	if d > 0 && d%day == 0 {
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return d.String()
 }
 
 // parseNumber reads a decimal number, or a percentage.
