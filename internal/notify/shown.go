@@ -17,31 +17,38 @@ type named struct {
 	Name string `json:"name"`
 }
 
-// shown returns the alerts that a leader sent and that still fire. A watchdog's
-// is left out: it ends by itself, and may know what the leader does not.
-func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, err error) {
+// fromWatchdog reports whether no leader has sent the alert. It then ends by
+// itself, and may know what the leader does not.
+func (a shownAlert) fromWatchdog() bool {
+	return a.Labels.Name == outageName && a.EndsAt.Sub(a.UpdatedAt) < 10*outageLifetime
+}
+
+// shown returns the alerts that a leader sent and that still fire, and whether a watchdog's does.
+func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, watchdog bool, err error) {
 	if err := r.list(ctx, "alerts", &alerts); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return slices.DeleteFunc(alerts, func(a shownAlert) bool {
-		name := a.Labels.Name
-		ours := a.Labels.Cluster == r.cluster && (name == faultName || name == blindName || name == outageName)
-		return !ours || name == outageName && a.EndsAt.Sub(a.UpdatedAt) < 10*outageLifetime
-	}), nil
+	alerts = slices.DeleteFunc(alerts, func(a shownAlert) bool {
+		return a.Labels.Cluster != r.cluster || !slices.Contains([]string{faultName, blindName, outageName}, a.Labels.Name)
+	})
+	watchdog = slices.ContainsFunc(alerts, shownAlert.fromWatchdog)
+	return slices.DeleteFunc(alerts, shownAlert.fromWatchdog), watchdog, nil
 }
 
 // end sends the recent ends, and one for each alert that Alertmanager shows and
 // should not, as when it could not be reached at their end. Where it cannot be
 // asked, it is told once of all that it may have missed.
 func (r *receiver) end(ctx context.Context, b bulletin) error {
-	shown, err := r.shown(ctx)
+	shown, watchdog, err := r.shown(ctx)
 	r.note(ctx, "listing alerts", err)
 	ends := b.ends(shown)
 	if err != nil && !r.caughtUp {
 		ends = b.ended
 	}
 	r.caughtUp = true
-	recent := slices.DeleteFunc(slices.Clone(b.alerts), func(a alert) bool { return !b.over(a) })
+	recent := slices.DeleteFunc(slices.Clone(b.alerts), func(a alert) bool {
+		return !b.over(a) || watchdog && a.Labels.Name == outageName // All outages have the same labels.
+	})
 	ends = append(recent, ends...)
 	r.due = r.linger(ctx, ends, shown, b.now)
 	return r.send(ctx, ends)
@@ -77,7 +84,7 @@ func byLabels(alerts []alert) map[labels]alert {
 // sustain renews the alerts that no leader has sent for long. Otherwise
 // Alertmanager would take a long outage for their recovery.
 func (r *receiver) sustain(ctx context.Context, now time.Time) error {
-	shown, err := r.shown(ctx)
+	shown, _, err := r.shown(ctx)
 	if err != nil {
 		return err
 	}

@@ -103,6 +103,21 @@ func TestALeaderLeavesAWatchdogsAlertAlone(t *testing.T) {
 	})
 }
 
+func TestTheEndOfOneOutageDoesNotEndAWatchdogsNextAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		time.Sleep(time.Minute)
+		c.Play(30)
+		managers["a"].expect(t, nil, outage)
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) }) // It is cut off.
+		c.Play(30)
+		managers["a"].expect(t, []string{outage}, outage, outage)
+	})
+}
+
 func (m *manager) expectTaker(t *testing.T, want string) {
 	t.Helper()
 	m.with(func() {
