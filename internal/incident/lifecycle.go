@@ -16,6 +16,7 @@ type tracked struct {
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
 
 	joined, left []uint32
+	discharged   []uint32 // these left before any joined, and may have come back
 	events       []EventType
 	heir         *tracked // takes over its lines, if it was merged
 	count        struct{ lines, blind, fitful int }
@@ -55,6 +56,26 @@ func (t *Tracker) revive(c *tracked) {
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
 	c.Flaps++
 	c.note(EventRelapsed)
+}
+
+// discharge frees the lines that came back faulty from a blindness that most
+// have recovered from. They need an incident of their own, and would keep that one open.
+func (t *Tracker) discharge() {
+	if !slices.ContainsFunc(t.cases, func(c *tracked) bool { return t.waning(c) && c.Lines > c.Blind }) {
+		return
+	}
+	for i := range t.history.traces {
+		trace := &t.history.traces[i]
+		if owner := t.seats[trace.owner()]; owner != nil && trace.seenFaulty(t.policy.Persist) && t.waning(owner) {
+			owner.discharged = append(owner.discharged, trace.line)
+			trace.setOwner(0)
+		}
+	}
+}
+
+// waning reports whether an incident is a blindness of no great part of its scope.
+func (t *Tracker) waning(c *tracked) bool {
+	return c.Kind == Blind && !dominant(c.Lines, t.topology.size(c.Scope.site()))
 }
 
 // census lets go of the lines that are well, and counts the others.
@@ -120,7 +141,7 @@ func (t *Tracker) settle(c *tracked) (Change, bool) {
 	if isNew {
 		c.ever = nil
 	}
-	c.ever = union(c.ever, c.joined)
+	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.discharged, c.joined))
 
 	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
 	changed := recounted || len(c.joined)+len(c.left)+len(c.events) > 0

@@ -67,6 +67,15 @@ func TestAFlappingSourceIsOneIncident(t *testing.T) {
 	}
 }
 
+func TestAFaultThatBeganUnseenGetsItsOwnIncident(t *testing.T) {
+	for _, dark := range []int{3, 100} {
+		s := newScene(t, 2*region)
+		s.play(dark, seen{blind: span(0, 2*region)})
+		s.play(40, seen{clear: append(span(port, port), 9000)})
+		s.expect("blind resolved critical network 0", "fault open critical port region-0/node-0/port-1 48", "fault open warning line line-9000 1")
+	}
+}
+
 func TestAnOutageIsOneIncidentAndHidesNoCut(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.play(200, seen{deferred: true})
@@ -123,6 +132,15 @@ func (s *scene) rebuild(records []*wire.Record) *incident.Tracker {
 	tracker := incident.NewTracker(incident.DefaultPolicy(), schedule)
 	for _, record := range records[from:] {
 		tracker.Recall(record, s.epoch)
+	}
+	for _, record := range records[max(0, len(records)-incident.LongMemory-1):] {
+		var alerts []uint32
+		for _, alert := range record.Alerts {
+			alerts = append(alerts, alert.Line)
+		}
+		if lines := s.epoch.Inventory.Count(); incident.Ordinary(len(alerts), lines) {
+			tracker.Remember(record.Window, alerts, lines)
+		}
 	}
 	tracker.Restore(incident.ID(len(s.saved)+1), slices.DeleteFunc(slices.Clone(s.saved), func(i incident.Saved) bool {
 		return !i.State.Live() && !i.CanReopen(schedule.End(s.window-1), schedule.Window)

@@ -1,7 +1,5 @@
 package incident
 
-import "slices"
-
 // Apply updates a saved incident. What people added to it is kept.
 func (s *Saved) Apply(change Change) {
 	acknowledged, notes := s.Acknowledged, s.Notes
@@ -33,16 +31,19 @@ func union(a, b []uint32) []uint32 {
 	return append(append(out, a...), b...)
 }
 
-// without returns the lines of a that are not in b, a subset of it.
+// without returns the lines of one ascending set that are not in another. It may return the first.
 func without(a, b []uint32) []uint32 {
 	if len(b) == 0 {
 		return a
 	}
-	return slices.DeleteFunc(slices.Clone(a), func(line uint32) bool {
-		found := len(b) > 0 && b[0] == line
-		if found {
+	out := make([]uint32, 0, max(0, len(a)-len(b)))
+	for _, line := range a {
+		for len(b) > 0 && b[0] < line {
 			b = b[1:]
 		}
-		return found
-	})
+		if len(b) == 0 || b[0] != line {
+			out = append(out, line)
+		}
+	}
+	return out
 }

@@ -24,7 +24,7 @@ func (t *Tracker) place(kind Kind) {
 	g := grouping{topology: t.topology, kind: kind, decisive: t.decisive, persistence: persistence{
 		Policy: t.policy, lines: t.topology.Count(), strays: strays, budget: t.policy.coincidences(t.schedule.Window),
 	}}
-	clusters, rest := g.clusters(fresh, t.seeds())
+	clusters, rest := g.clusters(fresh, t.seeds(kind))
 	if kind == Blind {
 		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut))...)
 	}
@@ -45,9 +45,9 @@ func (t *Tracker) openOn(c *cluster) {
 
 func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
 
-func (t *Tracker) seeds() (seeds []*tracked) {
+func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 	for _, c := range t.cases {
-		if t.young(c) && c.Kind != Outage {
+		if t.young(c) && c.Kind != Outage && (kind == Blind || !t.waning(c)) {
 			seeds = append(seeds, c)
 		}
 	}
@@ -152,11 +152,28 @@ func (t *Tracker) continues(c *cluster, host *tracked) bool {
 	if host.State == Open && dominant(host.Lines, t.topology.size(s)) {
 		return true
 	}
+	if c.kind == Fault && t.waning(host) && first.blind.last(recent) == 0 {
+		return false
+	}
 	if s == c.site {
 		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
-		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host))
+		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host) || t.returning(c, host))
 	}
-	return host.State.Live() && host.had(first.line) && (s.tier == tierPort || first.alerts>>recent != 0)
+	// Lines that are polled seldom show a brief fault after their neighbours have recovered from it.
+	straggles := c.site.tier == tierLine && s.tier <= tierNode && t.window-host.Window < 2*young && notable(host.Peak, t.topology.size(s))
+	return host.State.Live() && (straggles || host.had(first.line) && (s.tier == tierPort || first.alerts>>recent != 0))
+}
+
+// returning reports whether a good part of a cluster has only just left an
+// incident, as a weak fault's lines do between two polls.
+func (t *Tracker) returning(c *cluster, host *tracked) bool {
+	again := 0
+	for _, line := range c.lines {
+		if host.had(line.line) && (line.alerts>>recent != 0 || t.habits.times(line.line, t.window-onsetTakes, t.window-recent) > 0) {
+			again++
+		}
+	}
+	return dominant(again, len(c.lines))
 }
 
 // sample picks the strongest of a cluster's lines in this window.

@@ -21,11 +21,13 @@ type Policy struct {
 	// GatherFitful adds a lone line that comes and goes to the summary of
 	// scattered faults, if there is one. Otherwise it gets its own incident.
 	GatherFitful bool
+	// Habits judges that over LongMemory. Otherwise only Memory counts.
+	Habits bool
 }
 
 // DefaultPolicy returns the policy that docs/incidents.md measures.
 func DefaultPolicy() Policy {
-	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3, GatherFitful: true}
+	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3, GatherFitful: true, Habits: true}
 }
 
 // Durations, in windows.
@@ -33,6 +35,8 @@ const (
 	// Memory is how many published windows a Tracker must recall before it
 	// decides as one that saw them all.
 	Memory = 32
+	// LongMemory is for how many windows it must remember the alerts besides.
+	LongMemory = 1080
 	// Reopen is how long after resolving an incident can come back under its id.
 	Reopen = 360
 
@@ -40,6 +44,8 @@ const (
 	lately       = 8   // for judging alerts that come with pauses
 	restless     = 24  // how long a line that comes and goes must look well
 	young        = 30  // how long a new incident can be joined with its neighbours
+	onsetTakes   = 100 // from a new fault's first alert to its incident, if polls are 30 apart and one misses it
+	settling     = 360 // how long a new summary takes to meet the lines that are always a little broken
 	shortestHold = 12  // from Recovering to Resolved, if it never relapsed
 	longestHold  = 720 // the same, however slowly it flaps
 )

@@ -52,16 +52,23 @@ func (t *Tracker) stray(c *cluster) bool {
 	return t.policy.GatherFitful && c.kind == Fault && c.site.tier == tierLine && len(t.at[c.site]) == 0
 }
 
-// sudden reports whether a line has a clear fault after a calm, which is always news.
+// sudden reports whether a line has a clear fault after a calm, which is news.
+// With slow polls, weak faults look so by the hundred: once single lines crowd the
+// list, it is no news of one that has come and gone before.
 func (t *Tracker) sudden(line *trace) bool {
-	return line.alerts == 1 && float64(line.strength().Value()) >= t.decisive
+	return line.alerts == 1 && float64(line.strength().Value()) >= t.decisive &&
+		(t.habits.times(line.line, 0, t.window) < 2 || !t.crowded())
 }
 
 // chronic reports whether a line's trouble is probably as old as the summary.
 func (t *Tracker) chronic(line *trace, summary *tracked) bool {
 	// A modem that was off when the summary opened shows its fault once it is switched on.
 	unseen := (^line.blind)>>lately == 0 && t.now.Sub(summary.Opened) < 24*time.Hour
-	return unseen || line.alerts.fitful() || t.young(summary) && !t.sudden(line)
+	if unseen || line.alerts.fitful() {
+		return true
+	}
+	unsettled := t.young(summary) || t.policy.Habits && t.window-summary.Window < settling && t.crowded()
+	return !t.sudden(line) && (unsettled || t.habits.times(line.line, 0, t.window-onsetTakes) > 0)
 }
 
 // gather adds lone lines that alert now and then to the summary. A line that is
@@ -77,13 +84,18 @@ func (t *Tracker) gather(lines []*trace) {
 		summary.take(lines)
 		return
 	}
+	if c := (&cluster{site: network, kind: Fault, lines: lines}); t.crowded() && !t.house(c) {
+		t.openOn(c)
+	}
+}
+
+// crowded reports whether incidents of single lines crowd the list.
+func (t *Tracker) crowded() bool {
 	singles := 0
 	for _, c := range t.cases {
 		if c.Scope.Level == LevelLine {
 			singles++
 		}
 	}
-	if c := (&cluster{site: network, kind: Fault, lines: lines}); singles >= crowd && !t.house(c) {
-		t.openOn(c)
-	}
+	return singles >= crowd
 }

@@ -33,14 +33,15 @@ type Saved struct {
 
 // Tracker follows the decided windows, and says how each changes the incidents.
 //
-// Its decisions depend only on the changes made so far and on the last Memory
-// published windows. So one that is given those, by Recall and Restore, goes
-// on exactly as the one that made the changes would have.
+// Its decisions depend only on the changes made so far, the last Memory published
+// windows, and the alerts of the last LongMemory. So one that is given those, by
+// Restore, Recall and Remember, goes on as the one that made the changes would have.
 type Tracker struct {
 	policy   Policy
 	schedule wire.Schedule
 
 	history history
+	habits  habits
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
 	at      map[site][]*tracked
@@ -56,7 +57,18 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that knows of no window and no incident.
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
-	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, seats: []*tracked{nil}}
+	return &Tracker{
+		policy: policy, schedule: schedule, next: 1,
+		at: map[site][]*tracked{}, seats: []*tracked{nil}, habits: habits{began: map[uint32][]int64{}},
+	}
+}
+
+// Remember takes the ascending alerts of an Ordinary window whose changes were
+// already made, in an inventory of so many lines. Windows come in order.
+func (t *Tracker) Remember(window int64, alerts []uint32, lines int) {
+	if t.policy.Habits {
+		t.habits.note(window, alerts, lines)
+	}
 }
 
 // Recall reads a window whose changes were already made. Windows come in order, and Restore follows.
@@ -90,8 +102,13 @@ func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, e
 	}
 	t.window, t.now = record.Window, t.schedule.End(record.Window).UTC()
 	t.history.add(record, t.topology.Len())
+	if Ordinary(len(record.Alerts), t.topology.Count()) {
+		t.Remember(t.window, alertedLines(record), t.topology.Count())
+	}
+	t.habits.expire(t.window)
 	t.forget()
 
+	t.discharge()
 	t.place(Fault)
 	if record.Status == wire.Published {
 		t.place(Blind)
@@ -107,6 +124,14 @@ func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, e
 		}
 	}
 	return changes, nil
+}
+
+func alertedLines(record *wire.Record) []uint32 {
+	lines := make([]uint32, len(record.Alerts))
+	for i, alert := range record.Alerts {
+		lines[i] = alert.Line
+	}
+	return lines
 }
 
 // forget drops the incidents that can no longer come back.

@@ -131,7 +131,17 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 		}
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved)
-	return nil
+	return p.remember(ctx, head.Current.Inventory.Count())
+}
+
+// remember gives the Tracker its long memory, in an inventory of so many lines.
+func (p *pass) remember(ctx context.Context, lines int) error {
+	ordinary := func(alerts int) bool { return incident.Ordinary(alerts, lines) }
+	err := p.Store.AlertedLines(p.committed-incident.LongMemory, p.committed+1, ordinary, func(window int64, alerts []uint32) bool {
+		p.tracker.Remember(window, alerts, lines)
+		return ctx.Err() == nil
+	})
+	return cmp.Or(err, ctx.Err())
 }
 
 // memory lists the windows that the Tracker must recall, newest first.

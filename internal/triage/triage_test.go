@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,26 @@ func TestANewLeaderKeepsTheEvidenceThatTheLastDidNot(t *testing.T) {
 		c.Lead()
 		if kept := must.Get(c.OpeningEvidence(1)); len(kept) != 8 || kept[0].Testimonies[0].Collector != kept[0].Line {
 			t.Errorf("%+v", kept)
+		}
+	})
+}
+
+func TestANewLeaderKnowsWhichLinesComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, broken := triagetest.New(t), triagetest.Lines(100, 60, 150)
+		stop := c.Lead()
+		c.Play(40, broken...)
+		broken = slices.Sorted(slices.Values(append(broken, triagetest.Lines(500, 10, 960)...)))
+		for range 2 {
+			c.Play(100, broken[1:]...)
+			c.Play(1, broken...)
+		}
+		c.Play(700, broken[1:]...)
+		before := must.Get(c.Tracking()).Next
+		stop()
+		c.Lead()
+		if c.Play(1, broken...); must.Get(c.Tracking()).Next != before {
+			t.Error("the line has a new incident, and should be back in the summary")
 		}
 	})
 }

@@ -34,6 +34,8 @@ func newJudges(s *story, epoch *placement.Epoch, compare bool, lag int64) (all j
 		add(fmt.Sprintf("%d of 6 only", persist), func(p *incident.Policy) { p.Persist, p.Recur = persist, 6 })
 	}
 	add("2 with pauses", func(p *incident.Policy) { p.Recur, p.FalsePerDay = 2, 1000 })
+	add("3 of 6, or with pauses", func(p *incident.Policy) { p.Persist = 3 })
+	add("short memory", func(p *incident.Policy) { p.Habits = false })
 	add("fitful apart", func(p *incident.Policy) { p.GatherFitful = false })
 	return all
 }
