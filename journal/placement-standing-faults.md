@@ -26,7 +26,8 @@ a p-value is only ever replaced by a missing one, which cannot make it invalid.
 ## What went wrong on the way
 
 **Abstaining is not enough.** With 9 of 21 abstaining and 2 lying, 12 verdicts are not blind, and 10 are no alert. A rolling loss of disks passes through that state. So the leader
-wants a majority's word before it calls such a line healthy. Liars who can use that to keep a line blind could already blind it by sending no data.
+keeps a standing fault blind while the members without a verdict could have made it clear. At first it did so whenever one member had no data and no majority passed the line. The audit
+showed that one liar could then blind a weak fault in any window in which it did not alert.
 
 **An incident's lines are not its faults.** The first build told collectors of every line in a `fault` incident. When a node's collectors restarted under a young
 fault, all 200 lines joined that incident, and all 200 stayed blind for good. A line must now have alerted too.

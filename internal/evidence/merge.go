@@ -30,8 +30,7 @@ type View struct {
 	// blind ones included.
 	Degraded  int
 	Unsettled []Unsettled
-	// Contested lines are not blind, but the members without a verdict could have
-	// made them clear faults, or some have no data and no majority passes them.
+	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
 	Contested []uint32
 }
 
@@ -50,7 +49,7 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		if r.params.PerLine-absent < r.need {
 			view.Blind = append(view.Blind, uint32(line))
 			view.BlindVerdicts = max(view.BlindVerdicts, r.params.PerLine-absent)
-		} else if r.contested(t, absent) {
+		} else if strong := int(t.strong); strong < r.need && strong+absent >= r.need {
 			view.Contested = append(view.Contested, uint32(line))
 		}
 		if 3*absent >= r.params.PerLine {
@@ -67,11 +66,6 @@ func (r *Rule) Merge(lines int, reports []*Report) View {
 		view.Candidates = r.candidates(lines, backed, reports)
 	}
 	return view
-}
-
-func (r *Rule) contested(t tally, absent int) bool {
-	strong, passes := int(t.strong), r.params.PerLine-absent-int(t.votes)
-	return strong < r.need && (strong+absent >= r.need || t.noData > 0 && passes < r.need)
 }
 
 func (r *Rule) count(lines int, reports []*Report) (tallies []tally, missing int) {
