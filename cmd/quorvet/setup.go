@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -58,6 +59,7 @@ func (c initCommand) Run() error {
 	}
 	fmt.Printf("Created %s: %d lines, %d collectors, %d aggregators, %v windows.\n",
 		c.Dir, options.Inventory.Count(), len(options.Collectors), len(c.Aggregators), c.Window)
+	fmt.Println(describeColumns(options))
 	fmt.Println(describeSizing(size, c.Compromised))
 	fmt.Printf("Start each node from its folder:\n  quorvet aggregator %s\n  quorvet collector %s\n",
 		folder.AggregatorDir(c.Dir, 0), folder.CollectorDir(c.Dir, options.Collectors[0].Name))
@@ -68,6 +70,27 @@ func (c initCommand) Run() error {
 		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators, losing one stops the cluster")
 	}
 	return nil
+}
+
+// describeColumns says what the optional columns gave, since one under another name is passed over.
+func describeColumns(o folder.Options) string {
+	var levels []string
+	for _, level := range []placement.Level{placement.Region, placement.Node, placement.Port} {
+		for id := range uint32(o.Inventory.Len()) {
+			if _, named := o.Inventory.Group(id, level); named {
+				levels = append(levels, level.String())
+				break
+			}
+		}
+	}
+	grouping := "The lines have no region, node or port, so incidents will name no place."
+	if len(levels) > 0 {
+		grouping = "Incidents are grouped by " + strings.Join(levels, ", ") + "."
+	}
+	if !slices.ContainsFunc(o.Collectors, func(c placement.Collector) bool { return c.Host != "" }) {
+		return grouping + " No collector has a host, so each counts as a machine of its own."
+	}
+	return fmt.Sprintf("%s Hosts of collectors: %d.", grouping, len(placement.FleetOf(o.Collectors, 0).Hosts))
 }
 
 // share is a fraction, typed as 0.1 or as 10%.
