@@ -11,6 +11,9 @@ Telegraf 1.37.2, InfluxDB 1's `models/points.go`, and its API reference. Both pr
 | A message of one version under the other's content type got 204 and had no effect. | 400. |
 | Native histograms vanished uncounted. | Counted as ignored. |
 | `/ping` needed the token and named no version; `/health` was missing; `?p=` was not a password. | All added. |
+| A body that timed out got 400, on which every sender drops the batch. | 503. |
+| The specification asks for the Written headers after any message, and we sent them only after those of 2.0. | Sent for both. |
+| The decoder refuses a tab or a lone carriage return in a tag, and those two were not masked. | Masked. One that indents a line becomes a space. |
 
 The specification forbids a 2xx when something was not written, and leaves it to the receiver what written means. We count
 all that was not refused. A 400 for each histogram, stale marker or foreign line would have Prometheus log an error for
