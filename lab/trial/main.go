@@ -37,7 +37,7 @@ func try(out io.Writer, o options) error {
 		return fmt.Errorf("no case matches %q", o.Pattern)
 	}
 	if o.Show != nil && len(cases) > 1 {
-		return fmt.Errorf("--show needs one case, and %d match %q: give its whole name, and end it with $", len(cases), o.Pattern)
+		return fmt.Errorf("--show needs one case, and %d match %q: narrow the pattern", len(cases), o.Pattern)
 	}
 	scratch, err := os.MkdirTemp("", "trial")
 	if err != nil {
