@@ -86,7 +86,7 @@ func (g *guests) arrive(c *conn) bool {
 	}()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.crowd >= MaxStrangers || len(g.open) >= g.capacity {
+	if g.crowd >= MaxStrangers || len(g.open)+g.rushReserve() >= g.capacity {
 		most := g.strangers[c.source]
 		for _, conns := range g.strangers {
 			if len(conns) > len(most) {
@@ -198,6 +198,9 @@ func (g *guests) roomForCollector() bool {
 }
 
 // The rest needs g.mu.
+
+// rushReserve is the files that a long queue leaves besides the usual reserve, since a leader dials most in a rush.
+func (g *guests) rushReserve() int { return min(max(0, g.crowd-1000), 1000) }
 
 // hasRoom keeps the last places for peers and readers: a collector can go to another aggregator.
 func (g *guests) hasRoom() bool { return len(g.open)-g.crowd < g.capacity-min(g.capacity/4, 200) }
