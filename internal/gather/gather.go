@@ -194,9 +194,8 @@ func (r *run) carry(ctx context.Context, order Order) {
 		r.tell(ctx, func() { r.tally.Lent(order) })
 		return
 	}
-	asked := time.Now()
 	views, err := call(ctx, r.Mesh, shard.MergeCall, order.Shard, selection, orderTimeout)
-	if order.Took = time.Since(asked); err != nil {
+	if err != nil {
 		views = nil
 	}
 	r.tell(ctx, func() { r.tally.Merged(order, views) })

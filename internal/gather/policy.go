@@ -32,6 +32,8 @@ const (
 
 	// dwell lets every shard answer a leader that starts on a window late.
 	dwell = 150 * time.Millisecond
+	// hedge is how long a merge may take before another holder is asked too.
+	hedge = 300 * time.Millisecond
 	// stall is how long a committee's reports stay split between shards before the leader collects them.
 	stall = 500 * time.Millisecond
 	// linger is the most that merging the reports which came by the cutoff may
@@ -43,16 +45,6 @@ const (
 	// overtime comes out of the reserve of the first window after an outage.
 	overtime = reserve - time.Second
 )
-
-// hedge is how long a merge may take before another holder is asked too, given the
-// slowest that has been answered in the window. So a storm, in which every merge
-// is slow, is not merged three times.
-func hedge(slowest time.Duration) time.Duration {
-	if slowest == 0 {
-		return 300 * time.Millisecond
-	}
-	return min(50*time.Millisecond+slowest*3/2, time.Second)
-}
 
 // Limits are the moments at which a window's wait changes.
 type Limits struct {

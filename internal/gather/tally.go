@@ -31,8 +31,6 @@ type Tally struct {
 	// ripe says that the grace is over, and habitual that enough collectors are known to be punctual to go by them.
 	ripe, habitual bool
 	timeline       Timeline
-	// slowest is the longest that another shard has taken to answer a merge.
-	slowest time.Duration
 	// set ranks the current views. It is nil when they have changed.
 	set *Set
 }
@@ -65,8 +63,6 @@ type Order struct {
 	// Ripe says that the order was given after the grace.
 	Ripe  bool
 	Picks []shard.Pick
-	// Took is how long the answer took, once it has come.
-	Took time.Duration
 }
 
 // NewTally starts on a window of the given epoch, on the leader self.
@@ -127,8 +123,6 @@ func (t *Tally) Merged(order Order, views []shard.View) {
 	}
 	if views == nil {
 		delete(t.held, order.Shard) // Until its next census.
-	} else if order.Shard != t.self {
-		t.slowest = max(t.slowest, order.Took)
 	}
 	for i := range views {
 		c := &t.committees[views[i].Committee]
@@ -315,7 +309,7 @@ func (t *Tally) usable(i int, seats uint64) uint64 {
 // merger picks, of the shards not yet asked, the one that holds most, unless a recent request is still out.
 func (t *Tally) merger(i int, now time.Time) (id uint64, ok bool) {
 	c := &t.committees[i]
-	if len(c.asked) > 0 && now.Sub(c.askedAt) < hedge(t.slowest) {
+	if len(c.asked) > 0 && now.Sub(c.askedAt) < hedge {
 		return 0, false
 	}
 	top := c.worth(c.merged())
