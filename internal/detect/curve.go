@@ -15,17 +15,19 @@ const (
 	// spikeShape is the least for single values among spikes. A rarer kind, with a
 	// power law of index 3, cannot be seen until it has overtaken the common kind.
 	spikeShape = 2.0 / 3
-	// The power law for rare events starts at index 1, and gains one for each eventsPerIndex seen.
-	eventsPerIndex = 32
-	anyShape       = math.MaxFloat64
+	// blipShape is the least beyond the largest blip.
+	blipShape = 1
+	anyShape  = math.MaxFloat64
 )
+
+// eventShape is the least beyond the largest of a histogram's rare events. The first few say little of the next one's size.
+func eventShape(h *histogram) float64 { return 2 / (1 + h.atLeast()[binOf(1)]/32) }
 
 // shapes are the limits on one tail, beyond its data.
 type shapes struct {
 	least float64 // holds only if the top scores are too far to be Gaussian; 0 is no limit
 	most  float64
-	// events is for counts of rare events, of whose sizes the first few say little.
-	events bool
+	past  float64 // the least from the highest scores on, however few they are; 0 is no limit
 }
 
 // shapePenalty is a prior against heavy tails, which a handful of scores cannot overrule.

@@ -12,6 +12,10 @@ const (
 	longestGap = 2
 	// longest is the most windows of one episode that a pool learns from.
 	longest = 32
+	// fastestDrift is the most scales that a line at the usual pace drifts in a window.
+	fastestDrift = 1.0 / 8
+	// busyAt is the baseline, in scales, of a series with an event in about one window of ten.
+	busyAt = 0.3
 	// clearAt is the p-value of a clear fault.
 	clearAt = 1e-12
 )
@@ -79,13 +83,15 @@ type episode struct {
 	Kept    roughScore // the least of the own scores after the first, whose window may be a partial one
 	Length  uint16
 	Gap     uint8 // calm windows since the last that counted
+	Busy    bool  // its events were already common when it began
 	Alerted bool
 	Clear   bool // its p-value reached clearAt
+	Strange bool // it is a sparse series', and was drastic and strange
 }
 
 func (e *episode) extend(f *finding, t *track, s *series) {
 	if e.Length == 0 {
-		e.Origin, e.Least = t.Level, f.own(s)
+		e.Origin, e.Least, e.Busy = t.Level, f.own(s), t.Level > busyAt*f.scale
 	}
 	rise := float32(f.level - e.Origin)
 	if move := rise - e.Rise; e.Length == 0 || math.Abs(float64(move)) > farScore*f.scale {
@@ -96,6 +102,7 @@ func (e *episode) extend(f *finding, t *track, s *series) {
 	e.Length = min(e.Length, math.MaxUint16-2) + 1
 	e.Gap, e.Alerted = 0, e.Alerted || s.Held
 	e.Clear = e.Clear || f.p <= clearAt
+	e.Strange = e.Strange || s.sparse() && !modest(float64(rise), e.Origin) && f.pools.all.strange(f.p, f.own(s))
 	e.Worst.Valid, e.Worst.Odd = e.Worst.Valid || f.Valid, e.Worst.Odd || f.Odd
 	e.Worst.Floor = max(e.Worst.Floor, f.Floor)
 	for i, z := range f.Scores {
@@ -119,12 +126,14 @@ func (e *episode) lingers() bool {
 	return e.Length == lingerAt && !e.Alerted && e.Kept.score() >= farScore && modest(float64(e.Height), e.Origin)
 }
 
-// recovered reports whether a level jumps most of the way back. The line may
-// have drifted during a long fault, and then it comes back to somewhere other
-// than the frozen baseline.
+// recovered reports whether a level jumps back to near the frozen baseline. The line
+// may have drifted during a long fault, or come back a little different from a repair.
 func (e *episode) recovered(level float64, t *track) bool {
-	move := float32(level-e.Origin) - e.Rise
-	return float32(e.Length)*t.Pace.times() > levelMemory && move < -farScore*t.Scale && e.Jumps+move < e.Jumps/5
+	left := level - e.Origin
+	move := float32(left) - e.Rise
+	drift := float64(t.Scale) * (farScore + float64(e.Length)*float64(t.Pace.times())*fastestDrift)
+	near := math.Abs(left) < drift || slight(left, e.Origin)
+	return e.Length > brief && near && move < -farScore*t.Scale && e.Jumps+move < e.Jumps/5
 }
 
 // noise reports whether an episode that has ended should teach the pools. A brief
@@ -144,8 +153,8 @@ func (e *episode) shift(f *finding, s *series) bool {
 }
 
 // far returns the score at which an episode starts. A sparse series' one lost probe scores only 3.
-func (s *series) far() float32 {
-	if s.sparse() && s.mostlyZero() {
+func (s *series) far(side side) float32 {
+	if side == high && s.sparse() && s.mostlyZero() {
 		return farScore / 3
 	}
 	return farScore
@@ -159,7 +168,7 @@ func (s *series) eventful() bool { return s.sparse() && (s.mostlyZero() || s.Fla
 // windows on either side of an episode teach nothing, since they hold its edges.
 func (t *track) teach(f *finding, s *series) {
 	e := &t.Episode
-	switch now, far := f.own(s), s.far(); {
+	switch now, far := f.own(s), f.far; {
 	case (now >= far || now >= far*calmScore/farScore && (e.Length > 0 || s.Held)) && !(s.eventful() && e.dwarfs(now)):
 		if e.extend(f, t, s); e.lingers() && f.pools.admit() {
 			f.pools.each(func(p *pool) { p.Lengths.Lingered++ })
@@ -187,6 +196,15 @@ func (t *track) conclude(f *finding, s *series) {
 	e, pools := t.Episode, f.pools
 	t.Episode = episode{}
 	if !e.Worst.Valid || !pools.admit() {
+		return
+	}
+	if s.sparse() && s.mostlyZero() && e.Length > brief && e.Length <= longest && e.Height > 0 && max(e.Rise, e.Before) < e.Height/4 {
+		s.Events.add(float32(math.Log(float64(e.Height)))) // A burst of the line's own size, however strange to the others.
+	}
+	if e.Strange {
+		if e.Length <= brief {
+			pools.all.Blips.learn(e.Worst.own(s), e.Length)
+		}
 		return
 	}
 	if !e.Alerted && (e.noise(s) || !e.Worst.Odd) {

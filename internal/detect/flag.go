@@ -41,7 +41,7 @@ func (s *series) rest() float64 {
 	return 0
 }
 
-// down reports whether a flag's level says by its number that the line is down.
-func (s *series) down(m *metric, level float64) bool {
-	return s.Flag && level >= 2 && statusName.MatchString(m.Name)
+// down reports whether a level says by its number that a line which was up is down.
+func (t *track) down(m *metric, level float64) bool {
+	return math.Abs(t.Level-1) < 0.2 && level >= 2 && statusName.MatchString(m.Name)
 }

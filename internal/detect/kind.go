@@ -103,6 +103,9 @@ func (s *series) countMoves(m *metric, samples []sample) {
 // that is mostly idle may be reset as often as it rises. It holds its total until
 // then, while a count for each poll falls as soon as its burst is over.
 func (s *series) isReset(m *metric, from, to float64) bool {
+	if m.CounterName && from >= 1<<31 && from < 1<<32 && to < from/2 && to >= 0 { // A busy one wraps every few polls.
+		return true
+	}
 	return to >= 0 && to < from/2 && s.Rested && s.Counter && m.Counters >= 2 && m.likelyCounter()
 }
 

@@ -13,7 +13,7 @@ const (
 	// An episode lingers if it gets to lingerAt windows without alerting, and
 	// moves the metric by under modestShare of its level, as a new route does.
 	lingerAt    = 8
-	modestShare = 0.5
+	modestShare = 1.0 / 3
 )
 
 func modest(move, level float64) bool { return math.Abs(move) < modestShare*math.Abs(level) }

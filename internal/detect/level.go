@@ -19,7 +19,7 @@ func (d *Detector) Levels(line int) (levels []Level) {
 		}
 		s := &m.Series[line]
 		first, _ := sidesOf(m.Config.Bad)
-		t, sign := &s.Tracks[first], 1-2*float64(first)
+		t, sign := &s.Tracks[first], first.sign()
 		levels = append(levels, Level{Metric: m.Name, Bad: m.Config.Bad, Now: sign * float64(s.Latest), Usual: sign * t.Level, Noise: float64(t.Scale)})
 	}
 	return levels

@@ -10,6 +10,8 @@ type metric struct {
 	// Counters and Gauges count the series that have shown themselves to be such.
 	Counters, Gauges uint32
 	CounterName      bool
+	Signed           bool
+	negatives        int
 
 	byKey [poolKeys]*pool // Pools again, without hashing
 }
@@ -31,6 +33,7 @@ func (m *metric) advance() {
 	for _, p := range m.Pools {
 		p.advance()
 	}
+	m.Signed, m.negatives = m.Signed || m.negatives > len(m.Series)/20, 0
 	m.refresh()
 }
 

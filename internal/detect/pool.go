@@ -32,6 +32,7 @@ type pool struct {
 	Lengths                        lengths
 	Thirds, Pairs                  histogram
 	Halves                         struct{ Seen histogram } // nested, as it is in saved files
+	Blips                          blips
 	Shifts                         shifts
 	Sparse                         bool
 	Windows                        uint32
@@ -56,6 +57,7 @@ func (p *pool) advance() {
 			h.halve()
 		}
 		p.Shifts.halve()
+		p.Blips.halve()
 		p.Lengths.Lingered /= 2
 	}
 }
@@ -68,7 +70,7 @@ func (p *pool) refresh(key poolKey) {
 	case p.Sparse && !counts:
 		peaks.least = spikeShape
 	case p.Sparse:
-		peaks.events = true
+		peaks.past = eventShape(&p.Peaks.Seen)
 	case !p.Sparse && windows < seasoned:
 		peaks.most = burstShape
 	}
@@ -87,6 +89,10 @@ func (p *pool) refresh(key poolKey) {
 	changed := p.Levels.refresh(windows, levels)
 	p.Lengths.refresh()
 	if p.Sparse {
+		p.Blips.refresh(windows)
+		if counts {
+			peaks.past = eventShape(&p.Singles.Seen)
+		}
 		p.Singles.refresh(p.Singles.Seen.Total, peaks)
 		return
 	}
@@ -122,8 +128,8 @@ func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 	} else {
 		chance = min(p.level(f.Scores[sustained], youth, w)/levelShare, p.floor(f.Floor, youth, w)/floorShare)
 	}
-	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= s.far() && !e.dwarfs(f.own(s)) {
-		chance = min(chance, p.lasting(kept, e.Length, s, modest(f.level-e.Origin, e.Origin))/lastingShare)
+	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= f.far && !e.dwarfs(f.own(s)) {
+		chance = min(chance, p.lasting(kept, e, f, s)/lastingShare)
 	}
 	return min(chance, 1)
 }
@@ -144,16 +150,27 @@ func (p *pool) spanned(z float32) float64 {
 	return max(min(p.Levels.seasonedChance(z), p.Peaks.seasonedChance(z)), p.run(z, span, span))
 }
 
-// lasting returns the chance of an episode that keeps to z for length windows after its first.
+// lasting returns the chance of an episode that keeps to z, and is as long as e is with f.
 // Values that are much alike, or read from a cache, last without being any rarer.
-func (p *pool) lasting(z float32, length uint16, s *series, isModest bool) float64 {
-	start := p.Levels.seasonedChance(z)
+func (p *pool) lasting(z float32, e *episode, f *finding, s *series) float64 {
+	start, length := p.Levels.seasonedChance(z), float64(e.Length)+1
 	if p.Sparse {
 		start = p.common.seasonedChance(z)
 	}
-	goesOn := p.Lengths.chance(float64(length)+1, math.Pow(p.sticky.at(z), float64(s.Samples)))
-	if isModest {
-		goesOn = max(goesOn, p.Lengths.lingering(float64(length)+1))
+	prior := math.Pow(p.sticky.at(z), float64(s.Samples))
+	if s.eventful() { // Each of its events is an episode, so the lengths say it all.
+		prior = 0
+	}
+	goesOn := p.Lengths.chance(length, prior)
+	if modest(min(f.level-e.Origin, float64(z)*f.scale), e.Origin) {
+		goesOn = max(goesOn, p.Lengths.lingering(length))
+	}
+	if s.sparse() && s.mostlyZero() {
+		// One event scores too little to look rare, and the baseline says how common they have been of late.
+		start = min(start, 2*(p.Lengths.Seen.Total+2)/(p.Levels.fitted+1))
+		if rate := min(e.Origin/f.scale, 1); rate > 0 {
+			goesOn = max(goesOn, math.Pow(rate, length-1))
+		}
 	}
 	return start * goesOn
 }

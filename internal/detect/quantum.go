@@ -25,6 +25,8 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		guess := guessedStep * math.Abs(level)
 		if worst := r.sorted[len(r.sorted)-1]; worst == math.Trunc(worst) {
 			guess = max(guess, 1)
+		} else if r.signed {
+			guess = max(guess, 0.25)
 		} else if s.mostlyZero() {
 			guess = max(guess, 0.05)
 		}
@@ -46,7 +48,11 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 	if s.mostlyZero() && (!s.Flag || r.binary()) {
 		quantum = max(quantum, s.Events.unit()) / float64(min(s.Samples, 10))
 	}
-	return max(quantum/3, 1e-9*math.Abs(level), 1e-30)
+	least := quantum / 3
+	if s.Zeros > 0.05 && !s.Flag { // Counts that rise from none get noisier as they do.
+		least = max(least, math.Sqrt(math.Abs(level)*quantum/float64(s.Samples)))
+	}
+	return max(least, 1e-9*math.Abs(level), 1e-30)
 }
 
 // learnStep takes the smallest step of a window that did not alert.
@@ -109,13 +115,17 @@ type eventSize struct {
 
 func (e *eventSize) learn(r *reading, calm bool) {
 	if e.Waiting && calm {
-		e.Count = min(e.Count+1, 32)
-		e.LogMean += (e.Last - e.LogMean) / e.Count
+		e.add(e.Last)
 	}
 	worst := r.sorted[len(r.sorted)-1]
 	if e.Waiting = calm && worst > 0; e.Waiting {
 		e.Last = float32(math.Log(worst))
 	}
+}
+
+func (e *eventSize) add(logSize float32) {
+	e.Count = min(e.Count+1, 32)
+	e.LogMean += (logSize - e.LogMean) / e.Count
 }
 
 // known reports whether there have been enough events to tell their size.

@@ -36,6 +36,7 @@ type series struct {
 	Age        uint16  // windows learned from, up to memory
 	Steps      uint8   // healthy windows that had a step, up to trustedSteps
 	Still      uint8   // of the windows in Age, those that only repeated the value before
+	Leaps      uint8   // windows in a row in which it moved as a cached counter does, up to cachedAfter
 	Rises      uint8
 	Falls      uint8
 	Voted      bool // on its metric's kind
@@ -54,6 +55,7 @@ type series struct {
 type reading struct {
 	values, sorted []float64
 	spare          []float64 // as long as values, for anyone's use
+	signed         bool      // the metric runs below zero too, so zero is a value like any other
 	zeros          int
 	step           float64 // smallest nonzero difference between values; +Inf if there is none
 }
@@ -78,6 +80,10 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	if !s.frozen() {
 		s.learn(&j.reading, wasCalm && s.calm())
+		s.learnLeaps(&j.reading)
+		if s.Age >= seeds && s.Tracks[first].Level*first.sign() < 0 && j.sorted[len(j.sorted)-1] < 0 {
+			m.negatives++
+		}
 	} else {
 		s.Events.learn(&j.reading, false)
 	}
@@ -96,7 +102,7 @@ func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buf
 		return
 	}
 	s.classify(m, samples)
-	j.reading = s.read(samples, at, buffers)
+	j.reading = s.read(samples, at, m.Signed, buffers)
 	s.noteTiming(samples, at)
 	s.Before, s.P, s.Told = s.P, 0, false
 	if len(j.values) == 0 {
@@ -126,8 +132,8 @@ const longestStep = 8
 
 // read returns a gauge's values, or a counter's rates. A counter that falls has wrapped or
 // been reset, and the rate across that step is unknown. In a long gap it may do so unseen.
-func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
-	r := reading{values: buffers.values[:0], step: math.Inf(1)}
+func (s *series) read(samples []sample, at moment, signed bool, buffers *scratch) reading {
+	r := reading{values: buffers.values[:0], step: math.Inf(1), signed: signed}
 	lastTime, last := s.LastTime, s.LastValue
 	for _, one := range samples {
 		now, change := at.timeOf(one), one.value-last
@@ -142,8 +148,11 @@ func (s *series) read(samples []sample, at moment, buffers *scratch) reading {
 		}
 		lastTime, last = now, one.value
 	}
+	if s.cached() {
+		r.average()
+	}
 	for _, v := range r.values {
-		if v == s.rest() {
+		if v == s.rest() && !signed {
 			r.zeros++
 		}
 	}
@@ -213,8 +222,14 @@ func (s *series) forget() {
 // frozen reports whether the baseline is kept from learning. A run of events may
 // take some windows to alert, and would soon pass for the usual level.
 func (s *series) frozen() bool {
-	length := max(s.Tracks[high].Episode.Length, s.Tracks[low].Episode.Length)
-	return s.Held || s.eventful() && s.Age >= WarmUp && (length > brief || s.Flag && length > 0)
+	if s.Held || !s.eventful() || s.Age < WarmUp {
+		return s.Held
+	}
+	if s.Flag {
+		return !s.calm()
+	}
+	e := &s.Tracks[high].Episode
+	return e.Length > brief && !e.Busy
 }
 
 func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }

@@ -145,7 +145,7 @@ func TestAPoolsFirstErrorsAreNotAFaultUntilTheyLast(t *testing.T) {
 }
 
 func TestTheEndOfAFaultDoesNotSetTheBaseline(t *testing.T) {
-	for _, first := range []float64{-12, 12} {
+	for _, first := range []float64{-8, 8} {
 		b := newBench(t, 20, Config{})
 		b.quiet(150, b.noisy)
 		b.alerting(40, with(plus(b.noisy, 500), b.noisy))
@@ -193,4 +193,83 @@ func TestAToleranceSaysWhichChangesMatter(t *testing.T) {
 			t.Errorf("a tolerance of %s was accepted", bad)
 		}
 	}
+}
+
+func TestShortOutagesDoNotHideLongerOnes(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	s := polled(func(line, second int) float64 {
+		if window := second/10 - 100 - line; line > 0 && line < 60 && window >= 0 && window <= line%2 {
+			return 3 + b.random.NormFloat64()
+		}
+		return b.noisy(line, second)
+	})
+	b.alertsOf(200, s)
+	dead := with(polled(constant(2)), s)
+	b.sighted(2, dead)
+	b.alertsOf(3, dead)
+	b.alerting(50, dead)
+}
+
+// stopping makes line 0's counter stand still from the bench's next window.
+func stopping(b *bench, s signal) signal {
+	last := 10*b.window - 1
+	return with(func(line, _ int) float64 { return s(line, last) }, s)
+}
+
+func TestACachedCounterThatStopsAlerts(t *testing.T) {
+	for _, refresh := range []int{3, 10} {
+		b := newBench(t, 200, Config{})
+		b.metric = "octets"
+		s := func(line, second int) float64 {
+			read := float64((second + line) / refresh * refresh)
+			return 1e6*read + 1e5*math.Round(math.Sin(read*read))
+		}
+		b.quiet(200, s)
+		b.alerting(50, stopping(b, s))
+	}
+}
+
+func TestACounterThatWrapsEveryFewPolls(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	b.metric = "ifInOctets"
+	s := polled(func(line, second int) float64 {
+		return math.Mod(1e8*float64(second+line)+math.Round(1e7*b.random.Float64()), 1<<32)
+	})
+	b.quiet(200, s)
+	b.next(with(polled(constant(5)), s))
+	b.next(with(polled(constant(5)), s))
+	b.alerting(50, with(polled(constant(5)), s))
+}
+
+func TestZeroIsNothingSpecialInASignedMetric(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	s := func(line, second int) float64 {
+		return math.Round(float64(line-100)/4+8*math.Sin(float64(second)/14_000)+0.1*b.random.NormFloat64()) / 10
+	}
+	b.quiet(1500, s)
+	b.alerting(5, with(plus(s, -20), s))
+}
+
+func TestOddValuesInAFaultAreNotItsEnd(t *testing.T) {
+	for _, odd := range []float64{-65535, 180} {
+		b := newBench(t, 50, Config{})
+		healthy := polled(b.noisy)
+		b.quiet(300, healthy)
+		faulty := with(polled(plus(b.noisy, 900)), healthy)
+		b.alerting(40, faulty)
+		b.next(with(polled(constant(odd)), healthy))
+		b.alerting(40, with(polled(plus(b.noisy, 80)), healthy))
+		b.sighted(100, healthy)
+	}
+}
+
+func TestCountsThatWakeInTheMorning(t *testing.T) {
+	b := newBench(t, 100, Config{Others: MetricConfig{Kind: Gauge}})
+	b.quiet(2000, polled(func(line, second int) (count float64) {
+		rate := math.Pow(max(float64(second-5000-10*line), 0)/2000, 2)
+		for left := rate - b.random.ExpFloat64(); left > 0; left -= b.random.ExpFloat64() {
+			count++
+		}
+		return count
+	}))
 }

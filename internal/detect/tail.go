@@ -73,8 +73,8 @@ func (t *fit) update(h *histogram, windows float64, limits shapes) bool {
 	if from := startOfTop(&above, 6); limits.least > 0 && edgeOf(from) >= 1.5*farScore {
 		floors = append(floors, powerLaw(from, limits.least, &above, total))
 	}
-	if limits.events {
-		floors = append(floors, powerLaw(startOfTop(&above, 1.5), 2/(1+seen[binOf(1)]/eventsPerIndex), &above, total))
+	if limits.past > 0 {
+		floors = append(floors, powerLaw(startOfTop(&above, 1.5), limits.past, &above, total))
 	}
 	model := model{curves, caps, floors}
 	chance := 1.0

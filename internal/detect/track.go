@@ -13,6 +13,9 @@ const (
 	low
 )
 
+// sign mirrors the low side.
+func (s side) sign() float64 { return 1 - 2*float64(s) }
+
 func sidesOf(bad Direction) (first, last side) {
 	switch bad {
 	case High:
@@ -73,14 +76,15 @@ type finding struct {
 	// excuse is the chance of a harmless shift like this one. It raises the verdict, but frees no baseline.
 	excuse float64
 	pools  poolSet
-	still  bool // the window only repeated the value before
+	far    float32 // the score at which an episode starts
+	still  bool    // the window only repeated the value before
 }
 
 // judge scores a window against the baseline.
 func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
-	w := view{reading: r, sign: 1 - 2*float64(side), level: t.Level}
+	w := view{reading: r, sign: side.sign(), level: t.Level}
 	f.level, f.p = w.sustained(s.mostlyZero()), 1
-	f.still = s.repeats(r)
+	f.still, f.far = s.repeats(r), s.far(side)
 	if s.Age < seeds {
 		return
 	}
@@ -99,7 +103,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	if r.zeros > 0 && side == low && t.farFromZero(s) {
 		w.zeroWeight = zeroWeight
 	}
-	if s.down(m, f.level) {
+	if t.down(m, f.level) {
 		w.perScale *= zeroWeight
 	}
 	f.Scores[sustained] = w.score(f.level)
@@ -123,7 +127,9 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	}
 	f.p = f.pools.test(f, &w, s, t)
 	f.Odd = f.pools.all.odd(f.p)
-	if !tolerance.Stated && slight(move, t.Level) {
+	if !modest(move, t.Level) {
+		f.excuse = f.pools.all.Blips.excuse(f.own(s)/s.youth(), t.Episode.Length)
+	} else if !tolerance.Stated && slight(move, t.Level) {
 		f.excuse = f.pools.all.excuse(f.own(s), t.Episode.Length)
 		if slight(2*move, t.Level) {
 			f.excuse = max(f.excuse, f.pools.all.unmet(f.own(s), t.Episode.Length))
@@ -134,7 +140,7 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 func (t *track) farFromZero(s *series) bool {
 	least := 3.0
 	if s.sparse() {
-		least = 8
+		least = 5
 	}
 	return s.Zeros < 0.25 && -t.Level > least*float64(t.Scale)
 }
@@ -194,7 +200,7 @@ func (t *track) learn(f *finding, s *series) {
 	if t.Room *= 1 - 1.0/memory; t.Room < t.Scale {
 		t.Room = 0
 	}
-	if s.Slack < 0.5 && (t.Episode.Length <= brief || t.Episode.Kept.score() < s.far()*s.youth() || s.Age < WarmUp) {
+	if s.Slack < 0.5 && (t.Episode.Length <= brief || t.Episode.Kept.score() < f.far*s.youth() || s.Age < WarmUp) {
 		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
 		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)
 	}

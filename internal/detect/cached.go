@@ -1,0 +1,33 @@
+package detect
+
+import "gonum.org/v1/gonum/stat"
+
+const (
+	// A counter is taken for cached after cachedAfter windows in a row in which it
+	// stood still for some samples, and rose by leapAt or more at another.
+	cachedAfter = 8
+	leapAt      = 1000
+)
+
+// cached marks a busy counter that is polled more often than its agent refreshes it.
+// Only a whole window tells its rate, or shows that it has stopped.
+func (s *series) cached() bool { return s.Counter && s.Leaps >= cachedAfter }
+
+// average replaces a window's rates with their mean.
+func (r *reading) average() {
+	if len(r.values) > 1 {
+		r.values = append(r.values[:0], stat.Mean(r.values, nil))
+	}
+}
+
+// learnLeaps starts the baseline afresh once the series is known to be cached.
+func (s *series) learnLeaps(r *reading) {
+	if !s.Counter || s.cached() {
+		return
+	}
+	if 4*r.zeros < len(r.values) || r.sorted[len(r.sorted)-1]*float64(s.Interval)/1e9 < leapAt {
+		s.Leaps = 0
+	} else if s.Leaps++; s.cached() {
+		s.forget()
+	}
+}
