@@ -28,7 +28,7 @@ const (
 // Direction says which way a metric moves when a line is in trouble.
 type Direction string
 
-// The bad directions. The zero value is Both.
+// The bad directions. The zero value is Both, or High for a metric that is named as errors are.
 const (
 	Both Direction = "both"
 	High Direction = "high"

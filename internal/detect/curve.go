@@ -21,7 +21,7 @@ const (
 )
 
 // eventShape is the least beyond the largest of a histogram's rare events. The first few say little of the next one's size.
-func eventShape(h *histogram) float64 { return 2 / (1 + h.atLeast()[binOf(1)]/32) }
+func eventShape(h *histogram) float64 { return 2 / (1 + h.events()/32) }
 
 // shapes are the limits on one tail, beyond its data.
 type shapes struct {

@@ -4,12 +4,11 @@
 // A sample passes through four steps:
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
-//   - series.go turns one line's samples of one metric into values to test.
+//   - reading.go turns one line's samples of one metric into values to test.
 //   - track.go scores the level that those values sustained against the line's
 //     own baseline.
-//   - pool.go and tail.go turn the score into a p-value, by how often the
-//     collector's other lines have reached it. episode.go and shifts.go say
-//     what the pools may learn.
+//   - chance.go turns the score into a p-value, by how often the collector's
+//     other lines have reached it. teach.go says what their pools may learn.
 //
 // forecast.go takes most of that work away from the moment of a close.
 package detect

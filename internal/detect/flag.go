@@ -3,16 +3,10 @@ package detect
 import (
 	"math"
 	"regexp"
-	"slices"
 )
 
 // statusName is of metrics such as SNMP's ifOperStatus, where 1 is up and each larger number a way of being down.
 var statusName = regexp.MustCompile(`(?i)(status|state)$`)
-
-// binary reports whether a window holds only zeros and ones.
-func (r *reading) binary() bool {
-	return !slices.ContainsFunc(r.values, func(v float64) bool { return v != 0 && v != 1 })
-}
 
 // learnFlag finds a series of successes, such as answered pings. Its failures are
 // rare events like errors, and most of a window is enough of them.

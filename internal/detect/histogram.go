@@ -1,6 +1,10 @@
 package detect
 
-import "math"
+import (
+	"math"
+
+	"gonum.org/v1/gonum/floats"
+)
 
 // Scores are counted in 16 bins an octave from a quarter up, straight from their IEEE bits.
 const (
@@ -50,3 +54,6 @@ func (h *histogram) atLeast() (above [bins]float64) {
 	}
 	return above
 }
+
+// events returns how many scores of counts that are mostly zero were not.
+func (h *histogram) events() float64 { return floats.Sum(h.Counts[binOf(1):]) }

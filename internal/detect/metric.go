@@ -10,10 +10,11 @@ type metric struct {
 	// Counters and Gauges count the series that have shown themselves to be such.
 	Counters, Gauges uint32
 	CounterName      bool
-	Signed           bool
-	negatives        int
+	// Signed is set for good once over a twentieth of the lines run below zero.
+	Signed bool
 
-	byKey [poolKeys]*pool // Pools again, without hashing
+	negatives int             // in this window
+	byKey     [poolKeys]*pool // Pools again, without hashing
 }
 
 func newMetric(name string, config MetricConfig) *metric {

@@ -103,38 +103,3 @@ func (s *series) staleness() float64 {
 	}
 	return float64(youthAt(s.Age-uint16(s.Still)) / s.youth())
 }
-
-// eventSize is the usual size of a mostly-zero series' other values. It puts a
-// line whose harmless bursts are in the thousands on a par with the rest.
-type eventSize struct {
-	LogMean, Count float32
-	// Last is the log size in the previous window, which may yet prove to be the start of a fault.
-	Last    float32
-	Waiting bool
-}
-
-func (e *eventSize) learn(r *reading, calm bool) {
-	if e.Waiting && calm {
-		e.add(e.Last)
-	}
-	worst := r.sorted[len(r.sorted)-1]
-	if e.Waiting = calm && worst > 0; e.Waiting {
-		e.Last = float32(math.Log(worst))
-	}
-}
-
-func (e *eventSize) add(logSize float32) {
-	e.Count = min(e.Count+1, 32)
-	e.LogMean += (logSize - e.LogMean) / e.Count
-}
-
-// known reports whether there have been enough events to tell their size.
-func (e *eventSize) known() bool { return e.Count >= 3 }
-
-// unit is well under the usual size, so that small counts are compared as they are.
-func (e *eventSize) unit() float64 {
-	if e.Count == 0 {
-		return 0
-	}
-	return math.Exp(float64(e.LogMean)) / 16
-}

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -51,15 +50,6 @@ type series struct {
 	Held bool
 }
 
-// A reading is what a series gave in one window.
-type reading struct {
-	values, sorted []float64
-	spare          []float64 // as long as values, for anyone's use
-	signed         bool      // the metric runs below zero too, so zero is a value like any other
-	zeros          int
-	step           float64 // smallest nonzero difference between values; +Inf if there is none
-}
-
 // A judgement is what a series made of one window.
 type judgement struct {
 	reading
@@ -78,14 +68,14 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	for side := first; side <= last; side++ {
 		s.Tracks[side].learn(&j.findings[side], s)
 	}
-	if !s.frozen() {
-		s.learn(&j.reading, wasCalm && s.calm())
-		s.learnLeaps(&j.reading)
-		if s.Age >= seeds && s.Tracks[first].Level*first.sign() < 0 && j.sorted[len(j.sorted)-1] < 0 {
-			m.negatives++
-		}
-	} else {
+	if s.frozen() {
 		s.Events.learn(&j.reading, false)
+		return
+	}
+	s.learn(&j.reading, wasCalm && s.calm())
+	s.learnLeaps(&j.reading)
+	if s.Age >= seeds && s.Tracks[first].Level*first.sign() < 0 && j.sorted[len(j.sorted)-1] < 0 {
+		m.negatives++
 	}
 }
 
@@ -125,42 +115,6 @@ func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buf
 		}
 		s.Held = p <= holdAt || s.Held && p <= releaseAbove
 	}
-}
-
-// longestStep is the most polling intervals over which a counter's rate is believed.
-const longestStep = 8
-
-// read returns a gauge's values, or a counter's rates. A counter that falls has wrapped or
-// been reset, and the rate across that step is unknown. In a long gap it may do so unseen.
-func (s *series) read(samples []sample, at moment, signed bool, buffers *scratch) reading {
-	r := reading{values: buffers.values[:0], step: math.Inf(1), signed: signed}
-	lastTime, last := s.LastTime, s.LastValue
-	for _, one := range samples {
-		now, change := at.timeOf(one), one.value-last
-		switch {
-		case !s.Counter:
-			r.values = append(r.values, one.value)
-			if size := math.Abs(change); size < r.step && size > 0 && lastTime != 0 {
-				r.step = size
-			}
-		case lastTime != 0 && change >= 0 && (s.Interval == 0 || float32(now-lastTime) <= longestStep*s.Interval):
-			r.values = append(r.values, change*1e9/float64(now-lastTime))
-		}
-		lastTime, last = now, one.value
-	}
-	if s.cached() {
-		r.average()
-	}
-	for _, v := range r.values {
-		if v == s.rest() && !signed {
-			r.zeros++
-		}
-	}
-	r.sorted = append(buffers.sorted[:0], r.values...)
-	sortValues(r.sorted)
-	r.spare = slices.Grow(buffers.spare[:0], len(r.values))[:len(r.values)]
-	buffers.values, buffers.sorted, buffers.spare = r.values, r.sorted, r.spare
-	return r
 }
 
 // noteTiming learns the polling interval, and loosens the baseline after a
@@ -217,19 +171,6 @@ func (s *series) learn(r *reading, calm bool) {
 func (s *series) forget() {
 	s.Tracks, s.Age, s.Held, s.Slack, s.Quantum, s.P = [2]track{}, 0, false, 0, 0, 0
 	s.Still, s.Stride, s.Flag = 0, 0, false
-}
-
-// frozen reports whether the baseline is kept from learning. A run of events may
-// take some windows to alert, and would soon pass for the usual level.
-func (s *series) frozen() bool {
-	if s.Held || !s.eventful() || s.Age < WarmUp {
-		return s.Held
-	}
-	if s.Flag {
-		return !s.calm()
-	}
-	e := &s.Tracks[high].Episode
-	return e.Length > brief && !e.Busy
 }
 
 func (s *series) calm() bool { return s.Tracks[high].Episode.Length|s.Tracks[low].Episode.Length == 0 }

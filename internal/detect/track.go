@@ -73,7 +73,7 @@ type finding struct {
 	level float64 // that the window sustained
 	scale float64
 	p     float64
-	// excuse is the chance of a harmless shift like this one. It raises the verdict, but frees no baseline.
+	// excuse is the chance of a harmless shift or blip like this one. It raises the verdict, but frees no baseline.
 	excuse float64
 	pools  poolSet
 	far    float32 // the score at which an episode starts
@@ -127,13 +127,14 @@ func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	}
 	f.p = f.pools.test(f, &w, s, t)
 	f.Odd = f.pools.all.odd(f.p)
-	if !modest(move, t.Level) {
-		f.excuse = f.pools.all.Blips.excuse(f.own(s)/s.youth(), t.Episode.Length)
-	} else if !tolerance.Stated && slight(move, t.Level) {
-		f.excuse = f.pools.all.excuse(f.own(s), t.Episode.Length)
-		if slight(2*move, t.Level) {
-			f.excuse = max(f.excuse, f.pools.all.unmet(f.own(s), t.Episode.Length))
-		}
+	switch all, z, length := f.pools.all, f.own(s), t.Episode.Length; {
+	case !modest(move, t.Level):
+		f.excuse = all.Blips.excuse(z/s.youth(), length)
+	case tolerance.Stated:
+	case slight(2*move, t.Level):
+		f.excuse = max(all.excuse(z, length), all.unmet(z, length))
+	case slight(move, t.Level):
+		f.excuse = all.excuse(z, length)
 	}
 }
 
@@ -181,9 +182,13 @@ func (t *track) learn(f *finding, s *series) {
 		t.Better++
 		return
 	}
-	if s.frozen() {
-		return
+	if !s.frozen() {
+		t.follow(f, s, now)
 	}
+}
+
+// follow moves the baseline toward a window whose score is now.
+func (t *track) follow(f *finding, s *series, now float32) {
 	residual := f.level - t.Level
 	if limit := clip * f.scale; math.Abs(residual) > limit {
 		residual = math.Copysign(limit, residual)
@@ -200,7 +205,8 @@ func (t *track) learn(f *finding, s *series) {
 	if t.Room *= 1 - 1.0/memory; t.Room < t.Scale {
 		t.Room = 0
 	}
-	if s.Slack < 0.5 && (t.Episode.Length <= brief || t.Episode.Kept.score() < f.far*s.youth() || s.Age < WarmUp) {
+	stepped := t.Episode.Length > brief && t.Episode.Kept.score() >= f.far*s.youth()
+	if s.Slack < 0.5 && (!stepped || s.Age < WarmUp) {
 		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
 		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)
 	}
