@@ -60,12 +60,23 @@ one is near. That costs more collections, one in two windows before we stopped t
 ## When to ask a second holder
 
 At 30 ms of round trip and 0.1% loss, about one window in twenty took 0.6 s rather than 0.3, because an order or its answer waited for TCP to send it again. A fixed 300 ms
-is too long for that, and too short for a storm, in which every merge is slow. So the wait now follows the slowest answer in the window. The builds ran in turn on the same machines:
+is too long for that, and too short for a storm, in which every merge is slow. So we tried a wait that follows the slowest answer in the window. The builds ran in turn on the same machines:
 
 | | fixed 300 ms | adaptive |
 | --- | --- | --- |
 | Worst of 29 windows, twice each | 585, 624 ms | 636, 486 ms |
 | A 100% storm ranked, median (range) | 1,100 ms (736 to 1,662) of 12 | 935 ms (655 to 1,516) of 8 |
+| The same, on other machines: the medians of three runs each, of 6 to 12 storms | 1,450, 1,240, 1,083 ms | 1,309, 1,472, 1,028 ms |
 
-We expected the slow windows to vanish, and they did not. Our guess is that an early merge, queued behind the reports, often makes the wait as long as before. Neither difference is
-beyond the noise. The adaptive one stays for the storm's sake, where it orders fewer merges.
+We expected the slow windows to vanish, and they did not. We kept the adaptive wait for a while, in the belief that it spared a storm some merges. The last row ended that: the
+aggregators' CPU did not differ beyond the noise either, and the wait is a fixed 300 ms again.
+
+## Reports that an outage destroys
+
+The audit twice found clear faults named blind although their reports had been in time.
+
+All five aggregators were killed 3 s after a close, and led again at 5.5 s. The cutoff stayed at 11 s, since that left collectors their 5 s link timeout. But they need the timeout and then a dial, and
+the set was ranked with 9 reports of 28. We had kept the short cutoff so that such a window could still be `published`. The label is worth less than the fault, so an outage now always gives a whole cutoff from its end.
+
+In a backlog, the two holders of a committee were cut from the leader for 2.8 s, across the cutoff, and the leader forgot what they had told it. It now remembers, and waits 3 s more. A longer wait would defer
+the windows that close after the outage, and so would any wait in a window that no outage has made late. So a limit remains, and [guarantees.md](../docs/guarantees.md#the-promises) states it.

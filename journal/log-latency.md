@@ -45,3 +45,18 @@ killed replica took 130 ms to close its connections. We saw one split vote in ab
 We considered having all stand at once and letting the best win. On a local network the requests would race within their own jitter, and a split costs 300 ms.
 
 A frozen leader still costs its 500 ms of silence. A shorter wait would be within what a lost heartbeat or a busy two-core leader can cause.
+
+## A head start
+
+On real machines a frozen leader's window took 0.9 to 1.0 s. The new leader's timeline showed where: 500 ms of silence, 95 ms to be elected, 170 ms to gather, and 70 ms to commit. Gathering needs no authority,
+so a candidate now starts on it with its pre-vote. It no longer dwells on the old leader's census, and voters keep four connections warm to each member.
+
+| full size, `--source p-values --attack mixed`, 30 ms of round trip | before (4 freezes) | after (11) |
+| --- | --- | --- |
+| From leading until the set is ranked | 166 to 178 ms | 0 ms in the seven that we read, but for one of 87 ms |
+| From the close to the last of 40 readers | 911 to 1,009 ms | 676 to 1,086 ms, median 754 |
+
+In two of the three that took over 820 ms, the leader had the window by 775 ms, and one reader was 300 ms behind, as a lost packet would make it.
+
+A candidate may be in a minority, so it must neither reach a cutoff, nor count collectors as gone, nor extend the cluster's streak. We considered starting at 250 ms of silence, which would gain
+nothing more, since the election is now the longer of the two. A timeout of 400 ms would gain 100 ms; we did not try it, having seen a busy leader's heartbeats wait 370 ms.

@@ -85,8 +85,18 @@ We did not cut it. A lower `GOGC` would save about a fifth, and collect more oft
 Letting collectors wait at a starting aggregator meant asking it whether it was gathering, which divided by the window's length, which an empty disk does not know. The audit's wiped disks found
 the crash. No unit test had an aggregator without a schedule.
 
-## Ten times the size, on real machines
+## A start at ten times the size
 
-Two starts of everything at once both worked ([figures](../docs/performance.md#ten-times-the-size)). Each had eight to twelve elections in its first three minutes, and the second had six more
-later, with nothing failing. While the fleet connected, every line was blind, and leaders then used 7 to 12 core-seconds a window. We did not profile them. Our guesses are the incident
-tracker's work on 20 million blind lines, and heartbeats that queue behind 18,000 readers at a close.
+On 20 real aggregators, everything started at once took 90 to 150 s to be heard. We had blamed the handshakes. The counters said otherwise: an aggregator that needed 24,000 connections had turned away
+150,000 to 250,000, and the network's share of its cores was larger than its own. A collector with no link widened its search every 5 s, though every seed was alive and had it queued. One with a link
+dialled its fourth and fifth choices as soon as an owner was busy, and moved back later.
+
+From ten aggregators up, a collector without an assignment now waits at one seed at a time. It has no report to lose. One with a link lets an owner turn it away three times, and backs off further each time.
+
+| 20 aggregators, 120,000 collectors | before (2 starts) | after (3) |
+| --- | --- | --- |
+| Connections that one aggregator turned away | 150,000 to 250,000 | under 10,000, and mostly about 1,000 |
+| From the start to the close of the first window with every report | about 140 s | 80 to 85 s |
+
+Each aggregator still builds all 4,800 assignments, for 10 to 15 core-seconds, since seeds are chosen at random. A seed could name the owners first and build none; that needs a new frame, and we left it.
+[false-elections.md](false-elections.md) has what went wrong after the start.
