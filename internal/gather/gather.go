@@ -127,7 +127,7 @@ func (r *run) gather(ctx context.Context) (*Set, error) {
 			if r.leader.Load() != nil {
 				r.Roster.Awaited(r.term, r.heard, now) // For the next window.
 			}
-			r.withhold(set)
+			set.withhold()
 			set.Timeline = r.tally.timeline
 			return set, nil
 		}
@@ -197,6 +197,9 @@ func (r *run) carry(ctx context.Context, order Order) {
 	views, err := call(ctx, r.Mesh, shard.MergeCall, order.Shard, selection, orderTimeout)
 	if err != nil {
 		views = nil
+	}
+	for i, view := range views {
+		views[i].Contested = r.standing(view.Committee, view.Contested)
 	}
 	r.tell(ctx, func() { r.tally.Merged(order, views) })
 }

@@ -17,7 +17,7 @@ type Set struct {
 	// Reports is how many reports it rests on.
 	Reports  int
 	Timeline Timeline
-	// contested has the lines of evidence.View.Contested.
+	// contested has the lines of evidence.View.Contested that have a standing fault.
 	contested []uint32
 }
 
@@ -70,15 +70,22 @@ func (t *Tally) rank() *Set {
 }
 
 // withhold names blind the contested lines that have a standing fault and do not alert.
-// Liars could otherwise end a fault that few members can still judge. If the
-// faults cannot be read, any line may have one.
-func (g *Gatherer) withhold(set *Set) {
-	if len(set.contested) == 0 || g.Trouble == nil {
-		return
+// Liars could otherwise end a fault that few members can still judge.
+func (s *Set) withhold() {
+	if held := slices.DeleteFunc(s.contested, s.Has); len(held) > 0 {
+		slices.Sort(held)
+		s.Blind = lineset.Xor(s.Blind, held) // They share no line.
+		s.Degraded = max(s.Degraded, len(s.Blind))
 	}
-	trouble, err := g.Trouble()
-	held := slices.DeleteFunc(set.contested, func(line uint32) bool { return set.Has(line) || err == nil && !trouble.Faulty(line) })
-	slices.Sort(held)
-	set.Blind = lineset.Xor(set.Blind, held) // They share no line.
-	set.Degraded = max(set.Degraded, len(set.Blind))
+}
+
+// standing returns those of a committee's positions that have a standing fault.
+// If the faults cannot be read, any line may have one.
+func (r *run) standing(committee int, positions []uint32) []uint32 {
+	if len(positions) == 0 || r.Trouble == nil {
+		return nil
+	}
+	trouble, err := r.Trouble()
+	lines := r.term.Committees[committee].Lines
+	return slices.DeleteFunc(positions, func(position uint32) bool { return err == nil && !trouble.Faulty(lines[position]) })
 }

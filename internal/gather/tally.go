@@ -30,7 +30,9 @@ type Tally struct {
 	lending map[uint64]bool
 	// ripe says that the grace is over, and habitual that enough collectors are known to be punctual to go by them.
 	ripe, habitual bool
-	timeline       Timeline
+	// early says that a line which would be blind still waits for any report that could save it.
+	early    bool
+	timeline Timeline
 	// set ranks the current views. It is nil when they have changed.
 	set *Set
 }
@@ -117,6 +119,7 @@ func (t *Tally) Forgo(id uint64) {
 }
 
 // Merged takes the answer to a merge order, which has no views if it failed.
+// Their contested lines must be only those that have a standing fault.
 func (t *Tally) Merged(order Order, views []shard.View) {
 	for _, pick := range order.Picks {
 		delete(t.committees[pick.Committee].asked, order.Shard)
@@ -139,6 +142,7 @@ func (t *Tally) Lent(order Order) { delete(t.lending, order.Shard) }
 // Orders returns what to ask of the shards now.
 func (t *Tally) Orders(now time.Time) []Order {
 	t.ripen(now)
+	t.early = now.Before(t.limits.Grace) || len(t.unheard) > 0
 	merges, loans := map[uint64][]shard.Pick{}, map[uint64][]shard.Pick{}
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -180,14 +184,13 @@ func (t *Tally) Done(now time.Time) (*Set, bool) {
 		return t.rank(), true
 	}
 	over := !now.Before(t.limits.Cutoff) && len(t.untold) == 0
-	early := now.Before(t.limits.Grace) || len(t.unheard) > 0
 	var doubts []int
 	for i := range t.committees {
 		c := &t.committees[i]
 		if t.complete(i) {
 			continue
 		}
-		if !c.current || early && t.cures(i, c.awaited|c.merged()) {
+		if !c.current || t.early && t.cures(i, c.awaited|c.merged()) {
 			return nil, false
 		}
 		if !t.doubtful(i) {
@@ -268,7 +271,8 @@ func (t *Tally) cures(i int, seats uint64) bool {
 	return view != nil && len(view.Blind) > 0 && count(seats)-count(view.Seats) >= t.term.Merger.Need()-view.BlindVerdicts
 }
 
-// doubtfulLines yields the lines with some strong reports, which the awaited ones could make enough.
+// doubtfulLines yields the lines with some strong reports, which the awaited ones could make
+// enough, and the contested lines that another report could spare from being named blind.
 func (t *Tally) doubtfulLines(i int) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		c := &t.committees[i]
@@ -281,7 +285,22 @@ func (t *Tally) doubtfulLines(i int) iter.Seq[uint32] {
 				return
 			}
 		}
+		if len(c.view.Contested) == 0 || !t.mayGrow(i) {
+			return
+		}
+		for _, position := range c.view.Contested {
+			if !yield(t.term.Committees[i].Lines[position]) {
+				return
+			}
+		}
 	}
+}
+
+// mayGrow reports whether shards hold reports that a committee's view lacks, or it is early and some are awaited.
+func (t *Tally) mayGrow(i int) bool {
+	c := &t.committees[i]
+	_, union := t.holdings(i)
+	return c.worth(union) > c.worth(c.merged()) || t.early && c.awaited&^c.merged() != 0
 }
 
 // holdings returns the counted seats of the shard that holds the most of a committee, and of all shards together.
