@@ -3,7 +3,7 @@ package detect
 import "gonum.org/v1/gonum/stat"
 
 const (
-	// A counter is taken for cached after cachedAfter windows in a row in which it
+	// A counter is taken for cached after a run of cachedAfter windows in which it
 	// stood still for some samples, and rose by leapAt or more at another.
 	cachedAfter = 8
 	leapAt      = 1000
@@ -25,9 +25,14 @@ func (s *series) learnLeaps(r *reading) {
 	if !s.Counter || s.cached() {
 		return
 	}
-	if 4*r.zeros < len(r.values) || r.sorted[len(r.sorted)-1]*float64(s.Interval)/1e9 < leapAt {
+	switch {
+	case r.zeros == len(r.values): // The cache may outlast a window.
+		s.Leaps = max(s.Leaps, 1) - 1
+	case 4*r.zeros < len(r.values) || r.sorted[len(r.sorted)-1]*float64(s.Interval)/1e9 < leapAt:
 		s.Leaps = 0
-	} else if s.Leaps++; s.cached() {
-		s.forget()
+	default:
+		if s.Leaps++; s.cached() {
+			s.forget()
+		}
 	}
 }

@@ -24,7 +24,7 @@ func (p *pool) test(f *finding, w *view, s *series, t *track) float64 {
 	} else {
 		chance = min(p.level(f.Scores[sustained], youth, w)/levelShare, p.floor(f.Floor, youth, w)/floorShare)
 	}
-	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= f.far && !e.dwarfs(f.own(s)) {
+	if e, kept := &t.Episode, t.Episode.kept(f.own(s))/youth; e.Length >= brief && kept >= s.far() && !e.dwarfs(f.own(s)) {
 		chance = min(chance, p.lasting(kept, e, f, s)/lastingShare)
 	}
 	return min(chance, 1)
@@ -61,7 +61,7 @@ func (p *pool) lasting(z float32, e *episode, f *finding, s *series) float64 {
 	if modest(min(f.level-e.Origin, float64(z)*f.scale), e.Origin) {
 		goesOn = max(goesOn, p.Lengths.lingering(length))
 	}
-	if s.rareCounts() {
+	if s.rareErrors() {
 		// One event scores too little to look rare, and the baseline says how common they have been of late.
 		start = min(start, 2*(p.Peaks.Seen.events()+2)/(p.Levels.fitted+1))
 		if rate := min(e.Origin/f.scale, 1); rate > 0 {

@@ -5,13 +5,16 @@ import "math"
 // rareCounts marks a sparse series of counts that are mostly zero.
 func (s *series) rareCounts() bool { return s.sparse() && s.mostlyZero() }
 
+// rareErrors marks those of which even one that stays is a fault. Others, such as calls, may only be waking for the day.
+func (s *series) rareErrors() bool { return s.rareCounts() && s.Errors }
+
 // eventful marks a sparse series whose noise is rare events. A fault makes those
 // common, and may still spare a window: of ten pings, two get through.
-func (s *series) eventful() bool { return s.sparse() && (s.mostlyZero() || s.Flag) }
+func (s *series) eventful() bool { return s.rareErrors() || s.sparse() && s.Flag }
 
 // far returns the score at which an episode starts. A sparse series' one lost probe scores only 3.
-func (s *series) far(side side) float32 {
-	if side == high && s.rareCounts() {
+func (s *series) far() float32 {
+	if s.rareErrors() {
 		return farScore / 3
 	}
 	return farScore

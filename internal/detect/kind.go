@@ -15,7 +15,7 @@ var (
 	// levelName is of quantities that are never added up, however steadily they rise.
 	levelName = regexp.MustCompile(`(?i)(^|[^a-z])(db|dbm|celsius|volts|amperes|ber|[kmg]?bps)$|snr|attenuation|temperature`)
 	// errorName is of counts of which fewer is never worse.
-	errorName = regexp.MustCompile(`(?i)errors|errored|errs|discard|retrans|(^|[^a-z])(crc|fec|drops?|dropped|lost)([^a-z]|$)`)
+	errorName = regexp.MustCompile(`(?i)errors|errored|errs|discard|retrans|alarm|failure|packet_loss|loss_(percent|ratio)|(^|[^a-z])(crc|fec|drops?|dropped|lost)([^a-z]|$)`)
 )
 
 // completed fills in what a metric's name settles and its config leaves open.
@@ -66,7 +66,7 @@ func (s *series) classify(m *metric, samples []sample) {
 		counter = true
 	}
 	if counter != s.Counter {
-		s.become(counter, before < enoughMoves)
+		s.become(counter, before < enoughMoves && 3*uint16(before) < s.Age)
 	}
 }
 

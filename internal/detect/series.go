@@ -42,6 +42,7 @@ type series struct {
 	Counter    bool
 	FromZero   bool // its first sample was 0
 	Flag       bool // it is 1 for success and 0 for failure, so that its ones count as its zeros
+	Errors     bool // only its rises are bad
 	Rested     bool // the last sample was the same as the one before
 	Lay        bool // the last healthy window only repeated the value before
 	Rare       bool // it has been mostly zero
@@ -91,6 +92,7 @@ func (s *series) judge(j *judgement, m *metric, samples []sample, at moment, buf
 	if len(samples) == 0 {
 		return
 	}
+	s.Errors = m.Config.Bad == High
 	s.classify(m, samples)
 	j.reading = s.read(samples, at, m.Signed, buffers)
 	s.noteTiming(samples, at)

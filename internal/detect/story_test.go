@@ -103,7 +103,7 @@ func TestMostPingsLostAlerts(t *testing.T) {
 }
 
 func TestACountOfOneThatStaysAlerts(t *testing.T) {
-	b := newBench(t, 200, Config{Others: MetricConfig{Kind: Gauge}})
+	b := newBench(t, 200, Config{Others: MetricConfig{Kind: Gauge, Bad: High}})
 	strays, lost := polled(func(int, int) float64 { return b.chance(0.005, 1) }), polled(constant(1))
 	b.quiet(300, strays)
 	b.alertsOf(12, with(lost, strays))

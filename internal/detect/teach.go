@@ -6,7 +6,7 @@ import "math"
 // windows on either side of an episode teach nothing, since they hold its edges.
 func (t *track) teach(f *finding, s *series) {
 	e := &t.Episode
-	now, least := f.own(s), f.far
+	now, least := f.own(s), s.far()
 	if e.Length > 0 || s.Held {
 		least *= float32(calmScore) / farScore
 	}
@@ -16,7 +16,7 @@ func (t *track) teach(f *finding, s *series) {
 			f.pools.each(func(p *pool) { p.Lengths.Lingered++ })
 		}
 		t.Pending.Valid = false
-	case e.Length > 0 && s.Flag && s.sparse() && f.Scores[single] >= f.far: // One of two was lost.
+	case e.Length > 0 && s.Flag && s.sparse() && f.Scores[single] >= s.far(): // One of two was lost.
 		e.Gap = 0
 	case e.Length > 0 && e.Gap < longestGap && s.eventful():
 		e.Gap++

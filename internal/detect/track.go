@@ -76,15 +76,14 @@ type finding struct {
 	// excuse is the chance of a harmless shift or blip like this one. It raises the verdict, but frees no baseline.
 	excuse float64
 	pools  poolSet
-	far    float32 // the score at which an episode starts
-	still  bool    // the window only repeated the value before
+	still  bool // the window only repeated the value before
 }
 
 // judge scores a window against the baseline.
 func (t *track) judge(f *finding, s *series, m *metric, side side, r *reading) {
 	w := view{reading: r, sign: side.sign(), level: t.Level}
 	f.level, f.p = w.sustained(s.mostlyZero()), 1
-	f.still, f.far = s.repeats(r), s.far(side)
+	f.still = s.repeats(r)
 	if s.Age < seeds {
 		return
 	}
@@ -205,7 +204,7 @@ func (t *track) follow(f *finding, s *series, now float32) {
 	if t.Room *= 1 - 1.0/memory; t.Room < t.Scale {
 		t.Room = 0
 	}
-	stepped := t.Episode.Length > brief && t.Episode.Kept.score() >= f.far*s.youth()
+	stepped := t.Episode.Length > brief && t.Episode.Kept.score() >= s.far()*s.youth()
 	if s.Slack < 0.5 && (!stepped || s.Age < WarmUp) {
 		// A young scale forgets faster than a plain mean, to shake off a poor first guess.
 		t.Scale += float32((math.Sqrt(math.Pi/2)*math.Abs(residual) - float64(t.Scale)) * (1.5 - 0.5*age/memory) / age)
