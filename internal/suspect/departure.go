@@ -38,16 +38,8 @@ func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][
 		if d[withholds] = p.withholding(c, report); report == nil {
 			continue
 		}
-		flooding := p.floods(c, usual)
-		s.habits[seat].note(c, usual, flooding)
-		switch flood := (departure{weight: s.habits[seat].floodWeight(every), lines: c.unbacked}); {
-		case flooding && c.dark >= max(3, p.total.dark): // No poll, however timed, finds a fault on every modem that is off.
-			d[floods] = departure{weight: grave, lines: c.unbacked}
-		case flood.weight > 0:
-			if d[floods] = flood; every <= 1 {
-				d[floods].dispute = s.past.flood(seat)
-			}
-		}
+		s.habits[seat].note(c, usual, p.floods(c, usual))
+		d[floods] = s.flooding(p, seat, c, every)
 		if every > 1 {
 			d[hides] = s.hidingSeldom(seat, c, usual, every)
 		} else if d[hides] = s.hiding(seat, c, usual); d[hides].weight > 0 {
@@ -74,6 +66,19 @@ func (p *panel) survey(reports []*evidence.Report) ([]conduct, norms) {
 func (p *panel) floods(c conduct, usual norms) bool {
 	byChance := 20 + int(4*float64(p.lines)*p.rule.Cut().Float())
 	return c.invented >= 3+usual.listed/4+3*usual.ahead || c.unbacked > byChance+2*usual.listed
+}
+
+// flooding weighs a seat's flood, if its habit has just noted one.
+func (s *Scorer) flooding(p *panel, seat int, c conduct, every int) departure {
+	habit := &s.habits[seat]
+	d := departure{weight: habit.floodWeight(every), lines: c.unbacked}
+	switch {
+	case habit.floods > 0 && c.dark >= max(3, p.total.dark): // No poll, however timed, finds a fault on every modem that is off.
+		d.weight = grave
+	case d.weight > 0 && every <= 1:
+		d.dispute = s.past.flood(seat)
+	}
+	return d
 }
 
 // hiding weighs the faults that a seat passes by how long they have stood. One
