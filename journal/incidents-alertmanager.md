@@ -46,3 +46,7 @@ Only a "firing" notification makes a new record, so one more cannot be avoided.
 
 The wait runs from the lifted silence's own end time, so a new leader finishes it. I first did the same for any Alertmanager that had started after the
 alert. That paged from a peer that had merely joined late, which cannot be told from one that lost its storage.
+
+**An end that paged.** Reading `Put` again, in version 0.35: an alert that does not overlap the stored one replaces it. All outages have the same labels, and an end is sent for 15
+minutes. So after an outage the leader ended a cut-off aggregator's alert every 15 s, and the aggregator raised it again. The leader now sends no outage's end while a
+watchdog's alert is shown.

@@ -9,12 +9,12 @@ for every window. Grouping is the code most likely to change between releases.
    readability (the first window of a 2,000,000-alert storm takes 0.3 s), and two builds in a rolling upgrade would diverge.
 2. The leader commits a snapshot of the whole tracker. It holds a trace for some 46,000 lines on an ordinary day, and for
    all of them in a storm.
-3. The leader commits only changes. The rest of the tracker is a function of the last 32 published records.
+3. The leader commits only changes. The rest of the tracker is a function of the last 32 published records, and of 1,080 windows' alerts.
 
 **Chosen: 3.** Each `Track` command names the window of the one before, so a stale leader's is refused.
 `TestARebuiltTrackerDecidesTheSame` rebuilds the tracker before each of 2,800 random windows and compares the changes.
 `TestFailoversChangeNoEvent` does the same through the store with two leaders at once, and with outcomes in doubt.
-The price is that nothing may be remembered for longer than 32 windows unless it is in an incident. That is why blindness
+The price is that nothing may be remembered unless it is in an incident or cheap to read back. That is why blindness
 is counted in published windows only: a cut that began during a long outage is still new when the cluster comes back.
 
 **Delivery.** Having every aggregator send, as a pair of Prometheus servers does, lets a replica that is behind fire an

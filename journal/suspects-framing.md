@@ -3,7 +3,8 @@
 **Problem.** With 10 liars among 21, the liars and any one honest collector are a majority. Honest collectors disagree about
 weak faults, so liars can always arrange for a majority to contradict a chosen one somewhere.
 
-**Options.** The first two were rejected by calculation, and not built.
+**Options.** The first two were rejected by calculation. They are now `--rival count` and `--rival median` in lab/incidents, and
+[suspects-polling.md](suspects-polling.md) has their figures.
 
 1. Count the lines on which a collector contradicts the majority. For a 5-sigma fault and independent collectors, one says
    p ≤ 1e-12 while a peer passes the line in about 0.5% of windows. A committee with a hundred such lines frames its members.

@@ -25,5 +25,4 @@ images: the last to see a recovery looks like a flooder, and the last to see the
 leaves out the modems that are off is named in its 30th window, not its fifth. A quiet committee's review went from 33 to 50 µs.
 
 **What cannot be fixed here.** A fault shorter than the polling interval is seen by a few, who repeat it until their next poll and then take it back.
-A sleeper sends the same reports, so no rule on reports names one and spares the other. With polls over 30 windows apart, the same holds of a
-steady flooder at its 30th window.
+A sleeper sends the same reports, so no rule on reports names one and spares the other. [suspects-polling.md](suspects-polling.md) goes on from there.
