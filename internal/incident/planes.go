@@ -1,10 +1,6 @@
 package incident
 
-import (
-	"slices"
-
-	"github.com/quorvet/quorvet/internal/lineset"
-)
+import "github.com/quorvet/quorvet/internal/lineset"
 
 // planes holds a past for every line, turned so that one word covers 64 lines in
 // one window. A window costs about the same however many lines it marks.
@@ -44,8 +40,8 @@ func (p *planes) backfill(marked lineset.Bitmap, first int) {
 
 func (p *planes) grow(blocks int) {
 	p.known.lines = 0
-	if short := blocks - len(p.blocks); short > 0 {
-		p.blocks = slices.Concat(p.blocks, make([][Memory]uint64, short))
+	if blocks > len(p.blocks) {
+		p.blocks = append(make([][Memory]uint64, 0, blocks), p.blocks...)[:blocks]
 	}
 }
 
