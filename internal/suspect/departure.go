@@ -2,6 +2,7 @@ package suspect
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -13,11 +14,12 @@ type departure struct {
 	dispute       *dispute // until it is settled
 }
 
-// The weights of departures. An honest collector can make a slight one when
-// liars side with its most extreme honest peer; a grave one is far beyond that.
+// The weights of departures. An honest collector makes faint ones by missing
+// brief faults, and slight ones by catching them alone. A grave one is far beyond that.
 const (
-	slight  = 1
-	grave   = 3
+	faint   = 1 // a Span of these names nobody
+	slight  = 5 * faint
+	grave   = 3 * slight
 	damning = 5 * grave // names a collector
 )
 
@@ -42,7 +44,7 @@ func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][
 		d[floods] = s.flooding(p, seat, c, every)
 		if every > 1 {
 			d[hides] = s.hidingSeldom(seat, c, usual, every)
-		} else if d[hides] = s.hiding(seat, c, usual); d[hides].weight > 0 {
+		} else if d[hides] = s.hiding(p, seat, c, usual); d[hides].weight > 0 {
 			d[hides].dispute = s.past.hide(seat, report.NoData)
 		}
 	}
@@ -82,24 +84,28 @@ func (s *Scorer) flooding(p *panel, seat int, c conduct, every int) departure {
 }
 
 // hiding weighs the faults that a seat passes by how long they have stood. One
-// that is over within a window can fall between two of its polls.
-func (s *Scorer) hiding(seat int, c conduct, usual norms) departure {
-	d, excused := departure{lines: c.hidden}, usual.marked/10
+// that is over within a window can fall between two of its polls, and one that
+// flaps can do so a few times.
+func (s *Scorer) hiding(p *panel, seat int, c conduct, usual norms) departure {
+	d := departure{lines: c.hidden}
+	if c.hidden == 0 {
+		return d
+	}
+	passes := func(suits func(fault) bool) bool { return s.faults.passed(seat, suits) > usual.marked/10 }
 	switch {
-	case c.denied > excused && s.faults.denied(seat, 3) > excused,
-		c.hidden > excused && s.faults.hidden(seat, 5) > excused:
+	case passes(func(f fault) bool { return f.windows >= lasting || f.doubtless >= 3 && bits.OnesCount64(f.witnesses) >= p.most() }):
 		d.weight = damning
-	case c.denied > excused && s.faults.denied(seat, 2) > excused:
+	case passes(func(f fault) bool { return f.doubtless >= 2 }):
 		d.weight = grave
-	case c.denied > excused || c.hidden > usual.marked/3:
-		d.weight = slight
+	case c.denied > usual.marked/10 || c.hidden > usual.marked/3:
+		d.weight = faint
 	}
 	return d
 }
 
 // hidingSeldom is hiding for a committee that polls every so many windows.
 func (s *Scorer) hidingSeldom(seat int, c conduct, usual norms, every int) departure {
-	if c.hidden > 0 && s.faults.hidden(seat, lasting*every) > usual.marked/10 {
+	if c.hidden > 0 && s.faults.passed(seat, func(f fault) bool { return f.windows >= lasting*every }) > usual.marked/10 {
 		return departure{weight: damning, lines: c.hidden}
 	}
 	return departure{}

@@ -69,8 +69,7 @@ func (p *panel) agree(reports []*evidence.Report) {
 			tallies[line].noData++
 		}
 	}
-	need := p.rule.Need()
-	most := need + max(1, need/2) // holds several honest collectors
+	need, most := p.rule.Need(), p.most()
 	for line, t := range tallies {
 		verdicts := len(reports) - int(t.noData)
 		c := consensus{
@@ -87,6 +86,9 @@ func (p *panel) agree(reports []*evidence.Report) {
 		p.total.beyondDoubt += int(one(c.beyondDoubt))
 	}
 }
+
+// most returns a number of seats that holds several honest collectors.
+func (p *panel) most() int { return p.rule.Need() + max(1, p.rule.Need()/2) }
 
 func (p *panel) compare(report *evidence.Report) conduct {
 	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()

@@ -31,9 +31,9 @@ var charges = [behaviours]struct {
 
 const silentWindows = 20
 
-// lasting is for how many polls a contradiction must stand in a committee that
-// polls less often than once a window. There, each collector alone sees some brief
-// faults and misses others, and repeats that until its next poll.
+// lasting is for how many polls a contradiction must stand before no fault that
+// flaps between polls could explain it. A committee that polls less often than once
+// a window needs that, since each member repeats what it alone saw, or missed.
 const lasting = 8
 
 // Scorer follows the conduct of one committee, as one aggregator hears it.

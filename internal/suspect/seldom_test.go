@@ -85,15 +85,13 @@ func TestLiarsGainNoTimeByClaimingToPollSeldom(t *testing.T) {
 }
 
 func TestFaultsShorterThanAWindowNameNobody(t *testing.T) {
-	// In every third window three new lines fail for a moment. One seat misses them all, or alone sees them.
-	for _, alone := range []bool{false, true} {
-		if named := newBench(t, 0).script(3*suspect.Span, certain, func(window, seat int) (int, int) {
-			if window%3 != 0 || (seat == 0) != alone {
-				return 0, 0
-			}
-			return window, window + 3
-		}); len(named) > 0 {
-			t.Errorf("named %v", named)
+	for name, sees := range map[string]func(window, seat int) (from, to int){
+		"one misses a new fault in every window": func(w, seat int) (int, int) { return w, w + min(1, seat) },
+		"one alone sees some in every third":     func(w, seat int) (int, int) { return w, w + 3*(1-min(1, seat+w%3)) },
+		"a bare majority sees one flap 5 times":  func(w, seat int) (int, int) { return 0, 10 * (1 - min(1, seat/11+w/5)) },
+	} {
+		if named := newBench(t, 0).script(3*suspect.Span, certain, sees); len(named) > 0 {
+			t.Errorf("%s: named %v", name, named)
 		}
 	}
 }

@@ -68,18 +68,10 @@ func (f *fault) prolong(before fault, absent uint64, need int) {
 	}
 }
 
-// hidden counts the faults that a seat has passed for at least so many windows.
-func (s standing) hidden(seat, windows int) (n int) {
+// passed counts the faults of some kind that a seat has passed throughout.
+func (s standing) passed(seat int, suits func(fault) bool) (n int) {
 	for _, f := range s {
-		n += int(one(f.deniers>>seat&1 != 0 && f.windows >= windows))
-	}
-	return n
-}
-
-// denied is hidden for faults that have been beyond doubt throughout.
-func (s standing) denied(seat, windows int) (n int) {
-	for _, f := range s {
-		n += int(one(f.deniers>>seat&1 != 0 && f.doubtless >= windows))
+		n += int(one(f.deniers>>seat&1 != 0 && suits(f)))
 	}
 	return n
 }
