@@ -32,7 +32,9 @@ and may leave no leader to lift it.
 
 An acknowledgement used to stand for ever. That would now mute an incident that came back, or grew from a port to a region, so those
 end it. Old logs must replay as they did, so this is a new kind of command. I first used that kind for every window, which would have
-kept any upgraded cluster from going back to the first release. It is now used only when an acknowledgement ends.
+kept any upgraded cluster from going back to the first release. Using it only where the leader saw an acknowledgement left a race with one
+that was being committed, and it was held back while a new aggregator had not been heard: both left a reopened incident silenced. It is now used for every
+change that would end an acknowledgement, and an added aggregator starts at the cluster's level.
 
 **The end of a long acknowledgement.** Alertmanager keeps a notification's record for two repeat intervals (`SetNotifiesStage`), and without one it
 says nothing of an alert that is only resolved. With its clean-up run every second, version 0.25 sent no "resolved" after a silence of four intervals.

@@ -169,11 +169,12 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 	}
 }
 
-// members lists the log's members, each with the level last heard from it.
+// members lists the log's members, each with the level last heard from it. One
+// that is added starts at the cluster's, since it must read what the log already may hold.
 func (s *Server) members(head *state.Head) []state.Aggregator {
 	var members []state.Aggregator
 	for _, m := range s.ledger.Status().Members {
-		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: 1}
+		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.Level()}
 		if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
 			member.Level, member.LevelSinceMS = head.Aggregators[i].Level, head.Aggregators[i].LevelSinceMS
 		}

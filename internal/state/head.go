@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/identity"
@@ -143,6 +144,14 @@ func (h *Head) Address(id uint64) string {
 		}
 	}
 	return ""
+}
+
+// Level returns the highest level of commands that every aggregator can apply.
+func (h *Head) Level() int {
+	if len(h.Aggregators) == 0 {
+		return 1
+	}
+	return slices.MinFunc(h.Aggregators, func(a, b Aggregator) int { return a.Level - b.Level }).Level
 }
 
 // Allows reports whether every aggregator can apply a kind of command.

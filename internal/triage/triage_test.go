@@ -193,3 +193,23 @@ func TestHistoryOutlivesTheWindowsAndThenExpires(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAcknowledgementJustBeforeAnEscalationEndsWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		c.Upgrade()
+		commit := c.Runner.Commit
+		c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
+			if track, ok := command.(*state.Track); ok && track.After != 0 {
+				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+			}
+			return commit(ctx, command)
+		}
+		c.Lead()
+		c.Play(1, port[0])
+		c.Play(1, port...)
+		if i := must.Get(c.Incident(1, time.Now())); i.Severity != incident.Critical || i.Acknowledged != nil {
+			t.Errorf("%+v", i)
+		}
+	})
+}
