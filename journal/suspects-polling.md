@@ -16,9 +16,15 @@ I had twice rejected the last, because it changes the wire format and a liar can
 passed for 8 polls while the same majority lists it. For a line that flaps at random, the worst duty makes that about 4e-10 a seat and poll; 5 polls would give 7e-6.
 A flood must fill every window, since sampling one in each poll always meets the same seat's fresh verdicts. The price is that a hider of faults shorter than 8 polls is not named.
 
-**Rivals** (`go run ./lab/incidents --rival NAME`). Honest collectors named:
+**Rivals** (`go run ./lab/incidents --rival NAME`). Honest collectors named, of 945 in `--seed 7220 --lines 175000 --collectors 1050 seldom --poll 12 --lasts 6`,
+and of 220 in the framing trial of `--seed 7111 suspects --watch 30` at rho 0:
 
-
+| rival | 5% of lines fail once | uneven faults | 0.3% always broken | framed, 100 weak faults |
+| --- | --- | --- | --- | --- |
+| `count`: any contradiction, in 5 windows of 30 | 475 | 945 | 254 | 219 |
+| `median`: three times the median member's | 475 | 945 | 242 | 219 |
+| `unsaid`: the chosen rule, with no interval given | 374 | 930 | 0 | 0 |
+| **`shipped`** | 0 | 0 | 0 | 0 |
 
 **Faults shorter than a window** are the same problem at one poll a window, and I had not expected them to matter. `seldom --moments 3` named up to 28 of 945. Weighing a contradiction by how long it
 stands cured that on one seed, and the next named 39: a bare majority that saw a line flap three times in step, and 15 brief faults missed in 30 windows. Hence the broad majority, and the faint weight.

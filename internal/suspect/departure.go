@@ -92,8 +92,11 @@ func (s *Scorer) hiding(p *panel, seat int, c conduct, usual norms) departure {
 		return d
 	}
 	passes := func(suits func(fault) bool) bool { return s.faults.passed(seat, suits) > usual.marked/10 }
+	plain := func(f fault) bool {
+		return f.windows >= lasting || f.doubtless >= 3 && bits.OnesCount64(f.witnesses) >= p.most()
+	}
 	switch {
-	case passes(func(f fault) bool { return f.windows >= lasting || f.doubtless >= 3 && bits.OnesCount64(f.witnesses) >= p.most() }):
+	case passes(plain):
 		d.weight = damning
 	case passes(func(f fault) bool { return f.doubtless >= 2 }):
 		d.weight = grave
