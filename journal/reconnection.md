@@ -98,5 +98,8 @@ From ten aggregators up, a collector without an assignment now waits at one seed
 | Connections that one aggregator turned away | 150,000 to 250,000 | under 10,000, and mostly about 1,000 |
 | From the start to the close of the first window with every report | about 140 s | 80 to 85 s |
 
+The fourth start killed its leader. Its queue had filled the door's share of the files, its peers were slow, and its questions for evidence dialled hundreds of connections that nobody counted. The store
+could not open a table, and stopped. Dials now count against the same limit, and at most 128 questions are out at once.
+
 Each aggregator still builds all 4,800 assignments, for 10 to 15 core-seconds, since seeds are chosen at random. A seed could name the owners first and build none; that needs a new frame, and we left it.
 [false-elections.md](false-elections.md) has what went wrong after the start.

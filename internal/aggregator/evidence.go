@@ -11,6 +11,9 @@ import (
 // nearest is how many aggregators, in a committee's order, its collectors link to while most are up.
 const nearest = wire.Owners + 2
 
+// mostQuestions bounds the calls for evidence that are out at once, since each takes a connection.
+const mostQuestions = 128
+
 // Evidence implements api.Cluster. For a collector that told aggregators
 // different things, it gives the strongest claim, since an alert may rest on that.
 func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error) {
@@ -43,6 +46,11 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 
 // testify adds what some aggregators were told to the testimonies so far, if any.
 func (s *Server) testify(ctx context.Context, ids []uint64, question shard.Question, joined []wire.Testimony) []wire.Testimony {
+	weight := min(int64(len(ids)), mostQuestions)
+	if s.questions.Acquire(ctx, weight) != nil {
+		return joined
+	}
+	defer s.questions.Release(weight)
 	ctx, cancel := context.WithTimeout(ctx, pulse/2)
 	defer cancel()
 	for _, answer := range shard.TestifyCall.CallAll(ctx, s.mesh, ids, question) {

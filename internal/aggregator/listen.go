@@ -48,7 +48,7 @@ func (s *Server) listen(ctx context.Context) {
 		defer server.Close()
 	}
 	door.Serve(ctx, s.Listener, door.Config{
-		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Refused: s.metrics.connection, Logger: s.Logger,
+		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		Routes: []door.Route{
 			{Protocol: "h2", Serve: public.Admit},
 			{Protocol: "http/1.1", Serve: public.Admit},
@@ -114,8 +114,7 @@ func (s *Server) readersHandler() http.Handler {
 func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
 	for _, m := range s.ledger.Status().Members {
 		if m.ID == id {
-			conn, err := s.dial(ctx, m, peerProtocol)
-			return opaque{conn}, err
+			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol) }) // It is opaque too.
 		}
 	}
 	return nil, fmt.Errorf("aggregator %d is not a member", id-1)

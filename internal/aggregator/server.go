@@ -10,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/door"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/intake"
@@ -45,6 +48,7 @@ type Server struct {
 	ledger    *ledger.Ledger
 	store     *state.Store
 	clock     *clock.Clock
+	sockets   *door.Sockets
 	mesh      *peer.Mesh
 	shard     *shard.Shard
 	intake    *intake.Intake
@@ -55,6 +59,8 @@ type Server struct {
 	metrics   *metrics
 	admin     administration
 	contact   contact
+	// questions counts the calls for evidence.
+	questions *semaphore.Weighted
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
 
@@ -94,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New()}
+	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(), sockets: door.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(ledger.Reader) error) error { return s.ledger.Read(read) })
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{

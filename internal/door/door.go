@@ -4,6 +4,7 @@
 package door
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -37,6 +38,8 @@ type Config struct {
 	Routes      []Route
 	// Window is the cluster's. A collector may connect a few times in each.
 	Window time.Duration
+	// Sockets, if set, is shared with what this process dials.
+	Sockets *Sockets
 	// Refused is told of each connection that is turned away, with a short fixed reason.
 	Refused func(reason string)
 	Logger  *slog.Logger
@@ -52,7 +55,7 @@ type door struct {
 
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
-	d := &door{Config: config, slow: newSlowLane(), guests: newGuests(config.Window)}
+	d := &door{Config: config, slow: newSlowLane(), guests: newGuests(config.Window, cmp.Or(config.Sockets, NewSockets()))}
 	var protocols []string
 	for _, route := range config.Routes {
 		protocols = append(protocols, route.Protocol)

@@ -36,7 +36,7 @@ const (
 
 // guests tracks every open connection.
 type guests struct {
-	capacity    int
+	sockets     *Sockets
 	connectRate rate.Limit
 	spare       *rate.Limiter
 
@@ -64,9 +64,9 @@ type debtor struct {
 // requestRoute stands for an address's requests, whose credit is apart from its handshakes'.
 const requestRoute = -1
 
-func newGuests(window time.Duration) *guests {
+func newGuests(window time.Duration, sockets *Sockets) *guests {
 	return &guests{
-		capacity:    capacity(),
+		sockets:     sockets,
 		connectRate: rate.Every(min(2*time.Second, window/3)),
 		spare:       rate.NewLimiter(spareRequests, spareRequests),
 		open:        map[*conn]struct{}{},
@@ -86,7 +86,7 @@ func (g *guests) arrive(c *conn) bool {
 	}()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.crowd >= MaxStrangers || len(g.open)+g.rushReserve() >= g.capacity {
+	if g.crowd >= MaxStrangers || g.sockets.room() <= g.rushReserve() {
 		most := g.strangers[c.source]
 		for _, conns := range g.strangers {
 			if len(conns) > len(most) {
@@ -100,6 +100,7 @@ func (g *guests) arrive(c *conn) bool {
 		g.forget(ousted)
 	}
 	g.open[c] = struct{}{}
+	g.sockets.open.Add(1)
 	g.strangers[c.source] = append(g.strangers[c.source], c)
 	g.crowd++
 	return true
@@ -203,7 +204,9 @@ func (g *guests) roomForCollector() bool {
 func (g *guests) rushReserve() int { return min(max(0, g.crowd-1000), 1000) }
 
 // hasRoom keeps the last places for peers and readers: a collector can go to another aggregator.
-func (g *guests) hasRoom() bool { return len(g.open)-g.crowd < g.capacity-min(g.capacity/4, 200) }
+func (g *guests) hasRoom() bool {
+	return len(g.open)-g.crowd < g.sockets.capacity-min(g.sockets.capacity/4, 200)
+}
 
 // expel closes the socket without waiting: Close waits for the socket's reader.
 func (g *guests) expel(c *conn) {
@@ -212,7 +215,10 @@ func (g *guests) expel(c *conn) {
 }
 
 func (g *guests) forget(c *conn) {
-	delete(g.open, c)
+	if _, open := g.open[c]; open {
+		delete(g.open, c)
+		g.sockets.open.Add(-1)
+	}
 	g.know(c)
 	if v := g.collectors[c.who]; v != nil {
 		v.conns = slices.DeleteFunc(v.conns, func(other *conn) bool { return other == c })

@@ -3,6 +3,7 @@ package door
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ func visitor(g *guests, host byte) *conn {
 }
 
 func TestOneAddressCannotCrowdOutOthers(t *testing.T) {
-	g := newGuests(time.Second)
+	g := newGuests(time.Second, NewSockets())
 	reader := visitor(g, 1)
 	g.arrive(reader)
 	g.trust(reader)
@@ -36,7 +37,7 @@ func TestOneAddressCannotCrowdOutOthers(t *testing.T) {
 
 func TestACollectorHoldsFewConnectionsAndCannotLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGuests(10 * time.Second)
+		g := newGuests(10*time.Second, NewSockets())
 		connect := func(name string) bool {
 			c := visitor(g, 1)
 			admitted := g.arrive(c) && g.identify(c, identity.Identity{Role: identity.Collector, Name: name})
@@ -60,7 +61,7 @@ func TestACollectorHoldsFewConnectionsAndCannotLoop(t *testing.T) {
 
 func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGuests(time.Second)
+		g := newGuests(time.Second, NewSockets())
 		noisy, other := visitor(g, 1).debtor, visitor(g, 2).debtor
 		for range 10 * credit {
 			g.settle(noisy, false)
@@ -77,8 +78,8 @@ func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
 }
 
 func TestCollectorsLeaveFilesForPeersAndTheDisk(t *testing.T) {
-	g := newGuests(time.Second)
-	g.capacity = 100
+	g := newGuests(time.Second, NewSockets())
+	g.sockets.capacity = 100
 	admit := func(role identity.Role) (admitted int) {
 		for i := range 200 {
 			if c := visitor(g, 1); g.arrive(c) && g.identify(c, identity.Identity{Role: role, Name: string(rune(i))}) {
@@ -91,5 +92,34 @@ func TestCollectorsLeaveFilesForPeersAndTheDisk(t *testing.T) {
 	}
 	if collectors, peers := admit(identity.Collector), admit(identity.Aggregator); collectors != 75 || peers != 25 {
 		t.Fatalf("%d collectors and %d peers got in", collectors, peers)
+	}
+}
+
+func TestDialsCountAgainstTheFilesAndLeaveSomeForTheDisk(t *testing.T) {
+	g := newGuests(time.Second, &Sockets{capacity: 120})
+	var dialled []net.Conn
+	dialAll := func() int {
+		for {
+			conn, err := g.sockets.Dial(func() (net.Conn, error) { return visitor(g, 1).Conn, nil })
+			if err != nil {
+				return len(dialled)
+			}
+			dialled = append(dialled, conn)
+		}
+	}
+	for range 100 {
+		g.arrive(visitor(g, 1))
+	}
+	if _, err := g.sockets.Dial(func() (net.Conn, error) { return nil, net.ErrClosed }); err == nil {
+		t.Fatal("a failed dial gave a connection")
+	}
+	if n := dialAll(); n != 30 || g.arrive(visitor(g, 1)) {
+		t.Fatalf("%d dials fitted, or a stranger still did", n)
+	}
+	for _, conn := range slices.Repeat(dialled, 2) {
+		conn.Close()
+	}
+	if dialled = nil; dialAll() != 30 {
+		t.Fatalf("%d dials fitted after the first had closed", len(dialled))
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 func TestRequestsWithoutATokenAreMeteredByAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, served := newGuests(time.Second), 0
+		g, served := newGuests(time.Second, NewSockets()), 0
 		handler := Screen(func(r *http.Request) bool { return r.URL.Path == "/trusted" }, func(string) {},
 			http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served++ }))
 		// loop makes requests on a new connection until it is closed, and counts those served.
