@@ -1,0 +1,28 @@
+# Reading large files
+
+`detect` and `backtest` held every sample, about 50 bytes each with the heap's slack. A week of one collector's lines, at a sample a
+window, is a billion samples and would have needed 50 GB. Files written in an order that nothing had been tuned to showed two more
+costs: decimal commas went through three patterns for each number, and `decide` spent 36% of its time in cache misses on names.
+
+Times are medians of three runs of `scripts/measure-files`, in turn with the build before. The two columns of each pair share a machine and inputs.
+
+| | before, 32 cores | with a second goroutine splitting rows | before, 2 cores | as kept |
+| --- | --- | --- | --- | --- |
+| `decide`, 2,000,000 lines | 22.6 s | 20.6 s | 26.0 s | 19.0 s |
+| `decide`, 42 million lines | 42.3 s | 35.8 s | 45.0 s | 46.1 s |
+| `detect`, in time order | 22.2 s | 23.9 s | 20.0 s | 21.2 s |
+| `detect`, line by line | 54.1 s | 31.9 s | 50.7 s | 32.7 s |
+| `backtest` | 17.7 s | 22.0 s | 19.2 s | 19.4 s |
+| `detect`'s peak memory | 0.9 to 1.1 GiB | 70 to 87 MiB | 0.9 to 1.0 GiB | 69 to 84 MiB |
+
+**Memory.** Streaming needs the rows in time order, and every line's name before the first window is printed, so it would take two
+passes and could not read a pipe. We did not build it. The samples go instead to one temporary file in sorted runs of 16 MiB, which
+takes any order. It gave the same bytes of output as before.
+
+**A second core.** We expected a third off, since that was the share of splitting rows. It gave a tenth in `decide`, made `backtest` slower,
+and cost 17% more CPU in all, so it was taken out again; commit 0ad1a71 has it. Trying the last name and its successor before the index
+does more for `decide` in six lines, though nothing when no name repeats.
+
+**Mistyped metrics.** A line in the log had listed the metrics, and was easy to miss. Refusing every name within a letter of another would
+refuse `tx_power` beside `rx_power`, so that applies only to a name with too few rows ever to be tested. Names that differ in a number are
+never slips. A slip of more than case or punctuation that runs through a whole line's samples still passes for a metric of its own.
