@@ -2,9 +2,10 @@
 
 `detect` and `backtest` held every sample, about 50 bytes each with the heap's slack. A week of one collector's lines, at a sample a
 window, is a billion samples and would have needed 50 GB. Files written in an order that nothing had been tuned to showed two more
-costs: decimal commas went through three patterns for each number, and `decide` spent 36% of its time in cache misses on names.
+costs: decimal commas went through three patterns for each number, and `decide` spent 36% of its time in its index of names.
 
 Times are medians of three runs of `scripts/measure-files`, in turn with the build before. The two columns of each pair share a machine and inputs.
+Both later builds sort on disk and read commas without patterns; the last also has changes to the test itself.
 
 | | before, 32 cores | with a second goroutine splitting rows | before, 2 cores | as kept |
 | --- | --- | --- | --- | --- |
