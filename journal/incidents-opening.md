@@ -55,3 +55,19 @@ incident: a fault that had ended, and one false alert. It now needs three separa
 `BenchmarkStorm`'s first window of 2,000,000 alerts took 280 to 350 ms on two cores of a loaded machine, and 130 to 155 ms once traces held no
 pointer and lines were summed in place. The benchmark had hidden a worse case: with the inventory in no order, a map of ports made it
 1.7 to 2.1 s. Indexing by id gives 0.3 to 0.6 s. On a running cluster the incident still comes 0.5 s after the window's commit.
+
+## Blind windows and takeovers
+
+At ten times the size the leader held far more memory than its followers, and seemed to lose elections to its own work. `BenchmarkCost` found why: a blind line had a trace for 32 windows,
+a cluster starts with every line blind, and a new leader rebuilt the traces window by window. These are single runs at 20,000,000 lines, on a loaded machine:
+
+| | a trace for each blind line | a bit for each line and window |
+| --- | --- | --- |
+| an all-blind window at the start | 586 ms, 305 MiB held | 9 ms, 81 MiB |
+| the 40 windows after them | 406 ms | 27 ms |
+| an ordinary window | 38 ms, 8 MiB | 26 ms, 82 MiB |
+| a takeover after all-blind windows or a storm | 7 to 14 s | 0.3 to 1.2 s |
+
+A flag for all-blind windows would have been smaller, but a fleet that warms up is 99% blind, not 100%. Runs of equal traces would not help with a dark aggregator's scattered lines.
+Neither was built. The price is 4 bytes a line at all times. A simulated day gave the same counts of incidents and events before and after. The three hours of onsets
+([incidents-slow-polls.md](incidents-slow-polls.md)) later added up to a second to a takeover.
