@@ -72,4 +72,4 @@ On the demo, with the same seed for each build:
 | After the guards on unseen tails | 8% | 9% |
 
 So it does not wear off with history. We kept both changes, because the old test gave p-values up to 310 times too small and the bound on false alerts rests on them.
-We have not found which change costs the most. The caution about shifts under a tenth of the level is the first suspect.
+[detection-faint-faults.md](detection-faint-faults.md) has the cause.
