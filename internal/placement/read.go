@@ -16,7 +16,7 @@ const MaxCollectors = 1_000_000
 // optional region, node and port. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder := NewBuilder(previous)
-	rowOf := make([]uint32, builder.next.Len())
+	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.next.places)
 	err := eachRow(r, []table.Column{
 		{Name: "line", Aliases: []string{"line id", "line name"}},
 		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
@@ -33,7 +33,8 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 			rowOf = append(rowOf, 0)
 		}
 		rowOf[id] = uint32(row)
-		return nil
+		place := builder.next.placeOf[id]
+		return spelt.check(place, builder.next.places[place], row)
 	})
 	if err != nil {
 		return nil, err
