@@ -31,6 +31,7 @@ The last row is the price of no longer calling two lost pings, or a pool's first
 - I learnt how often a high window follows another, for `queue`. It changed nothing, since episodes are taught as a steady fall. Judging an episode by the least that it kept to did.
 - Treating any lasting count of 1 as a fault took `idle-by-night` from 18,000 false windows to 65,000 (seed 7). It now needs a metric whose rises are bad, and gives 5,400.
 - Blips first took in the ordinary events of a pool's first windows, and first-window alerts on error storms fell from 549 of 550 to 35.
+- A check of upgrades found that `alarm` anywhere in a name made `low_alarm_margin` deaf to falls, and that a bursty counter could be taken for cached at any age, and blinded.
 - A rounding error in a new baseline made a counter look signed. A sample must now be below zero too.
 
 **Left.** A gauge that has only risen cannot be told from a counter, nor on-and-off traffic from a fault. `rtt-two-routes` needs a `tolerance`. A first sentinel alerts once in each pool.

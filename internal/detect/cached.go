@@ -13,21 +13,23 @@ const (
 // Only a whole window tells its rate, or shows that it has stopped.
 func (s *series) cached() bool { return s.Counter && s.Leaps >= cachedAfter }
 
-// average replaces a window's rates with their mean.
-func (r *reading) average() {
-	if len(r.values) > 1 {
+// average replaces a window's rates with their mean. If one of its steps is unknown, that may have been the leap.
+func (r *reading) average(steps int) {
+	if len(r.values) < steps {
+		r.values = r.values[:0]
+	} else if steps > 1 {
 		r.values = append(r.values[:0], stat.Mean(r.values, nil))
 	}
 }
 
 // learnLeaps starts the baseline afresh once the series is known to be cached.
+// After the warm-up that would blind the line, and could lose a fault.
 func (s *series) learnLeaps(r *reading) {
-	if !s.Counter || s.cached() {
+	if !s.Counter || s.cached() || s.Age >= WarmUp {
 		return
 	}
 	switch {
 	case r.zeros == len(r.values): // The cache may outlast a window.
-		s.Leaps = max(s.Leaps, 1) - 1
 	case 4*r.zeros < len(r.values) || r.sorted[len(r.sorted)-1]*float64(s.Interval)/1e9 < leapAt:
 		s.Leaps = 0
 	default:

@@ -1,6 +1,9 @@
 package detect
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // A series' own rises and falls decide its kind from enoughMoves on. No more than mostMoves are counted.
 const (
@@ -14,8 +17,9 @@ var (
 	gaugeName   = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
 	// levelName is of quantities that are never added up, however steadily they rise.
 	levelName = regexp.MustCompile(`(?i)(^|[^a-z])(db|dbm|celsius|volts|amperes|ber|[kmg]?bps)$|snr|attenuation|temperature`)
-	// errorName is of counts of which fewer is never worse.
-	errorName = regexp.MustCompile(`(?i)errors|errored|errs|discard|retrans|alarm|failure|packet_loss|loss_(percent|ratio)|(^|[^a-z])(crc|fec|drops?|dropped|lost)([^a-z]|$)`)
+	// errorName is of counts of which fewer is never worse. The word must end the name, as it does not in an alarm's margin.
+	errorName = regexp.MustCompile(`(?i)(errors|errs|errored_seconds|discards|retransmits|corrected|alarm|failures|packet_loss|loss_(percent|ratio)|` +
+		`(^|[^a-z])(crc|drops|dropped|lost))(_(total|count|percent|ratio|rate))?$`)
 )
 
 // completed fills in what a metric's name settles and its config leaves open.
@@ -24,7 +28,7 @@ func (c MetricConfig) completed(name string) MetricConfig {
 	if c.Kind != Gauge && c.Kind != Counter && isLevel && !counterName.MatchString(name) {
 		c.Kind = Gauge
 	}
-	if c.Bad == "" && !isLevel && errorName.MatchString(name) {
+	if c.Bad == "" && !isLevel && errorName.MatchString(name) && !strings.Contains(strings.ToLower(name), "since") {
 		c.Bad = High
 	}
 	return c

@@ -49,7 +49,7 @@ func (s *series) leastScale(level float64, r *reading) float64 {
 		quantum = max(quantum, s.Events.unit()) / float64(min(s.Samples, 10))
 	}
 	least := quantum / 3
-	if s.Zeros > 0.05 && !s.Flag { // Counts that rise from none get noisier as they do.
+	if s.Zeros > 0.05 && !s.Flag && r.sorted[0] >= 0 { // Counts that rise from none get noisier as they do.
 		least = max(least, math.Sqrt(math.Abs(level)*quantum/float64(s.Samples)))
 	}
 	return max(least, 1e-9*math.Abs(level), 1e-30)

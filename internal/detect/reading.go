@@ -36,7 +36,7 @@ func (s *series) read(samples []sample, at moment, signed bool, buffers *scratch
 		lastTime, last = now, one.value
 	}
 	if s.cached() {
-		r.average()
+		r.average(len(samples))
 	}
 	for _, v := range r.values {
 		if v == s.rest() && !signed {

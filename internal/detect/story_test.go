@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -63,6 +64,13 @@ func TestFewerErrorsAreNoFault(t *testing.T) {
 	b.metric = "crc_errors"
 	b.quiet(150, b.noisy)
 	b.quiet(50, constant(0))
+
+	for _, name := range []string{"low_alarm_margin", "pre_fec_q_factor", "seconds_since_alarm"} {
+		b := newBench(t, 20, Config{})
+		b.metric = name
+		b.quiet(150, b.noisy)
+		b.alerting(1, plus(b.noisy, -50))
+	}
 
 	both := newBench(t, 20, Config{Others: MetricConfig{Bad: Both}})
 	both.metric = "crc_errors"
@@ -225,6 +233,8 @@ func TestACachedCounterThatStopsAlerts(t *testing.T) {
 			return 1e6*read + 1e5*math.Round(math.Sin(read*read))
 		}
 		b.quiet(200, s)
+		b.window += 10 // Nothing is heard.
+		b.quiet(20, s)
 		b.alerting(50, stopping(b, s))
 	}
 }
@@ -272,4 +282,15 @@ func TestCountsThatWakeInTheMorning(t *testing.T) {
 		}
 		return count
 	}))
+}
+
+func TestABurstyCounterIsNotBlindedAfterItsWarmUp(t *testing.T) {
+	b := newBench(t, 20, Config{Others: MetricConfig{Kind: Counter}})
+	s := every(5, running(func(int, int) float64 { return b.chance(0.5, math.Round(1e4*b.random.ExpFloat64())) }))
+	b.alertsOf(3*WarmUp, s)
+	for window := range 2000 {
+		if slices.ContainsFunc(b.next(s), math.IsNaN) {
+			t.Fatalf("a line has no verdict in window %d", window)
+		}
+	}
 }
