@@ -14,6 +14,8 @@ const (
 	// moves the metric by under modestShare of its level, as a new route does.
 	lingerAt    = 8
 	modestShare = 1.0 / 3
+	// unseenLingerers is how many a pool supposes besides those that it has seen.
+	unseenLingerers = 0.01
 )
 
 func modest(move, level float64) bool { return math.Abs(move) < modestShare*math.Abs(level) }
@@ -66,6 +68,10 @@ func (l *lengths) chance(length, prior float64) float64 {
 }
 
 // lingering returns the chance that a modest episode reaches a length by being one that lingers.
+//
+// Those that it only supposes fade faster. Without them a collector that had seen none
+// would call a fault clear while its peers heard nothing, and that holds a window to its cutoff.
 func (l *lengths) lingering(length float64) float64 {
-	return l.Lingered / (l.Seen.Total + l.Lingered + 1) * min(1, lingerAt/length)
+	left := min(1, lingerAt/length)
+	return (l.Lingered + unseenLingerers*left*left) * left / (l.Seen.Total + l.Lingered + 1)
 }

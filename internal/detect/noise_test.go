@@ -212,3 +212,16 @@ func TestAFaultThatBuildsUpIsNotFollowed(t *testing.T) {
 	}
 	b.alerting(100, ramp)
 }
+
+// Two of a line's collectors may differ by one episode. If one then called a fault clear
+// and the other heard nothing, the window would wait for its cutoff.
+func TestOneLingeringEpisodeDoesNotSplitACommittee(t *testing.T) {
+	none := lengths{Seen: histogram{Total: 100}}
+	one := none
+	one.Lingered = 1
+	for length := 3.0; length <= 2*longest; length++ {
+		if ratio := one.lingering(length) / none.lingering(length); !(ratio < 1e4) {
+			t.Errorf("at %g windows they differ %g times", length, ratio)
+		}
+	}
+}
