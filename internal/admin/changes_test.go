@@ -152,7 +152,7 @@ func TestARotationWaitsForAFault(t *testing.T) {
 		}
 	}
 
-	d.faults.Clear()
+	d.repair("line-7")
 	d.settle()
 	d.collapse("line-7", "line-8")
 	d.sound(d.first)

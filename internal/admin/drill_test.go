@@ -47,6 +47,7 @@ type drill struct {
 	first    int64 // the first window in which every line had a verdict
 
 	faults  sync.Map // line name to the window in which it collapsed
+	repairs sync.Map // line name to the first window in which it is well again
 	starved sync.Map // the names of collectors whose feeds are down
 	lying   sync.Map // the names of collectors that see nothing wrong
 	silent  sync.Map // the names of lines that no poller reaches
@@ -108,6 +109,9 @@ func (d *drill) collect(name string) {
 			source.Feed(detector, ids, number, func(id uint32) telemetry.Fault {
 				if _, silent := d.silent.Load(fmt.Sprint("line-", id)); silent {
 					return telemetry.Fault{Kind: telemetry.Silent}
+				}
+				if from, repaired := d.repairs.Load(fmt.Sprint("line-", id)); repaired && number >= from.(int64) {
+					return telemetry.Fault{}
 				}
 				if since, faulty := d.faults.Load(fmt.Sprint("line-", id)); faulty && !lying && number >= since.(int64) {
 					return telemetry.Fault{Kind: telemetry.Collapse, Since: since.(int64)}
@@ -219,11 +223,16 @@ func alerts(w *client.Window, line string) bool {
 func (d *drill) collapse(lines ...string) int64 {
 	for _, line := range lines {
 		d.faults.Store(line, d.now()+1)
+		d.repairs.Delete(line)
 	}
 	return d.until("the faults alert", func(w *client.Window) bool {
 		return !slices.ContainsFunc(lines, func(line string) bool { return !alerts(w, line) })
 	}).Number
 }
+
+// repair ends a line's fault with a window that no collector has polled yet. If only some
+// saw the fault in its last window, and others doubted, the line would rightly be blind.
+func (d *drill) repair(line string) { d.repairs.Store(line, d.now()+3) }
 
 // sound checks that every window from the given one up to now was published
 // with no blind line, and with the given lines among its alerts.
