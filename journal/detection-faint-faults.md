@@ -21,7 +21,7 @@ windows, on 6 line-windows in 10,000. The lab's harmless `long-bursts` is the sa
 | Drop the excuse | 68% of faint faults | Three noises go back to as much as 310 times their allowance |
 | Presume shifts only on collectors of 1,000 lines or more | On 30 lines the median noise needs 2.5 times the oracle's fault, not 7.3; on 300, 2.2 and not 5.6 | On 30 lines `long-bursts` gave 390 windows at 1e-12 in 1.4e6, where it had given none; on 300, 82. No case of the outside trial changed its verdict. |
 | Excuse only if one-window shifts are seen too | The demo's faults last three or more, so it would pass | Only because of how the demo is written. Not built. |
-| Keep the default, and let a metric state its `tolerance` | 57% to 62% with a tolerance of 0. It also covers shifts that last for hours, which the excuse never did. | Needs a config line |
+| Keep the default, and let a metric state its `tolerance` | 57% to 62% with a tolerance of 0 (45% since [a later fix](detection-outside-trial.md)). It also covers shifts that last for hours, which the excuse never did. | Needs a config line |
 
 I built the second, and took it out again: it is one condition on the pool's size, so it is not kept in the lab. I chose the last. The bound on false alerts is promised and
 faint faults are not, and only an operator knows whether half a decibel matters. The examples now state tolerances.

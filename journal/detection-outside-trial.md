@@ -7,7 +7,7 @@ lasting wrong answers that none of those noises had: all had one kind, one name,
 | --- | --- | --- |
 | Stories with too many small p-values, of 86 | 40 | 21 |
 | Lines still alerting after recovery, of 57,542 | 547 | 5 |
-| Fault windows at 1e-12: ten samples a window | 91% | 94.5% |
+| Fault windows at 1e-12: ten samples a window | 91% | 94% |
 | one | 78% | 87% |
 | fewer | 55% | 73% |
 | First windows at 1e-12, two samples | 63% | 54% |
@@ -30,6 +30,7 @@ The last row is the price of no longer calling two lost pings, or a pool's first
   that reach eight windows, without waiting for their end.
 - That count made a committee's collectors disagree. One that had seen no such episode gave a lasting fade 1e-25, and one that had seen one gave 1e-5. On the fleet that held seven windows
   to the cutoff. With histories a window apart, that happened in 58 line-windows of 40 committees. In 120 committees the earlier test had 6, and a small presumed count leaves 1.
+  It cost the demo's faint faults: 9% to 4%, and 57% to 45% with a tolerance of 0. I took that, since a wait holds up every line's alert.
 - I learnt how often a high window follows another, for `queue`. It changed nothing, since episodes are taught as a steady fall. Judging an episode by the least that it kept to did.
 - Treating any lasting count of 1 as a fault took `idle-by-night` from 18,000 false windows to 65,000 (seed 7). It now needs a metric whose rises are bad, and gives 5,400.
 - Blips first took in the ordinary events of a pool's first windows, and first-window alerts on error storms fell from 549 of 550 to 35.
