@@ -77,3 +77,22 @@ After the last changes, seed 63258 passed everything. That does not show the sta
 
 The first run of `evacuation` broke `not-hidden` and `not-blinded` in four windows. Each closed within 250 ms after its committee was quarantined, and named the lines blind.
 The checker had met only banned liars, who owe nothing. It now owes no fault to a collector whose ban falls between the close and the commit.
+
+All five were lost in each mixture of 9e89247 and this build, on the way up and back, 16 times a run. They always recovered by themselves.
+
+| build | run | broken |
+| --- | --- | --- |
+| 9e89247 | `upgrade`, seed 738504 | `not-hidden` in 2 windows (9) |
+| c3adf71 | `all`, seed 610085 | `not-hidden` in 4 windows (10); `withdrawn` twice (11) |
+| 5156286 | `all`, seed 584014 | `not-blinded` twice (12) |
+| 27e62ca | `all`, seed 49990 | none |
+| 9dced4b | `all`, seed 869125, and separate machines | none |
+| a1dc0f6 | `all`, seed 597046 | none |
+
+9. **An outage destroyed reports that had been on time, and left 5.5 s to send them again.** A partition of the collectors then cost them 5 s, to notice their dead links.
+   Every window that an outage touches now gets a whole cutoff from its end.
+10. **The leader knew who held a committee's reports, and ranked without them.** Both holders were cut off for the 2.4 s before the cutoff, and the third owner had just restarted.
+    An overdue window now waits 3 s more for such a holder. A longer cut still loses the fault, and names its line blind; the guarantees say so, and the rule was not loosened.
+11. **An acknowledgement outlived its incident's return** while an added aggregator had not yet started. That member counted as the oldest build, so the command that withdraws was not used.
+    Reading the code had also shown a race with the acknowledgement's own commit. Both are fixed.
+12. **A new rule for standing faults named lines blind after the wait had ended**, although a prompt honest report would have cleared them. The wait now knows of it.

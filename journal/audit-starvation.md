@@ -12,8 +12,8 @@ The audit ran under `taskset`, beside shell loops that were busy for 8 to 32 s a
 | clusters | cores | busy loops | first seed | `published`, by the witness | of those, committed after 15 s | broken |
 | --- | --- | --- | --- | --- | --- | --- |
 | 12 | 3 | 0 | 25824 | | | None started in 40 s. |
-| 4 | 3 | 12 | 25824 | 3,096 | 0 | `not-deferred` 5 times |
-| 6 | 3 | 30 | 25824 | 1,603 | 0 | `true-label` 63, `not-deferred` 171, `not-hidden` 109, `recovers` 15 |
+| 4 | 3 | 12 | 25824 | 3,151 | 0 | `not-deferred` 5 times |
+| 6 | 3 | 30 | 25824 | 2,602 | 0 | `true-label` 63, `not-deferred` 171, `not-hidden` 109, `recovers` 15 |
 | 4 | 2 | 60 | 25830 | 279 | 0 | `not-deferred` 14, `not-hidden` 7, and the clusters stalled |
 | 6, with the new reader | 3 | 30 | 25824 | 1,132 | 0 | `not-deferred` 24, `not-hidden` 1, and the clusters stalled |
 
@@ -26,7 +26,7 @@ The audit ran under `taskset`, beside shell loops that were busy for 8 to 32 s a
    That is the limit which the guarantees state.
 3. **Every hidden fault was in a `deferred` window that named its line blind.** In the case that we read, restarted aggregators took 8 s to reach each other, and the leader had half of the window's reports only after 13 s.
 4. **A starting aggregator's time was up to 467 ms ahead, or 279 ms behind,** with all clocks equal. It took its first reading at the middle of a round trip that included a handshake, and lent the error to the next starter.
-   It had always worn off, to 13 ms at most, before that aggregator labelled a window. It could have moved a label near the deadline, so it was reported as a bug.
+   It had always worn off, to 13 ms at most, before that aggregator labelled a window. It could have moved a label near the deadline, so a starting aggregator now takes its own clock if that fits the round trip.
 
 ## Wrong guesses
 
