@@ -53,7 +53,7 @@ so a candidate now starts on it with its pre-vote. It no longer dwells on the ol
 
 | full size, `--source p-values --attack mixed`, 30 ms of round trip | before (4 freezes) | after (11) |
 | --- | --- | --- |
-| From leading until the set is ranked | 166 to 178 ms | 0 ms in the seven that we read, but for one of 87 ms |
+| From leading until the set is ranked | 166 to 178 ms | 0 ms in seven of the eight that we read, and 87 ms |
 | From the close to the last of 40 readers | 911 to 1,009 ms | 676 to 1,086 ms, median 754 |
 
 In two of the three that took over 820 ms, the leader had the window by 775 ms, and one reader was 300 ms behind, as a lost packet would make it.

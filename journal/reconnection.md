@@ -87,18 +87,18 @@ the crash. No unit test had an aggregator without a schedule.
 
 ## A start at ten times the size
 
-On 20 real aggregators, everything started at once took 90 to 150 s to be heard. We had blamed the handshakes. The counters said otherwise: an aggregator that needed 24,000 connections had turned away
-150,000 to 250,000, and the network's share of its cores was larger than its own. A collector with no link widened its search every 5 s, though every seed was alive and had it queued. One with a link
+On 20 real aggregators, everything started at once took 90 to 170 s to be heard. We had blamed the handshakes. The counters said otherwise: an aggregator that needed 24,000 connections had turned away
+140,000 to 220,000, and the network's share of its cores was larger than its own. A collector with no link widened its search every 5 s, though every seed was alive and had it queued. One with a link
 dialled its fourth and fifth choices as soon as an owner was busy, and moved back later.
 
 From ten aggregators up, a collector without an assignment now waits at one seed at a time. It has no report to lose. One with a link lets an owner turn it away three times, and backs off further each time.
 
-| 20 aggregators, 120,000 collectors | before (2 starts) | after (3) |
+| 20 aggregators, 120,000 collectors | before | after |
 | --- | --- | --- |
-| Connections that one aggregator turned away | 150,000 to 250,000 | under 10,000, and mostly about 1,000 |
-| From the start to the close of the first window with every report | about 140 s | 80 to 85 s |
+| Connections that one aggregator turned away | 140,000 to 220,000 | under 10,000; 3,700 on average in the last start |
+| From the start to the close of the first window with every report | 139, 171 s | 79, 86, 83, 80 s |
 
-The fourth start killed its leader. Its queue had filled the door's share of the files, its peers were slow, and its questions for evidence dialled hundreds of connections that nobody counted. The store
+Another start killed its leader. Its queue had filled the door's share of the files, its peers were slow, and its questions for evidence dialled hundreds of connections that nobody counted. The store
 could not open a table, and stopped. Dials now count against the same limit, and at most 128 questions are out at once.
 
 Each aggregator still builds all 4,800 assignments, for 10 to 15 core-seconds, since seeds are chosen at random. A seed could name the owners first and build none; that needs a new frame, and we left it.
