@@ -25,7 +25,7 @@ func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark 
 	}
 	for {
 		// An epoch whose start is committed cannot be amended, and is only a few windows away.
-		head, err := o.store.Await(ctx, func(h *state.Head) bool { return h.Next == nil || h.Next.First == 0 })
+		head, err := o.store.Await(ctx, func(h *state.Head) bool { return (h.Next == nil || h.Next.First == 0) && !resuming(h) })
 		if err != nil {
 			return client.ChangePlan{}, err
 		}

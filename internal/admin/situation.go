@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/placement"
@@ -14,6 +15,10 @@ const (
 	// longestLookBack bounds how much of a drawn-out warm-up is read.
 	longestLookBack = 400
 )
+
+// resuming reports whether no window has been decided since a restore. Nothing
+// then says which lines are in trouble, so no step may be planned or activated.
+func resuming(head *state.Head) bool { return errors.Is(head.Absent(head.Last), state.ErrLost) }
 
 // situation reads which lines were in trouble lately, or during the staged epoch's warm-up.
 func (o *Office) situation(ctx context.Context, head *state.Head) (placement.Situation, error) {

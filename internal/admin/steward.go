@@ -22,7 +22,7 @@ func (o *Office) Run(ctx context.Context) error {
 	var looked int64
 	for {
 		head, err := o.store.Await(ctx, func(h *state.Head) bool {
-			if h.Last < looked+lookEvery || h.Pending {
+			if h.Last < looked+lookEvery || h.Pending || resuming(h) {
 				return false
 			}
 			if h.Next == nil { // Who backs a fault shows only once the epoch has decided a window.

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// desk is an office on one replica, whose collectors are always ready.
+type desk struct {
+	*Office
+	replica *statetest.Replica
+	t       *testing.T
+}
+
+func newDesk(t *testing.T, collectors, perLine int) *desk {
+	epoch := must.Get(placement.Synthetic(280, collectors, perLine, placement.Key{}))
+	d := &desk{t: t, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, 1000)}
+	d.Office = New(d.replica.Store, d, slog.New(slog.DiscardHandler))
+	return d
+}
+
+func (d *desk) Submit(_ context.Context, command state.Command) ([]byte, error) {
+	return d.replica.Commit(command)
+}
+
+func (d *desk) Now() time.Time { return d.store.Head().Schedule.End(d.store.Head().Last) }
+
+func (d *desk) Readiness(context.Context, uint64) (all []Readiness) {
+	for id := range latest(d.store.Head()).Collectors {
+		all = append(all, Readiness{Collector: uint32(id)})
+	}
+	return all
+}
+
+func (*desk) Evidence(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, nil }
+
+func (d *desk) change(request client.ChangeRequest) error {
+	_, err := d.Change(d.t.Context(), request, state.Mark{})
+	return err
+}
+
+// pass decides windows in which one line alerts, and lets the office act after each.
+func (d *desk) pass(windows int, faulty uint32) {
+	for range windows {
+		head := d.store.Head()
+		window := head.Last + 1
+		d.replica.Must(d.t, state.NewDecide(window, head.Current.Number, []wire.Alert{{Line: faulty, E: 255}}, nil, 0),
+			&state.Settle{Window: window, NowMS: head.Schedule.Close(window).UnixMilli()})
+		synctest.Wait()
+	}
+}
+
+// lead carries changes through until the returned function is called.
+func (d *desk) lead() (stop func()) {
+	ctx, cancel := context.WithCancel(d.t.Context())
+	go func() {
+		if err := d.Run(ctx); ctx.Err() == nil {
+			d.t.Error(err)
+		}
+	}()
+	synctest.Wait()
+	return func() { cancel(); synctest.Wait() }
+}
+
+func (d *desk) restore() {
+	d.replica.Must(d.t, &state.Restore{}, &state.Resume{Through: d.store.Head().Last + 1000})
+}
+
+func enrolling(count int) (request client.ChangeRequest) {
+	for i := range count {
+		request.Enrol = append(request.Enrol, client.Enrolment{Name: fmt.Sprint("new-", i)})
+	}
+	return request
+}
+
+func TestAFaultyLineStaysAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 14, 7)
+		before := d.store.Head().Current.Epoch
+		must.Do(d.change(enrolling(7)))
+		faulty := placement.Compare(before, d.store.Head().Next.Epoch).LinesMoved[0]
+		d.pass(10, faulty)
+		d.restore()
+		defer d.lead()()
+		d.pass(100, faulty)
+		if moved := placement.Compare(before, d.store.Head().Current.Epoch).LinesMoved; len(moved) == 0 || slices.Contains(moved, faulty) {
+			t.Errorf("line %d alerts, and these moved: %v", faulty, moved)
+		}
+	})
+}
+
+func TestAFaultKeepsItsWitnessesAfterARestore(t *testing.T) {
+	for name, repeated := range map[string]bool{"the leader carries on": false, "the operator asks again": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const faulty, perLine = 7, 9
+				d, rotation := newDesk(t, 10*perLine, perLine), client.ChangeRequest{Rotate: true, Batch: 10, WarmUpMS: 1}
+				before := d.store.Head().Current.Epoch
+				stop := d.lead()
+				d.pass(1, faulty)
+				must.Do(d.change(rotation))
+				d.pass(200, faulty)
+				stop()
+
+				if d.restore(); repeated {
+					go func() { must.Do(d.change(rotation)) }()
+					synctest.Wait()
+				}
+				defer d.lead()()
+				d.pass(200, faulty)
+				c, _, _ := before.Position(faulty)
+				strangers := slices.DeleteFunc(slices.Clone(d.store.Head().Current.Committees[c].Members), func(id uint32) bool {
+					return slices.Contains(before.Committees[c].Members, id)
+				})
+				if len(strangers) > placement.SeatsPerStep(perLine) {
+					t.Errorf("%d of %d members never saw the line healthy", len(strangers), perLine)
+				}
+			})
+		})
+	}
+}
