@@ -102,6 +102,9 @@ func propose(head *state.Head, request client.ChangeRequest, situation placement
 		next.Change.WarmUp = DefaultWarmUp
 	}
 	plan, err := foresee(head, next, situation)
+	if what == "cancel" || what == "force" {
+		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
+	}
 	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window
 	if !busy && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
 		next, plan.Steps = nil, 0

@@ -85,6 +85,29 @@ func enrolling(count int) (request client.ChangeRequest) {
 	return request
 }
 
+func TestAnEnrolmentCanBeCancelled(t *testing.T) {
+	d := newDesk(t, 14, 7)
+	must.Do(d.change(enrolling(14)))
+	if err := d.change(client.ChangeRequest{Cancel: true}); err != nil {
+		t.Fatal(err)
+	}
+	if head := d.store.Head(); !placement.Compare(head.Current.Epoch, head.Next.Epoch).Empty() {
+		t.Error("the enrolment is still staged")
+	}
+}
+
+func TestAChangeWhoseRisksWereAcceptedCanBeForced(t *testing.T) {
+	d, request := newDesk(t, 21, 7), enrolling(8)
+	request.AcceptRisks = true
+	for i := range 8 {
+		request.Remove = append(request.Remove, fmt.Sprint("collector-", i))
+	}
+	must.Do(d.change(request))
+	if err := d.change(client.ChangeRequest{Force: true}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAFaultyLineStaysAfterARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk(t, 14, 7)
