@@ -108,6 +108,17 @@ func TestAChangeWhoseRisksWereAcceptedCanBeForced(t *testing.T) {
 	}
 }
 
+func TestThePlanOfACancelMovesNothing(t *testing.T) {
+	head, _ := newHead(t, 14)
+	request := enrolling(7)
+	request.PerLine = 15
+	stageFor(t, head, request)
+	head.Current, head.Next = head.Next, nil // The newcomers are still spares, and enough for a committee.
+	if plan := stageFor(t, head, client.ChangeRequest{Cancel: true}); plan.Steps != 1 || plan.LinesMoved.Count > 0 || head.Next.Change.Unfinished {
+		t.Errorf("%d steps move %d lines, and it is unfinished: %v", plan.Steps, plan.LinesMoved.Count, head.Next.Change.Unfinished)
+	}
+}
+
 func TestAFaultyLineStaysAfterARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk(t, 14, 7)

@@ -196,9 +196,11 @@ func (e *Epoch) markUnfinished(situation Situation) {
 // the number of further steps. It fails if some collector could never leave.
 func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 	s, steps := e.rehearse(excluded), 0
-	for s.advance(); s.changed; s.advance() {
-		s.begin()
-		steps++
+	if e.Change.Unfinished { // No step follows a cancel, even if its spares could form a committee.
+		for s.advance(); s.changed; s.advance() {
+			s.begin()
+			steps++
+		}
 	}
 	if slices.ContainsFunc(s.Collectors, func(c Collector) bool { return c.Leaving }) {
 		return nil, 0, errors.New("too few collectors would be left to fill a committee: enrol others first, and say which ones they replace")
