@@ -16,7 +16,7 @@ const MaxCollectors = 1_000_000
 // optional region, node and port. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder := NewBuilder(previous)
-	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.next.places)
+	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
 	err := eachRow(r, []table.Column{
 		{Name: "line", Aliases: []string{"line id", "line name"}},
 		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},

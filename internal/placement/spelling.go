@@ -11,7 +11,7 @@ import (
 type spellings struct {
 	checked []bool             // by place id
 	first   map[Place]spelling // by the place in lower case
-	// earlier has the places of the inventory before, which may go on as they are.
+	// earlier has the places that hold lines in the inventory before, which may go on as they are.
 	earlier map[Place]bool
 }
 
@@ -20,10 +20,15 @@ type spelling struct {
 	row   int
 }
 
-func newSpellings(earlier []Place) *spellings {
+func newSpellings(earlier *Inventory) *spellings {
 	s := &spellings{first: map[Place]spelling{}, earlier: map[Place]bool{}}
-	for _, place := range earlier {
-		for _, level := range place.levels() {
+	seen := make([]bool, len(earlier.places))
+	for line, id := range earlier.placeOf {
+		if !earlier.active[line] || seen[id] {
+			continue
+		}
+		seen[id] = true
+		for _, level := range earlier.places[id].levels() {
 			s.earlier[level] = true
 		}
 	}

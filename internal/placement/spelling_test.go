@@ -3,6 +3,8 @@ package placement
 import (
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/must"
 )
 
 func TestPlacesThatDifferOnlyInCaseAreRefused(t *testing.T) {
@@ -29,4 +31,12 @@ func TestPlacesThatDifferOnlyInCaseAreRefused(t *testing.T) {
 	if _, err := ReadInventory(strings.NewReader(header+"a,North,n,1\nb,north,n,1\n"), b.Build()); err != nil {
 		t.Errorf("an inventory that already had both: %v", err)
 	}
+}
+
+func TestASpellingThatWasCorrectedCannotComeBack(t *testing.T) {
+	const header = "line,region\n"
+	slip := must.Get(ReadInventory(strings.NewReader(header+"a,North\n"), nil))
+	corrected := must.Get(ReadInventory(strings.NewReader(header+"a,north\n"), slip))
+	_, err := ReadInventory(strings.NewReader(header+"a,north\nb,North\n"), corrected)
+	wantError(t, err, "differs only in case")
 }
