@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
 )
@@ -20,22 +21,46 @@ const (
 	portRange  = 22_000
 )
 
-// FreeAddresses returns count different loopback addresses on which nothing listens.
+// claims holds a UDP socket on each port that was given out. Nothing listens on
+// an aggregator's port before it starts or while it is down, so this is what
+// keeps other clusters off it, in this process and in any other.
+var claims struct {
+	sync.Mutex
+	sockets []net.PacketConn
+}
+
+// FreeAddresses returns count loopback addresses on which nothing listens.
+// No other call returns one of them until this process ends.
 func FreeAddresses(count int) ([]string, error) {
 	if count < 1 || count > 100 {
 		return nil, fmt.Errorf("a local cluster has from 1 to 100 aggregators, not %d", count)
 	}
 	var addresses []string
 	for failures := 0; len(addresses) < count; {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", lowestPort+rand.N(portRange)))
-		if err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
+		address := fmt.Sprint("127.0.0.1:", lowestPort+rand.N(portRange))
+		if err := claim(address); err == nil {
+			addresses = append(addresses, address)
 		} else if failures++; failures > 1000 {
 			return nil, fmt.Errorf("no free port: %w", err)
 		}
 	}
 	return addresses, nil
+}
+
+func claim(address string) error {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		socket.Close()
+		return err
+	}
+	claims.Lock()
+	defer claims.Unlock()
+	claims.sockets = append(claims.sockets, socket)
+	return listener.Close()
 }
 
 // Build compiles quorvet into dir, and returns its path. It is for tests and
