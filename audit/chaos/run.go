@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,7 +22,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
 
@@ -217,112 +215,6 @@ func (r *run) shuffle() (deck []act) {
 	}
 	r.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 	return deck
-}
-
-// settle waits until every aggregator serves and one leads, and reports whether
-// they do. It does not wait for windows, so faults also strike during a catch-up.
-func (r *run) settle() bool {
-	var amiss error
-	if r.until(settleTimeout, func(ctx context.Context) bool {
-		leader, err := r.wholeUnder(ctx)
-		if r.leader = leader; ctx.Err() == nil {
-			amiss = err
-		}
-		return r.revive() && err == nil
-	}) {
-		r.spoiled = len(r.warnings("corrupt block"))
-		return true
-	}
-	r.violate(check.Recovers, "the cluster was not whole %v after its faults were undone: %v", settleTimeout, amiss)
-	return false
-}
-
-// wholeUnder returns the leader, unless a member that should be running does not serve.
-func (r *run) wholeUnder(ctx context.Context) (leader int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	status, err := r.reader.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	alive := r.except(r.lost)
-	if !slices.Contains(alive, status.Leader) {
-		return 0, fmt.Errorf("aggregator %d knows of no leader", status.Self)
-	}
-	for _, node := range alive {
-		if row, _ := status.Aggregator(node); !row.Serving {
-			return 0, fmt.Errorf("aggregator %d is not serving (%s)", node, row.Phase)
-		}
-	}
-	return status.Leader, nil
-}
-
-// warnings returns those of status that mention something. Without an answer there are none.
-func (r *run) warnings(about string) []string {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
-	defer cancel()
-	status, _ := r.reader.Status(ctx)
-	return slices.DeleteFunc(status.Warnings, func(w string) bool { return !strings.Contains(w, about) })
-}
-
-// catchUp waits for the windows from before the collectors came. Each outage
-// renews their cutoff, so a trap that began sooner might see nothing decided, and nothing to lose.
-func (r *run) catchUp() {
-	began := r.cluster.Schedule.LastClosed(time.Now())
-	r.until(settleTimeout, func(ctx context.Context) bool {
-		latest, err := r.reader.Latest(ctx)
-		return err == nil && latest.Number >= began
-	})
-}
-
-// revive starts the aggregators that stopped unasked, and reports whether there was none.
-func (r *run) revive() (whole bool) {
-	dead := slices.DeleteFunc(r.except(r.lost), func(node int) bool { return r.cluster.Aggregator(node).Running() })
-	if len(dead) > 0 {
-		r.violate(check.ProcessLives, "aggregators %v stopped by themselves", dead)
-		r.sleep(time.Second)
-		r.start(dead)
-	}
-	return len(dead) == 0
-}
-
-// startRecorders gives one collector in ten a wrong clock throughout. In an upgrade nine in ten
-// stay on the earlier release, and on the way back one in ten is on it.
-func (r *run) startRecorders() []*child.Process {
-	var flags []string
-	if r.Scenario != "" {
-		flags = append([]string{"--keep-up"}, r.scenario.flags...)
-	}
-	if r.scenario.goesBack {
-		return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", flags...), r.record(r.Older.Recorder, r.anHour(), "9")}
-	}
-	if r.scenario.upgrades {
-		return []*child.Process{
-			r.record(r.Recorder, "0s", "0", flags...),
-			r.record(r.Older.Recorder, "0s", "1,2,3,4,5,6,7,8"), r.record(r.Older.Recorder, r.anHour(), "9"),
-		}
-	}
-	return []*child.Process{r.record(r.Recorder, "0s", "0,1,2,3,4,5,6,7,8", flags...), r.record(r.Recorder, r.anHour(), "9", flags...)}
-}
-
-// record starts a recorder of some tenths of the collectors, and waits until they are connected.
-func (r *run) record(program, skew, parts string, flags ...string) *child.Process {
-	cmd := exec.Command(program, "record", r.Dir, "--out", r.recordDir(), "--parts=10", "--part="+parts,
-		fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--source=", r.network.ip(firstCollector)))
-	cmd.Args = slices.Concat(cmd.Args, flags, []string{"--aggregators", strings.Join(r.public, ",")})
-	cmd.Env = append(os.Environ(), rig.SkewVariable+"="+skew, "GOMAXPROCS=2")
-	ready, err := cmd.StdoutPipe()
-	if r.must(err); err != nil {
-		return nil
-	}
-	process, err := r.cluster.Launch("recorder", cmd)
-	if err == nil {
-		_, err = ready.Read(make([]byte, 100))
-	}
-	if err != nil {
-		r.must(fmt.Errorf("the recorder did not start (see %s): %w", r.cluster.LogPath("recorder"), err))
-	}
-	return process
 }
 
 // verify wants the product's own comparison of the replicas to agree with the checker's.
