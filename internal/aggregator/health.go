@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -113,7 +114,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	defer cancel()
 	own, ask := s.ledger.Status(), checkup{}
 	var heard []uint64
-	term := s.store.Head().Current
+	head := s.store.Head()
+	term := head.Current
 	if term != nil {
 		ask.Epoch, heard = term.Number, make([]uint64, len(term.Committees))
 	}
@@ -126,6 +128,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 			for committee, seats := range answer.Reply.Heard {
 				heard[committee] |= seats
 			}
+		} else {
+			status.Warnings = append(status.Warnings, holdsBack(head, m.ID)...)
 		}
 		status.Aggregators = append(status.Aggregators, row)
 	}
@@ -136,6 +140,15 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	status.Time = s.Now().UTC()
 	return status
+}
+
+// holdsBack warns of a member that does not answer, if it keeps the log from using this build's commands.
+func holdsBack(head *state.Head, id uint64) []string {
+	if !slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == id && a.Level < state.KnownLevel }) {
+		return nil
+	}
+	return []string{fmt.Sprintf("Aggregator %d has not been heard running this build. Start it or remove it: "+
+		"until then, an incident that escalates, widens or reopens cannot be acknowledged again.", id-1)}
 }
 
 // describe fills in an aggregator's row, and returns what an operator should see to, given this one's own status.

@@ -24,3 +24,13 @@ func TestAStalledUpgradeNamesTheVotersToUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAbsentMemberIsNamedWhileItHoldsBackNewCommands(t *testing.T) {
+	head := &state.Head{Setup: state.Setup{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownLevel}, {ID: 6, Level: 1}}}}
+	if warnings := holdsBack(head, 1); warnings != nil {
+		t.Errorf("one that is only down: %q", warnings)
+	}
+	if warnings := holdsBack(head, 6); len(warnings) != 1 || !strings.HasPrefix(warnings[0], "Aggregator 5 ") {
+		t.Errorf("one that was never started: %q", warnings)
+	}
+}
