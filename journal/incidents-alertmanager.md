@@ -36,6 +36,10 @@ kept any upgraded cluster from going back to the first release. Using it only wh
 that was being committed, and it was held back while a new aggregator had not been heard: both left a reopened incident silenced. It is now used for every
 change that would end an acknowledgement, and an added aggregator starts at the cluster's level.
 
+An aggregator listed at `init` and never started has no known level, and holds that command back. It cannot be given the founder's: the first release runs from a
+newer `init`'s folder, and would stop at the denser records, which such a cluster begins at once. So the sender reads the incident's history, and makes no silence
+for an acknowledgement that news has overtaken. That needs no command, and covers a long upgrade too.
+
 **The end of a long acknowledgement.** Alertmanager keeps a notification's record for two repeat intervals (`SetNotifiesStage`), and without one it
 says nothing of an alert that is only resolved. With its clean-up run every second, version 0.25 sent no "resolved" after a silence of four intervals.
 Only a "firing" notification makes a new record, so one more cannot be avoided.

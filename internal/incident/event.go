@@ -1,6 +1,9 @@
 package incident
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // EventType names something that happened to an incident or a silence.
 type EventType string
@@ -34,4 +37,27 @@ type Event struct {
 	Lines    int       `json:"lines,omitempty"`
 	By       string    `json:"by,omitempty"`
 	Text     string    `json:"text"` // the incident's title, the note, or the silence's reason
+}
+
+// Renewed reports whether an incident's history holds a change that Renews it
+// after its last acknowledgement. The log ends such an acknowledgement only if
+// every aggregator is known to have the command for that.
+func Renewed(history []Event) (renewed bool) {
+	resolved, place := false, ""
+	for _, event := range history {
+		switch event.Type {
+		case EventAcknowledged:
+			renewed = false
+		case EventEscalated:
+			renewed = true
+		case EventResolved:
+			resolved = true
+		case EventRelapsed:
+			renewed, resolved = renewed || resolved, false
+		case EventOpened, EventGrew:
+			_, named, _ := strings.Cut(event.Text, " ") // After its count, a title changes only with the scope.
+			renewed, place = renewed || named != place, named
+		}
+	}
+	return renewed
 }

@@ -63,6 +63,7 @@ type situation struct {
 	console  string
 	schedule wire.Schedule
 	silences []incident.Silence
+	taken    map[incident.ID]bool // the incidents whose pages should stop
 	now      time.Time
 }
 
@@ -79,7 +80,7 @@ func (s *situation) bulletin(incidents []incident.Incident) bulletin {
 			case known[a.Labels] || age > lifetime:
 			case age >= afterlife:
 				b.ended = append(b.ended, a)
-			case a.EndsAt.After(s.now) && i.State.Live() && a.Labels.Severity == i.Severity && taken(&i):
+			case a.EndsAt.After(s.now) && a.Labels.Severity == i.Severity && s.taken[i.ID]:
 				b.alerts, b.taken = append(b.alerts, a), append(b.taken, a)
 			default:
 				b.alerts = append(b.alerts, a)
@@ -88,12 +89,6 @@ func (s *situation) bulletin(incidents []incident.Incident) bulletin {
 		}
 	}
 	return b
-}
-
-// taken reports whether an incident's pages should stop. An outage's never do:
-// the next has the same labels, and may leave no leader to lift the silence.
-func taken(i *incident.Incident) bool {
-	return i.Kind != incident.Outage && i.Acknowledged != nil && !i.Acknowledged.At.Before(i.Escalated)
 }
 
 // alerts returns an incident's alerts, firing or ended.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -86,12 +87,32 @@ func (n *Notifier) send(offer func(bulletin)) time.Duration {
 	if err == nil {
 		s.silences, err = n.Store.Silences()
 	}
+	if err == nil {
+		s.taken, err = n.taken(incidents)
+	}
 	if err != nil {
 		n.Logger.Warn("cannot read the incidents to send", "error", err)
 		return retry
 	}
 	offer(s.bulletin(incidents))
 	return s.untilChange(resend)
+}
+
+// taken finds the live incidents that are acknowledged, and have had no news since. An outage
+// is never one: the next has the same labels, and may leave no leader to lift the silence.
+func (n *Notifier) taken(incidents []incident.Incident) (map[incident.ID]bool, error) {
+	taken := map[incident.ID]bool{}
+	for _, i := range incidents {
+		if i.Acknowledged == nil || !i.State.Live() || i.Kind == incident.Outage {
+			continue
+		}
+		history, err := n.Store.IncidentEvents(i.ID)
+		if err != nil {
+			return nil, err
+		}
+		taken[i.ID] = !incident.Renewed(history)
+	}
+	return taken, nil
 }
 
 // untilChange returns how soon a silence starts or ends, up to a limit.

@@ -174,3 +174,37 @@ func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
 		m.expectTaker(t, "ada")
 	})
 }
+
+// An aggregator that has never been heard keeps the log from ending an acknowledgement.
+func TestAnAcknowledgementThatCannotBeEndedSilencesNoNews(t *testing.T) {
+	for name, news := range map[string]func(*triagetest.Cluster){
+		"it widens":  func(c *triagetest.Cluster) { c.Play(1, triagetest.Lines(0, 960, 1)...) },
+		"it reopens": func(c *triagetest.Cluster) { c.Play(30); c.Play(1, port...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			delivering(t, func(t *testing.T, c *triagetest.Cluster, m *manager) {
+				c.Play(1, port[:12]...)
+				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+				c.Play(1, port...) // More lines in the same place, and a relapse, are no news.
+				c.Play(10)
+				c.Play(1, port...)
+				m.expectHushes(t, "test 1 critical")
+				news(c)
+				m.expectHushes(t)
+				c.Upgrade()
+				c.Play(2, port...)
+				m.expectHushes(t)
+			})
+		})
+	}
+}
+
+func TestALateAcknowledgementOfAWarningDoesNotSilenceItsEscalation(t *testing.T) {
+	delivering(t, func(t *testing.T, c *triagetest.Cluster, m *manager) {
+		c.Play(1, port[0])
+		afterTheNextClose := time.Now().Add(triagetest.Schedule.Window + time.Second)
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: afterTheNextClose}})
+		c.Play(1, port...)
+		m.expectHushes(t)
+	})
+}

@@ -54,6 +54,10 @@ func TestTheFirstReleasesLogReplaysToTheSameIncidents(t *testing.T) {
 			t.Fatalf("it shows\n%+v, want\n%+v", got, fixture.Shown)
 		}
 
+		if !incident.Renewed(must.Get(c.IncidentEvents(1))) {
+			t.Error("its first incident's acknowledgement should silence nothing")
+		}
+
 		c.Lead()
 		c.Play(3, slices.Sorted(slices.Values(slices.Concat(fixture.Shown.Members...)))...)
 		if got := show(c.Store); !reflect.DeepEqual(got, fixture.Shown) {
