@@ -28,6 +28,7 @@ const (
 type norms struct {
 	listed, marked int // counting lines without data
 	ahead          int // faults that it has seen before its committee, when each polls the lines in an order of its own
+	outliers       int // not counting lines without data
 }
 
 // departures judges each seat's report, for each Behaviour.
@@ -55,14 +56,15 @@ func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][
 func (p *panel) survey(reports []*evidence.Report) ([]conduct, norms) {
 	conducts := make([]conduct, len(reports))
 	listed := slices.Repeat([]int{math.MaxInt32}, len(reports))
-	markedLines, invented := slices.Clone(listed), slices.Clone(listed)
+	markedLines, invented, outliers := slices.Clone(listed), slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
 			c := p.compare(report)
 			conducts[seat], listed[seat], markedLines[seat], invented[seat] = c, c.listed+c.noData, c.marked+c.noData, c.invented
+			outliers[seat] = c.listed
 		}
 	}
-	return conducts, norms{listed: p.typical(listed), marked: p.typical(markedLines), ahead: p.typical(invented)}
+	return conducts, norms{listed: p.typical(listed), marked: p.typical(markedLines), ahead: p.typical(invented), outliers: p.typical(outliers)}
 }
 
 func (p *panel) floods(c conduct, usual norms) bool {

@@ -12,7 +12,7 @@ func (h *habit) note(c conduct, usual norms, flooding bool) {
 	if h.floods++; !flooding {
 		h.floods = 0
 	}
-	if h.blanks = h.blanks<<1 | uint32(one(usual.listed >= 2)); c.listed > 0 {
+	if h.blanks = h.blanks<<1 | uint32(one(usual.outliers >= 2)); c.listed > 0 {
 		h.blanks = 0
 	}
 }

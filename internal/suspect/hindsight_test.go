@@ -17,15 +17,27 @@ func (b *bench) script(windows int, p evidence.P, lists func(window, seat int) (
 	for seat := range uint32(b.slow) {
 		b.SetPolling(seat, b.every)
 	}
+	return b.hear(windows, func(window, seat int) *evidence.Report {
+		from, to := lists(window, seat)
+		return listing(from, to, p)
+	})
+}
+
+func listing(from, to int, p evidence.P) *evidence.Report {
+	r := new(evidence.Report)
+	for line := from; line < to; line++ {
+		r.Lines, r.P = append(r.Lines, uint32(line)), append(r.P, p)
+	}
+	return r
+}
+
+// hear is script for any reports, and goes on from the windows so far.
+func (b *bench) hear(windows int, report func(window, seat int) *evidence.Report) map[string]int {
 	named := map[string]int{}
 	for window := range windows {
 		reports := make([]*evidence.Report, seats)
 		for seat := range reports {
-			r := new(evidence.Report)
-			for line, to := lists(window, seat); line < to; line++ {
-				r.Lines, r.P = append(r.Lines, uint32(line)), append(r.P, p)
-			}
-			reports[seat] = r
+			reports[seat] = report(window, seat)
 		}
 		b.window++
 		b.Observe(b.window, b.epoch, 0, reports, b.rule)

@@ -106,3 +106,16 @@ func TestACollectorThatListsNothingIsNamedOnceItMissesAFault(t *testing.T) {
 		t.Errorf("%+v", b.findings())
 	}
 }
+
+func TestPeersThatOnlyLackDataDoNotMakeAQuietCollectorAHider(t *testing.T) {
+	if named := newBench(t, 0).hear(2*suspect.Span, func(window, seat int) *evidence.Report {
+		r := new(evidence.Report)
+		if window == suspect.Span && seat > 0 { // A brief fault, which the first seat misses.
+			r = listing(0, 1, certain)
+		}
+		r.NoData = []uint32{uint32(100 + 2*seat), uint32(101 + 2*seat)}
+		return r
+	}); len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
+}
