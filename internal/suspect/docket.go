@@ -44,11 +44,15 @@ func (d *Docket) Observe(window int64, epoch *placement.Epoch, committee int, re
 	if d.scorers == nil {
 		d.scorers = map[int]*Scorer{}
 	}
-	if s := d.scorers[committee]; s == nil || !slices.Equal(s.names, names) {
-		d.scorers[committee] = NewScorer(committee, names)
+	s, lines := d.scorers[committee], epoch.Committees[committee].Lines
+	if s == nil || !slices.Equal(s.names, names) {
+		s = NewScorer(committee, names)
+		d.scorers[committee] = s
+	} else if !slices.Equal(s.lines, lines) {
+		s.forgetPositions()
 	}
-	d.scorers[committee].Polls = polls
-	d.scorers[committee].Observe(window, len(epoch.Committees[committee].Lines), reports, rule)
+	s.lines, s.Polls = lines, polls
+	s.Observe(window, len(lines), reports, rule)
 }
 
 // Opinions returns an opinion of each committee heard in the Span up to a window.

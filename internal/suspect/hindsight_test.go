@@ -133,3 +133,17 @@ func TestLiarsCannotFrameThoseWhoHaveYetToPoll(t *testing.T) {
 		}
 	}
 }
+
+// Reports give lines by position, and retiring one moves all that follow it.
+func TestRetiringLinesDoesNotMakeTheFirstToPollAFlooder(t *testing.T) {
+	const retired = 5
+	b := newBench(t, 0)
+	b.script(8, certain, func(_, seat int) (int, int) { return 100, 104 - 4*min(1, seat) })
+	committee := &b.epoch.Committees[0]
+	committee.Lines = committee.Lines[retired:]
+	if named := b.hear(suspect.Span, func(int, int) *evidence.Report {
+		return listing(100-retired, 104-retired, certain)
+	}); len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
+}

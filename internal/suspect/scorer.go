@@ -44,6 +44,7 @@ type Scorer struct {
 
 	committee int
 	names     []string
+	lines     []uint32 // by position, as a Docket last saw them
 	windows   []judged // the last Span, in order
 	past      hindsight
 	faults    standing
@@ -103,6 +104,20 @@ func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute
 			}
 		}
 		d.dispute, weight = nil, weight+d.weight
+	}
+}
+
+// forgetPositions drops what is known of single lines, and the disputes about them.
+func (s *Scorer) forgetPositions() {
+	s.past, s.faults = hindsight{}, nil
+	for _, j := range s.windows {
+		for seat := range j.seats {
+			for b, d := range j.seats[seat] {
+				if d.dispute != nil {
+					j.seats[seat][b] = departure{}
+				}
+			}
+		}
 	}
 }
 
