@@ -14,17 +14,13 @@ type Docket struct {
 	mu      sync.Mutex
 	scorers map[int]*Scorer
 
-	polls sync.Map // collector id to its windows between polls, if more than one
+	polls sync.Map // collector id to its windows between polls, once it has been heard
 }
 
 // SetPolling takes a collector's word for how many windows pass between its
-// polls. It never waits for Observe.
+// polls, or 0 from one that does not say. It never waits for Observe.
 func (d *Docket) SetPolling(collector uint32, windows int) {
-	if windows > 1 {
-		d.polls.Store(collector, windows)
-	} else {
-		d.polls.Delete(collector)
-	}
+	d.polls.Store(collector, max(1, windows))
 }
 
 // Observe is Scorer.Observe for any committee. A committee whose members have

@@ -1,6 +1,7 @@
 package suspect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -39,7 +40,7 @@ const lasting = 8
 // Scorer follows the conduct of one committee, as one aggregator hears it.
 type Scorer struct {
 	// Polls is, by seat, how many windows each collector says pass between its
-	// polls; 0 if it has not said. It is the majority's word that counts.
+	// polls; 0 if it has not been heard. It is the majority's word that counts.
 	Polls []int
 
 	committee int
@@ -72,7 +73,7 @@ func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, ru
 	}
 	defer panels.Put(p)
 	s.past.recall(p, reports)
-	every := p.typical(slices.Clone(s.Polls))
+	every := s.polling(p, reports)
 	seats := s.departures(p, reports, every)
 	s.windows = append(s.windows, judged{window, seats})
 	if every > 1 {
@@ -85,6 +86,18 @@ func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, ru
 	for seat, report := range reports {
 		s.settle(window, hides, hearing{seat: seat, present: report != nil}, s.past.settleHide)
 	}
+}
+
+// polling returns how many windows pass between a typical member's polls. A seat
+// that has never been heard must not count as fast, or it would back liars who claim to be.
+func (s *Scorer) polling(p *panel, reports []*evidence.Report) int {
+	polls := slices.Clone(s.Polls)
+	for seat, report := range reports {
+		if report == nil && polls[seat] == 0 {
+			polls[seat] = math.MaxInt32
+		}
+	}
+	return p.typical(polls)
 }
 
 // settle hears a seat's disputes of one behaviour. One that is proven takes the

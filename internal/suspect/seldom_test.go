@@ -119,3 +119,44 @@ func TestPeersThatOnlyLackDataDoNotMakeAQuietCollectorAHider(t *testing.T) {
 		t.Errorf("named %v", named)
 	}
 }
+
+func TestASeatThatWasNeverHeardDoesNotBackLiarsWhoClaimToPollOften(t *testing.T) {
+	const every, dead, first = 12, 10, seats - 1 // The seats before the dead one lie.
+	b := newBench(t, 0)
+	for seat := uint32(dead + 1); seat < seats; seat++ {
+		b.SetPolling(seat, every)
+	}
+	named := b.hear(2*suspect.Span, func(window, seat int) *evidence.Report {
+		switch {
+		case seat == dead:
+			return nil
+		case seat == first && window < every: // It alone has polled during a fault.
+			return listing(0, 170, certain)
+		}
+		return new(evidence.Report)
+	})
+	if delete(named, "10"); len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
+}
+
+func TestALateReportDoesNotBackLiarsWhoClaimToPollSeldom(t *testing.T) {
+	const liars = 10
+	b := newBench(t, 0)
+	for seat := range uint32(seats) {
+		if b.SetPolling(seat, 0); seat < liars {
+			b.SetPolling(seat, 1000)
+		}
+	}
+	if named := b.hear(suspect.Span, func(window, seat int) *evidence.Report {
+		switch seat {
+		case liars + window%(seats-liars):
+			return nil
+		case 0:
+			return listing(0, 170, certain)
+		}
+		return new(evidence.Report)
+	}); len(named) != 1 {
+		t.Errorf("named %v", named)
+	}
+}
