@@ -84,9 +84,10 @@ func readTrouble(r ledger.Reader, head *Head, before *Trouble) (*Trouble, error)
 	if t.blind, err = blindIn(r, head, head.Last); err != nil {
 		return nil, err
 	}
-	var longBlind lineset.Bitmap // What these last did is not known, so the kinds of their incidents decide.
+	// These were blind in the oldest window read. What they last did is not known, so the kinds of their incidents decide.
+	var longBlind lineset.Bitmap
 	if unread > before.window && unread >= head.First {
-		if longBlind, err = blindIn(r, head, unread); err != nil {
+		if longBlind, err = blindIn(r, head, unread+1); err != nil {
 			return nil, err
 		}
 	}

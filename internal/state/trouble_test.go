@@ -74,6 +74,23 @@ func TestAnAggregatorThatStartsKnowsWhichBlindLinesAlerted(t *testing.T) {
 	}
 }
 
+// An aggregator that starts reads back 360 windows, and the line's last alert is near their edge.
+func TestABlindLinesFaultIsKnownWheneverAnAggregatorStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		c.Lead()
+		c.Play(40)
+		c.Play(2, 5000)
+		playBlind(t, c, 355, []uint32{5000})
+		for windows := 356; windows < 365; windows++ {
+			playBlind(t, c, 1, []uint32{5000})
+			if !must.Get(c.Restarted(t).Trouble()).Faulty(5000) {
+				t.Errorf("a start after %d blind windows forgets the fault", windows)
+			}
+		}
+	})
+}
+
 // One window's reading, and every committee's notice, with 0.3% of lines faulty and 2% blind.
 func BenchmarkTroubleAtFullSize(b *testing.B) {
 	epoch := must.Get(placement.Synthetic(2_000_000, 12_000, 21, placement.Key{}))
