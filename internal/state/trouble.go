@@ -19,7 +19,9 @@ type Trouble struct {
 	faulty lineset.Bitmap
 	// alerted lines did so since the reading before. Their incidents may not be committed yet.
 	alerted, blind lineset.Bitmap
-	notices        sync.Map // [2]uint64{epoch, committee} to wire.Trouble
+	// unseen lines have alerted, and been blind at each reading since. They can wait for an incident however long it takes.
+	unseen  lineset.Bitmap
+	notices sync.Map // [2]uint64{epoch, committee} to wire.Trouble
 }
 
 // Faulty reports whether a line has a standing fault.
@@ -80,7 +82,7 @@ func readTrouble(r ledger.Reader, head *Head, before *Trouble) (*Trouble, error)
 	if err != nil {
 		return nil, err
 	}
-	t := &Trouble{window: head.Last, faulty: make(lineset.Bitmap, len(members)), alerted: alerted}
+	t := &Trouble{window: head.Last, faulty: make(lineset.Bitmap, len(members)), unseen: make(lineset.Bitmap, len(members)), alerted: alerted}
 	if t.blind, err = blindIn(r, head, head.Last); err != nil {
 		return nil, err
 	}
@@ -93,7 +95,8 @@ func readTrouble(r ledger.Reader, head *Head, before *Trouble) (*Trouble, error)
 	}
 	for i := range t.faulty {
 		was := word(before.faulty, i)
-		t.faulty[i] = members[i]&(was|alerted[i]|word(before.alerted, i)) | was&t.blind[i] | ofFaults[i]&word(longBlind, i)
+		t.unseen[i] = alerted[i] | word(before.unseen, i)&t.blind[i]
+		t.faulty[i] = members[i]&(was|alerted[i]|word(before.alerted, i)) | was&t.blind[i] | ofFaults[i]&(t.unseen[i]|word(longBlind, i))
 	}
 	return t, nil
 }

@@ -91,6 +91,25 @@ func TestABlindLinesFaultIsKnownWheneverAnAggregatorStarts(t *testing.T) {
 	})
 }
 
+// After an outage, a backlog is decided before the new leader has tracked any of it.
+func TestAFaultStandsThoughItsIncidentIsCommittedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		stop := c.Lead()
+		c.Play(40)
+		stop()
+		c.Play(2, 5000)
+		must.Get(c.Trouble())
+		playBlind(t, c, 3, []uint32{5000})
+		c.Lead()
+		playBlind(t, c, 1, []uint32{5000})
+		running, started := must.Get(c.Trouble()), must.Get(c.Restarted(t).Trouble())
+		if !running.Faulty(5000) || !started.Faulty(5000) {
+			t.Errorf("faulty where it ran on: %v, and where it has just started: %v", running.Faulty(5000), started.Faulty(5000))
+		}
+	})
+}
+
 // One window's reading, and every committee's notice, with 0.3% of lines faulty and 2% blind.
 func BenchmarkTroubleAtFullSize(b *testing.B) {
 	epoch := must.Get(placement.Synthetic(2_000_000, 12_000, 21, placement.Key{}))
