@@ -125,11 +125,14 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row, own)...)
+		} else {
+			status.Warnings = append(status.Warnings, holdsBack(head, m.ID)...)
+		}
+		// A disk from before a restore may hold another epoch under the same number.
+		if len(answer.Reply.Heard) == len(heard) {
 			for committee, seats := range answer.Reply.Heard {
 				heard[committee] |= seats
 			}
-		} else {
-			status.Warnings = append(status.Warnings, holdsBack(head, m.ID)...)
 		}
 		status.Aggregators = append(status.Aggregators, row)
 	}
