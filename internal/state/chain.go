@@ -140,7 +140,7 @@ func (a *Abandon) apply(c *change) ([]byte, error) {
 	return nil, nil
 }
 
-// Lose marks the undecided windows up to Through as lost. A restore applies
+// Lose marks the undecided windows up to Through as lost. Resume applies
 // it, since the cluster that was backed up may have decided them.
 type Lose struct {
 	Through int64 `json:"through"`

@@ -15,7 +15,7 @@ func (*Restore) Kind() Kind { return 64 }
 
 func (*Restore) apply(c *change) ([]byte, error) {
 	c.head.Restored = true
-	c.head.Revision += 1 << 32 // Past any revision that a collector saw after the backup.
+	c.head.Revision += 1 << 32 // Past any that the cluster which was backed up reached, though not an earlier restore's.
 	return c.saveSetup()
 }
 
