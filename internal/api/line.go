@@ -94,9 +94,12 @@ func (s *server) evidence(c *call) (any, error) {
 	if err := s.explain(window, s.Store.Head().Absent(window)); err != nil {
 		return nil, err
 	}
-	said, err := s.keptEvidence(window, line)
-	if err == nil && len(said) == 0 {
-		said, err = s.Cluster.Evidence(c.Context(), window, line)
+	ids := s.Store.Head().Current.Inventory.Namesakes(line)
+	said, err := s.keptEvidence(window, ids)
+	for _, id := range ids { // At most one was in the window's inventory.
+		if err == nil && len(said) == 0 {
+			said, err = s.Cluster.Evidence(c.Context(), window, id)
+		}
 	}
 	if err == nil && len(said) == 0 {
 		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
@@ -104,11 +107,10 @@ func (s *server) evidence(c *call) (any, error) {
 	return s.publicEvidence(c, window, state.LineEvidence{Line: line, Testimonies: said}), err
 }
 
-// keptEvidence returns the testimonies on a line, if the window opened an incident with it in its sample.
-func (s *server) keptEvidence(window int64, line uint32) ([]wire.Testimony, error) {
-	head := s.Store.Head()
-	opened, ids := head.Schedule.End(window), head.Current.Inventory.Namesakes(line)
-	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &line, From: opened, To: opened.Add(time.Millisecond)})
+// keptEvidence returns the testimonies on a line, given its Namesakes, if the window opened an incident with it in its sample.
+func (s *server) keptEvidence(window int64, ids []uint32) ([]wire.Testimony, error) {
+	opened := s.Store.Head().Schedule.End(window)
+	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &ids[0], From: opened, To: opened.Add(time.Millisecond)})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/suspect"
 )
@@ -83,6 +84,23 @@ func TestOnlyOpeningEvidenceOutlivesItsReports(t *testing.T) {
 	fails(t, "a later window", err, client.ErrGone)
 	_, err = reader.Evidence(t.Context(), "line-500", first+99)
 	fails(t, "a future window", err, client.ErrNotFound)
+}
+
+func TestEvidenceFollowsALineThatWasRetiredAndAddedAgain(t *testing.T) {
+	c := start(t, apitest.Options{})
+	for _, lines := range []string{"line\nline-1\n", "line\nline-0\nline-1\n"} {
+		current := c.Head().Current.Epoch
+		draft := placement.NewDraft(current, nil)
+		must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
+		next := must.Get(draft.Step(placement.Situation{}))
+		c.Commit(&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number}, &state.Activate{Epoch: next.Number, First: c.Head().Last + 2})
+		c.Decide(nil, nil)
+	}
+	c.Decide(nil, nil)
+	for window, want := range map[int64]error{first: nil, first + 1: client.ErrGone, first + 2: nil} {
+		_, err := c.Client(identity.Reader).Evidence(t.Context(), "line-0", window)
+		fails(t, fmt.Sprint("window ", window-first), err, want)
+	}
 }
 
 func TestQuarantineAsksBeforeItBlindsLines(t *testing.T) {

@@ -170,7 +170,7 @@ func (c *Cluster) Track() {
 		for _, change := range changes {
 			keep := &state.KeepEvidence{Incident: change.Incident.ID}
 			for _, line := range change.Incident.Sample {
-				keep.Lines = append(keep.Lines, state.LineEvidence{Line: line.ID, Testimonies: c.testimonies(line.ID)})
+				keep.Lines = append(keep.Lines, state.LineEvidence{Line: line.ID, Testimonies: testimonies(head.Current.Epoch, line.ID)})
 			}
 			c.Commit(keep)
 		}

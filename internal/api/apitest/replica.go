@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/suspect"
@@ -175,13 +176,24 @@ func (r *Replica) Evidence(_ context.Context, window int64, line uint32) ([]wire
 	if window <= r.cluster.Head().Last-evidenceWindows {
 		return nil, nil
 	}
-	return r.cluster.testimonies(line), nil
+	record, err := r.store.Record(window)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := r.store.Epoch(record.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return testimonies(epoch, line), nil
 }
 
 // testimonies has one collector missing, one passing the line, and three finding it faulty.
-func (c *Cluster) testimonies(line uint32) []wire.Testimony {
-	committee, _, _ := c.Head().Current.Position(line)
-	seats := c.Head().Current.Committees[committee].Members
+func testimonies(epoch *placement.Epoch, line uint32) []wire.Testimony {
+	committee, _, watched := epoch.Position(line)
+	if !watched {
+		return nil
+	}
+	seats := epoch.Committees[committee].Members
 	return []wire.Testimony{
 		{Collector: seats[0], Verdict: wire.Missing},
 		{Collector: seats[1], Verdict: wire.Outlier, P: evidence.Strong},
