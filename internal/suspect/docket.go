@@ -45,7 +45,7 @@ func (d *Docket) Observe(window int64, epoch *placement.Epoch, committee int, re
 		s = NewScorer(committee, names)
 		d.scorers[committee] = s
 	} else if !slices.Equal(s.lines, lines) {
-		s.forgetPositions()
+		s.relocate(lines)
 	}
 	s.lines, s.Polls = lines, polls
 	s.Observe(window, len(lines), reports, rule)

@@ -95,6 +95,25 @@ func (h *hindsight) reset(lines, seats int) {
 	}
 }
 
+// relocated returns what recall carries between windows, for another ascending list of lines.
+func (h *hindsight) relocated(from, to []uint32) (next hindsight) {
+	next.reset(len(to), len(h.lists))
+	before, after := slices.Concat(h.lists, h.listed, []lineset.Bitmap{h.backed}), slices.Concat(next.lists, next.listed, []lineset.Bitmap{next.backed})
+	for was, left := range h.left {
+		position, stays := slices.BinarySearch(to, from[was])
+		if !stays {
+			continue
+		}
+		next.left[position] = left
+		for i, set := range before {
+			if set.Has(uint32(was)) {
+				after[i].Add(uint32(position))
+			}
+		}
+	}
+	return next
+}
+
 func (h *hindsight) hear(seat int, report *evidence.Report, cut evidence.P) {
 	lists, listed := h.lists[seat], h.listed[seat]
 	for i := range lists {

@@ -147,3 +147,33 @@ func TestRetiringLinesDoesNotMakeTheFirstToPollAFlooder(t *testing.T) {
 		t.Errorf("named %v", named)
 	}
 }
+
+func TestAChangeOfLinesDoesNotMakeLiarsOfTheFirstAndLastToSeeARecovery(t *testing.T) {
+	const retired, every = 5, 12
+	for name, at := range map[string]struct{ alone, others int }{"last": {every, 0}, "first": {0, every}} {
+		b := newBench(t, 0)
+		b.script(2*every, certain, func(int, int) (int, int) { return 100, 104 })
+		committee := &b.epoch.Committees[0]
+		committee.Lines = committee.Lines[retired:]
+		if named := b.hear(suspect.Span, func(window, seat int) *evidence.Report {
+			if seat == 0 && window < at.alone || seat > 0 && window < at.others {
+				return listing(100-retired, 104-retired, certain)
+			}
+			return new(evidence.Report)
+		}); len(named) > 0 {
+			t.Errorf("the %s: named %v", name, named)
+		}
+	}
+}
+
+func TestAChangeOfLinesExcusesNoFloodOfAFaultsOldPositions(t *testing.T) {
+	b := newBench(t, 0)
+	b.script(8, certain, func(int, int) (int, int) { return 100, 104 })
+	committee := &b.epoch.Committees[0]
+	committee.Lines = committee.Lines[5:]
+	if named := b.hear(suspect.Span, func(_, seat int) *evidence.Report {
+		return listing(100, 104-4*min(1, seat), certain)
+	}); len(named) != 1 {
+		t.Errorf("named %v", named)
+	}
+}

@@ -120,9 +120,9 @@ func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute
 	}
 }
 
-// forgetPositions drops what is known of single lines, and the disputes about them.
-func (s *Scorer) forgetPositions() {
-	s.past, s.faults = hindsight{}, nil
+// relocate takes a new list of lines. It keeps who has listed those that stay, and drops the disputes.
+func (s *Scorer) relocate(lines []uint32) {
+	s.past, s.faults = s.past.relocated(s.lines, lines), nil
 	for _, j := range s.windows {
 		for seat := range j.seats {
 			for b, d := range j.seats[seat] {
