@@ -93,7 +93,7 @@ type Note struct {
 // Paging reports whether the incident is one to wake someone for.
 func (i *Incident) Paging() bool { return i.State.Live() && i.Severity == Critical }
 
-// Title describes the incident in a few words.
+// Title describes the incident in a few words. Renewed compares it with stored ones, so its wording must not change.
 func (i *Incident) Title() string {
 	what := "faulty"
 	if i.Kind == Blind {

@@ -213,3 +213,33 @@ func TestAnAcknowledgementJustBeforeAnEscalationEndsWithIt(t *testing.T) {
 		}
 	})
 }
+
+// Renewed goes by the words of titles, so it is checked against the log's own rule.
+func TestAHistoryShowsJustTheNewsThatWouldEndAnAcknowledgement(t *testing.T) {
+	ended := 0
+	synctest.Test(t, func(t *testing.T) {
+		c := triagetest.New(t)
+		c.Upgrade()
+		c.Lead()
+		check := func() {
+			for _, i := range must.Get(c.Current(time.Time{})) {
+				history := must.Get(c.IncidentEvents(i.ID))
+				acknowledged := slices.ContainsFunc(history, func(e incident.Event) bool { return e.Type == incident.EventAcknowledged })
+				if renewed := incident.Renewed(history); acknowledged && i.State.Live() && renewed != (i.Acknowledged == nil) {
+					t.Fatalf("renewed: %v, after %+v", renewed, history)
+				} else if acknowledged && renewed {
+					ended++
+				}
+				c.Must(t, &state.Acknowledge{Incident: i.ID, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+			}
+		}
+		for _, lines := range []int{1, 2, 4, 9, 48, 96, 500, 999, 1000, 2500, 9600} {
+			c.Play(1, triagetest.Lines(0, lines, 1)...)
+			check()
+		}
+		story(c, check)
+	})
+	if ended < 4 {
+		t.Errorf("only %d acknowledgements ended", ended)
+	}
+}
