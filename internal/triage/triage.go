@@ -131,13 +131,43 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 		}
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved)
-	return p.remember(ctx, head.Current.Inventory.Count())
+	return p.remember(ctx, head.Current.Inventory)
 }
 
-// remember gives the Tracker its long memory, in an inventory of so many lines.
-func (p *pass) remember(ctx context.Context, lines int) error {
+// remember gives the Tracker its long memory, with each window in its own inventory.
+func (p *pass) remember(ctx context.Context, current *placement.Inventory) error {
+	var firsts []wire.Summary // of each epoch
+	end := p.committed + 1
+	err := p.Store.Summaries(p.committed-incident.LongMemory, end, false, func(summary wire.Summary) bool {
+		if len(firsts) == 0 || firsts[len(firsts)-1].Epoch != summary.Epoch {
+			firsts = append(firsts, summary)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for i, first := range firsts {
+		epoch, err := p.Store.Epoch(first.Epoch)
+		if err = cmp.Or(err, p.yield(ctx)); err != nil {
+			return err
+		}
+		// Ids are never reused, so no line has come or gone since an inventory of the same sizes.
+		lines := epoch.Inventory.Count()
+		if i == len(firsts)-1 || lines == current.Count() && epoch.Inventory.Len() == current.Len() {
+			return p.rememberWindows(ctx, first.Window, end, lines)
+		}
+		if err := p.rememberWindows(ctx, first.Window, firsts[i+1].Window, lines); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rememberWindows takes the windows in [from, to), whose inventory has so many lines.
+func (p *pass) rememberWindows(ctx context.Context, from, to int64, lines int) error {
 	ordinary := func(alerts int) bool { return incident.Ordinary(alerts, lines) }
-	err := p.Store.AlertedLines(p.committed-incident.LongMemory, p.committed+1, ordinary, func(window int64, alerts []uint32) bool {
+	err := p.Store.AlertedLines(from, to, ordinary, func(window int64, alerts []uint32) bool {
 		p.tracker.Remember(window, alerts, lines)
 		return ctx.Err() == nil
 	})

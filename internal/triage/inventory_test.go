@@ -1,0 +1,63 @@
+package triage_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/triage/triagetest"
+)
+
+// grow adds so many lines, and plays the last window without them.
+func grow(t *testing.T, c *triagetest.Cluster, added int, faulty []uint32) {
+	current := c.Head().Current.Epoch
+	var file strings.Builder
+	file.WriteString("line,region,node,port\n")
+	for _, id := range current.Inventory.ActiveIDs() {
+		place := current.Inventory.Place(id)
+		fmt.Fprintf(&file, "%s,%s,%s,%s\n", current.Inventory.Name(id), place.Region, place.Node, place.Port)
+	}
+	for n := range added {
+		fmt.Fprintf(&file, "added-%d,,,\n", n)
+	}
+	draft := placement.NewDraft(current, nil)
+	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(file.String()), current.Inventory))))
+	next := must.Get(draft.Step(placement.Situation{}))
+	c.Must(t, &state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number}, &state.Activate{Epoch: next.Number, First: c.Head().Last + 2})
+	c.Play(1, faulty...)
+}
+
+// So many lines that begin to alert together have a common cause in the small inventory, and not in the large one.
+func TestANewLeaderJudgesPastWindowsByTheirOwnInventory(t *testing.T) {
+	play := func(failover bool) (events []incident.Event) {
+		synctest.Test(t, func(t *testing.T) {
+			c, broken := triagetest.New(t), triagetest.Lines(100, 60, 150)
+			with := func(lines ...uint32) []uint32 { return slices.Sorted(slices.Values(slices.Concat(broken, lines))) }
+			stop := c.Lead()
+			c.Play(40, broken...)
+			broken = with(triagetest.Lines(500, 10, 960)...)
+			for range 2 {
+				c.Play(100, broken...)
+				c.Play(1, with(triagetest.Lines(101, 120, 75)...)...)
+			}
+			grow(t, c, 60_000, broken)
+			if c.Play(100, broken...); failover {
+				stop()
+				c.Lead()
+			}
+			c.Play(1, with(101)...)
+			events = must.Get(c.Events(0, 10_000))
+		})
+		return events
+	}
+	if got, want := play(true), play(false); !reflect.DeepEqual(got, want) {
+		t.Errorf("the last event is %+v, and without a failover %+v", got[len(got)-1], want[len(want)-1])
+	}
+}
