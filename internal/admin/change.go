@@ -25,7 +25,9 @@ func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark 
 	}
 	for {
 		// An epoch whose start is committed cannot be amended, and is only a few windows away.
-		head, err := o.store.Await(ctx, func(h *state.Head) bool { return (h.Next == nil || h.Next.First == 0) && !resuming(h) })
+		head, err := o.store.Await(ctx, func(h *state.Head) bool {
+			return (h.Next == nil || h.Next.First == 0) && (request.Cancel || !resuming(h))
+		})
 		if err != nil {
 			return client.ChangePlan{}, err
 		}
@@ -102,7 +104,7 @@ func propose(head *state.Head, request client.ChangeRequest, situation placement
 		next.Change.WarmUp = DefaultWarmUp
 	}
 	plan, err := foresee(head, next, situation)
-	if what == "cancel" || what == "force" {
+	if what == "cancel" || what == "force" && latest(head).Change.Unfinished {
 		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
 	}
 	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window

@@ -27,12 +27,8 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
 	}
 	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, situation), line)
-	for _, committee := range end.Committees {
-		if len(committee.Lines) > 0 {
-			plan.Committees++
-			plan.Spares -= len(committee.Members)
-		}
-	}
+	plan.Committees = watching(end)
+	plan.Spares -= plan.Committees * plan.PerLine
 	before := latest(head)
 	for _, c := range end.Collectors[min(len(before.Collectors), len(end.Collectors)):] {
 		if !c.Retired {
@@ -46,6 +42,10 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 	}
 	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
 		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
+	}
+	needed, moves := max(recent, min(next.Change.WarmUp, longestLookBack)), plan.LinesMoved.Count+plan.Seats > 0
+	if moves && !next.Change.Forced && head.Retention > 0 && head.Retention < needed {
+		plan.Risks = append(plan.Risks, fmt.Sprintf("only %d windows are kept, and it takes %d to tell which lines are safe to move", head.Retention, needed))
 	}
 	return plan, nil
 }
@@ -74,7 +74,10 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
 		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
 	}
-	old, _ := was.Size(before.Rule.PerLine, before.Compromised) // A fleet that is in use has a size.
+	if !before.Change.Unfinished && watching(end) > watching(before) {
+		was.Lines = watching(before) // Its spares were to form no committee, and a fleet has no more of those than lines.
+	}
+	old, _ := was.Size(max(before.Rule.PerLine, before.Change.PerLine), before.Compromised) // A fleet that is in use has a size.
 	if size, err := will.Size(end.Rule.PerLine, end.Compromised); err == nil && size.Capture > max(placement.SafeCapture, 1.05*old.Capture) {
 		risk := fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture)
 		if safe, err := will.SafeSize(end.Compromised); err == nil && safe.PerLine > size.PerLine {
@@ -87,6 +90,16 @@ func risks(before, end *placement.Epoch) (risks []string) {
 
 func staying(e *placement.Epoch) placement.Fleet {
 	return placement.FleetOf(slices.DeleteFunc(slices.Clone(e.Collectors), func(c placement.Collector) bool { return c.Leaving }), e.Rule.Lines)
+}
+
+// watching counts the committees that have lines.
+func watching(e *placement.Epoch) (count int) {
+	for _, committee := range e.Committees {
+		if len(committee.Lines) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // closed counts the committees that were closed for want of collectors.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -164,4 +165,82 @@ func TestAFaultKeepsItsWitnessesAfterARestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// widening returns a head in which more collectors were enrolled for wider committees, and are still spares.
+func widening(t *testing.T) *state.Head {
+	head, _ := newHead(t, 70)
+	request := enrolling(80)
+	request.PerLine = 15
+	if risks := stageFor(t, head, request).Risks; len(risks) > 0 {
+		t.Fatal(risks)
+	}
+	head.Current, head.Next = head.Next, nil
+	return head
+}
+
+func TestCommitteesFromTheSparesOfAnAbandonedWideningAreARisk(t *testing.T) {
+	cancel := client.ChangeRequest{Cancel: true}
+	for name, requests := range map[string][]client.ChangeRequest{
+		"a rotation after a cancel": {cancel, {Rotate: true}},
+		"a force after a cancel":    {cancel, {Force: true}},
+		"a smaller size":            {{PerLine: 11}},
+	} {
+		var plan client.ChangePlan
+		head := widening(t)
+		for _, request := range requests {
+			plan = stageFor(t, head, request)
+		}
+		if len(plan.Risks) != 1 || !strings.Contains(plan.Risks[0], "raises the chance of capture") {
+			t.Errorf("%s leaves %d committees of %d, at %.2g, and its risks are %q", name, plan.Committees, plan.PerLine, plan.CaptureProbability, plan.Risks)
+		}
+	}
+	if risks := stageFor(t, widening(t), client.ChangeRequest{Rotate: true}).Risks; len(risks) > 0 {
+		t.Errorf("a change that joins the widening: %q", risks)
+	}
+}
+
+func TestAMoveThatCannotLookBackIsARisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 14, 7)
+		request := enrolling(7)
+		request.DryRun = true
+		plan := func() client.ChangePlan { return must.Get(d.Change(t.Context(), request, state.Mark{})) }
+		faulty, _ := d.store.Head().Current.Inventory.Lookup(plan().LinesMoved.First[0])
+		d.pass(1, faulty)
+		d.pass(10, faulty+1)
+		name := d.store.Head().Current.Inventory.Name(faulty)
+		if situation := must.Get(d.situation(t.Context(), d.store.Head())); !situation.Alerting[faulty] || len(plan().Risks) > 0 {
+			t.Fatalf("with every window kept, %s should be known to have alerted", name)
+		}
+		d.replica.Must(t, &state.Retain{Windows: 5})
+		d.pass(1, faulty+1)
+		if situation := must.Get(d.situation(t.Context(), d.store.Head())); !situation.Alerting[faulty] && len(plan().Risks) == 0 {
+			t.Errorf("%s alerted lately, and may move without a warning", name)
+		}
+		request.DryRun, request.AcceptRisks = false, true
+		must.Do(d.change(request))
+		if err := d.change(client.ChangeRequest{Force: true}); err != nil {
+			t.Errorf("forcing it: %v", err)
+		}
+	})
+}
+
+// The leader may activate an overdue epoch as soon as a window is decided.
+func TestAChangeCanBeCancelledRightAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 14, 7)
+		before := d.store.Head().Current.Epoch
+		must.Do(d.change(enrolling(7)))
+		d.restore()
+		defer d.lead()()
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		if _, err := d.Change(ctx, client.ChangeRequest{Cancel: true}, state.Mark{}); err != nil {
+			t.Error(err)
+		}
+		if d.pass(100, 0); !placement.Compare(before, d.store.Head().Current.Epoch).Empty() {
+			t.Error("the change took effect")
+		}
+	})
 }
