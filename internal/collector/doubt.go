@@ -17,7 +17,7 @@ import (
 
 // doubts is what a collector cannot yet vouch for. The collector's lock guards it.
 type doubts struct {
-	untried []bool // by roster index: the lines that have never had a verdict
+	untried []bool // by roster index: the lines that have had no verdict since they came, or lost a baseline
 	byName  map[string]*doubt
 }
 

@@ -38,7 +38,8 @@ type Detector struct {
 	lines   []string
 	metrics []*metric
 	ids     map[string]MetricID
-	unnamed int // metrics that the config does not name exactly
+	unnamed int   // metrics that the config does not name exactly
+	lost    []int // see Lost
 	buffer  buffer
 	scratch scratch
 

@@ -83,13 +83,36 @@ func (d *Detector) Load(data []byte) error {
 	for id, m := range d.metrics {
 		d.metrics[id] = newMetric(m.Name, m.Config)
 	}
+	had := countWarm(metrics, len(d.lines))
 	for _, m := range metrics {
 		if id, ok := d.Metric(m.Name); ok && m.reconfigure(d.metrics[id].Config) {
 			m.refresh()
 			d.metrics[id] = m
 		}
 	}
+	d.lost = nil
+	for line, kept := range countWarm(d.metrics, len(d.lines)) {
+		if kept < had[line] {
+			d.lost = append(d.lost, line)
+		}
+	}
 	return nil
+}
+
+// Lost returns the lines of which Load dropped a warm baseline, by their positions in the saved list.
+func (d *Detector) Lost() []int { return d.lost }
+
+// countWarm returns how many of each line's metrics have warmed up.
+func countWarm(metrics []*metric, lines int) []int {
+	counts := make([]int, lines)
+	for _, m := range metrics {
+		for line := range m.Series {
+			if m.Series[line].Age >= WarmUp {
+				counts[line]++
+			}
+		}
+	}
+	return counts
 }
 
 func decode(data []byte) (h heading, metrics []*metric, err error) {

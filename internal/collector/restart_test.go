@@ -1,0 +1,36 @@
+package collector
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/detect"
+)
+
+func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
+	a := assignment(0, names(0, 20))
+	for name, stop := range map[string]func(b *bench, data string){
+		"the poller stops first": func(b *bench, _ string) {
+			b.neverPasses(5, -15)
+			b.polled = nil
+			b.poll(3 * window)
+			b.stop()
+		},
+		"a short run comes between": func(b *bench, data string) {
+			b.neverPasses(5, -15)
+			b.stop()
+			newBenchFor(b.t, data, a, detect.Low).stop()
+		},
+		"the last save is older than the fault": func(b *bench, _ string) { b.stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchFor(t, data, a, detect.Low)
+				b.poll(warmUp)
+				stop(b, data)
+				meetFaulty(t, data, detect.Both)
+			})
+		})
+	}
+}
