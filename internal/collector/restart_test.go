@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
@@ -33,4 +34,34 @@ func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// returnAfterAcceptance stops a collector while L3 is well, and starts it once L3 has been accepted.
+func returnAfterAcceptance(t *testing.T, data string) *bench {
+	a := assignment(0, names(0, 20))
+	b := newBench(t, data, a)
+	b.poll(warmUp)
+	b.stop()
+	a.Accepted = []wire.Acceptance{{Serial: 5, Lines: []string{"L3"}}}
+	return newBench(t, data, a)
+}
+
+func TestCatchesUpOnTheAcceptanceOfAChangeThatItNeverSaw(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := returnAfterAcceptance(t, data)
+		b.tell(troubleOf(nil, nil))
+		b.broken = "L3"
+		b.poll(warmUp)
+		b.wantLast(nil, nil)
+	})
+}
+
+func TestCatchingUpOnAnAcceptanceHidesNoLaterFault(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := returnAfterAcceptance(t, data)
+		b.tell(troubleOf(l3, nil))
+		b.neverPasses(warmUp/window, -15)
+	})
 }

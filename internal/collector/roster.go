@@ -47,12 +47,13 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	r := newRoster(a)
 	c.mu.Lock()
 	kept := c.doubts.move(c.detector.Lines(), r)
-	if c.roster.assignment == nil || !slices.Equal(r.lines, c.roster.lines) {
+	starting := c.roster.assignment == nil
+	if starting || !slices.Equal(r.lines, c.roster.lines) {
 		c.detector.SetLines(r.lines)
 		c.sources = sources{lines: len(r.lines)}
 	}
 	c.roster = r
-	c.accept(kept)
+	c.accept(kept, starting)
 	revised := c.revise()
 	c.mu.Unlock()
 	for _, report := range revised {
@@ -68,19 +69,27 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 
 // accept acts on the acceptances that are new to this collector, for the lines that
 // it already had: one from before a line came may be about an earlier fault. The caller holds the lock.
-func (c *Collector) accept(had []bool) {
-	done := c.accepted
+func (c *Collector) accept(had []bool, starting bool) {
+	done, due := c.accepted, map[int]bool{}
 	for _, duty := range c.roster.assignment.Duties() {
 		for _, a := range duty.Accepted {
 			c.accepted = max(c.accepted, a.Serial)
 			for _, name := range a.Lines {
 				if line, ok := c.roster.index[name]; ok && had[line] && a.Serial > done {
-					c.detector.Accept(line)
-					c.doubts.untried[line] = false
-					delete(c.doubts.byName, name)
+					due[line] = true
 				}
 			}
 		}
+	}
+	for line := range due {
+		name := c.roster.lines[line]
+		// Baselines saved before a change do not show which metric it was in.
+		missed := !c.detector.Accept(line) && starting && !c.doubts.untried[line] && c.doubts.byName[name] == nil
+		if missed {
+			c.detector.Relearn(line)
+		}
+		c.doubts.untried[line] = missed
+		delete(c.doubts.byName, name)
 	}
 }
 

@@ -177,12 +177,14 @@ func (d *Detector) beforeChange() {
 }
 
 // Accept makes a line's present state its baseline, after a harmless change.
-// Each of its metrics that is alerting warms up again.
-func (d *Detector) Accept(line int) {
+// Each of its metrics that is alerting warms up again. It reports whether any was.
+func (d *Detector) Accept(line int) (alerting bool) {
 	d.beforeChange()
 	for _, m := range d.metrics {
 		if line < len(m.Series) && m.Series[line].Held {
 			m.Series[line].forget()
+			alerting = true
 		}
 	}
+	return alerting
 }
