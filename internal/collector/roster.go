@@ -50,7 +50,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	starting := c.roster.assignment == nil
 	if starting || !slices.Equal(r.lines, c.roster.lines) {
 		c.detector.SetLines(r.lines)
-		c.sources = sources{lines: len(r.lines)}
+		c.sources.move(c.roster.lines, r)
 	}
 	c.roster = r
 	c.accept(kept, starting)

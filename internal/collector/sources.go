@@ -44,3 +44,16 @@ func (all *sources) admit(line int, metric detect.MetricID, series uint64, secon
 	s.series, s.last = uint32(series), at
 	return true
 }
+
+// move carries the series in use from one list of lines to a new roster.
+func (all *sources) move(from []string, to roster) {
+	all.lines = len(to.lines)
+	for metric, before := range all.byMetric {
+		all.byMetric[metric] = make([]source, all.lines)
+		for i, name := range from {
+			if line, stays := to.index[name]; stays {
+				all.byMetric[metric][line] = before[i]
+			}
+		}
+	}
+}
