@@ -284,6 +284,27 @@ func TestReportsAgainUnderAnEpochThatItHeardOfLate(t *testing.T) {
 	})
 }
 
+// A cluster that is restored from a backup may be in an earlier epoch.
+func TestReportsAgainUnderARestoredEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		undone := assignment(0, names(1, 20))
+		undone.Epoch = 2
+		b := newBench(t, "", undone)
+		b.poll(warmUp)
+		b.broken = "L7"
+		b.poll(3 * window)
+		pending := b.uplink.Pending()
+
+		b.assign(assignment(0, names(0, 20)))
+		if got := b.wantLast([]uint32{7}, []uint32{0}).Epoch; got != 1 {
+			t.Errorf("the last report is under epoch %d, want 1", got)
+		}
+		if got := b.uplink.Pending(); got != pending {
+			t.Errorf("%d reports are pending for %d windows", got, pending)
+		}
+	})
+}
+
 func TestAFaultSurvivesARestart(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

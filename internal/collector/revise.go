@@ -45,11 +45,12 @@ func (r *reading) values() []float64 {
 	return values
 }
 
-// revise returns new reports for the kept windows that the assignment puts in a later epoch. The caller holds the lock.
+// revise returns new reports for the kept windows that the assignment puts in another epoch:
+// a later one, or after a restore an earlier one. The caller holds the lock.
 func (c *Collector) revise() (reports []wire.Report) {
 	for i := range c.readings {
 		r := &c.readings[i]
-		if duty := c.roster.assignment.For(r.window); duty.Epoch > r.epoch && r.window >= duty.FirstWindow && len(duty.Lines) > 0 {
+		if duty := c.roster.assignment.For(r.window); duty.Epoch != r.epoch && r.window >= duty.FirstWindow && len(duty.Lines) > 0 {
 			r.epoch = duty.Epoch
 			reports = append(reports, wire.Report{Epoch: duty.Epoch, Window: r.window, Report: r.roster.findings(duty, r.values())})
 		}

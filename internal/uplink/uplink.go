@@ -158,7 +158,7 @@ func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 
 // Send delivers a report on every link, and on each new one until its window is
 // decided or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
-// It replaces a report on the same window under an earlier epoch.
+// It replaces a report on the same window under another epoch.
 func (u *Uplink) Send(report wire.Report) {
 	frame := wire.Frame(wire.KindReport, report.Encode())
 	u.mu.Lock()
@@ -166,7 +166,7 @@ func (u *Uplink) Send(report wire.Report) {
 	if report.Window <= u.decided {
 		return
 	}
-	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window == report.Window && p.epoch < report.Epoch })
+	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window == report.Window && p.epoch != report.Epoch })
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.Window {
 		at--
