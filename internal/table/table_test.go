@@ -116,6 +116,19 @@ func TestTime(t *testing.T) {
 	}
 }
 
+func TestATimeThatASpreadsheetRoundedIsRefused(t *testing.T) {
+	for _, field := range []string{"1.77264E+12", "1.7726E+18", "1.77E+09"} {
+		if got, err := new(Reader).Time(field); err == nil || !strings.Contains(err.Error(), "spreadsheet") {
+			t.Errorf("%q: %v, %v", field, got, err)
+		}
+	}
+	for _, exact := range []string{"1.77264e+12", "1.77264E12", "1.772640000000E+12"} { // As R, Java and Fortran write it.
+		if got, err := new(Reader).Time(exact); err != nil || got.Unix() != 1772640000 {
+			t.Errorf("%q: %v, %v", exact, got, err)
+		}
+	}
+}
+
 func TestWriterKeepsTextAsText(t *testing.T) {
 	rows := [][]string{{"=1+1", "-0.5", "'@x"}, {"a,b", "+1 555", "'plain"}}
 	var out strings.Builder

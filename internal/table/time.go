@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ var timeLayouts = func() []string {
 	}
 	return layouts
 }()
+
+// rounded is how a spreadsheet saves a long number: with at most six of its digits.
+var rounded = regexp.MustCompile(`^\d(\.\d{1,5})?E\+\d\d$`)
 
 // Time reads a field of the latest row as a date and time, in UTC unless it
 // gives a zone, or as Unix time in the unit that its size implies.
@@ -47,6 +51,9 @@ func (r *Reader) Time(field string) (time.Time, error) {
 func (r *Reader) unixTime(field string, number float64, first bool) (time.Time, error) {
 	if first && number > 30_000 && number < 70_000 {
 		return time.Time{}, r.Errorf("%s looks like a spreadsheet's count of days; format the column as 2006-01-02 15:04:05", field)
+	}
+	if strings.Contains(field, "E") && rounded.MatchString(field) {
+		return time.Time{}, r.Errorf("%s looks like a time that a spreadsheet has rounded; export the file again, with the column as whole numbers", field)
 	}
 	unit, inUnit := time.Second, number
 	for ; inUnit >= 1e11 && unit > 1; inUnit /= 1000 {
