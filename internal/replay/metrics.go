@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/table"
 )
@@ -70,10 +72,11 @@ func (ms *metrics) slip(m, meant *metric) bool {
 	if _, named := ms.config.Metrics[meant.name]; m.tested && !named && m.rows > meant.rows {
 		return false
 	}
-	if !slices.Equal(numbersIn(m.name), numbersIn(meant.name)) { // Such as queue_1 and queue_2.
+	typed, wanted := norm.NFKC.String(m.name), norm.NFKC.String(meant.name)
+	if !slices.Equal(numbersIn(typed), numbersIn(wanted)) { // Such as queue_1 and queue_2.
 		return false
 	}
-	typed, wanted := table.Fold(m.name), table.Fold(meant.name)
+	typed, wanted = table.Fold(typed), table.Fold(wanted)
 	return typed == wanted || m.rare() && !meant.rare() && oneKeyApart(typed, wanted)
 }
 

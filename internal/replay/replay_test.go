@@ -131,6 +131,7 @@ func TestAMistypedMetricIsRefused(t *testing.T) {
 		refused bool
 	}{
 		{name: "RX Power 1", rows: 50, refused: true},
+		{name: "ｒｘ＿ｐｏｗｅｒ＿１", rows: 50, refused: true},
 		{name: "rx_powr_1", rows: 1, refused: true},
 		{name: "xr_power_1", rows: 1, refused: true},
 		{name: "rx_poweer_1", rows: 1, config: onlyPower, refused: true},
