@@ -96,3 +96,18 @@ All five were lost in each mixture of 9e89247 and this build, on the way up and 
 11. **An acknowledgement outlived its incident's return** while an added aggregator had not yet started. That member counted as the oldest build, so the command that withdraws was not used.
     Reading the code had also shown a race with the acknowledgement's own commit. Both are fixed.
 12. **A new rule for standing faults named lines blind after the wait had ended**, although a prompt honest report would have cleared them. The wait now knows of it.
+
+## A lifted silence came back
+
+At a566aac, a run on separate machines with seed 629459 broke `confirmed` once in 1,876 changes, and no other rule in 936 windows.
+
+| seconds into a pause of two aggregators | what happened |
+| --- | --- |
+| 0.5 | An operator sent a silence of everything for a day, and had no answer in 8 s. |
+| 8.6 | Its second attempt made silence 122. |
+| 15.0 | The operator lifted it. |
+| 18.0 | The two aggregators were resumed. |
+| 18.2 | Silence 124 was made, with the same reason. It was never lifted. |
+
+The record does not name the aggregator that got an attempt, but the times fit only a paused one that read the first attempt as it woke.
+A request is stamped when it is handled, so that attempt counted as later than the lift, and a silence that was lifted earlier may be set again.
