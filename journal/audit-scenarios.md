@@ -111,3 +111,20 @@ At a566aac, a run on separate machines with seed 629459 broke `confirmed` once i
 
 The record does not name the aggregator that got an attempt, but the times fit only a paused one that read the first attempt as it woke.
 A request is stamped when it is handled, so that attempt counted as later than the lift, and a silence that was lifted earlier may be set again.
+
+We reproduced it on three local aggregators, by pausing a follower with a request in its socket. It was wider than silences: an abandoned, shorter retention replaced a later one.
+
+| the late request, of 10 | took effect before | after |
+| --- | --- | --- |
+| A silence, whose sender had hung up | 3 | 0 |
+| A retention, whose sender had hung up | 5 | 0 |
+| A silence, whose connection stayed open | 10 | 0 |
+
+The server sees a hang-up only once it has read the body, and it read the body after the barrier, just before it submitted. It now reads first, so the barrier's round trip is time enough to notice.
+That is no proof, since a proxy may hold the connection open. So a silence is also stamped before the barrier, and looked for after it. An attempt is then either stamped before the lift, which the log catches,
+or sees its twin. The price is that the same silence cannot be set again for 5 minutes.
+
+| option that lost | why |
+| --- | --- |
+| Change what the log takes for a repeat | Replicas of two builds would disagree. A new kind of command would close the way back. |
+| A key from the client for each change | It is exact, and covers every change. It needs such a command too, and does nothing for programs that send no key. |

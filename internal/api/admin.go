@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	changesPath = "/v1/changes"
 	// maxInventoryBytes bounds a change's JSON. Gzipped, 20 million lines take a third of it.
 	maxInventoryBytes = 256 << 20
 	// adminTimeout allows for a large inventory, or a new aggregator that has a long history to fetch.
@@ -33,8 +34,8 @@ type Admin interface {
 func (s *server) adminRoutes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	return []route{
-		{post, "/v1/changes", operators, fresh, s.change},
-		{get, "/v1/changes", operators, fresh, s.progress},
+		{post, changesPath, operators, fresh, s.change},
+		{get, changesPath, operators, fresh, s.progress},
 		{get, "/v1/committees", operators, fresh, s.committees},
 		{post, "/v1/revocations", operators, fresh, s.revoke},
 		{post, "/v1/aggregators", operators, fresh, s.changeMembers},
@@ -57,7 +58,7 @@ func outcome(err error) error {
 
 func (s *server) change(c *call) (any, error) {
 	var request client.ChangeRequest
-	if c.decodeUpTo(&request, maxInventoryBytes, adminTimeout); c.invalid != nil {
+	if c.decode(&request); c.invalid != nil {
 		return nil, c.invalid
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)

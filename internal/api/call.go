@@ -33,6 +33,9 @@ type call struct {
 	token   string
 	who     identity.Identity
 	invalid error
+	// content is a POST's body, and received is when it was read, before its barrier.
+	content  []byte
+	received time.Time
 }
 
 func (c *call) reject(format string, args ...any) {
@@ -112,21 +115,28 @@ func (c *call) wait() time.Duration {
 	return wait
 }
 
-// decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
-func (c *call) decode(change any) { c.decodeUpTo(change, maxChangeBytes, changeTimeout) }
-
-func (c *call) decodeUpTo(change any, limit int64, timeout time.Duration) {
-	_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(timeout))
-	text, err := io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		c.invalid = refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
-		return
+// receive reads a POST's body. Only then does the server notice if the sender has gone.
+func (c *call) receive() (err error) {
+	limit, timeout := int64(maxChangeBytes), changeTimeout
+	if c.URL.Path == changesPath {
+		limit, timeout = maxInventoryBytes, adminTimeout
 	}
-	if err == nil {
-		_ = http.NewResponseController(c.writer).SetReadDeadline(time.Time{})
-		err = decodeStrictly(text, change)
+	control := http.NewResponseController(c.writer)
+	_ = control.SetReadDeadline(time.Now().Add(timeout))
+	c.content, err = io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 	}
 	if err != nil {
+		return refuse(http.StatusBadRequest, "the body cannot be read: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	return nil
+}
+
+// decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
+func (c *call) decode(change any) {
+	if err := decodeStrictly(c.content, change); err != nil {
 		c.reject("the body is not the JSON that this path takes: %v", err)
 	}
 }

@@ -123,7 +123,7 @@ func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
 }
 
 func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {
-	return s.annotate(c, &state.Acknowledge{Incident: i.ID, Stamp: s.stamp(c)})
+	return s.annotate(c, &state.Acknowledge{Incident: i.ID, Stamp: c.stamp()})
 }
 
 func (s *server) addNote(c *call, i *incident.Incident) (any, error) {
@@ -133,7 +133,7 @@ func (s *server) addNote(c *call, i *incident.Incident) (any, error) {
 	if c.decode(&note); c.invalid != nil {
 		return nil, c.invalid
 	}
-	return s.annotate(c, &state.AddNote{Incident: i.ID, Note: incident.Note{Stamp: s.stamp(c), Text: note.Text}})
+	return s.annotate(c, &state.AddNote{Incident: i.ID, Note: incident.Note{Stamp: c.stamp(), Text: note.Text}})
 }
 
 // annotate commits a command, and answers with the incident as it then stands.
@@ -144,6 +144,6 @@ func (s *server) annotate(c *call, command state.Command) (any, error) {
 	return s.onIncident(showIncident)(c)
 }
 
-func (s *server) stamp(c *call) incident.Stamp {
-	return incident.Stamp{By: c.who.Name, At: s.Cluster.Now().UTC().Truncate(time.Millisecond)}
+func (c *call) stamp() incident.Stamp {
+	return incident.Stamp{By: c.who.Name, At: c.received.UTC().Truncate(time.Millisecond)}
 }

@@ -102,6 +102,12 @@ func (s *server) run(r route, c *call) (any, error) {
 			return nil, err
 		}
 	}
+	if c.Method == http.MethodPost {
+		if err := c.receive(); err != nil {
+			return nil, err
+		}
+		c.received = s.Cluster.Now()
+	}
 	if r.need == fresh {
 		if err := s.freshen(c); err != nil {
 			return nil, err
@@ -137,6 +143,10 @@ func (s *server) freshen(c *call) error {
 	}
 	if s.Store.Head().Current == nil {
 		return unavailable("the cluster is starting")
+	}
+	// A change that waited out a pause here may since have been made elsewhere, and undone.
+	if c.Context().Err() != nil {
+		return unavailable("the sender has given up")
 	}
 	return nil
 }

@@ -45,7 +45,17 @@ func (s *server) addSilence(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	stored, err := s.submit(c, &state.AddSilence{Silence: silence})
+	all, err := s.Store.Silences()
+	if err != nil {
+		return nil, err
+	}
+	add := &state.AddSilence{Silence: silence}
+	if earlier, found := add.Earlier(all); found && earlier.Lifted == nil {
+		return s.publicSilence(earlier), nil
+	} else if found {
+		return nil, refuse(http.StatusConflict, "this repeats silence %d, which has just been lifted: to set it again, change its reason or its length", earlier.ID)
+	}
+	stored, err := s.submit(c, add)
 	if err == nil {
 		err = json.Unmarshal(stored, &silence)
 	}
@@ -57,7 +67,7 @@ func (s *server) requestedSilence(c *call) incident.Silence {
 	c.decode(&request)
 	silence := incident.Silence{
 		Place: incident.Place(request.Place), From: request.From.UTC(), Until: request.Until.UTC(),
-		Reason: strings.TrimSpace(request.Reason), Created: s.stamp(c),
+		Reason: strings.TrimSpace(request.Reason), Created: c.stamp(),
 	}
 	if silence.From.IsZero() {
 		silence.From = silence.Created.At
@@ -96,7 +106,7 @@ func (s *server) liftSilence(c *call) (any, error) {
 	if _, err := s.silence(id); err != nil {
 		return nil, err
 	}
-	if _, err := s.submit(c, &state.LiftSilence{ID: id, Stamp: s.stamp(c)}); err != nil {
+	if _, err := s.submit(c, &state.LiftSilence{ID: id, Stamp: c.stamp()}); err != nil {
 		return nil, err
 	}
 	return s.silence(id)

@@ -151,9 +151,30 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 func (a *AddSilence) repeats(other incident.Silence) bool {
 	s := a.Silence
 	leeway := min(retrySpan, s.Until.Sub(s.From)/20)
+	return a.resembles(other, leeway) && (other.Lifted == nil || !other.Lifted.At.Before(s.Created.At))
+}
+
+func (a *AddSilence) resembles(other incident.Silence, leeway time.Duration) bool {
+	s := a.Silence
 	return other.Created.By == s.Created.By && other.Place == s.Place && other.Reason == s.Reason &&
-		(other.Lifted == nil || !other.Lifted.At.Before(s.Created.At)) &&
 		s.From.Sub(other.From).Abs() <= leeway && s.Until.Sub(other.Until).Abs() <= leeway
+}
+
+// Earlier finds a silence at which this may be another attempt, and which applying it could
+// bring back. The log catches only an attempt that was stamped before the lift. So stamp the
+// command, pass a barrier, ask this, and submit it only if there is none.
+func (a *AddSilence) Earlier(all []incident.Silence) (earlier incident.Silence, found bool) {
+	s := a.Silence
+	for _, other := range all {
+		alike := other.Until.Equal(s.Until) || other.Until.Sub(other.From) == s.Until.Sub(s.From)
+		switch {
+		case other.Lifted == nil && a.repeats(other):
+			return other, true
+		case other.Lifted != nil && alike && a.resembles(other, retrySpan) && s.Created.At.Sub(other.Created.At) <= retrySpan:
+			earlier, found = other, true
+		}
+	}
+	return earlier, found
 }
 
 // LiftSilence ends a silence early.

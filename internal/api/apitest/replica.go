@@ -33,6 +33,7 @@ const (
 	Recovering           // is cut off, and not serving
 	Paused               // takes requests, and never answers
 	Forgetful            // commits a change, but loses the answer
+	Slow                 // passes a barrier only as its caller stops waiting
 )
 
 // evidenceWindows is how many windows' reports a replica holds.
@@ -129,8 +130,11 @@ func (r *Replica) catchUp() (outcome []byte) {
 func (r *Replica) Serving() bool { return r.Condition() != Recovering }
 
 // Barrier implements api.Cluster.
-func (r *Replica) Barrier(context.Context) error {
+func (r *Replica) Barrier(ctx context.Context) error {
 	r.Barriers.Add(1)
+	if r.Condition() == Slow {
+		<-ctx.Done()
+	}
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
 	if condition := r.Condition(); condition == CutOff || condition == Recovering {
