@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
@@ -95,6 +96,51 @@ func TestAnEnrolmentCanBeCancelled(t *testing.T) {
 	if head := d.store.Head(); !placement.Compare(head.Current.Epoch, head.Next.Epoch).Empty() {
 		t.Error("the enrolment is still staged")
 	}
+}
+
+func TestACancelDoesNotEndAnEvacuationsQuarantine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 21, 7)
+		before := d.store.Head().Current.Epoch
+		must.Do(d.change(client.ChangeRequest{Evacuate: []int{1}, AcceptRisks: true}))
+		must.Do(d.change(client.ChangeRequest{Cancel: true}))
+		defer d.lead()()
+		d.pass(100, 0)
+		head := d.store.Head()
+		if head.Next != nil || !placement.Compare(before, head.Current.Epoch).Empty() {
+			t.Fatal("the evacuation was not dropped")
+		}
+		for _, id := range before.Committees[1].Members {
+			if _, quarantined := head.Quarantined[id]; !quarantined {
+				t.Errorf("collector %d is not quarantined", id)
+			}
+		}
+	})
+}
+
+func TestARotationLeavesQuarantinedAndRevokedCollectorsInTheirSeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 90, 9)
+		before := d.store.Head().Current.Epoch
+		for _, committee := range before.Committees {
+			d.replica.Must(t, &state.Quarantine{Collectors: committee.Members[:1]},
+				&state.Revoke{Role: identity.Collector, Name: before.Collectors[committee.Members[1]].Name})
+		}
+		must.Do(d.change(client.ChangeRequest{Rotate: true, Batch: 10, Force: true, WarmUpMS: 1}))
+		defer d.lead()()
+		d.pass(200, 0)
+		head := d.store.Head()
+		if head.Next != nil || head.Current.Change.Unfinished || placement.Compare(before, head.Current.Epoch).Empty() {
+			t.Fatal("the rotation did not finish, or moved nobody")
+		}
+		for c, committee := range before.Committees {
+			for seat, kind := range []string{"quarantined", "revoked"} {
+				if got, want := head.Current.Committees[c].Members[seat], committee.Members[seat]; got != want {
+					t.Errorf("committee %d: collector %d took the seat of %d, which is %s", c, got, want, kind)
+				}
+			}
+		}
+	})
 }
 
 func TestAChangeWhoseRisksWereAcceptedCanBeForced(t *testing.T) {

@@ -78,6 +78,32 @@ func TestOrderAndRepeatsChangeNothing(t *testing.T) {
 	}
 }
 
+func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	b.quiet(2*WarmUp, b.noisy)
+	verdict := func(values ...float64) []float64 {
+		trial := b.Clone()
+		for second := 10 * b.window; second < 10*b.window+10; second++ {
+			for _, v := range values {
+				trial.Observe(0, 0, timeOf(second), v)
+			}
+		}
+		return trial.Close(int64(firstTest + b.window))
+	}
+	for _, pair := range [][2]float64{{100, 103}, {97, 100}} {
+		low, high := pair[0], pair[1]
+		want := verdict(low)
+		if same(want, verdict(high)) {
+			t.Fatalf("%v and %v both give %v", low, high, want)
+		}
+		for _, order := range [][]float64{{low, high}, {high, low}} {
+			if got := verdict(order...); !same(got, want) {
+				t.Errorf("%v give %v, and %v alone gives %v", order, got, low, want)
+			}
+		}
+	}
+}
+
 func TestOutcomes(t *testing.T) {
 	b := newBench(t, 1, Config{})
 	b.next(b.noisy)
