@@ -128,3 +128,17 @@ or sees its twin. The price is that the same silence cannot be set again for 5 m
 | --- | --- |
 | Change what the log takes for a repeat | Replicas of two builds would disagree. A new kind of command would close the way back. |
 | A key from the client for each change | It is exact, and covers every change. It needs such a command too, and does nothing for programs that send no key. |
+
+## The runs after that fix
+
+| build | run | broken |
+| --- | --- | --- |
+| a566aac | `all`, seed 931942 | No verdict: its processes ended during the scenarios. The ordinary clusters had broken no rule in 1,701 faults, and the ten mutants were caught. |
+| aaec371 | Separate machines, seed 629459, with the same faults and six more pauses of two aggregators | None, in 1,117 windows and 2,211 changes. During the pauses 32 attempts had no answer, 11 of them at silences. |
+| aaec371 | `all`, seed 277767 | `not-blinded` once, in `rekey` (13) |
+
+13. **An aggregator was cut off just after its first census.** The other four had each restarted in the last 5 s, and a collector that has one link is slow to make more.
+    The fifth was cut off from 11 ms after a close until 1.43 s. The leader ranked at 567 ms on 24 reports of 28, and named blind a line that had exactly four honest verdicts, all sent within 11 ms.
+    A line that would be blind waits only for aggregators that have given no census at all, so one from the window's first milliseconds ends the wait.
+    In the rig of `gather`, with one report held by one shard, a cut 1 ms before the close blinds nothing, and a cut 3 ms after it blinds the line.
+    The record does not list links, so that the fifth alone held the missing reports is inferred. No clear fault was lost. `gather` has not changed since a1dc0f6, which passed.
