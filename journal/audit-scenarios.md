@@ -142,3 +142,5 @@ or sees its twin. The price is that the same silence cannot be set again for 5 m
     A line that would be blind waits only for aggregators that have given no census at all, so one from the window's first milliseconds ends the wait.
     In the rig of `gather`, with one report held by one shard, a cut 1 ms before the close blinds nothing, and a cut 3 ms after it blinds the line.
     The record does not list links, so that the fifth alone held the missing reports is inferred. No clear fault was lost. `gather` has not changed since a1dc0f6, which passed.
+    Such a line now waits for a census that was asked after the grace. By itself that made those windows take 0.81 s, since a census waits up to 250 ms for news, so the leader now says how long it may wait.
+    An aggregator that stays silent for 2 s is still given up, and its reports are then missing.

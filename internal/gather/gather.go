@@ -154,13 +154,18 @@ func (r *run) callRoll(now time.Time) {
 func (r *run) count(ctx context.Context, id uint64) {
 	var version uint64
 	var called time.Time
-	for told := false; ; {
+	for graced, told := false, false; ; {
 		asked := r.Clock.Now()
 		if !told && !asked.Before(r.limits().Cutoff) {
 			told, version = true, 0 // The window waits for this census, so the shard must not wait for news.
 		}
 		brief := version != 0 && time.Since(called) < rollCall
-		census, err := call(ctx, r.Mesh, shard.CountCall, id, shard.Count{Key: r.key, Version: version, Brief: brief}, countTimeout)
+		ask := shard.Count{Key: r.key, Version: version, Brief: brief}
+		if !graced { // A line that would be blind waits for the first census after the grace.
+			left := r.limits().Due.Sub(asked)
+			graced, ask.Within = left <= 0, max(left, 1)
+		}
+		census, err := call(ctx, r.Mesh, shard.CountCall, id, ask, countTimeout)
 		if version = census.Version; !brief {
 			called = time.Now()
 		}

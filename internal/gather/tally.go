@@ -25,6 +25,8 @@ type Tally struct {
 	untold map[uint64]bool
 	// unheard has the shards whose first census is still out.
 	unheard map[uint64]bool
+	// behind has the shards that may yet tell of a report that came within the grace.
+	behind map[uint64]bool
 	// lending has the shards whose loan is on its way.
 	lending map[uint64]bool
 	// ripe says that the grace is over, and habitual that enough collectors are known to be punctual to go by them.
@@ -68,9 +70,9 @@ type Order struct {
 
 // NewTally starts on a window of the given epoch, on the leader self.
 func NewTally(head *state.Head, term *state.Term, self uint64, limits Limits) *Tally {
-	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}, unheard: map[uint64]bool{}, lending: map[uint64]bool{}}
+	t := &Tally{term: term, self: self, limits: limits, committees: make([]committee, len(term.Committees)), held: map[uint64][]uint64{}, untold: map[uint64]bool{}, unheard: map[uint64]bool{}, behind: map[uint64]bool{}, lending: map[uint64]bool{}}
 	for _, aggregator := range head.Aggregators {
-		t.untold[aggregator.ID], t.unheard[aggregator.ID] = true, true
+		t.untold[aggregator.ID], t.unheard[aggregator.ID], t.behind[aggregator.ID] = true, true, true
 	}
 	for c := range t.committees {
 		counted := (1<<term.Rule.PerLine - 1) &^ head.Excluded(term, c)
@@ -106,6 +108,9 @@ func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
 	if held == nil {
 		delete(t.held, id)
 	}
+	if held == nil || !asked.Before(t.limits.Due) {
+		delete(t.behind, id)
+	}
 	if held == nil || !asked.Before(t.limits.Cutoff) {
 		delete(t.untold, id)
 	}
@@ -115,6 +120,7 @@ func (t *Tally) Counted(id uint64, held []uint64, asked time.Time) {
 func (t *Tally) Forgo(id uint64) {
 	delete(t.untold, id)
 	delete(t.unheard, id)
+	delete(t.behind, id)
 }
 
 // Merged takes the answer to a merge order, which has no views if it failed.
@@ -141,7 +147,7 @@ func (t *Tally) Lent(order Order) { delete(t.lending, order.Shard) }
 // Orders returns what to ask of the shards now.
 func (t *Tally) Orders(now time.Time) []Order {
 	t.ripen(now)
-	t.early = now.Before(t.limits.Grace) || len(t.unheard) > 0
+	t.early = now.Before(t.limits.Grace) || len(t.behind) > 0
 	merges, loans := map[uint64][]shard.Pick{}, map[uint64][]shard.Pick{}
 	for i := range t.committees {
 		c := &t.committees[i]

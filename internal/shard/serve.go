@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -36,6 +37,8 @@ type Count struct {
 	Version uint64
 	// Brief leaves out Heard, which takes a look at every collector.
 	Brief bool
+	// Within, unless 0, shortens the wait for news.
+	Within time.Duration
 }
 
 const countWait = 250 * time.Millisecond
@@ -69,7 +72,7 @@ func (s *Shard) Count(ctx context.Context, count Count) (Census, error) {
 		select {
 		case <-grown:
 		case <-ctx.Done():
-		case <-time.After(countWait):
+		case <-time.After(min(countWait, cmp.Or(count.Within, countWait))):
 		}
 		s.mu.Lock()
 	}
