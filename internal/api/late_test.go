@@ -58,3 +58,19 @@ func TestALateAttemptDoesNotBringBackALiftedSilence(t *testing.T) {
 		same(t, "set again later", must.Get(operator.AddSilence(ctx, request)).ID, 4)
 	}
 }
+
+// A lift that the barrier misses is then stamped later, so the log takes the attempt for a repeat.
+func TestASilenceIsStampedBeforeItsBarrier(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	replica, received := c.Replicas[0], c.Now()
+	replica.Set(apitest.Slow)
+	go func() {
+		for replica.Barriers.Load() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		c.Stall(time.Minute)
+		replica.Set(apitest.Healthy)
+	}()
+	silence := must.Get(c.Client(identity.Operator).AddSilence(t.Context(), client.SilenceRequest{Everything: true, Seconds: 3600, Reason: "works"}))
+	same(t, "stamped", silence.Created.At, received.UTC())
+}

@@ -131,8 +131,8 @@ func (r *Replica) Serving() bool { return r.Condition() != Recovering }
 
 // Barrier implements api.Cluster.
 func (r *Replica) Barrier(ctx context.Context) error {
-	r.Barriers.Add(1)
-	if r.Condition() == Slow {
+	slow := r.Condition() == Slow
+	if r.Barriers.Add(1); slow {
 		<-ctx.Done()
 	}
 	r.cluster.mu.Lock()
