@@ -144,3 +144,24 @@ or sees its twin. The price is that the same silence cannot be set again for 5 m
     The record does not list links, so that the fifth alone held the missing reports is inferred. No clear fault was lost. `gather` has not changed since a1dc0f6, which passed.
     Such a line now waits for a census that was asked after the grace. By itself that made those windows take 0.81 s, since a census waits up to 250 ms for news, so the leader now says how long it may wait.
     An aggregator that stays silent for 2 s is still given up, and its reports are then missing.
+
+## The runs after the fix for a cut-off holder
+
+| build | run | broken |
+| --- | --- | --- |
+| 33e5303 | `all`, seed 277767 | None, in 3,352 faults and 17,860 windows. The ten mutants were caught. |
+| 33e5303 | Separate machines, seed 629459, with the same 42 faults | None, in 1,110 windows and 2,077 changes. During the pauses of two aggregators 30 attempts had no answer, 3 of them at silences. |
+
+Each was run once. A seed does not fix the timing, so neither pass shows that the failing moment came again. The evidence for the fix is the test in `gather`, which fails without it.
+
+The same rig shows what the fix leaves. One shard alone holds a verdict that a line needs, and is lost 3 ms after the close.
+
+| the holder | before | after |
+| --- | --- | --- |
+| Is silent until 1.43 s | Blind, at 0.51 s | Not blind, at 1.52 s |
+| Is silent until 1.9 s | Blind, at 0.51 s | Not blind, at 2.0 s |
+| Is silent until 2.5 s | Blind, at 0.51 s | Blind, at 2.04 s |
+| Fails every call until 1.43 s | Blind, at 0.51 s | Blind, at 0.52 s |
+
+A failed census ends the wait as an answered one does. The last two rows would break `not-blinded`, which was not loosened.
+The price of the fix is in the third: a window with a line that an awaited report could save waits 2 s for an aggregator that has just gone silent.
