@@ -12,8 +12,8 @@ import (
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/suspect"
 )
 
@@ -89,11 +89,7 @@ func TestOnlyOpeningEvidenceOutlivesItsReports(t *testing.T) {
 func TestEvidenceFollowsALineThatWasRetiredAndAddedAgain(t *testing.T) {
 	c := start(t, apitest.Options{})
 	for _, lines := range []string{"line\nline-1\n", "line\nline-0\nline-1\n"} {
-		current := c.Head().Current.Epoch
-		draft := placement.NewDraft(current, nil)
-		must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
-		next := must.Get(draft.Step(placement.Situation{}))
-		c.Commit(&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number}, &state.Activate{Epoch: next.Number, First: c.Head().Last + 2})
+		c.Commit(statetest.ChangeLines(c.Head(), lines)...)
 		c.Decide(nil, nil)
 	}
 	c.Decide(nil, nil)

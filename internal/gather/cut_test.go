@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Line 7 has just enough verdicts. One reaches only shard 5, soon after that is cut off from the leader.
@@ -29,11 +26,7 @@ func TestAHolderThatIsBrieflyCutOffBlindsNoLine(t *testing.T) {
 				hold()
 			})
 			r.prompt(1)
-			key := shard.Key{Window: r.window, Epoch: 1}
-			for seat, member := range r.term.Committees[0].Members[1:] {
-				report := evidence.Report{NoData: []uint32{7}[:min(1, seat/(need-1))]}
-				time.AfterFunc(time.Until(closed), func() { _ = r.shards[leader].Take(member, key, wire.AppendFindings(nil, &report)) })
-			}
+			r.oneVerdictShort()
 			r.send(0, 0, cut+8*time.Millisecond, []uint64{5})
 			if set, took := r.gather(); len(set.Blind) > 0 || took > healed+Grace+stall {
 				t.Errorf("cut at %v: %d blind, on %d reports, after %v", cut, len(set.Blind), set.Reports, took)

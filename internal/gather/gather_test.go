@@ -328,11 +328,7 @@ func TestNoTimelyVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
 		scenario(t, func(t *testing.T, r *rig) {
 			for _, last := range []bool{false, true} {
 				r.prompt(1)
-				key := shard.Key{Window: r.window, Epoch: 1}
-				for seat, member := range r.term.Committees[0].Members[1:] {
-					report := evidence.Report{NoData: []uint32{7}[:min(1, seat/(need-1))]}
-					time.AfterFunc(time.Until(r.closed()), func() { _ = r.shards[leader].Take(member, key, wire.AppendFindings(nil, &report)) })
-				}
+				r.oneVerdictShort()
 				if last {
 					r.send(0, 0, c.sent, []uint64{2})
 					r.slow.Store(int64(c.slow))

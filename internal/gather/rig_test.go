@@ -118,6 +118,15 @@ func (r *rig) prompt(first int) {
 	}
 }
 
+// oneVerdictShort has committee 0 report to the leader at the close, but for seat 0, whose verdict line 7 then needs.
+func (r *rig) oneVerdictShort() {
+	key := shard.Key{Window: r.window, Epoch: 1}
+	for seat, member := range r.term.Committees[0].Members[1:] {
+		report := evidence.Report{NoData: []uint32{7}[:min(1, seat/(need-1))]}
+		time.AfterFunc(time.Until(r.closed()), func() { _ = r.shards[leader].Take(member, key, wire.AppendFindings(nil, &report)) })
+	}
+}
+
 // gather returns the window's set and how long after the close it came, and moves to the next window to close.
 func (r *rig) gather() (*Set, time.Duration) {
 	time.Sleep(time.Until(r.closed()))

@@ -10,8 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/state/statetest"
 	"github.com/quorvet/quorvet/internal/triage/triagetest"
 )
 
@@ -27,10 +26,7 @@ func grow(t *testing.T, c *triagetest.Cluster, added int, faulty []uint32) {
 	for n := range added {
 		fmt.Fprintf(&file, "added-%d,,,\n", n)
 	}
-	draft := placement.NewDraft(current, nil)
-	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(file.String()), current.Inventory))))
-	next := must.Get(draft.Step(placement.Situation{}))
-	c.Must(t, &state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number}, &state.Activate{Epoch: next.Number, First: c.Head().Last + 2})
+	c.Must(t, statetest.ChangeLines(c.Head(), file.String())...)
 	c.Play(1, faulty...)
 }
 

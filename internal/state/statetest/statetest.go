@@ -3,10 +3,12 @@ package statetest
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -90,4 +92,16 @@ func (r *Replica) Size() int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.disk.size()
+}
+
+// ChangeLines returns the commands that put an inventory, given as CSV, in force after the next window.
+func ChangeLines(head *state.Head, lines string) []state.Command {
+	current := head.Current.Epoch
+	draft := placement.NewDraft(current, nil)
+	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
+	next := must.Get(draft.Step(placement.Situation{}))
+	return []state.Command{
+		&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number},
+		&state.Activate{Epoch: next.Number, First: head.Last + 2},
+	}
 }
