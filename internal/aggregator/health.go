@@ -51,7 +51,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if h.Log.Leader != 0 {
 		h.Streak = s.streak.Extend(0)
 	}
-	if h.Wall = clock.Wall(); s.clock.Known() {
+	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
 	}
 	return h, nil

@@ -41,7 +41,7 @@ func (s *Server) yield(ctx context.Context) error {
 func (s *Server) wireAlertmanagers() {
 	notifier := &notify.Notifier{
 		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(),
-		Schedule: s.Folder.Schedule, Store: s.store, Barrier: s.Barrier, Now: s.Now, Logger: s.Logger,
+		Schedule: s.Folder.Schedule, Store: s.store, Barrier: s.Barrier, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"notifying", func(leading context.Context) error {
 		notifier.Lead(leading)

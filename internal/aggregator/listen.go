@@ -122,12 +122,18 @@ func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
 
 // dial connects to a member, and checks that it is that member which answers.
 func (s *Server) dial(ctx context.Context, m ledger.Member, protocol string) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: s.Folder.Credentials.ClientTLS(protocol)}
-	conn, err := dialer.DialContext(ctx, "tcp", m.Address)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := s.Host.connect(ctx, m.Address)
 	if err != nil {
 		return nil, err
 	}
-	if who, _ := identity.Peer(conn.(*tls.Conn).ConnectionState()); who.Name != strconv.FormatUint(m.ID-1, 10) {
+	conn := tls.Client(socket, s.Folder.Credentials.ClientTLS(protocol))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	if who, _ := identity.Peer(conn.ConnectionState()); who.Name != strconv.FormatUint(m.ID-1, 10) {
 		conn.Close()
 		return nil, fmt.Errorf("%s is aggregator %s, not %d", m.Address, who.Name, m.ID-1)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quorvet/quorvet/internal/admin"
-	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -63,7 +62,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("term", "The log's election term.", func() float64 { return float64(s.ledger.Status().Term) })
 	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.ledger.Status().Damaged) })
 	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.intake.Links()) })
-	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return clock.Wall().Sub(s.Now()).Seconds() })
+	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
 	gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
 		return float64(s.Folder.Credentials.Expires().Unix())
 	})

@@ -39,6 +39,7 @@ type Config struct {
 	// Version names this build in the cluster's status.
 	Version string
 	Logger  *slog.Logger
+	Host    Host
 }
 
 // Server is a running aggregator.
@@ -100,12 +101,12 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(), sockets: door.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
+	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.On(config.Host.Wall), sockets: door.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(ledger.Reader) error) error { return s.ledger.Read(read) })
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
-		Machine: s.store, Busy: s.deciding, Standing: s.anticipate, Logger: s.Logger,
+		Machine: s.store, Busy: s.deciding, Standing: s.anticipate, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
 		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {

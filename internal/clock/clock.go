@@ -24,6 +24,7 @@ func Wall() time.Time { return time.Now().Round(0) }
 
 // Clock is safe for concurrent use.
 type Clock struct {
+	wall   func() time.Time
 	origin time.Time
 	// epoch is the cluster's time at origin, in Unix nanoseconds, or 0 while unknown.
 	epoch atomic.Int64
@@ -39,7 +40,18 @@ type reading struct {
 }
 
 // New returns a clock that does not know the time yet.
-func New() *Clock { return &Clock{origin: time.Now(), readings: map[uint64]reading{}} }
+func New() *Clock { return On(nil) }
+
+// On is New for a machine whose own clock is wall. Nil means Wall.
+func On(wall func() time.Time) *Clock {
+	if wall == nil {
+		wall = Wall
+	}
+	return &Clock{wall: wall, origin: time.Now(), readings: map[uint64]reading{}}
+}
+
+// Wall returns the machine's own idea of the time.
+func (c *Clock) Wall() time.Time { return c.wall() }
 
 // Known reports whether a majority of voters has told the time. Until then, Now is this machine's.
 func (c *Clock) Known() bool { return c.epoch.Load() != 0 }
@@ -48,7 +60,7 @@ func (c *Clock) Known() bool { return c.epoch.Load() != 0 }
 func (c *Clock) Now() time.Time {
 	epoch := c.epoch.Load()
 	if epoch == 0 {
-		return Wall()
+		return c.wall()
 	}
 	return time.Unix(0, epoch).Add(time.Since(c.origin))
 }
@@ -105,7 +117,7 @@ func (c *Clock) likeliest(possible span) int64 {
 	if known := c.epoch.Load(); known != 0 {
 		return min(max(known, possible.earliest), possible.latest)
 	}
-	if own := Wall().UnixNano() - int64(time.Since(c.origin)); possible.has(own) {
+	if own := c.wall().UnixNano() - int64(time.Since(c.origin)); possible.has(own) {
 		return own
 	}
 	return possible.earliest + (possible.latest-possible.earliest)/2

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 
@@ -37,7 +38,9 @@ type Config struct {
 	// Standing, if set, is called when a replica that serves begins to stand for election. It must not block.
 	Standing func()
 	// FS holds Dir. Nil means the operating system's.
-	FS     vfs.FS
+	FS vfs.FS
+	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.
+	Pipe   func() (io.ReadCloser, io.WriteCloser, error)
 	Logger *slog.Logger
 }
 

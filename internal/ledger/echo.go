@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"io"
 	"os"
 	"sync/atomic"
 	"time"
@@ -12,14 +13,18 @@ import (
 // in the order in which they became ready, so a heartbeat can wait behind a whole
 // fleet's reports, while timers fire on time. A byte sent through a pipe waits in the same queue.
 type echo struct {
-	in, out *os.File
+	in  io.WriteCloser
+	out io.ReadCloser
 	// away is set from a byte's sending, at sent, until it has been read.
 	away atomic.Bool
 	sent time.Time
 }
 
-func newEcho() (*echo, error) {
-	out, in, err := os.Pipe()
+func newEcho(pipe func() (io.ReadCloser, io.WriteCloser, error)) (*echo, error) {
+	if pipe == nil {
+		pipe = func() (io.ReadCloser, io.WriteCloser, error) { return os.Pipe() }
+	}
+	out, in, err := pipe()
 	return &echo{in: in, out: out}, err
 }
 

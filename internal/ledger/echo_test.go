@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnEchoIsOverdueUntilItIsRead(t *testing.T) {
-	e, err := newEcho()
+	e, err := newEcho(nil)
 	check(t, err)
 	sent := time.Now()
 	later := sent.Add(core.HeartbeatInterval)

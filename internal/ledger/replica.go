@@ -75,7 +75,7 @@ func newReplica(l *Ledger, s *store) (*replica, error) {
 			return nil, err
 		}
 	}
-	if r.echo, err = newEcho(); err != nil {
+	if r.echo, err = newEcho(l.cfg.Pipe); err != nil {
 		return nil, err
 	}
 	r.life, r.stop = context.WithCancelCause(context.Background())

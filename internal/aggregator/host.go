@@ -1,0 +1,39 @@
+package aggregator
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Host is what an aggregator uses of the machine that it runs on. A field that is
+// nil means the real thing. Clusters in simulated time supply all of them.
+type Host struct {
+	// Dial connects to a peer or an Alertmanager.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// FS holds the data folder.
+	FS vfs.FS
+	// Wall is the machine's clock, which may be wrong.
+	Wall func() time.Time
+	// Pipe makes a pipe that is read in turn with the sockets.
+	Pipe func() (io.ReadCloser, io.WriteCloser, error)
+}
+
+func (h Host) connect(ctx context.Context, address string) (net.Conn, error) {
+	if h.Dial == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return h.Dial(ctx, "tcp", address)
+}
+
+// transport carries requests to other services.
+func (h Host) transport() http.RoundTripper {
+	if h.Dial == nil {
+		return http.DefaultTransport
+	}
+	return &http.Transport{DialContext: h.Dial}
+}
