@@ -39,9 +39,6 @@ func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark 
 }
 
 func (o *Office) attempt(ctx context.Context, head *state.Head, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
-	if request.PerLine != 0 && !head.Allows(new(state.StageWider).Kind()) {
-		return client.ChangePlan{}, Invalid{errors.New("some aggregator runs a build that cannot widen committees: finish the upgrade first")}
-	}
 	situation, err := o.situation(ctx, head)
 	if err != nil {
 		return client.ChangePlan{}, err

@@ -79,12 +79,7 @@ func (o *Office) submit(ctx context.Context, head *state.Head, next *placement.E
 	if err != nil {
 		return err
 	}
-	stage := state.Stage{Epoch: encoded, After: head.Current.Number}
-	var command state.Command = &stage
-	if next.Change.PerLine != 0 {
-		command = &state.StageWider{Stage: stage}
-	}
-	if _, err := o.cluster.Submit(ctx, command); err != nil {
+	if _, err := o.cluster.Submit(ctx, &state.Stage{Epoch: encoded, After: head.Current.Number}); err != nil {
 		return err
 	}
 	o.logger.Info("epoch staged", "epoch", next.Number, "change", next.Change.What, "by", next.Change.By, "ready", next.Change.Ready)

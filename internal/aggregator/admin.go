@@ -132,11 +132,11 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 // With ownMembers, the aggregators are those of the folder, not the backup's.
 func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
 	store := state.NewStore(nil) // Only its head is read.
-	options := ledger.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(ledger.Reader) ([][]byte, error) {
+	options := ledger.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
-		restore, restoreErr := state.Encode(&state.Restore{})
+		restore, restoreErr := state.Encode(&state.Restore{Lineage: lineage})
 		renumber, err := state.Encode(&state.Renumber{Through: home.Schedule.At(clock.Wall())})
 		return [][]byte{restore, renumber}, errors.Join(restoreErr, err)
 	}}

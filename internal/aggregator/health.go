@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -124,9 +123,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		m := own.Members[i]
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
-			status.Warnings = append(status.Warnings, answer.Reply.describe(&row, own)...)
-		} else {
-			status.Warnings = append(status.Warnings, holdsBack(head, m.ID)...)
+			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
 		}
 		// A disk from before a restore may hold another epoch under the same number.
 		if len(answer.Reply.Heard) == len(heard) {
@@ -145,17 +142,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	return status
 }
 
-// holdsBack warns of a member that does not answer, if it keeps the log from using this build's commands.
-func holdsBack(head *state.Head, id uint64) []string {
-	if !slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == id && a.Level < state.KnownLevel }) {
-		return nil
-	}
-	return []string{fmt.Sprintf("Aggregator %d has not been heard running this build. Start it or remove it: "+
-		"until then, an incident that escalates, widens or reopens cannot be acknowledged again.", id-1)}
-}
-
-// describe fills in an aggregator's row, and returns what an operator should see to, given this one's own status.
-func (h health) describe(row *client.AggregatorStatus, own ledger.Status) (warnings []string) {
+// describe fills in an aggregator's row, and returns what an operator should see to.
+func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 	row.Reachable, row.Serving, row.Phase, row.Applied = true, h.Log.Serving, h.Log.Phase, h.Log.Applied
 	row.LastWindow, row.Links, row.Version = h.LastWindow, h.Links, h.Version
 	for _, id := range h.Log.WaitingFor {
@@ -167,8 +155,8 @@ func (h health) describe(row *client.AggregatorStatus, own ledger.Status) (warni
 			warnings = append(warnings, fmt.Sprintf("The clock of aggregator %d is off by %v.", row.Index, offset.Round(time.Second)))
 		}
 	}
-	if own.Leader == 0 && own.Phase == ledger.PhaseCatchingUp && row.Voter && h.Level < state.KnownLevel {
-		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build. If the cluster stays without a leader, upgrade it.", row.Index))
+	if h.Level < state.KnownLevel {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build: upgrade it.", row.Index))
 	}
 	if h.Log.Damaged {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))

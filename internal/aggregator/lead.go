@@ -79,7 +79,7 @@ func (s *Server) found(ctx context.Context) error {
 		case head.Current != nil:
 			return nil
 		case head.Cluster == "":
-			step = &state.Found{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule, Level: state.KnownLevel}
+			step = &state.Found{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
 		case head.Aggregators == nil:
 			step = &state.SetAggregators{Aggregators: s.members(head)}
 		case head.Next == nil:
@@ -150,18 +150,14 @@ func (s *Server) deciding() bool {
 	return ok && -min(500*time.Millisecond, s.Folder.Schedule.Window/4) < age && age < wire.Deadline
 }
 
-// mirrorMembers keeps the state's list of aggregators equal to the log's, and moves on to the denser records once they all may.
+// mirrorMembers keeps the state's list of aggregators equal to the log's.
 func (s *Server) mirrorMembers(leading context.Context) error {
 	for {
 		head := s.store.Head()
-		var err error
 		if members := s.members(head); !slices.Equal(members, head.Aggregators) {
-			_, err = s.commit(leading, &state.SetAggregators{Aggregators: members})
-		} else if head.PackIsDue(s.Now()) {
-			_, err = s.commit(leading, new(state.Pack))
-		}
-		if err != nil {
-			return err
+			if _, err := s.commit(leading, &state.SetAggregators{Aggregators: members}); err != nil {
+				return err
+			}
 		}
 		if err := clock.Sleep(leading, pulse); err != nil {
 			return err
@@ -176,10 +172,10 @@ func (s *Server) members(head *state.Head) []state.Aggregator {
 	for _, m := range s.ledger.Status().Members {
 		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.Level()}
 		if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
-			member.Level, member.LevelSinceMS = head.Aggregators[i].Level, head.Aggregators[i].LevelSinceMS
+			member.Level = head.Aggregators[i].Level
 		}
-		if level, heard := s.levels.Load(m.ID); heard && (level != member.Level || member.LevelSinceMS == 0) {
-			member.Level, member.LevelSinceMS = level.(int), s.Now().UnixMilli()
+		if level, heard := s.levels.Load(m.ID); heard {
+			member.Level = level.(int)
 		}
 		members = append(members, member)
 	}

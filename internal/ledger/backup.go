@@ -90,7 +90,8 @@ func (s *store) refound(image *imageReader, options RestoreOptions) error {
 	if err := s.commit(install, false); err != nil {
 		return err
 	}
-	commands, err := s.restoreCommands(options)
+	lineage := lineageAfter(image.header.Head.Lineage, time.Now())
+	commands, err := s.restoreCommands(options, lineage)
 	if err != nil {
 		return err
 	}
@@ -100,18 +101,21 @@ func (s *store) refound(image *imageReader, options RestoreOptions) error {
 			return fmt.Errorf("apply a command to the restored state: %w", t.outcome(err))
 		}
 	}
-	return s.found(t.batch, lineageAfter(image.header.Head.Lineage, time.Now()), options.Members)
+	return s.found(t.batch, lineage, options.Members)
 }
 
 // lineageAfter draws a lineage that no other restore has, even of the same backup.
 // Its top bits are the time, so that it also supersedes restores that the backup knows nothing of.
 func lineageAfter(backup uint64, now time.Time) uint64 {
 	const randomBits = 22
-	ms := max(now.UnixMilli(), int64(backup>>randomBits)+1)
+	ms := now.UnixMilli()
+	if earlier := int64(backup >> randomBits); ms <= earlier { // One of the two clocks was wrong.
+		ms = earlier + 1 + rand.Int64N(time.Hour.Milliseconds())
+	}
 	return uint64(ms)<<randomBits | rand.Uint64N(1<<randomBits)
 }
 
-func (s *store) restoreCommands(options RestoreOptions) (commands [][]byte, err error) {
+func (s *store) restoreCommands(options RestoreOptions, lineage uint64) (commands [][]byte, err error) {
 	if options.Commands == nil {
 		return nil, nil
 	}
@@ -120,7 +124,7 @@ func (s *store) restoreCommands(options RestoreOptions) (commands [][]byte, err 
 			return fmt.Errorf("load the restored state: %w", err)
 		}
 		options.Machine.Publish()
-		commands, err = options.Commands(v)
+		commands, err = options.Commands(lineage)
 		return err
 	})
 	return commands, err

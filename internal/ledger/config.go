@@ -91,8 +91,8 @@ type RestoreOptions struct {
 	Members []Member
 	// Machine is loaded with the backup's state, and applies Commands to it.
 	Machine Machine
-	// Commands is called once Machine is loaded. It may be nil.
-	Commands func(Reader) ([][]byte, error)
+	// Commands is called with the new lineage, once Machine is loaded. It may be nil.
+	Commands func(lineage uint64) ([][]byte, error)
 	// FS holds the data folder. Nil means the operating system's.
 	FS vfs.FS
 }

@@ -129,7 +129,6 @@ func (m *manager) expectTaker(t *testing.T, want string) {
 
 func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 	delivering(t, func(t *testing.T, c *triagetest.Cluster, m *manager) {
-		c.Upgrade()
 		acknowledge := func(by string) {
 			c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: by, At: time.Now()}})
 		}
@@ -171,12 +170,11 @@ func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
 		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
 		c.Play(1, port...)
 		m.expectHushes(t)
-		m.expectTaker(t, "ada")
+		m.expectTaker(t, "")
 	})
 }
 
-// An aggregator that has never been heard keeps the log from ending an acknowledgement.
-func TestAnAcknowledgementThatCannotBeEndedSilencesNoNews(t *testing.T) {
+func TestAnAcknowledgementSilencesNoNews(t *testing.T) {
 	for name, news := range map[string]func(*triagetest.Cluster){
 		"it widens":  func(c *triagetest.Cluster) { c.Play(1, triagetest.Lines(0, 960, 1)...) },
 		"it reopens": func(c *triagetest.Cluster) { c.Play(30); c.Play(1, port...) },
@@ -191,7 +189,6 @@ func TestAnAcknowledgementThatCannotBeEndedSilencesNoNews(t *testing.T) {
 				m.expectHushes(t, "test 1 critical")
 				news(c)
 				m.expectHushes(t)
-				c.Upgrade()
 				c.Play(2, port...)
 				m.expectHushes(t)
 			})

@@ -11,7 +11,6 @@ var chainCommands = []func() Command{
 	func() Command { return new(Settle) },
 	func() Command { return new(Abandon) },
 	func() Command { return new(Lose) },
-	func() Command { return new(Pack) },
 }
 
 // Decide commits a window's set. Only the next window is accepted, and only

@@ -17,7 +17,10 @@ import (
 type Kind uint16
 
 // KnownLevel is the highest level of commands that this build can apply.
-const KnownLevel = 2
+const KnownLevel = 3
+
+// baseLevel is the level of the oldest build that can run beside this one.
+const baseLevel = 3
 
 // Level is the first KnownLevel that has the kind. Each level has 256 kinds.
 func (k Kind) Level() int { return int(k>>8) + 1 }
@@ -40,9 +43,14 @@ type change struct {
 	blind *blindBase
 }
 
-// commands makes an empty command of each kind. Kinds 1 to 31 are for windows
-// and epochs, 32 to 63 for incidents, and 64 to 95 for restores.
-var commands = byKind(chainCommands, setupCommands, incidentCommands, restoreCommands)
+// commands makes an empty command of each kind.
+var commands = byKind(
+	chainCommands,
+	setupCommands,
+	incidentCommands,
+	restoreCommands,
+	retiredCommands,
+)
 
 func byKind(groups ...[]func() Command) map[Kind]func() Command {
 	all := map[Kind]func() Command{}

@@ -41,10 +41,9 @@ type Setup struct {
 	Lost []Span `json:"lost,omitempty"`
 	// Restored is set from a Restore until its Resume.
 	Restored bool `json:"restored,omitempty"`
-	// Packed says that new records are stored densely.
-	Packed bool `json:"packed,omitempty"`
-	// FoundingLevel is the KnownLevel of the build that founded the cluster, or 0 for the first.
-	FoundingLevel int `json:"founding_level,omitempty"`
+	// Lineage is 0 until the cluster is restored from a backup. Each restore draws
+	// another, so aggregators whose lineages differ do not share a history.
+	Lineage uint64 `json:"lineage,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
 	Tenures [2]Tenure `json:"tenures"`
 }
@@ -74,8 +73,6 @@ type Aggregator struct {
 	Address string `json:"address"`
 	// Level is the KnownLevel of its build, when last heard.
 	Level int `json:"level"`
-	// LevelSinceMS is when a leader first heard that level, or 0. It only advises leaders.
-	LevelSinceMS int64 `json:"level_since_ms,omitempty"`
 }
 
 // Mark records an operator's act.
@@ -149,20 +146,13 @@ func (h *Head) Address(id uint64) string {
 // Level returns the highest level of commands that every aggregator can apply.
 func (h *Head) Level() int {
 	if len(h.Aggregators) == 0 {
-		return 1
+		return baseLevel
 	}
-	return slices.MinFunc(h.Aggregators, func(a, b Aggregator) int { return a.Level - b.Level }).Level
+	return max(baseLevel, slices.MinFunc(h.Aggregators, func(a, b Aggregator) int { return a.Level - b.Level }).Level)
 }
 
 // Allows reports whether every aggregator can apply a kind of command.
-func (h *Head) Allows(kind Kind) bool {
-	for _, a := range h.Aggregators {
-		if a.Level < kind.Level() {
-			return false
-		}
-	}
-	return true
-}
+func (h *Head) Allows(kind Kind) bool { return kind.Level() <= h.Level() }
 
 // IsRevoked reports whether an identity's credentials must be refused.
 func (h *Head) IsRevoked(who identity.Identity) bool {

@@ -12,7 +12,6 @@ import (
 
 var incidentCommands = []func() Command{
 	func() Command { return new(Track) },
-	func() Command { return &Track{Renews: true} },
 	func() Command { return new(KeepEvidence) },
 	func() Command { return new(Acknowledge) },
 	func() Command { return new(AddNote) },

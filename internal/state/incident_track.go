@@ -12,7 +12,8 @@ import (
 
 // Track commits what a window did to the incidents. It is accepted only from
 // a leader that knew of every Track before it, so each change is made once.
-// The windows between After and Window changed nothing.
+// The windows between After and Window changed nothing. An incident that
+// escalates, widens or reopens loses its acknowledgement.
 type Track struct {
 	After   int64           `json:"after"`
 	Window  int64           `json:"window"`
@@ -20,13 +21,9 @@ type Track struct {
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // the joined and the left lines of each change
-	// Renews withdraws the acknowledgement of an incident that escalates, widens, or
-	// comes back after it was resolved. It is stored as the command's kind.
-	Renews bool `json:"-"`
+	// keepsAcks is set only by a retired kind.
+	keepsAcks bool
 }
-
-// RenewingTrack is the kind of a Track that renews.
-const RenewingTrack Kind = 288
 
 // trackedChange carries the title too, so that no build words an event differently.
 type trackedChange struct {
@@ -46,12 +43,7 @@ func NewTrack(after, window int64, changes []incident.Change) *Track {
 }
 
 // Kind implements Command.
-func (t *Track) Kind() Kind {
-	if t.Renews {
-		return RenewingTrack
-	}
-	return 32
-}
+func (*Track) Kind() Kind { return 288 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
@@ -113,7 +105,7 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 		return err
 	}
 
-	if t.Renews && saved.Acknowledged != nil && change.Renews(&saved.Incident) {
+	if !t.keepsAcks && saved.Acknowledged != nil && change.Renews(&saved.Incident) {
 		saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
 	}
 	ever := len(saved.Ever)

@@ -30,12 +30,9 @@ func (c *change) appendRecord(r *wire.Record) {
 		}
 		base = c.blind.window
 	}
-	stored := storedRecord{Summary: r.Summary, format: plainRecord, base: base}
-	switch {
-	case c.head.Packed && c.head.Latest == r.Window-1:
+	stored := storedRecord{Summary: r.Summary, format: packedRecord, base: base}
+	if c.head.Latest == r.Window-1 {
 		stored.format = linkedRecord
-	case c.head.Packed:
-		stored.format = packedRecord
 	}
 	c.tx.Append(streamRecords, uint64(r.Window), stored.format.lines().appendLists(stored.encode(), r.Alerts, listed))
 }

@@ -14,6 +14,7 @@ import (
 type recordFormat byte
 
 const (
+	// plainRecord is only read.
 	plainRecord recordFormat = iota + 1
 	// packedRecord has the alerts' lines as a packed set.
 	packedRecord

@@ -8,14 +8,20 @@ var restoreCommands = []func() Command{
 
 // Restore marks a state that came from a backup. Nothing is decided or served
 // until Resume, since the cluster that was backed up may have gone on.
-type Restore struct{}
+type Restore struct {
+	// Lineage is the restored log's. It follows the time, and no other restore has it.
+	Lineage uint64 `json:"lineage,omitempty"`
+}
 
 // Kind implements Command.
 func (*Restore) Kind() Kind { return 64 }
 
-func (*Restore) apply(c *change) ([]byte, error) {
-	c.head.Restored = true
-	c.head.Revision += 1 << 32 // Past any that the cluster which was backed up reached, though not an earlier restore's.
+func (r *Restore) apply(c *change) ([]byte, error) {
+	h := c.head
+	h.Restored, h.Lineage = true, r.Lineage
+	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
+	// restores too. It stays below 2^53, where readers of JSON lose digits.
+	h.Revision = max(h.Revision+1, r.Lineage>>11)
 	return c.saveSetup()
 }
 

@@ -12,7 +12,6 @@ import (
 var setupCommands = []func() Command{
 	func() Command { return new(Found) },
 	func() Command { return new(Stage) },
-	func() Command { return new(StageWider) },
 	func() Command { return new(Activate) },
 	func() Command { return new(SetAggregators) },
 	func() Command { return new(Quarantine) },
@@ -26,8 +25,6 @@ var setupCommands = []func() Command{
 type Found struct {
 	Cluster  string        `json:"cluster"`
 	Schedule wire.Schedule `json:"schedule"`
-	// Level is the founder's KnownLevel. It only advises later leaders.
-	Level int `json:"level,omitempty"`
 }
 
 // Kind implements Command.
@@ -37,7 +34,7 @@ func (f *Found) apply(c *change) ([]byte, error) {
 	if c.head.Cluster != "" {
 		return refuse("the cluster is already founded")
 	}
-	c.head.Cluster, c.head.Schedule, c.head.FoundingLevel = f.Cluster, f.Schedule, f.Level
+	c.head.Cluster, c.head.Schedule = f.Cluster, f.Schedule
 	return c.saveSetup()
 }
 
@@ -79,14 +76,6 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 	h.Revision++
 	return c.saveSetup()
 }
-
-// StageWider is Stage for an epoch of a cluster whose committees are being
-// widened. A build that cannot read such an epoch would refuse a Stage that the
-// others took; this kind makes it stop instead.
-type StageWider struct{ Stage }
-
-// Kind implements Command.
-func (*StageWider) Kind() Kind { return 320 }
 
 // keepsIDs reports whether every id of one epoch has the same name in the next.
 func keepsIDs(old, next *placement.Epoch) bool {

@@ -46,7 +46,6 @@ func TestTheFirstReleasesLogReplaysToTheSameIncidents(t *testing.T) {
 
 	synctest.Test(t, func(t *testing.T) {
 		c := triagetest.New(t)
-		c.Upgrade()
 		for _, entry := range fixture.Log {
 			c.Must(t, must.Get(state.Decode(entry)))
 		}

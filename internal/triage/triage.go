@@ -218,7 +218,6 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	command := state.NewTrack(p.committed, window, changes)
-	command.Renews = p.Store.Head().Allows(state.RenewingTrack) && slices.ContainsFunc(changes, p.renews)
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
@@ -236,14 +235,4 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	p.keep(opened)
 	return nil
-}
-
-// renews reports whether a change ends an acknowledgement, should there be one
-// by the time it is committed. Only then is a command used that the first release cannot read.
-func (p *pass) renews(change incident.Change) bool {
-	if len(change.Events) == 0 {
-		return false
-	}
-	before, err := p.Store.Incident(change.Incident.ID, change.Incident.Updated)
-	return err == nil && change.Renews(before)
 }

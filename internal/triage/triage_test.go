@@ -197,7 +197,6 @@ func TestHistoryOutlivesTheWindowsAndThenExpires(t *testing.T) {
 func TestAnAcknowledgementJustBeforeAnEscalationEndsWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := triagetest.New(t)
-		c.Upgrade()
 		commit := c.Runner.Commit
 		c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
 			if track, ok := command.(*state.Track); ok && track.After != 0 {
@@ -219,7 +218,6 @@ func TestAHistoryShowsJustTheNewsThatWouldEndAnAcknowledgement(t *testing.T) {
 	ended := 0
 	synctest.Test(t, func(t *testing.T) {
 		c := triagetest.New(t)
-		c.Upgrade()
 		c.Lead()
 		check := func() {
 			for _, i := range must.Get(c.Current(time.Time{})) {

@@ -29,7 +29,6 @@ func main() {
 	flag.Int64Var(&p.windows, "windows", 3_153_600, "windows of history")
 	flag.IntVar(&p.alerts, "alerts", 100, "alerts in an average window")
 	flag.DurationVar(&p.outage, "outage", 7*24*time.Hour, "time since the last of them")
-	flag.BoolVar(&p.plain, "plain", false, "store the records in their first format")
 	flag.Parse()
 	if err := run(context.Background(), p); err != nil {
 		log.Fatal(err)

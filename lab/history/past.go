@@ -26,7 +26,6 @@ type past struct {
 	windows int64
 	alerts  int
 	outage  time.Duration
-	plain   bool
 }
 
 // batched applies many of the product's commands for each entry of the log, so that a year takes minutes to write.
@@ -97,9 +96,6 @@ func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggrega
 	}
 	commands := []state.Command{
 		&state.Found{Cluster: home.ID, Schedule: home.Schedule}, &state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: first},
-	}
-	if !p.plain {
-		commands = append(commands, new(state.Pack))
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for window := first; window < first+p.windows; window++ {

@@ -5,7 +5,6 @@ package triagetest
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,13 +85,4 @@ func Lines(first, count, step int) (lines []uint32) {
 		lines = append(lines, uint32(first+n*step))
 	}
 	return lines
-}
-
-// Upgrade lets the cluster use the commands of this build.
-func (c *Cluster) Upgrade() {
-	members := slices.Clone(c.Head().Aggregators)
-	for i := range members {
-		members[i].Level = state.KnownLevel
-	}
-	c.Must(c.t, &state.SetAggregators{Aggregators: members})
 }
