@@ -65,7 +65,7 @@ type ChangePlan struct {
 
 	LinesAdded   Names `json:"lines_added"`
 	LinesRetired Names `json:"lines_retired"`
-	// LinesMoved go to another committee, and LinesRewired to another place in the topology.
+	// LinesMoved go to another committee, and LinesRewired to another place in the topology or another address.
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
 	// AlertsAtRisk alerted lately, and are evacuated or forced to another committee,

@@ -70,6 +70,9 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	if all := before.Inventory.Count(); retired > 1 && float64(retired) > massRetirement*float64(all) {
 		risks = append(risks, fmt.Sprintf("it retires %d of %d lines", retired, all))
 	}
+	if lost := end.Inventory.AddressesLost(before.Inventory); lost > 1 && float64(lost) > massRetirement*float64(before.Inventory.Count()) {
+		risks = append(risks, fmt.Sprintf("it takes away the addresses of %d lines, which collectors then cannot probe", lost))
+	}
 	was, will := staying(before), staying(end)
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
 		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -68,11 +69,11 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// targets labels each line so that its samples come back under its name.
+// targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
 func (r roster) targets(lineLabels []string) []targetGroup {
-	groups := make([]targetGroup, len(r.lines))
+	groups, addresses := make([]targetGroup, len(r.lines)), r.addresses()
 	for i, line := range r.lines {
-		groups[i] = targetGroup{Targets: []string{line}, Labels: map[string]string{}}
+		groups[i] = targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}
 		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
 			groups[i].Labels[lineLabels[part]] = value
 		}

@@ -16,6 +16,17 @@ type roster struct {
 	index      map[string]int // of lines
 }
 
+// addresses returns where to probe each line. A line with no address has an empty one.
+func (r roster) addresses() []string {
+	all := make([]string, len(r.lines))
+	for _, duty := range r.assignment.Duties() {
+		for position, address := range duty.Addresses[:min(len(duty.Addresses), len(duty.Lines))] {
+			all[r.index[duty.Lines[position]]] = address
+		}
+	}
+	return all
+}
+
 func newRoster(a *wire.Assignment) roster {
 	r := roster{assignment: a, lines: slices.Clip(a.Lines), index: make(map[string]int, len(a.Lines))}
 	for i, name := range r.lines {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/state"
@@ -27,6 +28,8 @@ func (c caller) duty(term *state.Term) *wire.Duty {
 		for _, line := range term.Committees[committee].Lines {
 			duty.Lines = append(duty.Lines, term.Inventory.Name(line))
 		}
+		// A new address counts as soon as it is staged, since the old one may be dead already.
+		duty.Addresses = cmp.Or(c.head.Next, term).Inventory.Addresses(term.Committees[committee].Lines)
 		duty.Accepted = c.head.Acceptances(term.Committees[committee].Lines)
 	}
 	for _, id := range c.head.Owners(max(0, committee)) {

@@ -10,7 +10,7 @@ type Difference struct {
 	LinesAdded, LinesRetired []uint32
 	LinesMoved               []uint32 // to another committee
 	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
-	LinesRewired             []uint32 // to another place in the topology
+	LinesRewired             []uint32 // to another place in the topology, or another address
 	Enrolled, Retired        []uint32
 	Amended                  int // collectors whose host or standing changes
 	Seats                    int // that get a new member, in committees that have lines
@@ -33,7 +33,7 @@ func Compare(before, after *Epoch) (d Difference) {
 			} else if home != was[id] {
 				d.LinesMoved = append(d.LinesMoved, line)
 			}
-			if before.Inventory.placeOf[id] != after.Inventory.placeOf[id] {
+			if before.Inventory.placeOf[id] != after.Inventory.placeOf[id] || before.Inventory.address(line) != after.Inventory.address(line) {
 				d.LinesRewired = append(d.LinesRewired, line)
 			}
 		}

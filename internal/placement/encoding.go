@@ -21,10 +21,12 @@ import (
 //
 // Numbers are varints. An epoch with a Change.PerLine has widerVersion, and the
 // same layout: a build that knows only epochVersion could not carry its work on.
+// An epoch with addresses has addressVersion, and ends with their count and then 18 bytes for each.
 const (
-	epochMagic   = "QVEP"
-	epochVersion = 1
-	widerVersion = 2
+	epochMagic     = "QVEP"
+	epochVersion   = 1
+	widerVersion   = 2
+	addressVersion = 3
 )
 
 // MarshalBinary encodes the epoch with its whole inventory.
@@ -61,6 +63,12 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	if e.Change.PerLine != 0 {
 		version = widerVersion
 	}
+	if len(v.addresses) > 0 {
+		version, body = addressVersion, binary.AppendUvarint(body, uint64(len(v.addresses)))
+		for _, a := range v.addresses {
+			body = append(body, a[:]...)
+		}
+	}
 	return packer.EncodeAll(body, append([]byte(epochMagic), version)), nil
 }
 
@@ -74,17 +82,17 @@ func UnmarshalEpoch(data []byte) (*Epoch, error) {
 	if !ok || len(data) == 0 {
 		return nil, errors.New("not an encoded epoch")
 	}
-	if data[0] != epochVersion && data[0] != widerVersion {
-		return nil, fmt.Errorf("the epoch has format version %d, and this build reads up to %d", data[0], widerVersion)
+	if data[0] < epochVersion || data[0] > addressVersion {
+		return nil, fmt.Errorf("the epoch has format version %d, and this build reads up to %d", data[0], addressVersion)
 	}
-	e, err := decodeEpoch(data[1:])
+	e, err := decodeEpoch(data[0], data[1:])
 	if err != nil {
 		return nil, fmt.Errorf("damaged epoch: %w", err)
 	}
 	return e, nil
 }
 
-func decodeEpoch(packed []byte) (*Epoch, error) {
+func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4<<30))
 	if err != nil {
 		return nil, err
@@ -110,6 +118,12 @@ func decodeEpoch(packed []byte) (*Epoch, error) {
 	for id := range homes {
 		homes[id] = uint32(d.number(len(e.Committees))) - 1
 		v.active[id] = homes[id] != nowhere
+	}
+	if version == addressVersion {
+		v.addresses = make([]address, d.number(v.Len()))
+		for id := range v.addresses {
+			copy(v.addresses[id][:], d.take(len(address{})))
+		}
 	}
 	if d.failed || len(d.rest) > 0 {
 		return nil, errors.New("the inventory is malformed")

@@ -46,6 +46,8 @@ type Inventory struct {
 	active  []bool
 	placeOf []uint32 // by line, an index into places
 	places  []Place
+	// addresses is by line, and may stop short if the last lines have none.
+	addresses []address
 
 	count    int
 	groupsOf [][levels]GroupID // by place

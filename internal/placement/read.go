@@ -13,7 +13,7 @@ import (
 const MaxCollectors = 1_000_000
 
 // ReadInventory reads the full list of lines, as CSV with a line column and
-// optional region, node and port. The result follows previous, which may be nil.
+// optional region, node, port and address. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder := NewBuilder(previous)
 	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
@@ -22,6 +22,7 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
 		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
 		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
+		{Name: "address", Optional: true},
 	}, func(row int, fields []string) error {
 		id, err := builder.Add(fields[0], Place{Region: fields[1], Node: fields[2], Port: fields[3]})
 		switch {
@@ -33,6 +34,11 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 			rowOf = append(rowOf, 0)
 		}
 		rowOf[id] = uint32(row)
+		address, err := parseAddress(fields[4])
+		if err != nil {
+			return err
+		}
+		builder.next.setAddress(id, address)
 		place := builder.next.placeOf[id]
 		return spelt.check(place, builder.next.places[place], row)
 	})

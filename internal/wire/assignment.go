@@ -21,6 +21,8 @@ type Duty struct {
 	Cut float64 `json:"cut"`
 	// Lines are the collector's lines. A binary report names them by position.
 	Lines []string `json:"lines"`
+	// Addresses says where to probe each line: IP, IP:PORT, or empty. It is left out if no line has one.
+	Addresses []string `json:"addresses,omitempty"`
 	// Aggregators lists every aggregator's address, in order of preference.
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.
