@@ -22,7 +22,7 @@ type Patch struct{ File, Old, New string }
 var Rigged = []Patch{
 	{"internal/clock/clock.go", "return time.Now().Round(0)", "return time.Now().Round(0).Add(rig.ClockSkew())"},
 	{"internal/ledger/folder.go", "files = vfs.Default", "files = rig.Disk()"},
-	{"internal/aggregator/listen.go", "&net.Dialer{", "&net.Dialer{LocalAddr: rig.SourceAddress(), "},
+	{"internal/aggregator/host.go", "new(net.Dialer)", "(&net.Dialer{LocalAddr: rig.SourceAddress()})"},
 }
 
 // SkewedCollectors lets the environment set a collector's clock wrong.

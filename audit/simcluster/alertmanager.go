@@ -1,0 +1,137 @@
+package simcluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// AlertmanagerHost is the stand-in's name in the network.
+const AlertmanagerHost = "alertmanager"
+
+const alertmanagerAddress = AlertmanagerHost + ":9093"
+
+// Alert is one that Alertmanager holds.
+type Alert struct {
+	Labels      map[string]string `json:"labels"`
+	Annotations map[string]string `json:"annotations"`
+	StartsAt    time.Time         `json:"startsAt"`
+	EndsAt      time.Time         `json:"endsAt"`
+	UpdatedAt   time.Time         `json:"updatedAt"`
+	// Silenced says that a silence in force matches it.
+	Silenced bool `json:"-"`
+}
+
+type silence struct {
+	ID        string    `json:"id"`
+	CreatedBy string    `json:"createdBy"`
+	Comment   string    `json:"comment"`
+	StartsAt  time.Time `json:"startsAt"`
+	EndsAt    time.Time `json:"endsAt"`
+	Matchers  []struct {
+		Name  string `json:"name"`
+		Value string `json:"value"`
+	} `json:"matchers"`
+	Status struct {
+		State string `json:"state"`
+	} `json:"status"`
+}
+
+func (s silence) mutes(a Alert) bool {
+	for _, m := range s.Matchers {
+		if a.Labels[m.Name] != m.Value {
+			return false
+		}
+	}
+	return s.EndsAt.After(time.Now())
+}
+
+// Alertmanager stands in for one, as far as its API shows alerts and silences. It is safe for concurrent use.
+type Alertmanager struct {
+	mu       sync.Mutex
+	alerts   map[string]Alert // by labels
+	silences map[string]silence
+	serial   int
+}
+
+func (c *Cluster) startAlertmanager() *Alertmanager {
+	m := &Alertmanager{alerts: map[string]Alert{}, silences: map[string]silence{}}
+	mux := http.NewServeMux()
+	handle(m, mux, "GET /api/v2/alerts", func(*http.Request, struct{}) any { return m.firing() })
+	handle(m, mux, "GET /api/v2/silences", func(*http.Request, struct{}) any { return slices.AppendSeq([]silence{}, maps.Values(m.inForce())) })
+	handle(m, mux, "POST /api/v2/alerts", m.takeAlerts)
+	handle(m, mux, "POST /api/v2/silences", m.takeSilence)
+	handle(m, mux, "DELETE /api/v2/silence/{id}", func(r *http.Request, _ struct{}) any {
+		delete(m.silences, r.PathValue("id"))
+		return nil
+	})
+	listener, server := c.Network.Start(AlertmanagerHost).Listen(alertmanagerAddress), &http.Server{Handler: mux}
+	c.running.Go(func() { _ = server.Serve(listener) }) // It ends with the network.
+	return m
+}
+
+// handle serves a route under the lock, with JSON both ways.
+func handle[Body any](m *Alertmanager, mux *http.ServeMux, route string, answer func(*http.Request, Body) any) {
+	mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
+		var body Body
+		if r.Method == http.MethodPost && json.NewDecoder(r.Body).Decode(&body) != nil {
+			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		_ = json.NewEncoder(w).Encode(answer(r, body)) // The caller may have gone.
+	})
+}
+
+func (m *Alertmanager) takeAlerts(_ *http.Request, alerts []Alert) any {
+	for _, a := range alerts {
+		key := fmt.Sprint(a.Labels)
+		a.UpdatedAt = time.Now()
+		if old := m.alerts[key]; a.EndsAt.After(a.UpdatedAt) && old.EndsAt.After(a.EndsAt) {
+			a.EndsAt = old.EndsAt // Only an end in the past shortens an alert.
+		}
+		m.alerts[key] = a
+	}
+	return nil
+}
+
+func (m *Alertmanager) takeSilence(_ *http.Request, s silence) any {
+	if s.ID == "" {
+		m.serial++
+		s.ID = strconv.Itoa(m.serial)
+	}
+	s.StartsAt, s.Status.State = time.Now(), "active"
+	m.silences[s.ID] = s
+	return map[string]string{"silenceID": s.ID}
+}
+
+func (m *Alertmanager) inForce() map[string]silence {
+	maps.DeleteFunc(m.silences, func(_ string, s silence) bool { return !s.EndsAt.After(time.Now()) })
+	return m.silences
+}
+
+// Firing returns the alerts that have not ended, in the order of their labels.
+func (m *Alertmanager) Firing() []Alert {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.firing()
+}
+
+func (m *Alertmanager) firing() []Alert {
+	maps.DeleteFunc(m.alerts, func(_ string, a Alert) bool { return !a.EndsAt.After(time.Now()) })
+	alerts := []Alert{}
+	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
+		a := m.alerts[key]
+		for _, s := range m.silences {
+			a.Silenced = a.Silenced || s.mutes(a)
+		}
+		alerts = append(alerts, a)
+	}
+	return alerts
+}

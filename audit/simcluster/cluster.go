@@ -1,0 +1,202 @@
+// Package simcluster runs whole clusters in simulated time: real aggregators with TLS,
+// Raft and Pebble, real uplinks and clients, and a stand-in Alertmanager, on a network
+// and disks in memory. Minutes pass in about a second.
+//
+//	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
+//		c.StartCollectors(simcluster.Faulty("line-0"))
+//		c.Aggregators[c.Leader()].PowerOff()
+//		time.Sleep(time.Minute)
+//		window, err := c.Operator().Latest(t.Context())
+//	})
+//
+// Time stands still while any goroutine runs or waits for a sync.Mutex. So work costs
+// no time, and code that sleeps or reads a socket under a contended mutex hangs the test.
+// A seed fixes the placement and the network's draws, but not Go's scheduler.
+package simcluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+)
+
+// Config describes a cluster. Any field may be left zero.
+type Config struct {
+	// The defaults are 5 aggregators, and 9 collectors that test 300 lines in committees of 3.
+	Aggregators, Collectors, Lines, PerLine int
+	// Window is 10 s by default.
+	Window time.Duration
+	// Network has a round trip of 2 ms by default.
+	Network simnet.Conditions
+	Seed    uint64
+	// Log gets the aggregators' logs. By default they go to the test's output.
+	Log io.Writer
+}
+
+// Cluster is a running cluster. Its methods are for one goroutine at a time.
+type Cluster struct {
+	// Cluster has the id and the schedule.
+	folder.Cluster
+	// Dir is the operator's folder, which is on the real disk.
+	Dir          string
+	Network      *simnet.Network
+	Aggregators  []*Aggregator
+	Alertmanager *Alertmanager
+
+	t      *testing.T
+	logger *slog.Logger
+	// life ends with the test, which then waits for what is running.
+	life    context.Context
+	running sync.WaitGroup
+}
+
+// OperatorHost is the host from which a Cluster's clients dial.
+const OperatorHost = "operator"
+
+// patience is how long the cluster may take to do what a helper waits for.
+const patience = 2 * time.Minute
+
+// RunHere founds a cluster, waits until all its aggregators serve, and calls test. A process may do so once.
+func RunHere(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
+	t.Helper()
+	dir := filepath.Join(t.TempDir(), "cluster")
+	synctest.Test(t, func(t *testing.T) {
+		life, end := context.WithCancel(context.Background())
+		c := &Cluster{Dir: dir, t: t, life: life}
+		c.found(config)
+		defer func() {
+			for _, a := range c.Aggregators {
+				a.Kill()
+			}
+			end()
+			c.Network.Close()
+			c.running.Wait()
+			time.Sleep(10 * time.Minute) // Time stops with this goroutine, and others may still await a timeout.
+		}()
+		for _, a := range c.Aggregators {
+			a.Start()
+		}
+		c.Await("every aggregator to serve", c.Whole)
+		test(t, c)
+	})
+}
+
+func (c *Cluster) found(config Config) {
+	options := folder.Options{
+		Inventory: placement.SyntheticInventory(cmp.Or(config.Lines, 300)), Collectors: placement.SyntheticCollectors(cmp.Or(config.Collectors, 9)),
+		PerLine: cmp.Or(config.PerLine, 3), Window: config.Window, Key: new(placement.Key),
+	}
+	binary.BigEndian.PutUint64(options.Key[:], config.Seed)
+	for range cmp.Or(config.Aggregators, 5) {
+		options.Aggregators = append(options.Aggregators, c.NewAggregator().Address)
+	}
+	if err := folder.Init(c.Dir, options); err != nil {
+		c.t.Fatal(err)
+	}
+	c.Cluster = must.Get(folder.LoadCluster(c.Dir))
+	c.logger = slog.New(slog.NewTextHandler(cmp.Or(config.Log, c.t.Output()), nil))
+	c.Network = simnet.New(cmp.Or(config.Network, simnet.Conditions{RoundTrip: 2 * time.Millisecond}), config.Seed)
+	c.Alertmanager = c.startAlertmanager()
+}
+
+// Client returns a new client with a role's token. It asks the given aggregators, or else all.
+func (c *Cluster) Client(role identity.Role, aggregators ...int) *client.Client {
+	access := must.Get(folder.LoadClient(c.Dir, role))
+	config := client.Config{CA: access.CA, Token: access.Token, Dial: c.Network.Start(OperatorHost).Dial}
+	if len(aggregators) == 0 {
+		aggregators = c.Indexes()
+	}
+	for _, index := range aggregators {
+		config.Addresses = append(config.Addresses, c.Aggregators[index].Address)
+	}
+	return must.Get(client.New(config))
+}
+
+// Operator is Client with an operator's token.
+func (c *Cluster) Operator(aggregators ...int) *client.Client {
+	return c.Client(identity.Operator, aggregators...)
+}
+
+// Indexes lists every aggregator.
+func (c *Cluster) Indexes() (all []int) {
+	for index := range c.Aggregators {
+		all = append(all, index)
+	}
+	return all
+}
+
+// Hosts returns the aggregators' names in the network.
+func Hosts(aggregators ...int) (names []string) {
+	for _, index := range aggregators {
+		names = append(names, fmt.Sprint("aggregator-", index))
+	}
+	return names
+}
+
+// Isolate cuts some aggregators from the other aggregators, until heal is called. Collectors and clients still reach all.
+func (c *Cluster) Isolate(aggregators ...int) (heal func()) {
+	among, across := simnet.Between(Hosts(c.Indexes()...), Hosts(c.Indexes()...)), simnet.Touching(Hosts(aggregators...)...)
+	return c.Network.Cut(func(f simnet.Flow) bool { return among(f) && across(f) })
+}
+
+// Await waits until done says yes, and fails the test if that takes two minutes.
+func (c *Cluster) Await(what string, done func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !done(); pace.Sleep(c.life, 250*time.Millisecond) {
+		if time.Since(began) > patience {
+			c.t.Fatalf("waited %v for %s", patience, what)
+		}
+	}
+}
+
+// Leader waits until some aggregator says that it leads, and returns the one of the latest term.
+func (c *Cluster) Leader() (index int) {
+	c.t.Helper()
+	c.Await("a leader", func() bool {
+		index = client.NoLeader
+		var term uint64
+		for _, a := range c.Aggregators {
+			if status, ok := a.Status(); ok && status.Leader == a.Index && status.Term > term {
+				index, term = a.Index, status.Term
+			}
+		}
+		return index != client.NoLeader
+	})
+	return index
+}
+
+// Whole reports whether every aggregator that runs serves, and knows of a leader and an epoch.
+func (c *Cluster) Whole() bool {
+	for _, a := range c.Aggregators {
+		status, _ := a.Status()
+		if own, _ := status.Aggregator(a.Index); a.Running() && (!own.Serving || status.Leader == client.NoLeader || status.Epoch == 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// CollectorNames lists the collectors that have folders.
+func (c *Cluster) CollectorNames() (names []string) {
+	for _, entry := range must.Get(os.ReadDir(folder.CollectorDir(c.Dir, ""))) {
+		names = append(names, entry.Name())
+	}
+	return names
+}

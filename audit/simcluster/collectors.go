@@ -1,0 +1,80 @@
+package simcluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// A Test gives a collector's report on its lines in a window, or false for none. It is
+// called at the window's close, in a goroutine of its own, and may sleep to be late.
+type Test func(collector string, window int64, lines []string) (report evidence.Report, send bool)
+
+// Faulty is the Test of honest collectors that find a clear fault on the named lines, and none on others.
+func Faulty(faulty ...string) Test {
+	return func(_ string, _ int64, lines []string) (report evidence.Report, send bool) {
+		for position, line := range lines {
+			if slices.Contains(faulty, line) {
+				report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, evidence.Strong)
+			}
+		}
+		return report, true
+	}
+}
+
+// Collector is a real uplink on a host that has the collector's name.
+type Collector struct {
+	*uplink.Uplink
+	// Stop closes its links, and ends its reporting.
+	Stop func()
+}
+
+// StartCollectors starts every collector that has a folder, and returns them by name once all have their assignments.
+func (c *Cluster) StartCollectors(test Test) map[string]Collector {
+	c.t.Helper()
+	collectors := map[string]Collector{}
+	for _, name := range c.CollectorNames() {
+		collectors[name] = c.StartCollector(name, test)
+	}
+	for name, collector := range collectors {
+		c.Await(name+" to connect", func() bool { return collector.Assignment() != nil })
+	}
+	return collectors
+}
+
+// StartCollector starts a collector that has a folder. With a nil Test it only keeps its links.
+func (c *Cluster) StartCollector(name string, test Test) Collector {
+	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
+	link := uplink.New(uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: c.Network.Start(name).Dial})
+	ctx, stop := context.WithCancel(c.life)
+	c.running.Go(func() { link.Run(ctx) })
+	if test != nil {
+		c.running.Go(func() { c.report(ctx, name, link, test) })
+	}
+	return Collector{link, stop}
+}
+
+func (c *Cluster) report(ctx context.Context, name string, link *uplink.Uplink, test Test) {
+	if pace.Until(ctx, func() bool { return link.Assignment() != nil }) != nil {
+		return
+	}
+	for window := c.Schedule.LastClosed(link.Now()); pace.Sleep(ctx, c.Schedule.Close(window).Sub(link.Now())); window++ {
+		assignment := link.Assignment()
+		if next := assignment.Next; next != nil && next.FirstWindow == 0 {
+			link.Rehearse(wire.Report{Epoch: next.Epoch, Window: window})
+		}
+		if duty := assignment.For(window); len(duty.Lines) > 0 {
+			c.running.Go(func() {
+				if report, send := test(name, window, duty.Lines); send {
+					link.Send(wire.Report{Epoch: duty.Epoch, Window: window, Report: report})
+				}
+			})
+		}
+	}
+}

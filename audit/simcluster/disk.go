@@ -1,0 +1,50 @@
+package simcluster
+
+import (
+	"math/rand/v2"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// dataDir is where each disk has its aggregator's data.
+const dataDir = "/data"
+
+// Disk is a file system in memory that knows what has been synced.
+type Disk struct{ files *vfs.MemFS }
+
+// NewDisk returns an empty disk.
+func NewDisk() *Disk { return &Disk{vfs.NewCrashableMem()} }
+
+// Copy returns a snapshot of all that has been written.
+func (d *Disk) Copy() *Disk {
+	return &Disk{d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
+}
+
+// Synced returns what a loss of power would leave.
+func (d *Disk) Synced() *Disk { return &Disk{d.files.CrashClone(vfs.CrashCloneCfg{})} }
+
+// mount returns the file system, which calls wait before each sync of a write-ahead log.
+// Pebble syncs other files under a mutex, where waiting would stop simulated time.
+func (d *Disk) mount(wait func()) vfs.FS {
+	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
+			wait()
+		}
+		return nil
+	}))
+}
+
+// fill copies a data folder to the disk, and syncs it.
+func (d *Disk) fill(from vfs.FS, dir string) error {
+	if _, err := vfs.Clone(from, d.files, dir, dataDir, vfs.CloneSync); err != nil {
+		return err
+	}
+	root, err := d.files.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return root.Sync()
+}
