@@ -13,6 +13,7 @@ type conn struct {
 	net.Conn
 	guests *guests
 	debtor
+	meter
 	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
 	lane *lane
 	turn chan struct{}
@@ -22,13 +23,18 @@ type conn struct {
 
 func (c *conn) Read(b []byte) (int, error) {
 	if c.lane == nil {
-		return c.Conn.Read(b)
+		return c.read(c.Conn, b)
 	}
 	<-c.turn
-	n, err := c.Conn.Read(b)
+	n, err := c.read(c.Conn, b)
 	c.turn = c.lane.finish
 	c.turn <- struct{}{}
 	return n, err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.wrote(len(b))
+	return c.Conn.Write(b)
 }
 
 func (c *conn) leaveLane() {

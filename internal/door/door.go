@@ -1,6 +1,6 @@
 // Package door is an aggregator's one listening socket. It completes TLS
 // handshakes at a pace that leaves the processor to the windows, and limits
-// what any one collector or stranger can hold open.
+// what any one collector or stranger can hold open or make it compute.
 package door
 
 import (
@@ -19,7 +19,7 @@ import (
 // Route is where the connections of one ALPN protocol go.
 type Route struct {
 	Protocol string
-	// Role, if set, is the only role of certificate that may enter.
+	// Role, if set, is the only role of certificate that may enter. A route without one carries HTTP.
 	Role identity.Role
 	// Open, if set, keeps handshakes waiting while it is false. Waiting costs
 	// nothing, whereas a fleet that is turned away comes back, again and again.
@@ -38,6 +38,8 @@ type Config struct {
 	Routes      []Route
 	// Window is the cluster's. A collector may connect a few times in each.
 	Window time.Duration
+	// LargestReport, if set, returns the size of the largest binary report. Taking one never waits.
+	LargestReport func() int
 	// Sockets, if set, is shared with what this process dials.
 	Sockets *Sockets
 	// Refused is told of each connection that is turned away, with a short fixed reason.
@@ -51,11 +53,12 @@ type door struct {
 	servers []*tls.Config // by route
 	slow    *lane
 	guests  *guests
+	budget  *budget
 }
 
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
-	d := &door{Config: config, slow: newSlowLane(), guests: newGuests(config.Window, cmp.Or(config.Sockets, NewSockets()))}
+	d := &door{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), guests: newGuests(config.Window, cmp.Or(config.Sockets, NewSockets()))}
 	var protocols []string
 	for _, route := range config.Routes {
 		protocols = append(protocols, route.Protocol)
@@ -85,6 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 			socket.Close()
 			continue
 		}
+		c.tariff.Store(&tariff{budget: d.budget, account: new(account), allowance: func() time.Duration { return baseAllowance }})
 		go d.greet(c)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -67,8 +68,34 @@ func (d *door) greet(c *conn) {
 		return
 	}
 	_ = c.SetDeadline(time.Time{})
+	var served net.Conn = secure
+	if d.Routes[c.route].Role == identity.Collector {
+		served = frames{secure, &c.meter}
+	}
+	c.owed.Store(0)
+	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))
 	// A new goroutine, since the handshake has grown this one's stack for good.
-	go d.Routes[c.route].Serve(secure, who)
+	go d.Routes[c.route].Serve(served, who)
+}
+
+// tariffOf returns how a connection is charged once its handshake is over. All of
+// a collector's connections have one account. A stranger has no allowance.
+func (d *door) tariffOf(who identity.Identity, route Route) *tariff {
+	switch who.Role {
+	case identity.Aggregator:
+		return nil
+	case identity.Collector:
+		return &tariff{budget: d.budget, account: d.guests.accountOf(who), allowance: d.collectorAllowance, http: route.Role == ""}
+	default:
+		return &tariff{budget: d.budget, account: new(account), allowance: func() time.Duration { return 0 }, http: true}
+	}
+}
+
+func (d *door) collectorAllowance() time.Duration {
+	if d.LargestReport == nil {
+		return baseAllowance
+	}
+	return baseAllowance + time.Duration(d.LargestReport())*reportByteAllowance
 }
 
 // queue picks the route of a client that has offered some protocols, and waits

@@ -53,6 +53,7 @@ type guests struct {
 type visits struct {
 	limiter *rate.Limiter
 	conns   []*conn
+	account account
 }
 
 // debtor is an address on one route.
@@ -130,6 +131,13 @@ func (g *guests) identify(c *conn, who identity.Identity) bool {
 	}
 	g.know(c)
 	return true
+}
+
+// accountOf returns the account of a collector that identify has admitted.
+func (g *guests) accountOf(who identity.Identity) *account {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return &g.collectors[who].account
 }
 
 func (g *guests) trust(c *conn) (wasStranger bool) {

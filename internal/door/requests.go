@@ -11,9 +11,12 @@ import (
 // strangerTimeout is how long a request that proves no identity may take, both ways.
 const strangerTimeout = 10 * time.Second
 
+// strangerCost is the price of such a request. The dearest is for the metrics.
+const strangerCost = time.Millisecond
+
 type connKey struct{}
 
-// WithConn is the ConnContext of an http.Server whose handler uses Screen.
+// WithConn is the ConnContext of an http.Server whose handler uses Screen or Spend.
 func WithConn(ctx context.Context, secure net.Conn) context.Context {
 	if t, ok := secure.(*tls.Conn); ok {
 		return context.WithValue(ctx, connKey{}, t.NetConn())
@@ -28,10 +31,11 @@ func Screen(trusted func(*http.Request) bool, refused func(reason string), next 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch c := r.Context().Value(connKey{}).(*conn); {
 		case trusted(r):
+			c.tariff.Store(nil)
 			if c.guests.trust(c) {
 				c.guests.settle(c.debtor, true)
 			}
-		case !c.guests.request(c.source):
+		case !c.guests.request(c.source) || c.spend(strangerCost) != nil:
 			refused("requests")
 			c.Close()
 			return

@@ -7,12 +7,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/door"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
-	// smallBody is the size up to which a JSON report never waits behind others.
+	// smallBody is the size up to which a collector may send several JSON reports at a time.
 	smallBody = 8 << 10
 	// bodyTimeout is how long a JSON report may take to arrive.
 	bodyTimeout = wire.Cutoff
@@ -22,7 +23,25 @@ const (
 	maxInFlight = 16
 )
 
-// Routes adds the collectors' HTTPS routes.
+// The prices of HTTPS requests in processor time, for door.Spend.
+const (
+	requestCost = 40 * time.Microsecond
+	// parsedByteCost is for each byte of a JSON report, and reportedLineCost for each line of its sender.
+	parsedByteCost   = 30 * time.Nanosecond
+	reportedLineCost = 2 * time.Nanosecond
+	// namedLineCost is for each line whose name is looked at.
+	namedLineCost = 150 * time.Nanosecond
+)
+
+// spend waits until the processor has time for some of a request's work.
+func spend(r *http.Request, cost time.Duration) *wire.Refusal {
+	if err := door.Spend(r.Context(), cost); err != nil {
+		return wire.Refuse(0, http.StatusTooManyRequests, "%v", err)
+	}
+	return nil
+}
+
+// Routes adds the collectors' HTTPS routes. Their server must use door.WithConn.
 func (in *Intake) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/assignment", in.route(in.getAssignment))
 	mux.HandleFunc("POST /v1/reports", in.route(func(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
@@ -32,6 +51,9 @@ func (in *Intake) Routes(mux *http.ServeMux) {
 
 func (in *Intake) route(handle func(http.ResponseWriter, *http.Request, caller) *wire.Refusal) http.HandlerFunc {
 	serve := func(w http.ResponseWriter, r *http.Request) *wire.Refusal {
+		if refusal := spend(r, requestCost); refusal != nil {
+			return refusal
+		}
 		who, certified := identity.Peer(*r.TLS)
 		if !certified {
 			return wire.Refuse(0, http.StatusUnauthorized, "present a collector's certificate")
@@ -89,8 +111,11 @@ func tooManyRequests() *wire.Refusal {
 		"too many requests: a collector may send %d large or %d small ones a window", perWindow/largest, perWindow)
 }
 
-func (in *Intake) getAssignment(w http.ResponseWriter, _ *http.Request, c caller) *wire.Refusal {
+func (in *Intake) getAssignment(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
 	if refusal := c.pay(largest); refusal != nil {
+		return refusal
+	}
+	if refusal := spend(r, time.Duration(c.mostLines())*namedLineCost); refusal != nil {
 		return refusal
 	}
 	in.seen(c)
@@ -108,29 +133,17 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return wire.Refuse(0, http.StatusUnsupportedMediaType, "send reports uncompressed")
 	}
-	// The exact limit takes a walk through every name, which a short report does not need.
-	limit := jsonOverhead + jsonPerLine*c.mostLines()
-	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
-		limit = c.jsonLimit()
-	}
-	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
-	if r.ContentLength > int64(limit) {
-		return tooLarge
-	}
 	if r.ContentLength < 0 || r.ContentLength > smallBody {
 		if !c.meter.uploading.TryLock() {
 			return wire.Refuse(0, http.StatusTooManyRequests, "send one large report at a time")
 		}
 		defer c.meter.uploading.Unlock()
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit)))
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return tooLarge
-	} else if err != nil {
-		return wire.Refuse(0, http.StatusRequestTimeout, "the report did not arrive whole within %v", bodyTimeout)
+	body, refusal := c.readReport(w, r)
+	if refusal != nil {
+		return refusal
 	}
-	if refusal := c.pay(cost(len(body), limit) - 1); refusal != nil {
+	if refusal := spend(r, time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost); refusal != nil {
 		return refusal
 	}
 	window, refusal := in.takeJSON(c, body)
@@ -138,4 +151,28 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Last})
 	}
 	return refusal
+}
+
+// readReport returns the body of a JSON report, if it is within the caller's limits.
+func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wire.Refusal) {
+	// The exact limit takes a walk through every name, which a short report does not need.
+	limit := jsonOverhead + jsonPerLine*c.mostLines()
+	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
+		if refusal := spend(r, time.Duration(c.mostLines())*namedLineCost); refusal != nil {
+			return nil, refusal
+		}
+		limit = c.jsonLimit()
+	}
+	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
+	if r.ContentLength > int64(limit) {
+		return nil, tooLarge
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	body, err := io.ReadAll(door.Bulk(r.Context(), http.MaxBytesReader(w, r.Body, int64(limit))))
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, wire.Refuse(0, http.StatusRequestTimeout, "the report did not arrive whole within %v", bodyTimeout)
+	}
+	return body, c.pay(cost(len(body), limit) - 1)
 }

@@ -49,8 +49,7 @@ type Intake struct {
 	links       atomic.Int64
 	meters      sync.Map // collector name to *meter
 	assignments assignments
-	// heavy lets one large JSON report be parsed at a time.
-	heavy sync.Mutex
+	largest     atomic.Pointer[largestReport]
 }
 
 type meter struct {
@@ -65,6 +64,30 @@ func New(config Config) *Intake { return &Intake{Config: config} }
 
 // Links returns how many collectors' frame connections are open.
 func (in *Intake) Links() int { return int(in.links.Load()) }
+
+// largestReport is the answer of LargestReport at one revision of the assignments.
+type largestReport struct {
+	revision uint64
+	size     int
+}
+
+// LargestReport returns the size of the largest binary report that any collector may send.
+func (in *Intake) LargestReport() int {
+	head := in.Head()
+	if known := in.largest.Load(); known != nil && known.revision == head.Revision {
+		return known.size
+	}
+	lines := 0
+	for _, term := range []*state.Term{head.Current, head.Next} {
+		if term != nil {
+			for _, committee := range term.Committees {
+				lines = max(lines, len(committee.Lines))
+			}
+		}
+	}
+	in.largest.Store(&largestReport{head.Revision, wire.MaxReportSize(lines)})
+	return wire.MaxReportSize(lines)
+}
 
 // Gathering reports whether a window is in its lull, or about to be: its
 // reports and its decision then need the processor more than spare links do.

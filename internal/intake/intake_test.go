@@ -52,7 +52,7 @@ func newRig(t *testing.T) *rig {
 	mux, web, socket := http.NewServeMux(), door.NewListener(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	in.Routes(mux)
 	r.address = socket.Addr().String()
-	go http.Serve(web, mux) //nolint:errcheck // It ends by Close.
+	go (&http.Server{Handler: mux, ConnContext: door.WithConn}).Serve(web) //nolint:errcheck // It ends by Close.
 	t.Cleanup(func() { web.Close() })
 	go door.Serve(t.Context(), socket, door.Config{
 		Credentials: r.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}), Window: time.Millisecond,

@@ -57,10 +57,6 @@ func (c caller) jsonLimit() (limit int) {
 }
 
 func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.Refusal) {
-	if len(body) > smallBody {
-		in.heavy.Lock()
-		defer in.heavy.Unlock()
-	}
 	report, err := parseJSON(body)
 	if err != nil {
 		return 0, wire.Refuse(0, http.StatusBadRequest, "bad report: %v", err)
