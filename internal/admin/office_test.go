@@ -58,7 +58,7 @@ func (d *desk) pass(windows int, faulty uint32) {
 	for range windows {
 		head := d.store.Head()
 		window := head.Last + 1
-		d.replica.Must(d.t, state.NewDecide(window, head.Current.Number, []wire.Alert{{Line: faulty, E: 255}}, nil, 0),
+		d.replica.Must(d.t, state.NewDecide(window, head.Current.Number, []wire.Alert{{Line: faulty, E: 255}}, nil, nil, 0),
 			&state.Settle{Window: window, NowMS: head.Schedule.Close(window).UnixMilli()})
 		synctest.Wait()
 	}

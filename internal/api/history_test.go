@@ -94,7 +94,7 @@ func BenchmarkHistoryOfAYear(b *testing.B) {
 func BenchmarkHistoryOfADay(b *testing.B) {
 	d, alerts := newOnDisk(b), apitest.Scatter(6000, 2_000_000)
 	for window := first; window < first+8640; window++ {
-		d.commit(b, state.NewDecide(window, 1, alerts, nil, 0), &state.Settle{Window: window})
+		d.commit(b, state.NewDecide(window, 1, alerts, nil, nil, 0), &state.Settle{Window: window})
 	}
 	b.Run("verify-links", d.verify(1))
 	b.Run("verify-contents", d.verify(0))

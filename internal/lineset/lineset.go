@@ -107,3 +107,29 @@ func Disjoint(a, b []uint32) bool {
 	}
 	return true
 }
+
+// Within reports whether every id of one ascending set is in another.
+func Within(some, all []uint32) bool {
+	for _, id := range all {
+		if len(some) > 0 && some[0] == id {
+			some = some[1:]
+		}
+	}
+	return len(some) == 0
+}
+
+// Without returns the ids of one ascending set that are not in another.
+func Without(ids, others []uint32) (left []uint32) {
+	for i, id := range ids {
+		for len(others) > 0 && others[0] < id {
+			others = others[1:]
+		}
+		if len(others) == 0 || others[0] != id {
+			if left == nil {
+				left = make([]uint32, 0, len(ids)-i)
+			}
+			left = append(left, id)
+		}
+	}
+	return left
+}

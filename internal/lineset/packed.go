@@ -11,9 +11,13 @@ import (
 // a zero byte and a plain set, if that is shorter. Otherwise it is the byte k+1,
 // the varints of its size and of its length in bytes, and a Rice code of the
 // gaps, lowest bit first: for each, gap>>k zeros, a one, and the gap's low k bits.
+// A set that is dense and scattered is a bitmap instead, which is quicker: see denseTag.
 
 // AppendPacked encodes ids, which must be strictly ascending.
 func AppendPacked(dst []byte, ids []uint32) []byte {
+	if isDense(ids) {
+		return appendDense(dst, ids)
+	}
 	plain := Append(append(dst, 0), ids)
 	if len(plain)-len(dst) <= max(len(ids)/8, 4) {
 		return plain
@@ -52,16 +56,23 @@ func cutRice(data []byte) (r rice, rest []byte, err error) {
 	if len(data) == 0 || data[0] > 32 {
 		return r, nil, ErrMalformed
 	}
+	r.k = uint64(data[0] - 1)
+	r.size, r.code, rest, err = cutCode(data)
+	return r, rest, err
+}
+
+// cutCode splits what follows a set's first byte: its size, and a code of a given length.
+func cutCode(data []byte) (size uint64, code, rest []byte, err error) {
 	size, n := binary.Uvarint(data[1:])
 	if n <= 0 {
-		return r, nil, ErrMalformed
+		return 0, nil, nil, ErrMalformed
 	}
 	length, m := binary.Uvarint(data[1+n:])
 	if m <= 0 || length > uint64(len(data)-1-n-m) || size > 8*length {
-		return r, nil, ErrMalformed
+		return 0, nil, nil, ErrMalformed
 	}
 	rest = data[1+n+m:]
-	return rice{k: uint64(data[0] - 1), size: size, code: rest[:length]}, rest[length:], nil
+	return size, rest[:length], rest[length:], nil
 }
 
 // peek returns at least 57 bits from a position on, with zeros past the end.
@@ -102,6 +113,9 @@ func DecodePacked(buf []uint32, data []byte, limit int) (ids []uint32, rest []by
 	if len(data) > 0 && data[0] == 0 {
 		return Decode(buf, data[1:], limit)
 	}
+	if len(data) > 0 && data[0] == denseTag {
+		return decodeDense(buf, data, limit)
+	}
 	r, rest, err := cutRice(data)
 	if err != nil || r.size > uint64(limit) {
 		return nil, nil, ErrMalformed
@@ -123,6 +137,9 @@ func DecodePacked(buf []uint32, data []byte, limit int) (ids []uint32, rest []by
 func FindPacked(data []byte, id uint32) (position, size int, rest []byte, err error) {
 	if len(data) > 0 && data[0] == 0 {
 		return Find(data[1:], id)
+	}
+	if len(data) > 0 && data[0] == denseTag {
+		return findDense(data, id)
 	}
 	r, rest, err := cutRice(data)
 	position = -1

@@ -54,6 +54,7 @@ func TestPackedFormatIsFixed(t *testing.T) {
 func FuzzDecodePacked(f *testing.F) {
 	f.Add(AppendPacked(nil, []uint32{1, 3, 6, 8, 12, 14}))
 	f.Add([]byte{32, 8, 1, 0})
+	f.Add(appendDense(nil, []uint32{1, 7, 90}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _, _, _ = FindPacked(data, 7)
 		ids, _, err := DecodePacked(nil, data, 1000)
@@ -61,4 +62,28 @@ func FuzzDecodePacked(f *testing.F) {
 			t.Fatalf("it decodes as %v", ids)
 		}
 	})
+}
+
+func TestADenseScatteredSetIsABitmap(t *testing.T) {
+	const span = 10_000
+	random := rand.New(rand.NewPCG(7, 8))
+	var ids []uint32
+	for id := range uint32(span) {
+		if random.IntN(2) == 0 {
+			ids = append(ids, id)
+		}
+	}
+	data := append(AppendPacked(nil, ids), "tail"...)
+	got, rest, err := DecodePacked(nil, data, span)
+	if err != nil || !slices.Equal(got, ids) || string(rest) != "tail" || data[0] != denseTag || len(data) > span/8+20 {
+		t.Fatalf("%d bytes read back differently: %v", len(data), err)
+	}
+	for id := range uint32(span + 100) {
+		if position, size, _, err := FindPacked(data, id); err != nil || position != slices.Index(ids, id) || size != len(ids) {
+			t.Fatalf("%d is found at %d of %d: %v", id, position, size, err)
+		}
+	}
+	if _, _, err := DecodePacked(nil, data, int(ids[len(ids)-1])); err == nil {
+		t.Error("took a line out of range")
+	}
 }

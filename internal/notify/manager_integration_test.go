@@ -43,7 +43,7 @@ func newDesk(t *testing.T, repeat time.Duration) *desk {
 
 func (d *desk) commit(event incident.EventType) {
 	window := d.Head().Last + 1
-	d.Must(d.t, state.NewDecide(window, 1, nil, nil, 0), &state.Settle{Window: window, NowMS: triagetest.Schedule.Close(window).UnixMilli()},
+	d.Must(d.t, state.NewDecide(window, 1, nil, nil, nil, 0), &state.Settle{Window: window, NowMS: triagetest.Schedule.Close(window).UnixMilli()},
 		state.NewTrack(d.tracked, window, []incident.Change{{Incident: d.incident, Events: []incident.EventType{event}}}))
 	d.tracked = window
 }

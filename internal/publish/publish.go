@@ -94,7 +94,7 @@ func (p *Publisher) plan(schedule wire.Schedule, line *line, committed *gatherin
 			break
 		}
 		lines += g.lines()
-		r.commands = append(r.commands, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, g.set.Degraded))
+		r.commands = append(r.commands, state.NewDecide(g.window, g.epoch, g.set.Alerts, g.set.Blind, nil, g.set.Degraded))
 		command := settle(g)
 		if g.label != wire.Deferred {
 			r.unlabelled = g

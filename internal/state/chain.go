@@ -9,47 +9,11 @@ import (
 var chainCommands = []func() Command{
 	func() Command { return new(Decide) },
 	func() Command { return new(Settle) },
+	func() Command { return new(Late) },
+	func() Command { return new(hiddenDecide) },
+	func() Command { return new(timedSettle) },
 	func() Command { return new(Abandon) },
 	func() Command { return new(Lose) },
-}
-
-// Decide commits a window's set. Only the next window is accepted, and only
-// once, so a second proposal changes nothing. Readers see it after Settle.
-type Decide struct {
-	Window   int64  `json:"window"`
-	Epoch    uint64 `json:"epoch"`
-	Degraded int    `json:"degraded"`
-	lists    []byte
-}
-
-// NewDecide returns the command for a set. Both lists ascend by line id.
-func NewDecide(window int64, epoch uint64, alerts []wire.Alert, blind []uint32, degraded int) *Decide {
-	return &Decide{Window: window, Epoch: epoch, Degraded: degraded, lists: plainLines.appendLists(nil, alerts, blind)}
-}
-
-// Kind implements Command.
-func (*Decide) Kind() Kind { return 1 }
-
-func (d *Decide) bulk() *[]byte { return &d.lists }
-
-func (d *Decide) apply(c *change) ([]byte, error) {
-	h := c.head
-	switch {
-	case h.Current == nil || h.Pending || d.Window != h.Last+1:
-		return refuse("window %d is not the next to be decided", d.Window)
-	case d.Epoch != h.Current.Number:
-		return refuse("window %d is in epoch %d, not %d", d.Window, h.Current.Number, d.Epoch)
-	}
-	if _, _, err := plainLines.decodeLists(d.lists, h.Current.Inventory.Len()); err != nil {
-		return refuse("window %d: %v", d.Window, err)
-	}
-	pending, err := Encode(d)
-	if err != nil {
-		return nil, err
-	}
-	c.tx.Set(keyPending, pending)
-	h.Pending = true
-	return nil, c.save(keyChain, h.Chain)
 }
 
 // Settle labels the pending window and makes its record readable. A proposal
@@ -60,18 +24,26 @@ type Settle struct {
 	// NowMS is the cluster's time at a moment when the set was known to be
 	// committed, or to be too late.
 	NowMS int64 `json:"now_ms"`
+	// Deferred gives that label whatever NowMS is, when this command's own commit cannot be expected by the deadline.
+	Deferred bool `json:"deferred,omitempty"`
 }
 
 // Kind implements Command.
-func (*Settle) Kind() Kind { return 2 }
+func (*Settle) Kind() Kind { return 513 }
+
+// timedSettle is the retired kind of Settle, which went by NowMS alone.
+type timedSettle struct{ Settle }
+
+// Kind implements Command.
+func (*timedSettle) Kind() Kind { return 2 }
 
 // Label returns the label that s gives.
 func (s *Settle) Label(schedule wire.Schedule) wire.Label {
-	return labelAt(schedule, s.Window, s.NowMS)
+	return label(schedule, s.Window, s.NowMS, s.Deferred)
 }
 
-func labelAt(schedule wire.Schedule, window, nowMS int64) wire.Label {
-	if latencyMS(schedule, window, nowMS) <= wire.Deadline.Milliseconds() {
+func label(schedule wire.Schedule, window, nowMS int64, deferred bool) wire.Label {
+	if !deferred && latencyMS(schedule, window, nowMS) <= wire.Deadline.Milliseconds() {
 		return wire.Published
 	}
 	return wire.Deferred
@@ -86,20 +58,13 @@ func (s *Settle) apply(c *change) ([]byte, error) {
 	if !h.Pending || s.Window != h.Last+1 {
 		return refuse("window %d does not wait for its label", s.Window)
 	}
-	pending, err := c.tx.Get(keyPending)
+	decided, _, err := h.pendingDecision(c.tx)
 	if err != nil {
 		return nil, err
 	}
-	command, err := Decode(pending)
-	if err != nil {
-		return nil, err
-	}
-	decided := command.(*Decide)
 	record := h.nextRecord(s.NowMS)
-	if record.Alerts, record.Blind, err = plainLines.decodeLists(decided.lists, h.Current.Inventory.Len()); err != nil {
-		return nil, err
-	}
-	record.AlertLines, record.BlindLines, record.DegradedLines = len(record.Alerts), len(record.Blind), decided.Degraded
+	record.Alerts, record.Blind = wire.ZipAlerts(decided.alerted, decided.strengths), decided.blind
+	record.AlertLines, record.BlindLines, record.DegradedLines = decided.AlertLines, decided.BlindLines, decided.DegradedLines
 	if record.BlindLines == h.Current.Inventory.Count() {
 		record.AllBlind, record.Blind = true, nil
 	}
@@ -125,7 +90,7 @@ func (a *Abandon) apply(c *change) ([]byte, error) {
 	switch {
 	case h.Current == nil || h.Pending || a.Through <= h.Last || a.Through > h.Last+MaxAbandoned:
 		return refuse("the windows up to %d are not the next to be decided", a.Through)
-	case labelAt(h.Schedule, a.Through, a.NowMS) == wire.Published:
+	case label(h.Schedule, a.Through, a.NowMS, false) == wire.Published:
 		return refuse("window %d can still be published", a.Through)
 	}
 	for h.Last < a.Through {
@@ -153,11 +118,20 @@ func (l *Lose) apply(c *change) ([]byte, error) {
 	if h.Current == nil || l.Through <= h.Last {
 		return refuse("no window up to %d is undecided", l.Through)
 	}
-	h.Lost = append(slices.Clone(h.Lost), Span{From: h.Last + 1, Through: l.Through})
-	if err := c.advance(l.Through); err != nil {
+	if err := c.loseUnfinished(); err != nil || l.Through == h.Last {
 		return nil, err
 	}
-	return c.saveSetup()
+	return nil, c.lose(l.Through)
+}
+
+func (c *change) lose(through int64) error {
+	h := c.head
+	h.Lost = append(slices.Clip(h.Lost), Span{From: h.Last + 1, Through: through})
+	if err := c.advance(through); err != nil {
+		return err
+	}
+	_, err := c.saveSetup()
+	return err
 }
 
 // nextRecord starts the next window's record, as deferred and empty.
@@ -176,7 +150,7 @@ func (c *change) extend(record *wire.Record) error {
 	c.appendRecord(record)
 	h.Latest, h.Digest = record.Window, record.Digest
 	if h.Retention > 0 {
-		h.Oldest = max(h.Oldest, record.Window-h.Retention+1)
+		h.Oldest = max(h.Oldest, min(record.Window-h.Retention, h.Final)+1)
 	}
 	if h.Oldest-h.Trimmed >= trimStep {
 		h.Trimmed = h.Oldest
@@ -193,13 +167,17 @@ func (c *change) advance(last int64) error {
 	if h.Pending {
 		c.tx.Delete(keyPending)
 	}
-	h.Last, h.Pending = last, false
+	h.Last, h.Pending, h.unlabelled = last, false, nil
 	if h.TermFor(last+1) != h.Current {
+		if h.Current != nil {
+			h.earlier, h.Earlier = append(slices.Clip(h.earlier), h.Current), append(slices.Clip(h.Earlier), h.Tenures[0])
+		}
 		h.Current, h.Next, h.Tenures = h.Next, nil, [2]Tenure{h.Tenures[1]}
 		h.Revision++
 		if _, err := c.saveSetup(); err != nil {
 			return err
 		}
 	}
+	h.advanceFinal()
 	return c.save(keyChain, h.Chain)
 }

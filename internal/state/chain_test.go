@@ -47,7 +47,7 @@ func publishNext(t *testing.T, r *statetest.Replica, alerts []wire.Alert, blind 
 	t.Helper()
 	head := r.Head()
 	window := head.Last + 1
-	r.Must(t, state.NewDecide(window, head.Current.Number, alerts, blind, len(blind)), settleAfter(window, time.Second))
+	r.Must(t, state.NewDecide(window, head.Current.Number, alerts, blind, nil, len(blind)), settleAfter(window, time.Second))
 	return recordOf(t, r, window)
 }
 
@@ -74,22 +74,22 @@ func mustRefuse(t *testing.T, r *statetest.Replica, commands ...state.Command) {
 func TestAWindowIsDecidedOnceAndShownOnlyWithItsLabel(t *testing.T) {
 	r := newChain(t, 100)
 	alerts := []wire.Alert{{Line: 7, E: 200}}
-	mustRefuse(t, r, state.NewDecide(firstWindow+1, 1, nil, nil, 0), state.NewDecide(firstWindow, 2, nil, nil, 0),
-		state.NewDecide(firstWindow, 1, []wire.Alert{{Line: 100}}, nil, 0), settleAfter(firstWindow, 0))
-	r.Must(t, state.NewDecide(firstWindow, 1, alerts, nil, 0))
+	mustRefuse(t, r, state.NewDecide(firstWindow+1, 1, nil, nil, nil, 0), state.NewDecide(firstWindow, 2, nil, nil, nil, 0),
+		state.NewDecide(firstWindow, 1, []wire.Alert{{Line: 100}}, nil, nil, 0), settleAfter(firstWindow, 0))
+	r.Must(t, state.NewDecide(firstWindow, 1, alerts, nil, nil, 0))
 	if _, err := r.Record(firstWindow); !errors.Is(err, state.ErrUndecided) {
 		t.Fatalf("before its label: %v", err)
 	}
 	r = r.Restarted(t)
-	mustRefuse(t, r, state.NewDecide(firstWindow, 1, nil, nil, 0), &state.Abandon{Through: firstWindow, NowMS: 1 << 50})
+	mustRefuse(t, r, state.NewDecide(firstWindow, 1, nil, nil, nil, 0), &state.Abandon{Through: firstWindow, NowMS: 1 << 50})
 	r.Must(t, settleAfter(firstWindow, wire.Deadline))
-	mustRefuse(t, r, settleAfter(firstWindow, time.Hour), state.NewDecide(firstWindow, 1, nil, nil, 0))
+	mustRefuse(t, r, settleAfter(firstWindow, time.Hour), state.NewDecide(firstWindow, 1, nil, nil, nil, 0))
 	first := recordOf(t, r, firstWindow)
 	if first.Status != wire.Published || !slices.Equal(first.Alerts, alerts) {
 		t.Fatalf("got %+v", first)
 	}
 
-	r.Must(t, state.NewDecide(firstWindow+1, 1, alerts, nil, 0), settleAfter(firstWindow+1, wire.Deadline+time.Millisecond))
+	r.Must(t, state.NewDecide(firstWindow+1, 1, alerts, nil, nil, 0), settleAfter(firstWindow+1, wire.Deadline+time.Millisecond))
 	if late := recordOf(t, r, firstWindow+1); late.Status != wire.Deferred || len(late.Alerts) != 1 || late.Previous != first.Digest {
 		t.Fatalf("a late window must be deferred, keep its alerts and follow the first: %+v", late)
 	}
@@ -114,8 +114,8 @@ func TestAnOutageIsDeferredAndBlindAcrossAnEpoch(t *testing.T) {
 func TestLostWindowsAreNeverDecided(t *testing.T) {
 	r := newChain(t, 100)
 	before := publishNext(t, r, nil, nil)
-	r.Must(t, state.NewDecide(firstWindow+1, 1, nil, nil, 0), &state.Lose{Through: firstWindow + 3})
-	mustRefuse(t, r, settleAfter(firstWindow+1, 0), state.NewDecide(firstWindow+2, 1, nil, nil, 0))
+	r.Must(t, state.NewDecide(firstWindow+1, 1, nil, nil, nil, 0), &state.Lose{Through: firstWindow + 3})
+	mustRefuse(t, r, settleAfter(firstWindow+1, 0), state.NewDecide(firstWindow+2, 1, nil, nil, nil, 0))
 	if after := publishNext(t, r, nil, nil); after.Window != firstWindow+4 || after.Previous != before.Digest {
 		t.Fatalf("got %+v", after)
 	}

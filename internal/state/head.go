@@ -21,6 +21,10 @@ type Head struct {
 	Current *Term
 	// Next is the epoch that is staged to follow, or nil.
 	Next *Term
+	// earlier holds the epochs before Current that have a window after Final, oldest first.
+	earlier []*Term
+	// unlabelled is the set of window Last+1, while it awaits its label.
+	unlabelled *wire.Set
 }
 
 // Setup is what changes seldom.
@@ -65,6 +69,20 @@ type Chain struct {
 	// BlindSpent counts the blind lines that records have listed as differences
 	// from the newest base. A new base is written when they add up to its size.
 	BlindSpent int `json:"blind_spent"`
+
+	// Final is the last window whose late list is final or lost. Reports count until then.
+	Final int64 `json:"final"`
+	// Open lists the windows after Final that have undecided lines, ascending.
+	Open []int64 `json:"open,omitempty"`
+	// LateSeq counts the commands that added late alerts.
+	LateSeq uint64 `json:"late_seq,omitempty"`
+	// LateDigest is that of the last final list of a window with undecided lines.
+	LateDigest wire.Digest `json:"late_digest,omitzero"`
+	// Earlier locates Head.earlier in the stream of epochs.
+	Earlier []Tenure `json:"earlier,omitempty"`
+	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.
+	Kept     []Span `json:"kept,omitempty"`
+	LateLost []Span `json:"late_lost,omitempty"`
 }
 
 // Aggregator is a member of the cluster. Its ID is its index plus one.
@@ -116,12 +134,18 @@ func openTerm(encoded []byte, first int64) (*Term, error) {
 	return &Term{Epoch: epoch, First: first, Merger: rule}, nil
 }
 
-// TermFor returns the epoch of an undecided window, or nil if there is none yet.
+// TermFor returns the epoch of a window after Final, or nil if there is none yet.
 func (h *Head) TermFor(window int64) *Term {
 	if h.Next != nil && h.Next.First != 0 && window >= h.Next.First {
 		return h.Next
 	}
-	return h.Current
+	term := h.Current
+	for _, before := range slices.Backward(h.earlier) {
+		if window < term.First {
+			term = before
+		}
+	}
+	return term
 }
 
 // Owners returns all aggregators, in a committee's order of preference.

@@ -38,14 +38,20 @@ func (c *change) appendRecord(r *wire.Record) {
 }
 
 func loadRecord(r ledger.Reader, window int64) (storedRecord, error) {
-	data, err := r.Item(streamRecords, uint64(window))
+	data, err := item(r, streamRecords, window)
 	if err != nil {
 		return storedRecord{}, err
 	}
-	if data == nil {
-		return storedRecord{}, ErrExpired // It was trimmed since the caller looked at the head.
-	}
 	return decodeRecord(window, data)
+}
+
+// item returns what a stream holds for a window that the caller's head said was there.
+func item(r ledger.Reader, stream ledger.Stream, window int64) ([]byte, error) {
+	data, err := r.Item(stream, uint64(window))
+	if data == nil && err == nil {
+		return nil, ErrExpired // It has been trimmed since.
+	}
+	return data, err
 }
 
 func readRecord(r ledger.Reader, window int64, limit int) (*wire.Record, error) {
@@ -117,12 +123,16 @@ func lastBase(r ledger.Reader, through int64, limit int) (base blindBase, err er
 	return base, errors.Join(scanErr, err)
 }
 
-// trimRecords deletes the records below a window, and the bases and epochs that only they used.
+// trimRecords deletes the records below a window, and the lists, bases and epochs that only they used.
 func trimRecords(tx ledger.Tx, below int64) error {
 	base, err := lastBase(tx, below, math.MaxInt32)
 	if err != nil {
 		return err
 	}
+	if err := trimLate(tx, below); err != nil {
+		return err
+	}
+	tx.Trim(streamKept, uint64(below))
 	tx.Trim(streamRecords, uint64(below-1)) // The oldest record may be linked to that one.
 	tx.Trim(streamBlind, uint64(base.window))
 	var oldest storedRecord

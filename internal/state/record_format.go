@@ -113,10 +113,7 @@ func (c lineCode) decodeLists(data []byte, limit int) (alerts []wire.Alert, blin
 	if len(data) < len(lines) {
 		return nil, nil, errors.New("fewer e-values than alerts")
 	}
-	alerts = make([]wire.Alert, len(lines))
-	for i, line := range lines {
-		alerts[i] = wire.Alert{Line: line, E: wire.Strength(data[i])}
-	}
+	alerts = wire.ZipAlerts(lines, data)
 	blind, _, err = lineset.Decode(nil, data[len(lines):], limit)
 	return alerts, blind, err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/ledger"
@@ -16,6 +17,12 @@ const (
 	streamRecords ledger.Stream = 1 // by window
 	streamBlind   ledger.Stream = 2 // by the window that first used it
 	streamEpochs  ledger.Stream = 3 // by epoch
+	// These are by window, and have an item only for some.
+	streamUndecided ledger.Stream = 4
+	streamLate      ledger.Stream = 5
+	streamKept      ledger.Stream = 6
+
+	streamLateNews ledger.Stream = 7 // by Chain.LateSeq
 )
 
 var (
@@ -63,8 +70,12 @@ func (s *Store) Load(r ledger.Reader) error {
 	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain)); err != nil {
 		return err
 	}
-	for i, term := range []**Term{&head.Current, &head.Next} {
-		tenure := head.Tenures[i]
+	head.earlier = make([]*Term, len(head.Earlier))
+	terms := []**Term{&head.Current, &head.Next}
+	for i := range head.earlier {
+		terms = append(terms, &head.earlier[i])
+	}
+	for i, tenure := range slices.Concat(head.Tenures[:], head.Earlier) {
 		if tenure.Epoch == 0 {
 			continue
 		}
@@ -72,8 +83,17 @@ func (s *Store) Load(r ledger.Reader) error {
 		if err != nil {
 			return err
 		}
-		if *term, err = openTerm(encoded, tenure.First); err != nil {
+		if *terms[i], err = openTerm(encoded, tenure.First); err != nil {
 			return err
+		}
+	}
+	if head.advanceFinal(); head.Pending {
+		decided, served, err := head.pendingDecision(r)
+		if err != nil {
+			return err
+		}
+		if set := decided.Set; served {
+			head.unlabelled = &set
 		}
 	}
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
@@ -118,11 +138,8 @@ func (h *Head) Absent(window int64) error {
 		return ErrUnborn
 	case window < h.Oldest:
 		return ErrExpired
-	}
-	for _, span := range h.Lost {
-		if span.From <= window && window <= span.Through {
-			return ErrLost
-		}
+	case covers(h.Lost, window):
+		return ErrLost
 	}
 	return nil
 }
@@ -158,7 +175,7 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 // Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
 func (s *Store) Epoch(number uint64) (epoch *placement.Epoch, err error) {
 	head := s.Head()
-	for _, term := range []*Term{head.Current, head.Next} {
+	for _, term := range append([]*Term{head.Current, head.Next}, head.earlier...) {
 		if term != nil && term.Number == number {
 			return term.Epoch, nil
 		}

@@ -20,7 +20,7 @@ func playBlind(t *testing.T, c *triagetest.Cluster, windows int, blind []uint32)
 	for range windows {
 		window := c.Head().Last + 1
 		time.Sleep(time.Until(triagetest.Schedule.Close(window)))
-		c.Must(t, state.NewDecide(window, 1, nil, blind, len(blind)), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
+		c.Must(t, state.NewDecide(window, 1, nil, blind, nil, len(blind)), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
 		synctest.Wait()
 		must.Get(c.Trouble())
 	}
@@ -121,7 +121,7 @@ func BenchmarkTroubleAtFullSize(b *testing.B) {
 	}
 	decide := func() {
 		window := r.Head().Last + 1
-		r.Must(b, state.NewDecide(window, 1, alerts, blind, len(blind)), &state.Settle{Window: window})
+		r.Must(b, state.NewDecide(window, 1, alerts, blind, nil, len(blind)), &state.Settle{Window: window})
 	}
 	decide()
 	r.Must(b, state.NewTrack(0, 1000, []incident.Change{{Incident: incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open}, Joined: faulty}}))

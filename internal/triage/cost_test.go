@@ -93,7 +93,7 @@ func (m *meter) decide(faulty, blind []uint32, weak ...uint32) *state.Decide {
 	}
 	slices.SortStableFunc(alerts, func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
 	alerts = slices.CompactFunc(alerts, func(a, b wire.Alert) bool { return a.Line == b.Line })
-	return state.NewDecide(m.Head().Last+1, 1, alerts, blind, 0)
+	return state.NewDecide(m.Head().Last+1, 1, alerts, blind, nil, 0)
 }
 
 func (m *meter) phase(name string, windows int, next func() *state.Decide) {

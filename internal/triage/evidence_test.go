@@ -40,7 +40,7 @@ func TestOnlyEvidenceThatThereWasIsMissed(t *testing.T) {
 		c.Play(5, 9000)
 		for range 2 {
 			window := c.Head().Last + 1
-			c.Must(t, state.NewDecide(window, 1, nil, port, 0), &state.Settle{Window: window})
+			c.Must(t, state.NewDecide(window, 1, nil, port, nil, 0), &state.Settle{Window: window})
 		}
 		time.Sleep(time.Minute)
 		if len(must.Get(c.Current(time.Time{}))) != 2 || len(log) != 1 || !strings.Contains(<-log, "incident=1") {

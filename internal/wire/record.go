@@ -1,13 +1,6 @@
 package wire
 
-import (
-	"bufio"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"math/bits"
-	"strconv"
-)
+import "math/bits"
 
 // Label says whether a window's set was committed within the Deadline.
 type Label byte
@@ -54,11 +47,6 @@ type Alert struct {
 	E    Strength
 }
 
-// Digest is a SHA-256 sum. The first record's Previous is all zeros.
-type Digest [sha256.Size]byte
-
-func (d Digest) String() string { return hex.EncodeToString(d[:]) }
-
 // Summary is a record without its lists.
 type Summary struct {
 	Window int64
@@ -79,35 +67,4 @@ type Record struct {
 	Summary
 	Alerts []Alert
 	Blind  []uint32
-}
-
-// Sum computes the record's digest from the names that readers see: the
-// SHA-256 of this text, where every row ends in a newline, numbers are
-// decimal, and a name is preceded by its length in bytes.
-//
-//	quorvet-window/1 CLUSTER PREVIOUS
-//	WINDOW EPOCH STATUS LATENCY_MS ALERTS BLIND_LINES DEGRADED_LINES
-//	LENGTH NAME E    (for each alert)
-//	LENGTH NAME      (for each blind line, unless all lines are blind)
-func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
-	hash := sha256.New()
-	text := bufio.NewWriter(hash)
-	fmt.Fprintf(text, "quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n", cluster, r.Previous,
-		r.Window, r.Epoch, r.Status, r.LatencyMS, r.AlertLines, r.BlindLines, r.DegradedLines)
-	var row []byte
-	for _, alert := range r.Alerts {
-		row = append(appendName(row[:0], name(alert.Line)), ' ')
-		row = append(strconv.AppendUint(row, alert.E.Value(), 10), '\n')
-		_, _ = text.Write(row) // A hash takes every write.
-	}
-	for _, line := range r.Blind {
-		row = append(appendName(row[:0], name(line)), '\n')
-		_, _ = text.Write(row)
-	}
-	_ = text.Flush()
-	return Digest(hash.Sum(nil))
-}
-
-func appendName(row []byte, name string) []byte {
-	return append(append(strconv.AppendInt(row, int64(len(name)), 10), ' '), name...)
 }

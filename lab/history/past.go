@@ -105,7 +105,7 @@ func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggrega
 			alerts = append(alerts, wire.Alert{Line: uint32(line), E: wire.Strength(100 + random.IntN(156))})
 		}
 		total += len(alerts)
-		commands = append(commands, state.NewDecide(window, 1, alerts, nil, 0),
+		commands = append(commands, state.NewDecide(window, 1, alerts, nil, nil, 0),
 			&state.Settle{Window: window, NowMS: home.Schedule.Close(window).UnixMilli() + 100 + random.Int64N(600)})
 		if len(commands) >= 2000 || window == first+p.windows-1 {
 			if err := propose(ctx, log, commands); err != nil {

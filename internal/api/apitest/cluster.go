@@ -154,7 +154,7 @@ func (c *Cluster) DecideAfter(latency time.Duration, alerts []wire.Alert, blind 
 	c.t.Helper()
 	head := c.Head()
 	window := head.Last + 1
-	c.Commit(state.NewDecide(window, head.Current.Number, alerts, blind, len(blind)),
+	c.Commit(state.NewDecide(window, head.Current.Number, alerts, blind, nil, len(blind)),
 		&state.Settle{Window: window, NowMS: head.Schedule.Close(window).Add(latency).UnixMilli()})
 	return window
 }

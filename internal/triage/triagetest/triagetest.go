@@ -74,7 +74,7 @@ func (c *Cluster) Play(windows int, faulty ...uint32) {
 	for range windows {
 		window := c.Head().Last + 1
 		time.Sleep(time.Until(Schedule.Close(window)))
-		c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, alerts, nil, 0), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
+		c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, alerts, nil, nil, 0), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
 		synctest.Wait()
 	}
 }

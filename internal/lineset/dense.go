@@ -1,0 +1,82 @@
+package lineset
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// denseTag starts a packed set that is a bitmap. The varints of its size and of its
+// length in bytes follow, and then bit id%8 of byte id/8 for each id. The length is a multiple of 8.
+const denseTag = 255
+
+// isDense reports whether a bitmap is the best form for ids: an eighth of the
+// ids up to the last are in the set, and its runs would take more room.
+func isDense(ids []uint32) bool {
+	const few = 1024
+	if len(ids) < few || int(ids[len(ids)-1])/8 > len(ids) {
+		return false
+	}
+	runs := 0
+	for i, id := range ids[1:] {
+		runs += int(min(id-ids[i]-1, 1))
+	}
+	return 2*runs > int(ids[len(ids)-1])/8
+}
+
+func appendDense(dst []byte, ids []uint32) []byte {
+	length := 8 * (int(ids[len(ids)-1])/64 + 1)
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, denseTag), uint64(len(ids))), uint64(length))
+	dst = append(dst, make([]byte, length)...)
+	bitmap, word, at := dst[len(dst)-length:], uint64(0), uint32(0)
+	for _, id := range ids {
+		if id/64 != at {
+			binary.LittleEndian.PutUint64(bitmap[8*at:], word)
+			word, at = 0, id/64
+		}
+		word |= 1 << (id % 64)
+	}
+	binary.LittleEndian.PutUint64(bitmap[8*at:], word)
+	return dst
+}
+
+func countBits(bitmap []byte) (n int) {
+	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
+		n += bits.OnesCount64(binary.LittleEndian.Uint64(bitmap))
+	}
+	return n
+}
+
+func decodeDense(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error) {
+	size, bitmap, rest, err := cutCode(data)
+	if err != nil || len(bitmap)%8 != 0 || len(bitmap) > 1<<29 || size > uint64(limit) || countBits(bitmap) != int(size) {
+		return nil, nil, ErrMalformed
+	}
+	ids, n := slices.Grow(buf[:0], int(size))[:size], 0
+	for at := 0; at < len(bitmap); at += 8 {
+		for word := binary.LittleEndian.Uint64(bitmap[at:]); word != 0; word &= word - 1 {
+			ids[n] = uint32(8*at + bits.TrailingZeros64(word))
+			n++
+		}
+	}
+	if n > 0 && int(ids[n-1]) >= limit {
+		return nil, nil, ErrMalformed
+	}
+	return ids, rest, nil
+}
+
+func findDense(data []byte, id uint32) (position, size int, rest []byte, err error) {
+	total, bitmap, rest, err := cutCode(data)
+	at := int(id / 64 * 8)
+	if err != nil || at+8 > len(bitmap) {
+		return -1, int(total), rest, err
+	}
+	word := binary.LittleEndian.Uint64(bitmap[at:])
+	if word>>(id%64)&1 == 0 {
+		return -1, int(total), rest, nil
+	}
+	if position = countBits(bitmap[:at]) + bits.OnesCount64(word&(1<<(id%64)-1)); position >= int(total) {
+		return -1, 0, nil, ErrMalformed
+	}
+	return position, int(total), rest, nil
+}
