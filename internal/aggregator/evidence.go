@@ -36,8 +36,12 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 	if joined == nil || slices.ContainsFunc(joined, func(said wire.Testimony) bool { return said.Verdict == wire.Missing }) {
 		joined = s.testify(ctx, far, question, joined)
 	}
+	quarantined, err := s.store.QuarantinedIn(window)
+	if err != nil {
+		return nil, err
+	}
 	for seat, said := range joined {
-		if mark, ok := head.Quarantined[said.Collector]; ok && mark.AtMS <= head.Schedule.Close(window).UnixMilli() {
+		if quarantined(said.Collector) {
 			joined[seat] = wire.Testimony{Collector: said.Collector, Verdict: wire.Quarantined}
 		}
 	}

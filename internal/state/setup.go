@@ -155,6 +155,9 @@ func (q *Quarantine) apply(c *change) ([]byte, error) {
 		}
 		marks[id] = q.Mark
 	}
+	if err := c.keepPastQuarantine(); err != nil {
+		return nil, err
+	}
 	maps.Copy(marks, c.head.Quarantined) // An earlier mark stands.
 	c.head.Quarantined = marks
 	return c.saveSetup()
@@ -170,6 +173,9 @@ type Release struct {
 func (*Release) Kind() Kind { return 21 }
 
 func (r *Release) apply(c *change) ([]byte, error) {
+	if err := c.keepPastQuarantine(); err != nil {
+		return nil, err
+	}
 	c.head.Quarantined = maps.Clone(c.head.Quarantined)
 	for _, id := range r.Collectors {
 		delete(c.head.Quarantined, id)
