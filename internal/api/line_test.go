@@ -141,3 +141,26 @@ func TestALineIsBlindInLostWindows(t *testing.T) {
 	}
 	same(t, "spells", got, [][2]int64{{7, 9}, {1, 5}})
 }
+
+func TestALineIsNotBlindWhileItIsOutOfTheInventory(t *testing.T) {
+	c := start(t, apitest.Options{Replicas: 1})
+	dark := func() int64 { // A window with every line blind, and two that are lost.
+		window := c.Decide(nil, c.Head().Current.Inventory.ActiveIDs())
+		c.Commit(&state.Lose{Through: window + 2})
+		c.Decide(nil, nil)
+		return window
+	}
+	change := func(lines string) {
+		c.Commit(statetest.ChangeLines(c.Head(), lines)...)
+		c.Decide(nil, nil)
+	}
+	dark()
+	change("line\nline-1\nnew\n")
+	watched := dark()
+	change("line\nline-1\n")
+	dark()
+	spells := all(t, c.Client(identity.Reader).Spells(t.Context(), "new", client.Period{}))
+	if len(spells) != 1 || spells[0].From != watched || spells[0].Through != watched+2 {
+		t.Errorf("it was blind in %+v, want only from window %d to %d", spells, watched, watched+2)
+	}
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/lineset"
@@ -18,7 +19,7 @@ type Sighting struct {
 
 // Sightings visits the windows in [from, to), newest first, until visit returns
 // false. The ids are those that one name has had. A lost window counts as
-// blind. It decodes no list.
+// blind, if the line was in the inventory. It decodes no list.
 func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) bool) error {
 	head := s.Head()
 	from, to = max(from, head.Oldest), min(to, head.Last+1)
@@ -30,30 +31,60 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 		for i, id := range ids {
 			finders[i] = lineFinder{reader: r, line: id}
 		}
+		watched := watchedIn(r, head, ids)
 		next, more := to-1, true
-		// Only lost windows lack a record, and nobody can say that a line was well in those.
-		lostAbove := func(window int64) bool {
-			for ; more && next > window; next-- {
-				more = head.Absent(next) == nil || visit(Sighting{Window: next, Blind: true})
-			}
-			return more
-		}
-		scanErr := r.Items(streamRecords, uint64(from), uint64(to), true, func(seq uint64, record []byte) bool {
-			if !lostAbove(int64(seq)) {
-				return false
-			}
-			sighting := Sighting{Window: int64(seq)}
-			for i := range finders {
-				err = errors.Join(err, finders[i].look(record, &sighting))
+		// see visits a window. Where all lines were blind, so was this one if the epoch had it.
+		see := func(sighting Sighting, allBlind bool, epoch uint64) {
+			if err == nil && allBlind {
+				sighting.Blind, err = watched(epoch)
 			}
 			more = err == nil && visit(sighting)
+		}
+		// Only lost windows lack a record, and nobody can say that a line was well in those.
+		lostAbove := func(window int64, epoch uint64) {
+			for ; more && next > window; next-- {
+				if head.Absent(next) != nil {
+					see(Sighting{Window: next}, true, epoch)
+				}
+			}
+		}
+		epoch := head.Current.Number // of the last record read
+		scanErr := r.Items(streamRecords, uint64(head.Oldest), uint64(to), true, func(seq uint64, record []byte) bool {
+			var stored storedRecord
+			if stored, err = decodeRecord(int64(seq), record); err != nil {
+				return false
+			}
+			epoch = stored.Epoch
+			if lostAbove(max(stored.Window, from-1), epoch); !more || stored.Window < from {
+				return false
+			}
+			sighting := Sighting{Window: stored.Window}
+			for i := range finders {
+				err = errors.Join(err, finders[i].look(stored, &sighting))
+			}
+			see(sighting, stored.AllBlind, epoch)
 			return more
 		})
-		if scanErr == nil {
-			lostAbove(from - 1)
+		if scanErr == nil && err == nil {
+			lostAbove(from-1, epoch)
 		}
 		return errors.Join(scanErr, err)
 	})
+}
+
+// watchedIn returns a test for whether an epoch has any of some lines. It decodes each epoch once.
+func watchedIn(r ledger.Reader, head *Head, ids []uint32) func(epoch uint64) (bool, error) {
+	known := map[uint64]bool{head.Current.Number: slices.ContainsFunc(ids, head.Current.Inventory.Active)}
+	return func(number uint64) (bool, error) {
+		if _, is := known[number]; !is {
+			epoch, err := readEpoch(r, number)
+			if err != nil {
+				return false, err
+			}
+			known[number] = slices.ContainsFunc(ids, epoch.Inventory.Active)
+		}
+		return known[number], nil
+	}
 }
 
 // lineFinder looks for a line in stored records. It remembers the last base of blind lines that it searched.
@@ -64,11 +95,7 @@ type lineFinder struct {
 	inBase bool
 }
 
-func (f *lineFinder) look(record []byte, into *Sighting) error {
-	stored, err := decodeRecord(into.Window, record)
-	if err != nil {
-		return err
-	}
+func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
 	position, alerts, lists, err := stored.format.lines().find(stored.lists, f.line)
 	if err != nil || len(lists) < alerts {
 		return fmt.Errorf("the alerts of window %d are malformed", into.Window)
@@ -82,7 +109,7 @@ func (f *lineFinder) look(record []byte, into *Sighting) error {
 	if err := f.useBase(stored.base); err != nil {
 		return err
 	}
-	into.Blind = into.Blind || stored.AllBlind || (position >= 0) != f.inBase
+	into.Blind = into.Blind || (position >= 0) != f.inBase
 	return nil
 }
 

@@ -173,23 +173,23 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 }
 
 // Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
-func (s *Store) Epoch(number uint64) (epoch *placement.Epoch, err error) {
+func (s *Store) Epoch(number uint64) (*placement.Epoch, error) {
 	head := s.Head()
 	for _, term := range append([]*Term{head.Current, head.Next}, head.earlier...) {
 		if term != nil && term.Number == number {
 			return term.Epoch, nil
 		}
 	}
-	err = s.read(func(r ledger.Reader) error {
-		encoded, err := r.Item(streamEpochs, number)
-		if err != nil {
-			return err
-		}
-		if encoded == nil {
-			return fmt.Errorf("there is no epoch %d", number)
-		}
-		epoch, err = placement.UnmarshalEpoch(encoded)
-		return err
-	})
-	return epoch, err
+	return view(s, func(r ledger.Reader) (*placement.Epoch, error) { return readEpoch(r, number) })
+}
+
+func readEpoch(r ledger.Reader, number uint64) (*placement.Epoch, error) {
+	encoded, err := r.Item(streamEpochs, number)
+	if err != nil {
+		return nil, err
+	}
+	if encoded == nil {
+		return nil, fmt.Errorf("there is no epoch %d", number)
+	}
+	return placement.UnmarshalEpoch(encoded)
 }
