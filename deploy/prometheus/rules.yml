@@ -23,17 +23,20 @@ groups:
           summary: A tenth of the windows take over 5 s to publish.
           description: Reports are arriving late, or an aggregator is overloaded.
       - alert: QuorvetLinesBlind
-        expr: max(quorvet_blind_lines / quorvet_lines) > 0.01
+        # Some modems are always off, so this compares with the day's lowest share.
+        expr: >
+          max(quorvet_blind_lines / quorvet_lines) > 0.5
+          or max(quorvet_blind_lines / quorvet_lines) > 0.1 + min_over_time(max(quorvet_blind_lines / quorvet_lines)[1d:5m])
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: '{{ $value | humanizePercentage }} of the lines have too few verdicts to alert.'
       - alert: QuorvetLinesDegraded
-        expr: max(quorvet_degraded_lines / quorvet_lines) > 0.05
+        expr: max((quorvet_degraded_lines - quorvet_blind_lines) / quorvet_lines) > 0.05
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $value | humanizePercentage }} of the lines lack a third or more of their verdicts.'
+          summary: '{{ $value | humanizePercentage }} of the lines can still alert, but lack a third or more of their verdicts.'
       - alert: QuorvetLeaderUnstable
         expr: max(changes(quorvet_term[15m])) > 8
         labels: {severity: warning}

@@ -1,7 +1,7 @@
 # promtool test rules rules_test.yml
 rule_files: [rules.yml]
 tests:
-  - name: all is well
+  - name: all is well, though an eighth of the modems are off
     interval: 1m
     input_series:
       - {series: 'up{instance="a",job="quorvet-aggregator"}', values: '1x40'}
@@ -12,8 +12,8 @@ tests:
       - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="10"}', values: '0+6x40'}
       - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="+Inf"}', values: '0+6x40'}
       - {series: 'quorvet_lines{instance="a",job="quorvet-aggregator"}', values: '1000x40'}
-      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
-      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '2x40'}
+      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '1000x3 120+1x37'}
+      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '1000x3 125+1x37'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '4x40'}
       - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.001x40'}
@@ -41,8 +41,8 @@ tests:
       - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="10"}', values: '0+6x40'}
       - {series: 'quorvet_publish_seconds_bucket{instance="a",job="quorvet-aggregator",le="+Inf"}', values: '0+6x40'}
       - {series: 'quorvet_lines{instance="a",job="quorvet-aggregator"}', values: '1000x40'}
-      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '20x40'}
-      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '90x40'}
+      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '20x10 130x30'}
+      - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '190x40'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '0+1x40'}
       - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '1x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.03x40'}
@@ -94,3 +94,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: []
+  - name: most lines have always been blind
+    interval: 1m
+    input_series:
+      - {series: 'quorvet_lines{instance="a",job="quorvet-aggregator"}', values: '1000x40'}
+      - {series: 'quorvet_blind_lines{instance="a",job="quorvet-aggregator"}', values: '600x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="QuorvetLinesBlind"}', value: 1}
