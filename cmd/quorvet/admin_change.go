@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/placement"
 )
 
 // changeFlags are shared by the commands that stage an epoch. Embed them last.
@@ -117,6 +118,8 @@ func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := errors.Join(linesErr, err); err != nil {
 		return err
 	}
+	warnOfUnused(os.Stderr, c.Lines, bytes.NewReader(lines), placement.LineColumns)
+	warnOfUnused(os.Stderr, c.Collectors, bytes.NewReader(collectors), placement.CollectorColumns)
 	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, PerLine: c.PerLine, Trust: c.Trust})
 }
 

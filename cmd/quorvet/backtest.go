@@ -34,7 +34,7 @@ func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err err
 	options.Policy.PageLines = cmp.Or(int(c.PageLines), options.Policy.PageLines)
 	if c.Lines != nil {
 		defer c.Lines.Close()
-		if options.Inventory, err = placement.ReadInventory(c.Lines, nil); err != nil {
+		if options.Inventory, err = placement.ReadInventory(warnOfUnused(os.Stderr, c.Lines.Name(), c.Lines, placement.LineColumns), nil); err != nil {
 			return fmt.Errorf("%s: %w", c.Lines.Name(), err)
 		}
 	}

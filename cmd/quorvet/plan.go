@@ -68,7 +68,7 @@ func (c planCommand) Run() error {
 }
 
 func (c planCommand) fleet() (placement.Fleet, error) {
-	lines, err := countOrFile(c.Lines, "lines", placement.MaxLines, func(count int) int { return count }, countLines)
+	lines, err := countOrFile(c.Lines, "lines", placement.MaxLines, func(count int) int { return count }, placement.LineColumns, countLines)
 	if err != nil {
 		return placement.Fleet{}, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/table"
 )
 
 type initCommand struct {
@@ -72,7 +73,7 @@ func (c initCommand) Run() error {
 	return nil
 }
 
-// describeColumns says what the optional columns gave, since one under another name is passed over.
+// describeColumns says what the optional columns gave.
 func describeColumns(o folder.Options) string {
 	var levels []string
 	for _, level := range []placement.Level{placement.Region, placement.Node, placement.Port} {
@@ -106,18 +107,18 @@ func (s *share) UnmarshalText(text []byte) error {
 }
 
 func loadInventory(source string) (*placement.Inventory, error) {
-	return countOrFile(source, "lines", placement.MaxLines, placement.SyntheticInventory,
+	return countOrFile(source, "lines", placement.MaxLines, placement.SyntheticInventory, placement.LineColumns,
 		func(r io.Reader) (*placement.Inventory, error) { return placement.ReadInventory(r, nil) })
 }
 
 func loadCollectors(source string) ([]placement.Collector, error) {
-	return countOrFile(source, "collectors", placement.MaxCollectors, placement.SyntheticCollectors, placement.ReadCollectors)
+	return countOrFile(source, "collectors", placement.MaxCollectors, placement.SyntheticCollectors, placement.CollectorColumns, placement.ReadCollectors)
 }
 
 var countPattern = regexp.MustCompile(`^-?\d[\d,_]*$`)
 
 // countOrFile makes a list from a count, or reads it from the file of that name.
-func countOrFile[T any](source, noun string, limit int, synthesise func(int) T, read func(io.Reader) (T, error)) (list T, err error) {
+func countOrFile[T any](source, noun string, limit int, synthesise func(int) T, columns []table.Column, read func(io.Reader) (T, error)) (list T, err error) {
 	if countPattern.MatchString(source) {
 		count, err := strconv.Atoi(strings.NewReplacer(",", "", "_", "").Replace(source))
 		if err != nil || count < 1 || count > limit {
@@ -130,7 +131,7 @@ func countOrFile[T any](source, noun string, limit int, synthesise func(int) T, 
 		return list, err
 	}
 	defer file.Close()
-	if list, err = read(file); err != nil {
+	if list, err = read(warnOfUnused(os.Stderr, source, file, columns)); err != nil {
 		err = fmt.Errorf("%s: %w", source, err)
 	}
 	return list, err

@@ -12,18 +12,28 @@ import (
 // MaxCollectors is the most collectors that a cluster can ever enrol.
 const MaxCollectors = 1_000_000
 
-// ReadInventory reads the full list of lines, as CSV with a line column and
-// optional region, node, port and address. The result follows previous, which may be nil.
-func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
-	builder := NewBuilder(previous)
-	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
-	err := eachRow(r, []table.Column{
+// The columns that ReadInventory and ReadCollectors read.
+var (
+	LineColumns = []table.Column{
 		{Name: "line", Aliases: []string{"line id", "line name"}},
 		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
 		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
 		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
 		{Name: "address", Optional: true},
-	}, func(row int, fields []string) error {
+	}
+	CollectorColumns = []table.Column{
+		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
+		{Name: "replaces", Optional: true},
+	}
+)
+
+// ReadInventory reads the full list of lines, as CSV with a line column and
+// optional region, node, port and address. The result follows previous, which may be nil.
+func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
+	builder := NewBuilder(previous)
+	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
+	err := eachRow(r, LineColumns, func(row int, fields []string) error {
 		id, err := builder.Add(fields[0], Place{Region: fields[1], Node: fields[2], Port: fields[3]})
 		switch {
 		case errors.Is(err, ErrDuplicate):
@@ -53,11 +63,7 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
-	err := eachRow(r, []table.Column{
-		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
-		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
-		{Name: "replaces", Optional: true},
-	}, func(row int, fields []string) error {
+	err := eachRow(r, CollectorColumns, func(row int, fields []string) error {
 		collector, err := NewCollector(fields[0], fields[1])
 		if err != nil {
 			return err

@@ -123,3 +123,18 @@ func Fold(name string) string {
 		return unicode.ToLower(r)
 	}, name)
 }
+
+// Unused returns the names in a file's header that Each would pass over. It
+// returns none for a file that Each would refuse.
+func Unused(r io.Reader, columns []Column) (names []string) {
+	split, err := newSplitter(r, columns)
+	if err != nil {
+		return nil
+	}
+	for i, name := range split.header.names {
+		if name != "" && !slices.Contains(split.header.index, i) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
