@@ -23,6 +23,7 @@ import (
 type alert struct {
 	Labels, Annotations         map[string]string
 	StartsAt, EndsAt, UpdatedAt time.Time
+	Receivers                   []struct{ Name string }
 }
 
 func (a alert) firing() bool { return a.EndsAt.After(time.Now()) }
@@ -32,7 +33,7 @@ func (a alert) name() string {
 	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"])
 }
 
-type hush struct {
+type ackSilence struct {
 	ID, CreatedBy    string
 	Matchers         []struct{ Name, Value string }
 	StartsAt, EndsAt time.Time
@@ -41,14 +42,15 @@ type hush struct {
 
 // manager stands in for one Alertmanager. It pages when an alert that is not firing starts to.
 type manager struct {
-	mu       sync.Mutex
-	status   int  // 0 takes alerts, and -1 never answers
-	postOnly bool // as behind a proxy that allows nothing else
-	noDelete bool
-	alerts   map[string]alert
-	hushes   []hush
-	pages    []string
-	posted   int // alerts
+	mu          sync.Mutex
+	status      int  // 0 takes alerts, and -1 never answers
+	postOnly    bool // as behind a proxy that allows nothing else
+	noDelete    bool
+	oneReceiver bool // and not one for each severity
+	alerts      map[string]alert
+	silences    []ackSilence
+	pages       []string
+	posted      int // alerts
 }
 
 // network is a transport to managers, by host name.
@@ -80,15 +82,15 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case call == "GET alerts":
 		err = json.NewEncoder(w).Encode(m.firing())
 	case call == "GET silences":
-		err = json.NewEncoder(w).Encode(m.hushes)
+		err = json.NewEncoder(w).Encode(m.silences)
 	case call == "POST silences":
-		h := hush{ID: rand.Text()}
+		h := ackSilence{ID: rand.Text()}
 		err = json.NewDecoder(r.Body).Decode(&h)
 		h.StartsAt = time.Now()
-		m.hushes = append(m.hushes, h)
+		m.silences = append(m.silences, h)
 	default:
-		if i := slices.IndexFunc(m.hushes, func(h hush) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
-			m.hushes[i].EndsAt, m.hushes[i].Status.State = time.Now(), "expired"
+		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
+			m.silences[i].EndsAt, m.silences[i].Status.State = time.Now(), "expired"
 		}
 	}
 	if err != nil {
@@ -113,6 +115,9 @@ func (m *manager) take(body io.Reader) int {
 		if a.firing() && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
 			a.EndsAt = old.EndsAt
 		}
+		if a.Receivers = []struct{ Name string }{{a.Labels["severity"]}}; m.oneReceiver {
+			a.Receivers[0].Name = "all"
+		}
 		m.alerts[a.name()] = a
 		m.posted++
 	}
@@ -123,14 +128,14 @@ func (m *manager) firing() []alert {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing() })
 }
 
-// expectHushes checks the silences in force, each as its matchers' values.
-func (m *manager) expectHushes(t *testing.T, want ...string) {
+// expectSilences checks the silences in force, each as its matchers' values.
+func (m *manager) expectSilences(t *testing.T, want ...string) {
 	t.Helper()
 	synctest.Wait()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var got []string
-	for _, h := range m.hushes {
+	for _, h := range m.silences {
 		if h.Status.State == "expired" {
 			continue
 		}

@@ -28,6 +28,10 @@ type desk struct {
 }
 
 func newDesk(t *testing.T, repeat time.Duration) *desk {
+	return newDeskFor(t, repeat, incident.Critical)
+}
+
+func newDeskFor(t *testing.T, repeat time.Duration, severity incident.Severity) *desk {
 	addresses, err := cluster.FreeAddresses(1)
 	check(t, err)
 	d := &desk{Cluster: triagetest.New(t), pager: startManager(t, addresses[0], repeat), t: t}
@@ -36,7 +40,7 @@ func newDesk(t *testing.T, repeat time.Duration) *desk {
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Targets: make([]notify.Target, 1),
 	}
 	check(t, d.notifier.Targets[0].UnmarshalText([]byte("http://"+addresses[0])))
-	d.incident = incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: incident.Critical, Opened: time.Now().Add(-2 * time.Hour)}
+	d.incident = incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: severity, Opened: time.Now().Add(-2 * time.Hour)}
 	d.commit(incident.EventOpened)
 	return d
 }
@@ -111,4 +115,20 @@ func TestARealAlertmanagerThatRemembersItsPageOnlyResolves(t *testing.T) {
 	if got := d.heard(); len(got) != 2 {
 		t.Errorf("the pager was told %q", got)
 	}
+}
+
+func TestARealAlertmanagerResolvesNoPartOfAnEscalatedIncidentBeforeItsEnd(t *testing.T) {
+	d := newDeskFor(t, time.Hour, incident.Warning)
+	d.leadUntil(1, "firing "+warning)
+	d.incident.Severity, d.incident.Escalated = incident.Critical, time.Now()
+	d.commit(incident.EventEscalated)
+	d.leadUntil(1, "firing "+critical)
+	d.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+	told := d.heard()
+	if d.leadFor(3 * time.Second); !slices.Equal(d.heard(), told) {
+		t.Fatalf("the pager was told %q, and once it was acknowledged %q", told, d.heard()[len(told):])
+	}
+	d.resolve(time.Now())
+	d.leadUntil(1, "resolved "+critical)
+	d.leadUntil(1, "resolved "+warning)
 }

@@ -36,8 +36,8 @@ type receiver struct {
 	latest  chan bulletin // holds at most the newest offer
 
 	caughtUp   bool          // it has taken every bulletin since it was last told of old ends
-	due        time.Duration // from its last bulletin until a lingering alert can end, or 0
-	cannotLift bool          // it refuses to lift hushes, so no page could follow one
+	due        time.Duration // from its last bulletin until a delayed resolve is due, or 0
+	cannotLift bool          // it refuses to lift silences, so no page could follow one
 	troubles   map[string]bool
 }
 
@@ -91,15 +91,20 @@ func (r *receiver) deliver(ctx context.Context, b bulletin) error {
 		return r.raise(ctx, b)
 	}
 	if len(b.taken) > 0 { // First, since an Alertmanager that has restarted notifies at once.
-		r.note(ctx, "silencing acknowledged incidents", r.hush(ctx, b))
+		r.note(ctx, "silencing acknowledged incidents", r.addAckSilences(ctx, b))
 	}
 	if err := r.send(ctx, slices.DeleteFunc(slices.Clone(b.alerts), b.over)); err != nil {
 		return err
 	}
-	if err := r.end(ctx, b); err != nil {
+	warnings, err := r.end(ctx, b)
+	if err != nil {
 		return err
 	}
-	err := r.unhush(ctx, b) // Last, or an alert that is over could page again.
+	if taken := b.alsoTaken(warnings); len(taken) > 0 {
+		b.taken = append(taken, b.taken...)
+		r.note(ctx, "silencing acknowledged incidents", r.addAckSilences(ctx, b))
+	}
+	err = r.liftAckSilences(ctx, b) // Last, or an alert that is over could page again.
 	refused, _ := errors.AsType[refusal](err)
 	r.cannotLift = refused.status/100 == 4
 	r.note(ctx, "lifting silences", err)

@@ -25,9 +25,8 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// Each alert is a group of its own, so each notification is one page.
 const managerConfig = `
-route: {receiver: pager, group_by: ['...'], group_wait: 0s, group_interval: 500ms, repeat_interval: %.0fs}
+route: {receiver: pager, group_by: [alertname, cluster, incident], group_wait: 0s, group_interval: 500ms, repeat_interval: %.0fs}
 receivers: [{name: pager, webhook_configs: [{url: %q}]}]
 `
 

@@ -37,8 +37,9 @@ func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, watchdog boo
 
 // end sends the recent ends, and one for each alert that Alertmanager shows and
 // should not, as when it could not be reached at their end. Where it cannot be
-// asked, it is told once of all that it may have missed.
-func (r *receiver) end(ctx context.Context, b bulletin) error {
+// asked, it is told once of all that it may have missed. It returns the warnings
+// that it keeps firing instead.
+func (r *receiver) end(ctx context.Context, b bulletin) ([]alert, error) {
 	shown, watchdog, err := r.shown(ctx)
 	r.note(ctx, "listing alerts", err)
 	ends := b.ends(shown)
@@ -49,9 +50,9 @@ func (r *receiver) end(ctx context.Context, b bulletin) error {
 	recent := slices.DeleteFunc(slices.Clone(b.alerts), func(a alert) bool {
 		return !b.over(a) || watchdog && a.Labels.Name == outageName // All outages have the same labels.
 	})
-	ends = append(recent, ends...)
-	r.due = r.linger(ctx, ends, shown, b.now)
-	return r.send(ctx, ends)
+	ends, warnings := b.escalations(append(recent, ends...), shown, err == nil)
+	r.due = r.delayResolves(ctx, ends, shown, b.now)
+	return warnings, r.send(ctx, append(ends, warnings...))
 }
 
 // ends returns an end for each shown alert that the bulletin does not send.

@@ -134,28 +134,30 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 		}
 		c.Play(1, port[0])
 		acknowledge("ada")
-		m.expectHushes(t, "test 1 warning")
+		m.expectSilences(t, "test 1 warning")
 		c.Play(1, port...)
-		m.expectHushes(t)
+		m.expectSilences(t)
 		acknowledge("bo")
-		m.expectHushes(t, "test 1 critical")
+		m.expectSilences(t, "test 1 critical")
 
 		c.Play(1, triagetest.Lines(0, 960, 1)...)
-		m.expectHushes(t)
+		m.expectSilences(t)
 		acknowledge("bo")
-		m.expectHushes(t, "test 1 critical")
+		m.expectSilences(t, "test 1 critical")
 
-		m.with(func() { m.hushes = []hush{{ID: "theirs", CreatedBy: "cy", Matchers: m.hushes[0].Matchers[:1]}} }) // Ours was lost.
+		m.with(func() {
+			m.silences = []ackSilence{{ID: "theirs", CreatedBy: "cy", Matchers: m.silences[0].Matchers[:1]}}
+		}) // Ours was lost.
 		c.Play(10)
 		c.Play(2, triagetest.Lines(0, 960, 1)...) // It flaps.
-		m.expectHushes(t, "test", "test 1 critical")
+		m.expectSilences(t, "test", "test 1 critical")
 		m.expect(t, []string{critical}, warning, critical)
 		m.expectTaker(t, "bo")
 
 		c.Play(30)
-		m.expectHushes(t, "test")
+		m.expectSilences(t, "test")
 		c.Play(1, triagetest.Lines(0, 960, 1)...)
-		m.expectHushes(t, "test")
+		m.expectSilences(t, "test")
 		m.expect(t, []string{critical}, warning, critical, critical)
 		if events, err := c.IncidentEvents(1); err != nil || events[len(events)-1].Type != incident.EventUnacknowledged {
 			t.Errorf("its history is %v, %v", events, err)
@@ -169,7 +171,7 @@ func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
 		c.Play(1, port[0])
 		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
 		c.Play(1, port...)
-		m.expectHushes(t)
+		m.expectSilences(t)
 		m.expectTaker(t, "")
 	})
 }
@@ -186,11 +188,11 @@ func TestAnAcknowledgementSilencesNoNews(t *testing.T) {
 				c.Play(1, port...) // More lines in the same place, and a relapse, are no news.
 				c.Play(10)
 				c.Play(1, port...)
-				m.expectHushes(t, "test 1 critical")
+				m.expectSilences(t, "test 1 critical")
 				news(c)
-				m.expectHushes(t)
+				m.expectSilences(t)
 				c.Play(2, port...)
-				m.expectHushes(t)
+				m.expectSilences(t)
 			})
 		})
 	}
@@ -202,6 +204,6 @@ func TestALateAcknowledgementOfAWarningDoesNotSilenceItsEscalation(t *testing.T)
 		afterTheNextClose := time.Now().Add(triagetest.Schedule.Window + time.Second)
 		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: afterTheNextClose}})
 		c.Play(1, port...)
-		m.expectHushes(t)
+		m.expectSilences(t)
 	})
 }

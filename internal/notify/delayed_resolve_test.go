@@ -31,7 +31,7 @@ func longAcknowledged(t *testing.T, noDelete bool, then func(m *manager, failOve
 
 func TestALongAcknowledgedAlertFiresForOneMoreFlushEvenThroughAFailover(t *testing.T) {
 	longAcknowledged(t, false, func(m *manager, failOver func()) {
-		m.expectHushes(t)
+		m.expectSilences(t)
 		failOver()
 		time.Sleep(5 * time.Minute)
 		m.expect(t, []string{critical}, critical)

@@ -12,9 +12,9 @@ import (
 )
 
 // Alertmanager tells a pager of an alert's end only if it remembers its last
-// page, which it keeps for two repeat intervals. A hush can outlast that. Such
-// an alert lingers: its hush is lifted, it fires until Alertmanager has notified
-// once more, and then it ends.
+// page, which it keeps for two repeat intervals. A silence can outlast that. Such an
+// alert's resolve is delayed: its silence is lifted, it fires until Alertmanager
+// has notified once more, and then it ends.
 
 const (
 	// Alertmanager's defaults.
@@ -57,10 +57,10 @@ func (r route) leadingTo(a shownAlert) (routes []route) {
 	return routes
 }
 
-// wait returns how much longer an alert must fire, for a page to follow a hush
+// wait returns how much longer an alert must fire, for a page to follow a silence
 // under which the last may have been forgotten.
-func (r route) wait(a shownAlert, hushes []hush, now time.Time) (wait time.Duration) {
-	for _, h := range hushes {
+func (r route) wait(a shownAlert, silences []ackSilence, now time.Time) (wait time.Duration) {
+	for _, h := range silences {
 		if !h.covers(a.alert) {
 			continue
 		}
@@ -69,7 +69,7 @@ func (r route) wait(a shownAlert, hushes []hush, now time.Time) (wait time.Durat
 			lifted = h.EndsAt
 		}
 		for _, taken := range r.leadingTo(a) {
-			// The last page can be a repeat interval and a flush older than the hush, and the end waits for a flush.
+			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
 			flush := time.Duration(taken.Group)
 			if lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
 				wait = max(wait, lifted.Sub(now)+flush+min(flush, slack))
@@ -79,9 +79,9 @@ func (r route) wait(a shownAlert, hushes []hush, now time.Time) (wait time.Durat
 	return wait
 }
 
-// linger puts off, in place, the ends that would reach no pager yet. It returns
+// delayResolves puts off, in place, the ends that would reach no pager yet. It returns
 // how soon the first of them is due, or 0. What it cannot find out, it ends.
-func (r *receiver) linger(ctx context.Context, ends []alert, shown []shownAlert, now time.Time) (due time.Duration) {
+func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []shownAlert, now time.Time) (due time.Duration) {
 	ending := map[labels]*alert{}
 	for i := range ends {
 		ending[ends[i].Labels] = &ends[i]
@@ -90,14 +90,14 @@ func (r *receiver) linger(ctx context.Context, ends []alert, shown []shownAlert,
 	if len(shown) == 0 || r.cannotLift {
 		return 0
 	}
-	hushes, err := r.hushes(ctx)
-	if r.note(ctx, "listing silences", err); len(hushes) == 0 {
+	silences, err := r.ackSilences(ctx)
+	if r.note(ctx, "listing silences", err); len(silences) == 0 {
 		return 0
 	}
 	routing, err := r.routing(ctx)
 	r.note(ctx, "reading its intervals", err)
 	for _, a := range shown {
-		if wait := routing.wait(a, hushes, now); wait > 0 {
+		if wait := routing.wait(a, silences, now); wait > 0 {
 			ending[a.Labels].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
 		}
 	}
