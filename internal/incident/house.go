@@ -16,7 +16,7 @@ func (t *Tracker) house(c *cluster) bool {
 	} else if host = t.host(c); host == nil {
 		return false
 	}
-	t.revive(host)
+	t.reopen(host)
 	host.take(c.lines)
 	return true
 }
@@ -70,33 +70,44 @@ func (t *Tracker) continued(c *cluster) *tracked {
 }
 
 // continues reports whether a cluster is more of an incident that covers it.
-// The tail of an old, large incident must not swallow a new fault: its page was
-// sent long ago.
 func (t *Tracker) continues(c *cluster, host *tracked) bool {
-	s, first := host.Scope.site(), c.lines[0]
-	if host.State == Open && dominant(host.Lines, t.topology.size(s)) {
-		return true
-	}
-	if c.kind == Fault && t.waning(host) && first.blind.last(recent) == 0 {
+	s, over := host.Scope.site(), t.mostlyOver(host)
+	switch {
+	case over && host.Kind == Blind && c.kind == Fault && c.lines[0].blind.last(recent) == 0:
 		return false
-	}
-	if s == c.site {
+	case host.State == Open && dominant(host.Lines, t.topology.size(s)):
+		return true
+	case t.straggles(c, host):
+		return true
+	case over && host.Kind == Fault && (s != c.site || !notable(len(c.lines), host.Peak)):
+		return false // It is no relapse of the storm.
+	case s == c.site:
 		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
-		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host) || t.returning(c, host))
+		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host) || returning(c, host, t.alertedBeforeLastPoll))
 	}
-	// Lines that are polled seldom show a brief fault after their neighbours have recovered from it.
-	straggles := c.site.tier == tierLine && s.tier <= tierNode && t.window-host.Window < 2*young && notable(host.Peak, t.topology.size(s))
-	return host.State.Live() && (straggles || host.had(first.line) && (s.tier == tierPort || first.alerts>>recent != 0))
+	return host.State.Live() && returning(c, host, func(line *trace) bool { return s.tier == tierPort || line.alertedBefore() })
 }
 
-// returning reports whether a good part of a cluster has only just left an
-// incident, as a weak fault's lines do between two polls.
-func (t *Tracker) returning(c *cluster, host *tracked) bool {
+// straggles reports whether a cluster is a lone line of a port or node that has
+// just failed. Lines that are polled seldom show a brief fault after their neighbours.
+func (t *Tracker) straggles(c *cluster, host *tracked) bool {
+	s := host.Scope.site()
+	return host.State.Live() && c.site.tier == tierLine && (s.tier == tierPort || s.tier == tierNode) &&
+		t.window-host.Window < 2*young && notable(host.Peak, t.topology.size(s))
+}
+
+// returning reports whether a quarter of a cluster has been in an incident, and
+// left it only lately, as a weak fault's lines do between two polls.
+func returning(c *cluster, host *tracked, lately func(*trace) bool) bool {
 	again := 0
 	for _, line := range c.lines {
-		if host.had(line.line) && (line.alerts>>recent != 0 || t.habits.times(line.line, t.window-onsetTakes, t.window-recent) > 0) {
+		if host.had(line.line) && lately(line) {
 			again++
 		}
 	}
 	return dominant(again, len(c.lines))
+}
+
+func (t *Tracker) alertedBeforeLastPoll(line *trace) bool {
+	return line.alertedBefore() || t.habits.times(line.line, t.window-onsetTakes, t.window-recent) > 0
 }

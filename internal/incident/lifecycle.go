@@ -16,11 +16,10 @@ type tracked struct {
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
 
 	joined, left []uint32
-	discharged   []uint32 // these left before any joined, and may have come back
+	released     []uint32 // these left to be grouped again, and may have come back
 	events       []EventType
 	heir         *tracked // takes over its lines, if it was merged
 	count        struct{ lines, blind, fitful int }
-	excused      bool // its last blind lines are let go
 }
 
 func (c *tracked) note(event EventType) {
@@ -47,8 +46,8 @@ func (c *tracked) take(lines []*trace) {
 	}
 }
 
-// revive reopens an incident that had looked well.
-func (t *Tracker) revive(c *tracked) {
+// reopen opens again an incident that had looked well.
+func (t *Tracker) reopen(c *tracked) {
 	if c.State == Open {
 		return
 	}
@@ -58,38 +57,15 @@ func (t *Tracker) revive(c *tracked) {
 	c.note(EventRelapsed)
 }
 
-// discharge frees the lines that came back faulty from a blindness that most
-// have recovered from. They need an incident of their own, and would keep that one open.
-func (t *Tracker) discharge() {
-	if !slices.ContainsFunc(t.cases, func(c *tracked) bool { return t.waning(c) && c.Lines > c.Blind }) {
-		return
-	}
-	for i := range t.history.traces {
-		trace := &t.history.traces[i]
-		if owner := t.seats[trace.owner()]; owner != nil && trace.seenFaulty(t.policy.Persist) && t.waning(owner) {
-			owner.discharged = append(owner.discharged, trace.line)
-			trace.setOwner(0)
-		}
-	}
-}
-
-// waning reports whether an incident is a blindness of no great part of its scope.
-func (t *Tracker) waning(c *tracked) bool {
-	return c.Kind == Blind && !dominant(c.Lines, t.topology.size(c.Scope.site()))
-}
-
-// census lets go of the lines that are well, and counts the others.
-func (t *Tracker) census() {
-	for _, c := range t.cases {
-		c.excused = onlyOffModems(&c.Incident)
-	}
+// recount lets go of the lines that are well, and counts the others.
+func (t *Tracker) recount() {
 	for i := range t.history.traces {
 		trace := &t.history.traces[i]
 		owner := t.seats[trace.owner()]
 		if owner == nil {
 			continue
 		}
-		if t.history.well(trace) || !t.topology.Active(trace.line) || owner.excused && trace.blind&1 != 0 {
+		if t.history.well(trace) || !t.topology.Active(trace.line) {
 			owner.left = append(owner.left, trace.line)
 			trace.setOwner(0)
 			continue
@@ -110,27 +86,16 @@ func (t *Tracker) census() {
 	}
 }
 
-// onlyOffModems reports whether nearly all of a large incident's lines were
-// seen to recover, and the rest are blind. So many are switched off at any time
-// that it could otherwise never resolve.
-func onlyOffModems(i *Incident) bool {
-	share := 50
-	if i.Kind == Blind {
-		share = 20
-	}
-	return i.Lines == i.Blind && i.Lines*share <= i.Peak
-}
-
-// settle brings an incident up to date after the census, and returns its change.
-func (t *Tracker) settle(c *tracked) (Change, bool) {
+// finish brings an incident up to date after the recount, and returns its change.
+func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if !c.State.Live() && c.heir == nil {
 		return Change{}, false
 	}
 	isNew, recounted := c.Window == t.window, c.Blind != c.count.blind
 	c.Lines, c.Blind = c.count.lines, c.count.blind
 	if c.heir == nil {
-		t.grow(c)
-		t.heal(c)
+		t.recordPeak(c)
+		t.advanceRecovery(c)
 	}
 	if isNew {
 		c.Escalated = time.Time{}
@@ -138,10 +103,11 @@ func (t *Tracker) settle(c *tracked) (Change, bool) {
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	slices.Sort(c.joined)
+	slices.Sort(c.released)
 	if isNew {
 		c.ever = nil
 	}
-	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.discharged, c.joined))
+	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.released, c.joined))
 
 	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
 	changed := recounted || len(c.joined)+len(c.left)+len(c.events) > 0
@@ -153,8 +119,8 @@ func (t *Tracker) settle(c *tracked) (Change, bool) {
 	return change, changed
 }
 
-// grow records a new peak, and what follows from it.
-func (t *Tracker) grow(c *tracked) {
+// recordPeak records a new peak, and what follows from it.
+func (t *Tracker) recordPeak(c *tracked) {
 	if bits.Len(uint(c.Lines)) > bits.Len(uint(c.Peak)) {
 		c.note(EventGrew) // Once for each doubling.
 	}
@@ -169,9 +135,9 @@ func (t *Tracker) grow(c *tracked) {
 	}
 }
 
-// heal moves an incident without lines toward Resolved. One that has relapsed
+// advanceRecovery moves an incident without lines toward Resolved. One that has relapsed
 // waits for twice its longest calm, so that a flapping source stops paging.
-func (t *Tracker) heal(c *tracked) {
+func (t *Tracker) advanceRecovery(c *tracked) {
 	if c.Lines > 0 || t.history.deferred.last(recent) != 0 {
 		return
 	}

@@ -3,11 +3,17 @@ package incident
 import "slices"
 
 // place gives an incident to the troubled lines that have none and deserve one.
-func (t *Tracker) place(kind Kind) {
+// Lines that were just released count as troubled, however old their trouble.
+func (t *Tracker) place(kind Kind, released []uint32) {
 	var fresh []*trace
-	strays := 0
+	strays, next := 0, released
 	for i := range t.history.traces {
-		if trace := &t.history.traces[i]; trace.owner() == 0 && trace.troubled(kind) && t.topology.Active(trace.line) {
+		trace := &t.history.traces[i]
+		freed := len(next) > 0 && next[0] == trace.line
+		if freed {
+			next = next[1:]
+		}
+		if trace.owner() == 0 && (freed || trace.troubled(kind)) && t.topology.Active(trace.line) {
 			if len(fresh) == 1024 { // A storm: grow once.
 				fresh = slices.Grow(fresh, len(t.history.traces)-i)
 			}
@@ -23,7 +29,7 @@ func (t *Tracker) place(kind Kind) {
 	}}
 	clusters, rest := g.clusters(fresh, t.seeds(kind))
 	if kind == Blind {
-		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut))...)
+		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut), released)...)
 	}
 	homeless := slices.DeleteFunc(clusters, t.house)
 	for _, c := range t.summarise(homeless) {
@@ -44,7 +50,7 @@ func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.
 
 func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 	for _, c := range t.cases {
-		if t.young(c) && c.Kind != Outage && (kind == Blind || !t.waning(c)) {
+		if t.young(c) && c.Kind != Outage && len(c.released) == 0 && (!t.mostlyOver(c) || c.Kind == Blind && kind == Blind) {
 			seeds = append(seeds, c)
 		}
 	}
@@ -66,10 +72,11 @@ func (t *Tracker) joinCut(line *trace) bool {
 // scatteredBlind finds lines that went blind together but share no cable, as
 // those of a dark committee do. They must far outnumber the modems that people
 // switch off in a window.
-func (t *Tracker) scatteredBlind(lines []*trace) []*cluster {
+func (t *Tracker) scatteredBlind(lines []*trace, released []uint32) []*cluster {
+	stillDark := t.darkCommittees(released)
 	lines = slices.DeleteFunc(lines, func(trace *trace) bool {
 		dark := trace.blind.streak()
-		return dark != 3 && dark != 4
+		return dark != 3 && dark != 4 && !stillDark.Has(trace.line)
 	})
 	if len(lines) < max(20, t.topology.Count()/2000) {
 		return nil

@@ -51,10 +51,11 @@ const (
 )
 
 const (
-	sampleLines = 8  // the lines of an incident whose evidence is kept
-	burst       = 50 // more young incidents than this are summarised
-	burstKept   = 10 // the largest of a burst, which stay on their own
-	crowd       = 10 // with so many incidents of single lines, those that come and go are summarised
+	stormLines  = 100 // an incident that is wider than a port, and has had so many lines, is a storm
+	sampleLines = 8   // the lines of an incident whose evidence is kept
+	burst       = 50  // more young incidents than this are summarised
+	burstKept   = 10  // the largest of a burst, which stay on their own
+	crowd       = 10  // with so many incidents of single lines, those that come and go are summarised
 )
 
 // decisive returns the e-value that opens an incident at once. The e-values of

@@ -40,7 +40,7 @@ func (t *Tracker) summarise(clusters []*cluster) []*cluster {
 // nil. A storm is none: lines that are always broken would keep it from ending.
 func (t *Tracker) summary(suits func(*tracked) bool) *tracked {
 	for _, c := range t.at[network] {
-		if c.Kind == Fault && c.State.Live() && !dominant(c.Peak, t.topology.Count()) && suits(c) {
+		if c.Kind == Fault && c.State.Live() && !dominant(c.Peak, t.topology.Count()) && !t.mostlyOver(c) && suits(c) {
 			return c
 		}
 	}
@@ -80,7 +80,7 @@ func (t *Tracker) gather(lines []*trace) {
 		return
 	}
 	if summary := t.summary(func(*tracked) bool { return true }); summary != nil {
-		t.revive(summary)
+		t.reopen(summary)
 		summary.take(lines)
 		return
 	}

@@ -51,10 +51,8 @@ func (t *trace) newlyBlind() bool {
 	return dark >= shortestDark && dark <= longestDark && (^t.blind>>dark).last(Memory-longestDark).count() >= seen
 }
 
-// seenFaulty reports whether the line has had verdicts of late, and has alerted now and in so many of them.
-func (t *trace) seenFaulty(windows int) bool {
-	return t.blind.last(recent) == 0 && t.alerts&1 != 0 && t.alerts.last(recent).count() >= windows
-}
+// alertedBefore reports whether the line alerted within Memory, but before the recent windows.
+func (t *trace) alertedBefore() bool { return t.alerts>>recent != 0 }
 
 // troubled reports whether the line may need an incident of a kind.
 func (t *trace) troubled(kind Kind) bool {

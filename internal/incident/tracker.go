@@ -108,18 +108,18 @@ func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, e
 	t.habits.expire(t.window)
 	t.forget()
 
-	t.discharge()
-	t.place(Fault)
+	t.releaseFaulty()
+	t.place(Fault, nil)
 	if record.Status == wire.Published {
-		t.place(Blind)
+		t.place(Blind, t.releaseBlind())
 	} else {
 		t.raiseOutage()
 	}
-	t.census()
+	t.recount()
 
 	var changes []Change
 	for _, c := range t.cases {
-		if change, changed := t.settle(c); changed {
+		if change, changed := t.finish(c); changed {
 			changes = append(changes, change)
 		}
 	}
@@ -192,5 +192,5 @@ func (t *Tracker) raiseOutage() {
 		t.open(Outage, Scope{Level: LevelNetwork})
 		return
 	}
-	t.revive(t.at[network][i])
+	t.reopen(t.at[network][i])
 }
