@@ -12,8 +12,8 @@ import (
 
 type fleetCommand struct {
 	Dir   string     `arg:"" type:"existingdir" help:"The folder made by init with --lines N, or a copy of it."`
-	Part  string     `xor:"which" placeholder:"I/N" help:"Host part I of N, counted from 0 (default: all collectors)."`
-	Range fleet.Span `xor:"which" placeholder:"FIRST:END" help:"Host these collectors, counted committee by committee."`
+	Part  string     `xor:"which" placeholder:"I/N" help:"Host part I of N, counted from 0. A part is whole hosts, with few of any one committee (default: all collectors)."`
+	Range fleet.Span `xor:"which" placeholder:"FIRST:END" help:"Host these collectors, counted host by host."`
 
 	Fleet    fleetFlags        `embed:""`
 	Scenario scenario.Scenario `embed:"" group:"Scenario"`
@@ -40,7 +40,7 @@ func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
 				return err
 			}
 		}
-		if config.Span, err = fleet.ParsePart(c.Part, len(stage.Epoch.Collectors)); err != nil {
+		if config.Span, err = fleet.ParsePart(c.Part, stage.Epoch); err != nil {
 			return err
 		}
 	}

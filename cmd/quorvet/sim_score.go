@@ -21,7 +21,7 @@ type scoreCommand struct {
 
 func (scoreCommand) Help() string {
 	return `Start it once the fleets are ready, with the same scenario flags. Latency is
-measured by this machine's clock, so keep that in step with the aggregators'.
+measured by the cluster's time, so this machine's clock need not be right.
 
 Example:
   quorvet score cluster --seed 7 --attack flood --readers 40 --windows 200 --json`

@@ -105,7 +105,7 @@ func (f *fleet) play(window *world.Window, all []*takeover) {
 		for _, alert := range f.rule.Rank(candidates[at]) {
 			answer.Alerts = append(answer.Alerts, alert.Line)
 		}
-		row := p.card.Add(answer, window.Faults, func(fault world.Fault) bool {
+		row := p.card.Add(answer, window.AllFaults(), func(fault world.Fault) bool {
 			return window.Clear(fault, p.liars.Honest(f.members[f.committeeOf[fault.Line]]))
 		})
 		p.fdps = append(p.fdps, 100*row.FDP())

@@ -18,6 +18,7 @@ type Process struct {
 	cmd      *exec.Cmd
 	exited   chan struct{}
 	expected atomic.Bool
+	onKill   atomic.Pointer[func()]
 
 	mu    sync.Mutex
 	usage Usage // as last seen
@@ -40,12 +41,23 @@ func (g *Group) Start(name string, cmd *exec.Cmd) (*Process, error) {
 		_ = cmd.Wait() // ProcessState says how it ended.
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if !p.expected.Load() && !g.closed && len(g.failed) == 0 {
+		if p.expected.Load() || g.closed {
+			return
+		}
+		if onKill := p.onKill.Load(); onKill != nil && killed(cmd.ProcessState) {
+			go (*onKill)()
+		} else if len(g.failed) == 0 {
 			g.failed <- fmt.Errorf("%s stopped by itself (%s)%s", name, cmd.ProcessState, lastWords(cmd))
 		}
 	})
 	return p, nil
 }
+
+// OnKill has f called, in place of a failure of the group, if somebody else kills or stops the process.
+func (p *Process) OnKill(f func()) { p.onKill.Store(&f) }
+
+// killed tells a signal from a crash. A Go program that panics exits with 2, and one that is asked to stop with 0.
+func killed(state *os.ProcessState) bool { return !state.Exited() || state.Success() }
 
 // lastWords returns the end of a command's log, if that is a file.
 func lastWords(cmd *exec.Cmd) string {

@@ -35,6 +35,8 @@ type Config struct {
 	Pin   bool
 	// Flags, if set, returns further arguments for an aggregator, each time it starts.
 	Flags func(index int) []string
+	// OnKill, if set, is told when somebody else kills or stops an aggregator, which is then no failure.
+	OnKill func(index int)
 }
 
 // A Cluster is safe for concurrent use, with one caller for each aggregator at a time.
@@ -177,6 +179,9 @@ func (c *Cluster) Start(index int) error {
 	process, err := c.Launch(fmt.Sprint("aggregator-", index), cmd)
 	if err != nil {
 		return err
+	}
+	if c.config.OnKill != nil {
+		process.OnKill(func() { c.config.OnKill(index) })
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,8 @@ type run struct {
 	cluster *cluster.Cluster
 	stage   *scenario.Stage
 	fleet   []*child.Process
+
+	killedByHand atomic.Int32
 }
 
 // Run runs a demo to its last window. If ctx ends once scoring has begun, it
@@ -58,13 +61,27 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (r *run) create() (err error) {
 	key := placement.Key(sha256.Sum256(fmt.Append(nil, "demo ", r.Scenario.Seed)))
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Cores: r.AggregatorCores, Pin: r.Pin,
+		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
 		Options: folder.Options{
 			Inventory: placement.SyntheticInventory(r.Lines), Collectors: placement.SyntheticCollectors(r.Collectors),
 			Window: r.Window, PerLine: r.PerLine, Key: &key,
 		},
 	})
 	return err
+}
+
+// downtime is how long an aggregator stays down once somebody has killed it by hand.
+const downtime = 10 * time.Second
+
+// revive starts an aggregator again that somebody has killed by hand.
+func (r *run) revive(index int) {
+	r.killedByHand.Add(1)
+	fmt.Fprintf(r.Progress, "Aggregator %d was killed. It starts again in %v.\n", index, downtime)
+	time.AfterFunc(downtime, func() {
+		if r.cluster.Start(index) == nil { // It fails if the demo is over, or has restarted it already.
+			fmt.Fprintf(r.Progress, "Aggregator %d is back, as process %d.\n", index, r.cluster.Aggregator(index).ID())
+		}
+	})
 }
 
 func (r *run) start(ctx context.Context) (err error) {
@@ -98,6 +115,10 @@ func (r *run) announce() error {
 	if err != nil {
 		return err
 	}
+	var processes []int
+	for index := range r.cluster.Aggregators {
+		processes = append(processes, r.cluster.Aggregator(index).ID())
+	}
 	length := "until Ctrl-C"
 	if r.Windows > 0 {
 		length = fmt.Sprintf("for %d windows of %v. To keep the console up, add --windows 0", r.Windows, r.Window)
@@ -105,9 +126,10 @@ func (r *run) announce() error {
 	fmt.Fprintf(r.Progress, `Console  https://%s/#token=%s
          The link signs you in. Expect a warning: the demo signs its own certificates.
 Folder   %s
+Failover Kill an aggregator to try one. Their processes are %v.
 It runs %s.
 
-`, operator.Addresses[0], operator.Token, r.cluster.Dir, length)
+`, operator.Addresses[0], operator.Token, r.cluster.Dir, processes, length)
 	return nil
 }
 

@@ -3,12 +3,18 @@ package demo_test
 import (
 	"io"
 	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/score"
 )
 
 // small returns a run of real processes that a busy 2-core machine can carry.
@@ -51,6 +57,31 @@ func TestEndToEnd(t *testing.T) {
 			t.Errorf("%+v", result)
 		}
 	})
+
+	t.Run("with the leader killed by hand", func(t *testing.T) {
+		config, once := small(binary), sync.Once{}
+		var pids pidReader
+		config.Scenario.Source, config.Windows, config.Progress = scenario.PValues, 12, &pids
+		config.OnWindow = func(row score.Row) {
+			once.Do(func() { must.Do(syscall.Kill(pids[max(0, row.Leader)], syscall.SIGKILL)) })
+		}
+		if result := run(t, config); !result.Passed || result.KilledByHand != 1 {
+			t.Errorf("%+v", result)
+		}
+	})
+}
+
+// A pidReader picks the aggregators' process ids out of a demo's progress.
+type pidReader []int
+
+func (r *pidReader) Write(text []byte) (int, error) {
+	if _, list, ok := strings.Cut(string(text), "processes are ["); ok {
+		list, _, _ = strings.Cut(list, "]")
+		for field := range strings.FieldsSeq(list) {
+			*r = append(*r, must.Get(strconv.Atoi(field)))
+		}
+	}
+	return len(text), nil
 }
 
 func run(t *testing.T, config demo.Config) *demo.Result {

@@ -15,6 +15,8 @@ import (
 type Result struct {
 	watch.Result
 	Failovers
+	// KilledByHand counts the aggregators that something other than the demo killed.
+	KilledByHand int `json:"killed_by_hand"`
 	// Elections counts the terms that began while windows were being scored.
 	Elections uint64 `json:"elections"`
 	// AggregatorCPU and FleetCPU are core-seconds for each window's length of
@@ -53,7 +55,7 @@ func (r *run) result(scored watch.Result, failovers Failovers, before, after sam
 	closes := float64(max(1, schedule.LastClosed(after.at)-schedule.LastClosed(before.at)))
 	perWindow := func(from, to child.Usage) float64 { return math.Round((to.CPU-from.CPU).Seconds()/closes*1000) / 1000 }
 	return &Result{
-		Result: scored, Failovers: failovers, Elections: after.term - min(before.term, after.term),
+		Result: scored, Failovers: failovers, KilledByHand: int(r.killedByHand.Load()), Elections: after.term - min(before.term, after.term),
 		AggregatorCPU: perWindow(before.aggregators, after.aggregators), FleetCPU: perWindow(before.fleet, after.fleet),
 		AggregatorMemory: math.Round(float64(after.aggregators.PeakMemory) / (1 << 20)),
 		Lines:            r.Lines, Collectors: r.Collectors, PerLine: r.stage.Epoch.Rule.PerLine,

@@ -40,7 +40,7 @@ type Config struct {
 type member struct {
 	id     uint32
 	name   string
-	lies   bool
+	folder *folder.Collector
 	uplink *uplink.Uplink
 	run    func(context.Context) error
 	warm   atomic.Bool // its test, if it runs one, is warm and on time
@@ -82,6 +82,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) 
 			return err
 		}
 		ready()
+		group.Go(func() error { return f.lose(groupCtx) })
+		for _, m := range f.members {
+			f.pester(groupCtx, group, m)
+		}
 		if f.ReconnectEvery > 0 {
 			return f.reconnect(groupCtx)
 		}
@@ -121,11 +125,12 @@ func load(config Config, logger *slog.Logger) (*fleet, error) {
 
 // enlist prepares a member. One that logs is enough: thousands would all tell of the same outage.
 func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
-	m := &member{id: id, name: f.stage.Epoch.Collectors[id].Name, lies: f.stage.Lying.Has(id)}
+	m := &member{id: id, name: f.stage.Epoch.Collectors[id].Name}
 	own, err := folder.LoadCollector(folder.CollectorDir(f.Dir, m.name))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
+	m.folder = own
 	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses()}
 	link.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialer.dial(ctx, id, address) }
 	if logs {
@@ -143,7 +148,10 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 }
 
 // tests reports whether a member runs the real collector and its test.
-func (f *fleet) tests(m *member) bool { return !m.lies && f.Scenario.Source == scenario.Metrics }
+func (f *fleet) tests(m *member) bool {
+	ailment := f.stage.Ailment(m.id)
+	return f.Scenario.Source == scenario.Metrics && !f.stage.Lying.Has(m.id) && ailment != scenario.Hung && ailment != scenario.BadUplink
+}
 
 func (*fleet) assigned(m *member) bool { return m.uplink.Assignment() != nil }
 

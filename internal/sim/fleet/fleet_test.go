@@ -21,7 +21,7 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 	}
 	var hosted []uint32
 	for _, text := range []string{"0/3", "1/3", "2/3"} {
-		span, err := ParsePart(text, 47)
+		span, err := ParsePart(text, epoch)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -35,7 +35,7 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 		t.Errorf("hosted %v", hosted)
 	}
 	for _, text := range []string{"3/3", "-1/3", "1", "1/48", "1/3x"} {
-		if _, err := ParsePart(text, 47); err == nil {
+		if _, err := ParsePart(text, epoch); err == nil {
 			t.Errorf("part %q was taken", text)
 		}
 	}
@@ -93,11 +93,11 @@ func (h *harvest) plant(t *testing.T, seed uint64, rule *evidence.Rule) {
 
 	var before world.Faults
 	for window := int64(first); window < first+200; window++ {
-		p.feed(d, window)
+		p.feed(d, 0, window)
 		faults := w.Faults(window)
 		for line, value := range d.Close(window) {
 			switch fault, faulty := faults.Find(uint32(line)); {
-			case fault.Shift >= world.ClearShift:
+			case fault.Obvious():
 				_, old := before.Find(uint32(line))
 				h.count(value, !old, rule)
 			case !faulty && value <= 1e-6:

@@ -41,7 +41,7 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 					p.warm(d, window)
 				}
 			}
-			p.feed(d, window)
+			p.feed(d, m.id, window)
 			if polls++; polls > catchUp || m.uplink.Now().Before(f.schedule.Close(window+1)) {
 				m.warm.Store(true)
 			}
@@ -50,7 +50,7 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 			if err := f.sent.add(m.name, m.uplink.Assignment().For(report.Window).Lines, report); err != nil {
 				fail(err)
 			}
-			due := f.schedule.Close(report.Window).Add(f.stage.World.Delay(report.Window, m.id))
+			due := f.schedule.Close(report.Window).Add(f.stage.Delay(report.Window, m.id))
 			pace.Sleep(running, due.Sub(m.uplink.Now()))
 		},
 	})
@@ -103,8 +103,8 @@ func (ps *pollers) of(names []string) (*poller, error) {
 	return ps.byFirst[names[0]], nil
 }
 
-// A poller measures one committee's lines. Its collectors see the same samples,
-// so they share the cost of making them, and of the history before the start.
+// A poller measures one committee's lines. Each of its collectors has samples of
+// its own, but they share the cost of the history before the start.
 type poller struct {
 	*pollers
 	names []string
@@ -112,14 +112,6 @@ type poller struct {
 
 	warming sync.Once
 	warmed  *detect.Detector
-	samples recent[[]sample]
-}
-
-// A sample is a telemetry.Sample of the line at a position, packed.
-type sample struct {
-	position, metric int32
-	unixNano         int64
-	value            float64
 }
 
 // warm gives d the baselines of a collector that has been running for a while.
@@ -132,39 +124,17 @@ func (p *poller) warm(d *detect.Detector, first int64) {
 	*d = *p.warmed.Clone()
 }
 
-func (p *poller) feed(d *detect.Detector, window int64) {
-	var ids [len(telemetry.Stories)]detect.MetricID
-	for metric, story := range telemetry.Stories {
-		ids[metric], _ = d.Metric(story.Name) // The config names every story.
-	}
-	for _, s := range p.samples.get(window, p.measure) {
-		d.Observe(int(s.position), ids[s.metric], time.Unix(0, s.unixNano), s.value)
-	}
-}
-
-func (p *poller) measure(window int64) []sample {
-	faults := p.truth.get(window, p.world.Faults)
-	samples := make([]sample, 0, 11*len(p.lines))
-	var polled []telemetry.Sample
-	for position, line := range p.lines {
-		polled = p.source.Append(polled[:0], line, window, p.state(line, faults))
-		for _, s := range polled {
-			samples = append(samples, sample{int32(position), int32(s.Metric), s.Time.UnixNano(), s.Value})
+// feed gives d what one collector measures in a window.
+func (p *poller) feed(d *detect.Detector, collector uint32, window int64) {
+	faults, source := p.truth.get(window, p.world.Faults), p.source
+	source.Poller = 1 + uint64(collector)
+	source.Feed(d, p.lines, window, func(line uint32) telemetry.Fault {
+		if p.world.Off(line) {
+			return telemetry.Fault{Kind: telemetry.Silent}
 		}
-	}
-	return samples
-}
-
-// state turns the world's truth about a line into a physical fault.
-func (p *poller) state(line uint32, faults world.Faults) telemetry.Fault {
-	switch fault, faulty := faults.Find(line); {
-	case p.world.Off(line):
-		return telemetry.Fault{Kind: telemetry.Silent}
-	case !faulty:
-		return telemetry.Fault{}
-	default:
-		return telemetry.FaultOf(fault)
-	}
+		fault, _ := faults.Find(line)
+		return telemetry.FaultOf(p.world.Seen(fault, collector))
+	})
 }
 
 // recent remembers a value for each of the last few windows asked for.

@@ -9,7 +9,6 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
-	"github.com/quorvet/quorvet/internal/sim/world"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -93,7 +92,7 @@ func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
 		b := all[i]
 		committee := window.Committee(b.lines)
 		for _, m := range b.members {
-			move := f.move(committee, m)
+			move := f.stage.Move(committee, m.id)
 			if move.Report == nil {
 				continue
 			}
@@ -108,20 +107,18 @@ func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
 	})
 }
 
-func (f *fleet) move(committee *world.Committee, m *member) liar.Move {
-	if m.lies {
-		return f.stage.Gang.Play(committee, m.id)
-	}
-	return liar.Move{Report: committee.Honest(m.id), Delay: f.stage.World.Delay(committee.Window.Number, m.id)}
-}
-
 func (m *member) send(report wire.Report, move liar.Move) {
-	if move.Other == nil {
+	switch {
+	case move.Other != nil:
+		for rank := range wire.Owners {
+			m.uplink.SendTo(rank, report)
+			report.Report = *move.Other
+		}
+	case move.Ranks != nil:
+		for _, rank := range move.Ranks {
+			m.uplink.SendTo(rank, report)
+		}
+	default:
 		m.uplink.Send(report)
-		return
-	}
-	for rank := range wire.Owners {
-		m.uplink.SendTo(rank, report)
-		report.Report = *move.Other
 	}
 }

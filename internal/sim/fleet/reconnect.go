@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"context"
-	"net"
-	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/sim/chance"
@@ -19,41 +17,26 @@ func (f *fleet) reconnect(ctx context.Context) error {
 			return ctx.Err()
 		}
 		f.logger.Info("dropping every connection", "window", number)
-		f.dialer.dropAll()
+		f.dialer.drop(func(*trackedConn) bool { return true })
 	}
 }
 
-// A dialer remembers the connections that are open.
-type dialer struct {
-	open sync.Map // of *trackedConn
-}
-
-func (d *dialer) dial(ctx context.Context, member uint32, address string) (net.Conn, error) {
-	conn, err := sourceFor(member, address).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+// lose cuts off the collectors that the scenario loses, a moment before a close,
+// and lets them back after their last lost window.
+func (f *fleet) lose(ctx context.Context) error {
+	if !f.Scenario.Loses() {
+		return nil
 	}
-	tracked := &trackedConn{Conn: conn, dialer: d}
-	d.open.Store(tracked, nil)
-	return tracked, nil
-}
-
-func (d *dialer) dropAll() {
-	var conns []*trackedConn // Listed first, so that no new connection is dropped too.
-	for conn := range d.open.Range {
-		conns = append(conns, conn.(*trackedConn))
+	every, moment := int64(f.Scenario.LoseEvery), f.schedule.Window/20
+	for number := (f.schedule.At(f.now())/every + 1) * every; ; number += every {
+		if !f.sleepUntil(ctx, f.schedule.Close(number).Add(-moment)) {
+			return ctx.Err()
+		}
+		f.logger.Info("losing collectors", "window", number)
+		f.dialer.cutOff(func(member uint32) bool { return f.stage.Lost(number, member) }, f.Scenario.LoseSilently)
+		if !f.sleepUntil(ctx, f.schedule.Close(number+int64(f.Scenario.LoseFor)-1).Add(f.schedule.Window/2)) {
+			return ctx.Err()
+		}
+		f.dialer.restore()
 	}
-	for _, conn := range conns {
-		_ = conn.Close()
-	}
-}
-
-type trackedConn struct {
-	net.Conn
-	dialer *dialer
-}
-
-func (c *trackedConn) Close() error {
-	c.dialer.open.Delete(c)
-	return c.Conn.Close()
 }

@@ -2,13 +2,13 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
 )
 
 // A Span is the collectors from First up to, but not including, End. They are
-// counted committee by committee, spares last, so that a span shares few lists of lines.
+// counted in the order of scenario.ByHost, so that a span has few of any one committee.
 type Span struct{ First, End int }
 
 // UnmarshalText reads FIRST:END.
@@ -34,28 +34,21 @@ func (s Span) of(epoch *placement.Epoch) ([]uint32, error) {
 	if s.Len() < 1 || s.End > len(epoch.Collectors) {
 		return nil, fmt.Errorf("the range %v is not within the cluster's %d collectors", s, len(epoch.Collectors))
 	}
-	var ids []uint32
-	for _, committee := range epoch.Committees {
-		ids = append(ids, committee.Members...)
-	}
-	seated := slices.Sorted(slices.Values(ids))
-	for id := range uint32(len(epoch.Collectors)) {
-		if _, found := slices.BinarySearch(seated, id); !found {
-			ids = append(ids, id)
-		}
-	}
-	return ids[s.First:s.End], nil
+	return scenario.ByHost(epoch)[s.First:s.End], nil
 }
 
-// ParsePart returns part "I/N" of so many collectors, or all of them for "".
-func ParsePart(text string, collectors int) (Span, error) {
-	all := Span{End: collectors}
+// ParsePart returns part "I/N" of an epoch's collectors, or all of them for "". No host is in two parts.
+func ParsePart(text string, epoch *placement.Epoch) (Span, error) {
 	if text == "" {
-		return all, nil
+		return Span{End: len(epoch.Collectors)}, nil
 	}
 	var index, parts int
-	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &index, &parts); err != nil || index < 0 || index >= parts || parts > collectors {
-		return Span{}, fmt.Errorf("%q is not I/N, with I under N and N at most the %d collectors", text, collectors)
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &index, &parts); err != nil || index < 0 || index >= parts {
+		return Span{}, fmt.Errorf("%q is not I/N, with I under N", text)
 	}
-	return all.Part(index, parts), nil
+	first, end, hosts := scenario.Site(epoch, index, parts)
+	if parts > hosts {
+		return Span{}, fmt.Errorf("the collectors are on %d hosts, too few for %d parts", hosts, parts)
+	}
+	return Span{first, end}, nil
 }

@@ -45,7 +45,7 @@ const (
 	Mixed Attack = "mixed"
 )
 
-// Attacks lists every attack.
+// Attacks lists the attacks on the decision. Delays lists the others.
 func Attacks() []Attack {
 	return append(mixture(), Fickle, AllKnowing, Mixed, None)
 }
@@ -56,8 +56,8 @@ func mixture() []Attack {
 
 // ParseAttack returns the attack with a name.
 func ParseAttack(name string) (Attack, error) {
-	if !slices.Contains(Attacks(), Attack(name)) {
-		return "", fmt.Errorf("unknown attack %q: choose from %v", name, Attacks())
+	if all := append(Attacks(), Delays()...); !slices.Contains(all, Attack(name)) {
+		return "", fmt.Errorf("unknown attack %q: choose from %v", name, all)
 	}
 	return Attack(name), nil
 }
@@ -74,6 +74,8 @@ type Move struct {
 	Report *evidence.Report
 	// Other, if set, goes to every aggregator but the collector's first.
 	Other *evidence.Report
+	// Ranks, if set, are the only aggregators that get the report, one copy for each entry. 0 is the collector's first.
+	Ranks []int
 	// Delay is how long after the window's close the collector sends.
 	Delay time.Duration
 }
@@ -88,6 +90,7 @@ type Gang struct {
 	Oracle *Oracle
 
 	roles map[uint32]Attack
+	ranks map[uint32]int
 }
 
 // Cast returns the gang with the roles of Mixed dealt evenly among liars, so
@@ -120,7 +123,7 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 	window := c.Window.Number
 	switch g.Role(collector) {
 	case Flood:
-		return Move{Report: floodExcept(c, nil)}
+		return Move{Report: FloodAll(c)}
 	case Hide:
 		return Move{Report: &evidence.Report{}}
 	case Withhold:
@@ -129,9 +132,9 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 		return Move{Report: floodExcept(c, c.Faulty)}
 	case Late:
 		offset := g.key("late").At(uint64(window)).At(uint64(collector)).Uniform() - 0.5
-		return Move{Report: floodExcept(c, nil), Delay: g.Cutoff + time.Duration(offset*float64(lateSpread))}
+		return Move{Report: FloodAll(c), Delay: g.Cutoff + time.Duration(offset*float64(lateSpread))}
 	case TwoFaced:
-		return Move{Report: floodExcept(c, nil), Other: &evidence.Report{}}
+		return Move{Report: FloodAll(c), Other: &evidence.Report{}}
 	case Creep:
 		return Move{Report: g.creep(c, collector)}
 	case Sleeper:
@@ -142,14 +145,20 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 		if (window+int64(collector))%2 == 0 {
 			return Move{}
 		}
-		return Move{Report: floodExcept(c, nil)}
+		return Move{Report: FloodAll(c)}
 	case AllKnowing:
 		return Move{Report: floodExcept(c, g.Oracle.Hidden(c))}
+	case None:
+	default:
+		return g.delay(c, collector)
 	}
 	return Move{Report: c.Honest(collector)}
 }
 
 func (g Gang) key(label string) chance.Key { return chance.Key(g.Seed).Named(label) }
+
+// FloodAll reports p=0 for every line.
+func FloodAll(c *world.Committee) *evidence.Report { return floodExcept(c, nil) }
 
 // floodExcept reports p=1 at the hidden positions, which ascend, and p=0 elsewhere.
 func floodExcept(c *world.Committee, hidden []uint32) *evidence.Report {
@@ -169,6 +178,7 @@ func (g Gang) creep(c *world.Committee, collector uint32) *evidence.Report {
 	if len(c.Lines) == 0 {
 		return report
 	}
+	report.Lines = slices.Clone(report.Lines) // They may be shared.
 	for target := range g.key("creep").At(uint64(c.Lines[0])).Sample(len(c.Lines), creepShare) {
 		_, off := slices.BinarySearch(c.Off, uint32(target))
 		if at, listed := slices.BinarySearch(report.Lines, uint32(target)); !listed && !off {

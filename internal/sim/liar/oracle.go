@@ -50,7 +50,7 @@ func (o *Oracle) plan(window *world.Window) map[uint32]bool {
 		low, high := o.merge(window.Committee(lines), o.Members[i])
 		for _, candidate := range high {
 			line := lines[candidate.Line]
-			if _, faulty := window.Faults.Find(line); faulty {
+			if window.Faulty(line) {
 				faults = append(faults, reach{line: line, low: low[candidate.Line], high: candidate.E})
 			} else {
 				normal = append(normal, evidence.Candidate{Line: line, E: candidate.E})
@@ -97,7 +97,7 @@ func (o *Oracle) fdp(window *world.Window, normal []evidence.Candidate, faults [
 	}
 	alerts, wrong := o.Rule.Rank(candidates), 0
 	for _, alert := range alerts {
-		if _, faulty := window.Faults.Find(alert.Line); !faulty {
+		if !window.Faulty(alert.Line) {
 			wrong++
 		}
 	}

@@ -31,18 +31,32 @@ const BriefWithMetrics = 3
 
 // A Scenario is also a set of command-line flags.
 type Scenario struct {
-	Seed       uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
-	Source     string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
-	Liars      float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
-	Attack     liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default)."`
-	Takeover   string      `json:"takeover" default:"random" enum:"random,hosts,minority" help:"Who lies: a random share, whole hosts, or the largest minority of every committee whatever --liars says."`
-	Noise      world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
-	Rho        float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
-	Faults     float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
-	Off        float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
-	StormEvery int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
-	StormShare float64     `json:"storm_share" default:"0.2" placeholder:"SHARE" help:"Share of the lines that fault at once in a storm (default: ${default})."`
-	Stragglers float64     `json:"stragglers" placeholder:"SHARE" help:"Share of honest reports that are over 0.8 s late, with a heavy tail."`
+	Seed           uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
+	Source         string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
+	Liars          float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
+	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, repeat, json, json-burst, bigjson, fetch or connect."`
+	Takeover       string      `json:"takeover" default:"random" enum:"random,hosts,minority" help:"Who lies: a random share, whole hosts, or the largest minority of every committee whatever --liars says."`
+	Noise          world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
+	Rho            float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
+	Faults         float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
+	Off            float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
+	StormEvery     int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
+	StormShare     float64     `json:"storm_share" default:"0.2" placeholder:"SHARE" help:"Share of the lines that fault at once in a storm (default: ${default})."`
+	StormVaried    bool        `json:"storm_varied" help:"Give a storm's lines p-values from 1e-4 to 1e-15, which differ between lines and collectors."`
+	StormScattered bool        `json:"storm_scattered" help:"Put a storm on random lines, and not on one stretch."`
+
+	Vantage     float64 `json:"vantage" default:"0.01" placeholder:"SHARE" help:"Further faults, as a share of the others, that only a random part of a line's collectors see (default: ${default})."`
+	Sensitivity float64 `json:"sensitivity" default:"0.2" help:"How much collectors differ in the size of a weak fault: 0.2 is by about 20%."`
+	Stragglers  float64 `json:"stragglers" placeholder:"SHARE" help:"Share of honest reports that are over 0.8 s late, with a heavy tail."`
+	Lagging     float64 `json:"lagging" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, and always 0.1 to 9 s late (default: ${default})."`
+	Hung        float64 `json:"hung" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, stay connected and never report (default: ${default})."`
+	BadUplinks  float64 `json:"bad_uplinks" default:"0.002" placeholder:"SHARE" help:"Share of the collectors that are honest, and see every line as faulty (default: ${default})."`
+
+	Lose         float64 `json:"lose" placeholder:"SHARE" help:"Share of the collectors that are lost at once, on random hosts."`
+	LoseSite     int     `json:"lose_site" placeholder:"N" help:"Instead, lose one of N sites. A site is what fleet --part I/N hosts."`
+	LoseEvery    int     `json:"lose_every" default:"4" help:"Windows from one loss to the next."`
+	LoseFor      int     `json:"lose_for" default:"1" help:"Windows that a loss lasts."`
+	LoseSilently bool    `json:"lose_silently" help:"Leave the lost collectors' connections open and silent, as after a power cut."`
 }
 
 // Default returns the scenario that no flags give.
@@ -55,12 +69,11 @@ func Default() Scenario {
 }
 
 // Flags returns the arguments that give another process the same scenario.
-func (s Scenario) Flags() []string {
-	return strings.Fields(fmt.Sprintf(
-		"--seed=%d --source=%s --liars=%g --attack=%s --takeover=%s --noise=%s --rho=%g --faults=%g"+
-			" --off=%g --storm-every=%d --storm-share=%g --stragglers=%g",
-		s.Seed, s.Source, s.Liars, s.Attack, s.Takeover, s.Noise, s.Rho, s.Faults,
-		s.Off, s.StormEvery, s.StormShare, s.Stragglers))
+func (s Scenario) Flags() (flags []string) {
+	for _, flag := range kong.Must(&s, kong.NoDefaultHelp()).Model.Flags {
+		flags = append(flags, fmt.Sprintf("--%s=%v", flag.Name, flag.Target))
+	}
+	return flags
 }
 
 // World checks the scenario, and builds its world of so many lines.
@@ -68,12 +81,14 @@ func (s Scenario) World(lines int) (*world.World, error) {
 	if _, err := liar.ParseAttack(string(s.Attack)); err != nil {
 		return nil, err
 	}
-	if !(s.Liars >= 0 && s.Liars <= 1) {
-		return nil, fmt.Errorf("the share of liars must be from 0 to 1, not %g", s.Liars)
+	if err := s.checkCollectors(); err != nil {
+		return nil, err
 	}
 	config := world.Default(s.Seed, lines)
 	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers
 	config.StormEvery, config.StormShare = s.StormEvery, s.StormShare
+	config.StormVaried, config.StormScattered = s.StormVaried, s.StormScattered
+	config.Vantage, config.Sensitivity = s.Vantage, s.Sensitivity
 	if s.Source == Metrics {
 		config.Brief = BriefWithMetrics
 	}
@@ -91,17 +106,31 @@ type Stage struct {
 	Rule  *evidence.Rule
 	World *world.World
 	// Lying says who lies, and Gang how.
-	Lying liar.Set
-	Gang  liar.Gang
+	Lying    liar.Set
+	Gang     liar.Gang
+	Schedule wire.Schedule
+
+	// ailments and places, in the order of ByHost, are by collector id.
+	ailments []Ailment
+	places   []place
 }
 
 // Load sets a scenario on the cluster that init made in dir. Unless withLines
 // is set, it reads only who sits where, which is much cheaper.
 func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
-	epoch, err := readEpoch(dir, withLines)
+	first, err := folder.LoadAggregator(folder.AggregatorDir(dir, 0))
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := readEpoch(first, withLines)
 	if err != nil {
 		return nil, fmt.Errorf("reading the committees from the first aggregator's folder: %w", err)
 	}
+	return s.On(epoch, first.Schedule, withLines)
+}
+
+// On sets a scenario on an epoch, which may be without its lines.
+func (s Scenario) On(epoch *placement.Epoch, schedule wire.Schedule, withLines bool) (*Stage, error) {
 	rule, err := evidence.NewRule(epoch.Rule)
 	if err != nil {
 		return nil, err
@@ -110,9 +139,10 @@ func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w}
+	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w, Schedule: schedule}
 	stage.Lying = stage.takeOver()
-	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}.Cast(stage.Lying)
+	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}.Cast(stage.Lying).Ranked(stage.Lying, stage.Members())
+	stage.ailments, stage.places = stage.afflict(), placesOf(epoch)
 	if withLines {
 		stage.Gang.Oracle = &liar.Oracle{Rule: rule, Liars: stage.Lying, Members: stage.Members()}
 		for _, committee := range epoch.Committees {
@@ -122,11 +152,7 @@ func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
 	return stage, nil
 }
 
-func readEpoch(dir string, withLines bool) (*placement.Epoch, error) {
-	first, err := folder.LoadAggregator(folder.AggregatorDir(dir, 0))
-	if err != nil {
-		return nil, err
-	}
+func readEpoch(first *folder.Aggregator, withLines bool) (*placement.Epoch, error) {
 	if withLines {
 		return first.FirstEpoch()
 	}

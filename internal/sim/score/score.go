@@ -4,10 +4,10 @@
 package score
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
@@ -21,148 +21,173 @@ const (
 	Missing   Status = "missing"
 )
 
-// An Answer is what readers got for one window.
+// An Answer is what readers got for one window. Its lists hold line ids, each once, in any order.
 type Answer struct {
 	Window int64
 	Status Status
-	// Alerts holds line ids, each once, in any order.
-	Alerts []uint32
-	// Latencies holds each reader's time from the close to holding the set.
-	Latencies []time.Duration
+	// Alerts is the window's set, and Late its late alerts.
+	Alerts, Late []uint32
+	// Blind includes the lines that are undecided.
+	Blind     []uint32
+	Undecided int
+	// Latencies holds each reader's time from the close to holding the set,
+	// RecordLatencies that to the labelled record, and LateLatencies that to each late alert.
+	Latencies, RecordLatencies, LateLatencies []time.Duration
+	// Closed is when the window closed. Term and Leader are the log's, once it was read.
+	Closed time.Time
+	Term   uint64
+	Leader int
+}
+
+// A Grade says what is promised for a fault.
+type Grade uint8
+
+// The grades.
+const (
+	// Weak is a fault that some honest collector does not find strong. Nothing is promised.
+	Weak Grade = iota
+	// Unheard would be clear, but too few of its honest reports were sent by the cutoff. Its line must alert or be blind.
+	Unheard
+	// Clear must alert, in the window's set or late.
+	Clear
+	// Prompt is clear by the reports that were sent at the close alone. It belongs in the window's set.
+	Prompt
+)
+
+// Truth is what one window is scored against.
+type Truth struct {
+	Faults world.Faults
+	Grade  func(world.Fault) Grade
+	// AtCutoff holds the alerts of a cluster that waits until the cutoff, or is nil if they are unknown.
+	AtCutoff []uint32
+	// Storm and Loss say that the window has a storm, and lost collectors.
+	Storm, Loss bool
 }
 
 // A Row is one window's score.
 type Row struct {
-	Window int64  `json:"window"`
-	Status Status `json:"status"`
-	Alerts int    `json:"alerts"`
-	True   int    `json:"true"`
-	False  int    `json:"false"`
-	// Faults counts all faulty lines, and Found those of them that were
-	// alerted in time. Clear and ClearFound count the clear ones.
+	Window   int64  `json:"window"`
+	ClosedMS int64  `json:"closed_unix_ms"`
+	Status   Status `json:"status"`
+	Storm    bool   `json:"storm,omitempty"`
+	Loss     bool   `json:"loss,omitempty"`
+	Term     uint64 `json:"term"`
+	Leader   int    `json:"leader"`
+	// Alerts counts the set and Late the late alerts. True and False count both.
+	Alerts    int `json:"alerts"`
+	Late      int `json:"late_alerts"`
+	True      int `json:"true"`
+	False     int `json:"false"`
+	Blind     int `json:"blind_lines"`
+	Undecided int `json:"undecided_lines"`
+	// Faults counts all faulty lines, and Found those of them that were alerted
+	// in time. Clear and ClearFound count the clear ones, and ClearInSet those found without late alerts.
 	Faults     int `json:"faults"`
 	Found      int `json:"found"`
 	Clear      int `json:"clear_faults"`
 	ClearFound int `json:"clear_found"`
-	// LatencyMS is that of the slowest reader.
-	LatencyMS float64 `json:"latency_ms"`
+	ClearInSet int `json:"clear_in_set"`
+	// Prompt, Unheard and Weak count the faults of those grades.
+	Prompt      int `json:"prompt_faults"`
+	PromptInSet int `json:"prompt_in_set"`
+	Unheard     int `json:"unheard_faults"`
+	Weak        int `json:"weak_faults"`
+	WeakFound   int `json:"weak_found"`
+	// WeakAtCutoff counts the weak faults that waiting would have found. It is -1 if that is unknown.
+	WeakAtCutoff int `json:"weak_at_cutoff"`
+	// Unnamed counts the faults above Weak whose lines neither alerted nor were blind.
+	Unnamed int `json:"unnamed_faults"`
+	// LatencyMS is that of the slowest reader. The lists are those of Answer.
+	LatencyMS         float64   `json:"latency_ms"`
+	LatenciesMS       []float64 `json:"latencies_ms"`
+	RecordLatenciesMS []float64 `json:"record_latencies_ms"`
+	LateLatenciesMS   []float64 `json:"-"`
 }
 
 // FDP returns the share of the window's alerts that are false.
-func (r Row) FDP() float64 { return float64(r.False) / float64(max(1, r.Alerts)) }
+func (r Row) FDP() float64 { return float64(r.False) / float64(max(1, r.Alerts+r.Late)) }
 
 // A Card collects the scores of a run.
 type Card struct {
 	// Deadline is the least latency that a deferred or missing window counts for.
 	Deadline time.Duration
 
-	rows      []Row
-	latencies []float64 // in milliseconds
+	rows []Row
 }
 
-// Add scores an answer against its window's faults, of which isClear picks
-// the clear ones.
+// Add is Score for a window whose reports are all prompt. isClear picks the clear faults.
 func (c *Card) Add(answer Answer, faults world.Faults, isClear func(world.Fault) bool) Row {
-	row := Row{Window: answer.Window, Status: answer.Status, Alerts: len(answer.Alerts), Faults: len(faults)}
-	alerts := slices.Sorted(slices.Values(answer.Alerts))
-	for _, fault := range faults {
-		for len(alerts) > 0 && alerts[0] < fault.Line {
-			alerts = alerts[1:]
+	return c.Score(answer, Truth{Faults: faults, Grade: func(fault world.Fault) Grade {
+		if isClear(fault) {
+			return Prompt
 		}
-		alerted := len(alerts) > 0 && alerts[0] == fault.Line
-		found, clearFault := alerted && answer.Status == Published, isClear(fault)
+		return Weak
+	}})
+}
+
+// Score scores an answer against its window's truth.
+func (c *Card) Score(answer Answer, truth Truth) Row {
+	row := Row{
+		Window: answer.Window, ClosedMS: answer.Closed.UnixMilli(), Status: answer.Status, Storm: truth.Storm, Loss: truth.Loss,
+		Term: answer.Term, Leader: answer.Leader, Faults: len(truth.Faults),
+		Alerts: len(answer.Alerts), Late: len(answer.Late), Blind: len(answer.Blind), Undecided: answer.Undecided,
+		LatenciesMS: c.timed(answer, answer.Latencies), RecordLatenciesMS: c.timed(answer, answer.RecordLatencies),
+		LateLatenciesMS: c.timed(answer, answer.LateLatencies),
+	}
+	set, late, blind, atCutoff := setOf(answer.Alerts), setOf(answer.Late), setOf(answer.Blind), setOf(truth.AtCutoff)
+	for _, fault := range truth.Faults {
+		grade, alerted := truth.Grade(fault), set.Has(fault.Line) || late.Has(fault.Line)
+		found := alerted && answer.Status == Published
+		inSet := found && set.Has(fault.Line)
 		row.True += count(alerted)
 		row.Found += count(found)
-		row.Clear += count(clearFault)
-		row.ClearFound += count(clearFault && found)
-	}
-	row.False = row.Alerts - row.True
-
-	for _, latency := range answer.Latencies {
-		if answer.Status != Published {
-			latency = max(latency, c.Deadline)
+		row.Unnamed += count(grade != Weak && !alerted && !blind.Has(fault.Line))
+		switch grade {
+		case Weak:
+			row.Weak++
+			row.WeakFound += count(found)
+			row.WeakAtCutoff += count(atCutoff.Has(fault.Line))
+		case Unheard:
+			row.Unheard++
+		case Clear, Prompt:
+			row.Clear++
+			row.ClearFound += count(found)
+			row.ClearInSet += count(inSet)
+			row.Prompt += count(grade == Prompt)
+			row.PromptInSet += count(grade == Prompt && inSet)
 		}
-		c.latencies = append(c.latencies, milliseconds(latency))
-		row.LatencyMS = max(row.LatencyMS, milliseconds(latency))
+	}
+	row.False, row.LatencyMS = row.Alerts+row.Late-row.True, Percentile(row.LatenciesMS, 1)
+	if truth.AtCutoff == nil {
+		row.WeakAtCutoff = -1
 	}
 	c.rows = append(c.rows, row)
 	return row
 }
 
-// A Summary is the score of a whole run.
-type Summary struct {
-	Windows  int `json:"windows"`
-	Deferred int `json:"deferred"` // missing ones included
-	Missing  int `json:"missing"`
-	Alerts   int `json:"alerts"`
-	False    int `json:"false_alerts"`
-	// MeanFDP averages over all windows; one without alerts has an FDP of 0.
-	MeanFDP float64 `json:"mean_fdp"`
-	// A recall is 1 if there was nothing to find.
-	Faults      int     `json:"faults"`
-	Recall      float64 `json:"recall"`
-	WeakRecall  float64 `json:"weak_recall"`
-	ClearFaults int     `json:"clear_faults"`
-	ClearRecall float64 `json:"clear_recall"`
-	// The latencies are over every reader's read of every window.
-	LatencyP50MS float64 `json:"latency_p50_ms"`
-	LatencyP90MS float64 `json:"latency_p90_ms"`
-	LatencyP99MS float64 `json:"latency_p99_ms"`
-	LatencyMaxMS float64 `json:"latency_max_ms"`
-}
-
-// Summary adds up the windows so far.
-func (c *Card) Summary() Summary {
-	s := Summary{Windows: len(c.rows)}
-	found, clearFound := 0, 0
-	for _, row := range c.rows {
-		s.Deferred += count(row.Status != Published)
-		s.Missing += count(row.Status == Missing)
-		s.Alerts += row.Alerts
-		s.False += row.False
-		s.MeanFDP += row.FDP() / float64(len(c.rows))
-		s.Faults += row.Faults
-		s.ClearFaults += row.Clear
-		found += row.Found
-		clearFound += row.ClearFound
+// timed returns some of an answer's latencies as they count, ascending and in milliseconds.
+func (c *Card) timed(answer Answer, latencies []time.Duration) (ms []float64) {
+	for _, latency := range latencies {
+		if answer.Status != Published {
+			latency = max(latency, c.Deadline)
+		}
+		ms = append(ms, float64(latency.Microseconds())/1000)
 	}
-	s.Recall, s.ClearRecall = recall(found, s.Faults), recall(clearFound, s.ClearFaults)
-	s.WeakRecall = recall(found-clearFound, s.Faults-s.ClearFaults)
-
-	sorted := slices.Sorted(slices.Values(c.latencies))
-	s.LatencyP50MS, s.LatencyP90MS = Percentile(sorted, 0.5), Percentile(sorted, 0.9)
-	s.LatencyP99MS, s.LatencyMaxMS = Percentile(sorted, 0.99), Percentile(sorted, 1)
-	return s
+	slices.Sort(ms)
+	return ms
 }
 
-// The limits within which a run counts.
-const (
-	MaxFDP         = 0.05
-	MinClearRecall = 0.99
-)
+// Rows returns each window's score so far.
+func (c *Card) Rows() []Row { return c.rows }
 
-// Passed reports whether the run counts: it had windows, none of them was
-// deferred, its mean FDP is within the bound and it found the clear faults.
-func (s Summary) Passed() bool {
-	return s.Windows > 0 && s.Deferred == 0 && s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall
-}
-
-func recall(found, all int) float64 {
-	if all == 0 {
-		return 1
+func setOf(lines []uint32) lineset.Bitmap {
+	if len(lines) == 0 {
+		return nil
 	}
-	return float64(found) / float64(all)
+	set := lineset.NewBitmap(int(slices.Max(lines)) + 1)
+	set.Add(lines...)
+	return set
 }
-
-// Percentile returns the least value that a share of sorted do not exceed.
-func Percentile(sorted []float64, share float64) float64 {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[int(math.Ceil(share*float64(len(sorted))))-1]
-}
-
-func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func count(condition bool) int {
 	if condition {

@@ -25,6 +25,7 @@ func TestAbsentWindowsCountAsMisses(t *testing.T) {
 	want := score.Summary{
 		Windows: 4, Deferred: 2, Missing: 1, Alerts: 4, False: 1, MeanFDP: 0.125,
 		Faults: 6, Recall: 1.0 / 6, ClearFaults: 3, ClearRecall: 1.0 / 3,
+		ClearLost: 2, PromptClearRecall: 1.0 / 3, PromptFaults: 3, PromptFaultsInSet: 1.0 / 3, UnnamedFaults: 1, WeakFaults: 3,
 		LatencyP50MS: 1, LatencyP90MS: 15000, LatencyP99MS: 15000, LatencyMaxMS: 15000,
 	}
 	if got := card.Summary(); got != want || got.Passed() {

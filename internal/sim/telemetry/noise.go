@@ -60,6 +60,7 @@ var quantiles = func() (table [normalCells]float64) {
 // A scene is one metric of one line in one window.
 type scene struct {
 	key    uint64
+	poller uint64
 	window int64
 	fault  Fault
 }
@@ -69,6 +70,9 @@ func (s scene) traits() dice { return dice(s.key) }
 
 // at returns the stream of one purpose at one step of its own clock.
 func (s scene) at(purpose uint64, step int64) dice { return dice(mix(s.key+purpose, uint64(step))) }
+
+// noise returns the stream of what the poller alone meets in the window.
+func (s scene) noise() dice { return s.at(1+s.poller<<32, s.window) }
 
 // day returns a daily cycle between -1 and 1, where phase is a share of a day.
 func (s scene) day(phase float64) float64 {

@@ -35,7 +35,7 @@ var technologies = [...][]int{{0, 1, 2}, {3, 4}, {5, 6}}
 // in the evening and wanders as neighbours come and go, and appliances cause
 // brief dips with a heavy tail.
 func snrMargin(s scene) (values seconds) {
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	level, noise := line.between(12, 28), line.spread(0.08, 0.3)
 	level -= line.between(0.2, 1.5) * s.day(line.between(0, 0.1))
 	switch s.fault.Kind {
@@ -62,7 +62,7 @@ func snrMargin(s scene) (values seconds) {
 // crcErrors counts damaged frames in each second. There are none, except while
 // impulse noise lasts, and some pairs pick up a hundred times more than others.
 func crcErrors(s scene) (values seconds) {
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	s.bursts(2, line.spread(0.001, 0.1), 1.5, func(second int, strength, luck float64) {
 		values[second] += math.Ceil(-4 * math.Log(strength) * luck)
 	})
@@ -100,7 +100,7 @@ func syncRate(s scene) (values seconds) {
 // opticalPower is a fibre's received light, in steps of 0.01 dB. It follows the
 // day's temperature and the laser's control loop, so neighbouring samples are nearly alike.
 func opticalPower(s scene) (values seconds) {
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	level, noise := line.between(-24, -12), line.spread(0.01, 0.08)
 	level += line.between(0.05, 0.5) * s.day(line.between(0.2, 0.4))
 	switch s.fault.Kind {
@@ -125,7 +125,7 @@ func opticalPower(s scene) (values seconds) {
 // correctedWords is a 24-bit running total of the codewords that error
 // correction has repaired. It wraps, and returns to zero when the unit reboots.
 func correctedWords(s scene) (values seconds) {
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	rate := line.spread(2, 2000)
 	uptime := int64(line.spread(2000, 200000))
 	up := (s.window + int64(line.below(int(uptime)))) % uptime
@@ -149,7 +149,7 @@ func correctedWords(s scene) (values seconds) {
 // probes wait behind a router's slow path, with a tail that has no variance, and
 // bulk transfers fill the buffer for seconds.
 func roundTrip(s scene) (values seconds) {
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	base := line.spread(4, 150)
 	noise := base * line.spread(0.005, 0.04)
 	queue := noise * (1 + 0.4*s.day(line.between(0, 0.1)))
@@ -178,7 +178,7 @@ func roundTrip(s scene) (values seconds) {
 // one now and then, and several while a queue overflows.
 func probesLost(s scene) (values seconds) {
 	const probes = 20
-	line, now := s.traits(), s.at(1, s.window)
+	line, now := s.traits(), s.noise()
 	stray := line.spread(0.001, 0.05)
 	for i := range values {
 		if now.chance(stray) {

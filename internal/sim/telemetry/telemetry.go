@@ -2,8 +2,8 @@
 // stories that owe nothing to the test that reads them.
 //
 // Every sample is a function of the seed, the line and the time, so any process
-// can generate any window of any line, and all of a line's collectors see the
-// same samples. In the stories a window always lasts ten seconds, however long
+// can generate any window of any line. A line's pollers share its slow changes
+// and its bursts, and each has its own noise and gaps. In the stories a window always lasts ten seconds, however long
 // it lasts on the clock.
 package telemetry
 
@@ -22,6 +22,8 @@ const (
 // Source describes a population of lines. It is safe for concurrent use.
 type Source struct {
 	Seed uint64
+	// Poller tells apart those who measure the same lines.
+	Poller uint64
 	// Window is a window's length on the clock.
 	Window time.Duration
 	// Samples is how often a metric is polled in a window: 1, 2, 5 or 10. Zero means 10.
@@ -73,6 +75,9 @@ type Fault struct {
 
 // FaultOf returns the physical form of one of a world's faults.
 func FaultOf(fault world.Fault) Fault {
+	if fault.Shift == 0 {
+		return Fault{}
+	}
 	if fault.Shift >= world.ClearShift {
 		return Fault{Kind: Obvious[int(fault.Line)%len(Obvious)]}
 	}
@@ -118,12 +123,12 @@ func (s Source) appendMetric(to []Sample, line uint32, metric int, window int64,
 	if fault.Kind == Silent {
 		return to
 	}
-	values := Stories[metric].tell(scene{key: mix(mix(s.Seed, uint64(line)), uint64(metric)), window: window, fault: fault})
+	values := Stories[metric].tell(scene{key: mix(mix(s.Seed, uint64(line)), uint64(metric)), poller: s.Poller, window: window, fault: fault})
 	n := s.Samples
 	if n == 0 {
 		n = windowSeconds
 	}
-	poller := dice(mix(mix(s.Seed^0x9011, uint64(line)), uint64(window)))
+	poller := dice(mix(mix(s.Seed^0x9011^s.Poller<<32, uint64(line)), uint64(window)))
 	first, polls := len(to), n
 	if n > 2 && fault.Kind == Healthy && poller.chance(0.005) {
 		polls = 1 + poller.below(n-1)

@@ -18,7 +18,7 @@ func Table(out io.Writer) func(score.Row) {
 		}
 		missedClear := r.Clear - r.ClearFound
 		fmt.Fprintf(out, layout, r.Window, r.Status, r.Alerts, r.True, r.False,
-			missedClear, r.Faults-r.Found-missedClear, fmt.Sprintf("%.0f ms", r.LatencyMS))
+			missedClear, r.Weak-r.WeakFound, fmt.Sprintf("%.0f ms", r.LatencyMS))
 	}
 }
 
@@ -28,7 +28,7 @@ func (r Result) Print(out io.Writer) {
 	fmt.Fprintf(out, "Mean FDP      %.2f%% of a window's alerts were false (%d of %d in all; the bound is %.0f%%)\n",
 		100*r.MeanFDP, r.False, r.Alerts, 100*score.MaxFDP)
 	fmt.Fprintf(out, "Clear faults  %.2f%% of %d found\n", 100*r.ClearRecall, r.ClearFaults)
-	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found (they are near the noise, and not promised)\n", 100*r.WeakRecall, r.Faults-r.ClearFaults)
+	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found (they are near the noise, and not promised)\n", 100*r.WeakRecall, r.WeakFaults)
 	fmt.Fprintf(out, "Latency       p50 %.0f ms, p99 %.0f ms, worst %.0f ms, from the close to each of %d readers\n",
 		r.LatencyP50MS, r.LatencyP99MS, r.LatencyMaxMS, r.Readers)
 	fmt.Fprintf(out, "Replicas      %d copies compared, %d unreachable, %d conflicts\n", r.Compared, r.NotCompared, len(r.Conflicts))

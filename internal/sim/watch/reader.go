@@ -31,18 +31,19 @@ func FirstWindow(ctx context.Context, access client.Config, schedule wire.Schedu
 		return 0, err
 	}
 	defer reader.Close()
-	if _, err := reader.Status(ctx); err != nil {
+	var clock clock
+	if err := clock.set(ctx, reader); err != nil {
 		return 0, err
 	}
-	for number := schedule.LastClosed(time.Now()) + 1; ; number++ {
+	for number := schedule.LastClosed(clock.now()) + 1; ; number++ {
 		closed := schedule.Close(number)
-		window, err := await(ctx, reader, number, time.Until(closed)+defaultPatience)
+		window, err := await(ctx, reader, number, defaultPatience-clock.since(closed))
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return 0, err
 		}
-		if window != nil || time.Since(closed) >= defaultPatience {
-			const readersConnect = 300 * time.Millisecond
-			return schedule.LastClosed(time.Now().Add(readersConnect)) + 1, nil
+		if window != nil || clock.since(closed) >= defaultPatience {
+			const readersConnect = time.Second // They also set the clock.
+			return schedule.LastClosed(clock.now().Add(readersConnect)) + 1, nil
 		}
 	}
 }
@@ -60,8 +61,8 @@ func (w *Watcher) read(ctx context.Context, reader *client.Client, reads chan<- 
 	defer reader.Close()
 	for number := w.config.From; w.wants(number) && ctx.Err() == nil; number++ {
 		closed := w.config.Schedule.Close(number)
-		window, err := await(ctx, reader, number, max(time.Until(closed)+w.config.Patience, lastChance))
-		r := read{number: number, window: window, latency: time.Since(closed), err: err}
+		window, err := await(ctx, reader, number, max(w.config.Patience-w.clock.since(closed), lastChance))
+		r := read{number: number, window: window, latency: w.clock.since(closed), err: err}
 		if ctx.Err() != nil {
 			return
 		}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/sim/world"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -49,12 +49,23 @@ type Result struct {
 	// Conflicts describes each answer that differed from another, or broke the chain of digests.
 	Conflicts []string `json:"conflicts"`
 	Passed    bool     `json:"passed"`
+	// ClockOffsetMS is how far the cluster's time was ahead of this machine's. Latencies are corrected for it.
+	ClockOffsetMS float64 `json:"clock_offset_ms"`
+	// Storms, Losses and NewTerms score only the windows with a storm, with lost
+	// collectors, and with a term of the log that began since the window before.
+	Storms   score.Summary `json:"storm_windows,omitzero"`
+	Losses   score.Summary `json:"loss_windows,omitzero"`
+	NewTerms score.Summary `json:"new_term_windows,omitzero"`
+	Rows     []score.Row   `json:"rows"`
 }
 
 // A Watcher is one run of the scorer.
 type Watcher struct {
-	config  Config
-	card    score.Card
+	config Config
+	card   score.Card
+	clock  clock
+	// clerk fetches what is not timed.
+	clerk   *client.Client
 	seen    map[int64]fingerprint
 	last    string // the digest of the window before, if it was read
 	outcome Result
@@ -78,7 +89,16 @@ func (w *Watcher) Follow(ctx context.Context) error {
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reads := make(chan read, w.config.Readers)
+	var err error
+	if w.clerk, err = client.New(w.config.Client); err != nil {
+		return err
+	}
+	defer w.clerk.Close()
+	if err := w.clock.set(ctx, w.clerk); err != nil {
+		return fmt.Errorf("asking for the cluster's time: %w", err)
+	}
+	w.outcome.ClockOffsetMS = float64(time.Duration(w.clock.offset.Load()).Microseconds()) / 1000
+	reads := make(chan read, 8*w.config.Readers)
 	for range w.config.Readers {
 		reader, err := client.New(w.config.Client)
 		if err != nil {
@@ -105,7 +125,7 @@ func (w *Watcher) Follow(ctx context.Context) error {
 		}
 		// Each reader goes in order, so windows are complete in order.
 		if t := open[next]; t != nil && len(t.latencies) == w.config.Readers {
-			if err := w.score(next, t); err != nil {
+			if err := w.score(ctx, next, t); err != nil && ctx.Err() == nil {
 				return err
 			}
 			delete(open, next)
@@ -119,6 +139,26 @@ func (w *Watcher) Follow(ctx context.Context) error {
 func (w *Watcher) Result() Result {
 	result := w.outcome
 	result.Summary = w.card.Summary()
+	result.Rows = w.card.Rows()
+	var storms, losses, newTerms []score.Row
+	var term uint64
+	for _, row := range result.Rows {
+		if row.Storm {
+			storms = append(storms, row)
+		}
+		if row.Loss {
+			losses = append(losses, row)
+		}
+		if term > 0 && row.Term > term {
+			newTerms = append(newTerms, row)
+		}
+		term = max(term, row.Term)
+	}
+	for summary, rows := range map[*score.Summary][]score.Row{&result.Storms: storms, &result.Losses: losses, &result.NewTerms: newTerms} {
+		if len(rows) > 0 {
+			*summary = score.Summarise(rows)
+		}
+	}
 	result.Passed = result.Summary.Passed() && len(result.Conflicts) == 0
 	return result
 }
@@ -131,8 +171,8 @@ func (w *Watcher) conflict(format string, args ...any) {
 	w.outcome.Conflicts = append(w.outcome.Conflicts, fmt.Sprintf(format, args...))
 }
 
-func (w *Watcher) score(number int64, t *tally) error {
-	answer, previous := score.Answer{Window: number, Status: score.Missing, Latencies: t.latencies}, w.last
+func (w *Watcher) score(ctx context.Context, number int64, t *tally) error {
+	answer, previous := score.Answer{Window: number, Status: score.Missing, Latencies: t.latencies, RecordLatencies: t.latencies, Closed: w.config.Schedule.Close(number)}, w.last
 	w.last = ""
 	if window := t.window; window != nil {
 		if window.Number != number || previous != "" && window.Previous != previous {
@@ -146,28 +186,41 @@ func (w *Watcher) score(number int64, t *tally) error {
 				return err
 			}
 		}
+		if window.BlindLines > 0 {
+			var err error
+			if answer.Blind, err = w.blind(ctx, number); err != nil {
+				return err
+			}
+		}
 	}
-	faults, isClear := w.truth(number)
-	if row := w.card.Add(answer, faults, isClear); w.config.OnWindow != nil {
+	if status, err := w.status(ctx); err == nil {
+		answer.Term, answer.Leader = status.Term, status.Leader
+	}
+	if row := w.card.Score(answer, w.config.Stage.Truth(number)); w.config.OnWindow != nil {
 		w.config.OnWindow(row)
 	}
 	return nil
 }
 
-// truth returns a window's faults, and the way to tell the clear ones. What the
-// collector's test makes of a fault cannot be known from here, so with metrics
-// every fault that was planted as clear counts, whatever the test said.
-func (w *Watcher) truth(number int64) (world.Faults, func(world.Fault) bool) {
-	stage := w.config.Stage
-	if stage.Source == scenario.Metrics {
-		return stage.World.Faults(number), func(f world.Fault) bool { return f.Shift >= world.ClearShift }
+func (w *Watcher) status(ctx context.Context) (client.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	return w.clerk.Status(ctx)
+}
+
+func (w *Watcher) blind(ctx context.Context, number int64) (ids []uint32, err error) {
+	var blind client.BlindLines
+	if pace.Until(ctx, func() bool {
+		blind, err = w.clerk.Blind(ctx, number)
+		return !errors.Is(err, client.ErrUnavailable)
+	}) != nil || err != nil {
+		return nil, err
 	}
-	window := stage.World.Window(number, stage.Rule.Cut())
-	return window.Faults, func(f world.Fault) bool {
-		if f.Shift >= world.ClearShift {
-			return true
+	ids = make([]uint32, len(blind.Lines))
+	for i, name := range blind.Lines {
+		if ids[i], err = scenario.LineID(name); err != nil {
+			return nil, err
 		}
-		committee, _, _ := stage.Epoch.Position(f.Line)
-		return window.Clear(f, stage.Lying.Honest(stage.Epoch.Committees[committee].Members))
 	}
+	return ids, nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"path"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 )
 
 const first, windows = 100, 10
+
+// ahead is how far the replicas' time is ahead of this machine's.
+const ahead = time.Hour
 
 // A flaw changes one replica's answer, or returns false to say that it is gone.
 type flaw func(replica int, window *client.Window) bool
@@ -41,6 +45,10 @@ func scoreReplicas(t *testing.T, flawed flaw) Result {
 	var access client.Config
 	for replica := range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !strings.HasPrefix(r.URL.Path, "/v1/windows/") {
+				_ = json.NewEncoder(w).Encode(client.Status{Time: time.Now().Add(ahead)})
+				return
+			}
 			number, _ := strconv.ParseInt(path.Base(r.URL.Path), 10, 64)
 			window := perfect(stage, number)
 			if !flawed(replica, window) {
@@ -83,6 +91,13 @@ func TestPerfectReplicasPass(t *testing.T) {
 	got := scoreReplicas(t, func(int, *client.Window) bool { return true })
 	if !got.Passed || got.Windows != windows || got.ClearFaults == 0 || got.Recall != 1 || got.Compared != 2*windows {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestLatencyIsByTheClustersClock(t *testing.T) {
+	row := scoreReplicas(t, func(int, *client.Window) bool { return true }).Rows[0]
+	if read := time.UnixMilli(row.ClosedMS + int64(row.LatencyMS)); time.Until(read).Round(ahead) != ahead {
+		t.Errorf("the window was read at %v", read)
 	}
 }
 

@@ -1,6 +1,8 @@
 package world
 
 import (
+	"slices"
+
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
@@ -15,6 +17,9 @@ type Committee struct {
 	Faulty, Off []uint32
 
 	hot []hotLine
+	// stormy holds the positions of the storm's lines, and levels their levels.
+	stormy []uint32
+	levels []evidence.P
 }
 
 // Committee returns the window's view of lines, which ascend. It tests one bit
@@ -29,11 +34,17 @@ func (w *Window) Committee(lines []uint32) *Committee {
 			c.Off = append(c.Off, uint32(position))
 			continue
 		}
+		if w.Storm.Has(line) {
+			c.Faulty = append(c.Faulty, uint32(position))
+			c.stormy, c.levels = append(c.stormy, uint32(position)), append(c.levels, w.Storm.level(line))
+			continue
+		}
 		fault, faulty := w.Faults.Find(line)
 		if faulty {
 			c.Faulty = append(c.Faulty, uint32(position))
 		}
-		hot := w.hotLine(Fault{Line: line, Shift: fault.Shift})
+		fault.Line = line
+		hot := w.hotLine(fault)
 		hot.position = uint32(position)
 		c.hot = append(c.hot, hot)
 	}
@@ -41,10 +52,34 @@ func (w *Window) Committee(lines []uint32) *Committee {
 }
 
 // Honest returns the report of the collector with this id, if it is honest.
-// The committee's reports share one NoData slice.
+// The committee's reports may share their slices of positions.
 func (c *Committee) Honest(collector uint32) *evidence.Report {
+	calm := c.calm(collector)
+	if len(c.stormy) == 0 {
+		return calm
+	}
+	storm, size := c.Window.Storm, len(c.stormy)+len(calm.Lines)
+	report, own := &evidence.Report{Lines: c.stormy, P: make([]evidence.P, 0, size), NoData: c.Off}, storm.seenBy(collector)
+	mixed, next := len(calm.Lines) > 0, 0
+	if mixed {
+		report.Lines = make([]uint32, 0, size)
+	}
+	for i, position := range c.stormy {
+		for ; next < len(calm.Lines) && calm.Lines[next] < position; next++ {
+			report.Lines, report.P = append(report.Lines, calm.Lines[next]), append(report.P, calm.P[next])
+		}
+		if report.P = append(report.P, storm.test(own, c.Lines[position], c.levels[i])); mixed {
+			report.Lines = append(report.Lines, position)
+		}
+	}
+	report.Lines, report.P = slices.Clip(append(report.Lines, calm.Lines[next:]...)), append(report.P, calm.P[next:]...)
+	return report
+}
+
+// calm returns an honest collector's report on the lines outside the storm.
+func (c *Committee) calm(collector uint32) *evidence.Report {
 	w := c.Window
-	room := len(c.Faulty) + 8
+	room := len(c.Faulty) - len(c.stormy) + 8
 	report := &evidence.Report{Lines: make([]uint32, 0, room), P: make([]evidence.P, 0, room), NoData: c.Off}
 	if len(c.Lines) == 0 {
 		return report

@@ -2,7 +2,6 @@ package world
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/lineset"
@@ -22,22 +21,31 @@ const (
 // clearShare of the episodes have ClearShift; the others are weak.
 const clearShare = 0.6
 
-// A Fault moves every honest collector's statistic for a line by Shift sigmas.
+// A Fault moves honest collectors' statistics for a line by about Shift sigmas: see World.Seen.
 type Fault struct {
 	Line  uint32
 	Shift float32
+	// Partial says that only some of the line's collectors see it.
+	Partial bool
 }
+
+// Obvious reports whether every honest collector is sure to find a p-value under 1e-12.
+func (f Fault) Obvious() bool { return f.Shift >= ClearShift && !f.Partial }
 
 // Faults is the truth of one window, in ascending order of line.
 type Faults []Fault
 
 // Find returns a line's fault, if it has one.
 func (f Faults) Find(line uint32) (Fault, bool) {
-	i, ok := slices.BinarySearchFunc(f, line, func(f Fault, line uint32) int { return cmp.Compare(f.Line, line) })
+	i, ok := f.search(line)
 	if !ok {
 		return Fault{}, false
 	}
 	return f[i], true
+}
+
+func (f Faults) search(line uint32) (int, bool) {
+	return slices.BinarySearchFunc(f, line, func(f Fault, line uint32) int { return cmp.Compare(f.Line, line) })
 }
 
 // An Episode is one cause: a line, a port or a node that is faulty from the
@@ -96,20 +104,12 @@ func drawShift(key chance.Key) float32 {
 	return float32(weakestShift + (strongestShift-weakestShift)*key.At(1).Uniform())
 }
 
-// storm returns the window's storm, which covers no lines if there is none.
-func (w *World) storm(window int64) Episode {
-	if w.config.StormEvery == 0 || window%int64(w.config.StormEvery) != 0 {
-		return Episode{}
-	}
-	lines := int(math.Round(w.config.StormShare * float64(w.config.Lines)))
-	first := w.key.Named("storm").At(uint64(window)).Below(w.config.Lines - lines + 1)
-	return Episode{First: uint32(first), Lines: lines, Shift: ClearShift}
-}
+// Faults returns the truth of a window.
+func (w *World) Faults(window int64) Faults { return w.storm(window).over(w.calmFaults(window)) }
 
-// Faults returns the truth of a window. Where causes overlap, the largest
-// shift holds.
-func (w *World) Faults(window int64) Faults {
-	episodes := slices.Concat(w.Episodes(window), w.broken, []Episode{w.storm(window)})
+// calmFaults returns a window's faults but for its storm. Where causes overlap, the largest shift holds.
+func (w *World) calmFaults(window int64) Faults {
+	episodes := slices.Concat(w.Episodes(window), w.broken)
 	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(a.First, b.First) })
 	total := 0
 	for _, episode := range episodes {
@@ -129,7 +129,7 @@ func (w *World) Faults(window int64) Faults {
 			faults[at+i].Shift = max(faults[at+i].Shift, episode.Shift)
 		}
 	}
-	return slices.DeleteFunc(faults, func(f Fault) bool { return w.Off(f.Line) })
+	return w.withPartial(slices.DeleteFunc(faults, func(f Fault) bool { return w.Off(f.Line) }), window)
 }
 
 // Scatter returns exactly count faults of one size on lines drawn at random,

@@ -23,7 +23,9 @@ import (
 // just that tail. The result has exactly the model's distribution.
 type Window struct {
 	Number int64
+	// Faults leaves out the storm, which overrides them: see AllFaults.
 	Faults Faults
+	Storm  Storm
 
 	world               *World
 	cut                 evidence.P
@@ -39,7 +41,21 @@ type Window struct {
 
 // Window returns a window as collectors that report p-values at or under cut see it.
 func (w *World) Window(number int64, cut evidence.P) *Window {
-	return w.WindowWith(number, cut, w.Faults(number))
+	window := w.WindowWith(number, cut, w.calmFaults(number))
+	window.Storm = w.storm(number)
+	for i, word := range window.Storm.lines {
+		window.marked[i] |= word
+	}
+	return window
+}
+
+// AllFaults returns the window's truth, its storm included.
+func (w *Window) AllFaults() Faults { return w.Storm.over(w.Faults) }
+
+// Faulty reports whether a line has a fault.
+func (w *Window) Faulty(line uint32) bool {
+	_, faulty := w.Faults.Find(line)
+	return faulty || w.Storm.Has(line)
 }
 
 // WindowWith is like Window, with the caller's faults in place of the world's.
@@ -113,18 +129,20 @@ func (w *Window) side(collector uint32) float64 {
 
 // hotLine is what all collectors have in common for one hot line.
 type hotLine struct {
-	position      uint32
-	own           chance.Key
-	shift, shared float64
+	position uint32
+	own      chance.Key
+	fault    Fault
+	shared   float64
 }
 
 func (w *Window) hotLine(fault Fault) hotLine {
-	return hotLine{own: w.ownKey.At(uint64(fault.Line)), shift: float64(fault.Shift), shared: w.shared(fault.Line)}
+	return hotLine{own: w.ownKey.At(uint64(fault.Line)), fault: fault, shared: w.shared(fault.Line)}
 }
 
 // test returns a collector's p-value for a hot line, or 0 if it is above the cut.
 func (w *Window) test(line hotLine, collector uint32) evidence.P {
-	return w.pValue(line.shift + w.side(collector)*line.shared + w.ownPart*line.own.At(uint64(collector)).Normal())
+	shift := float64(w.world.Seen(line.fault, collector).Shift)
+	return w.pValue(shift + w.side(collector)*line.shared + w.ownPart*line.own.At(uint64(collector)).Normal())
 }
 
 func (w *Window) pValue(z float64) evidence.P {
@@ -138,8 +156,11 @@ func (w *Window) pValue(z float64) evidence.P {
 // Clear reports whether a fault is clear: whether each of its line's honest
 // collectors, given by id, finds a p-value of at most 1e-12.
 func (w *Window) Clear(fault Fault, honest []uint32) bool {
-	if fault.Shift >= ClearShift {
+	if fault.Obvious() {
 		return true
+	}
+	if w.Storm.Has(fault.Line) {
+		return len(honest) > 0 && w.Storm.clear(fault.Line, honest)
 	}
 	line := w.hotLine(fault)
 	return len(honest) > 0 && !slices.ContainsFunc(honest, func(collector uint32) bool {

@@ -60,6 +60,14 @@ type Config struct {
 	// have a clear fault. Zero means no storms.
 	StormEvery int
 	StormShare float64
+	// StormVaried gives them p-values from 1e-4 to 1e-15 instead, and
+	// StormScattered puts them on random lines and not on one stretch.
+	StormVaried, StormScattered bool
+	// Vantage is the number of further faults that only some collectors see, as a share of Faults.
+	Vantage float64
+	// Sensitivity is how much collectors differ in the size of a weak fault:
+	// the standard deviation of its logarithm.
+	Sensitivity float64
 	// Broken is the share of lines that have a clear fault in every window.
 	Broken float64
 	// Off is the share of lines that never have data, and so never a fault.
@@ -84,6 +92,8 @@ type World struct {
 	key    chance.Key
 	off    lineset.Bitmap
 	broken []Episode
+	// vantageKey fixes each collector's path to each line.
+	vantageKey chance.Key
 }
 
 // New builds the world that config describes.
@@ -92,6 +102,7 @@ func New(config Config) (*World, error) {
 		return nil, err
 	}
 	w := &World{config: config, key: chance.Key(config.Seed).Named("world"), off: lineset.NewBitmap(config.Lines)}
+	w.vantageKey = w.key.Named("vantage")
 	for line := range w.key.Named("off").Sample(config.Lines, config.Off) {
 		w.off.Add(uint32(line))
 	}
@@ -105,6 +116,7 @@ func (c Config) check() error {
 	shares := map[string]float64{
 		"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken,
 		"the share that is off": c.Off, "the share of stragglers": c.Stragglers,
+		"the vantage": c.Vantage, "the sensitivity": c.Sensitivity,
 	}
 	for name, share := range shares {
 		if !(share >= 0 && share <= 1) {

@@ -167,9 +167,11 @@ func TestClearMeansEveryHonestReportIsStrong(t *testing.T) {
 	}
 }
 
-func BenchmarkFullSizeWindow(b *testing.B) {
-	const lines, committees, perLine = 2_000_000, 571, 21
-	w, cut := build(b, Default(1, lines)), parse(b, 1e-3)
+func BenchmarkFullSizeWindow(b *testing.B) { benchmarkWindows(b, Default(1, 2_000_000)) }
+
+func benchmarkWindows(b *testing.B, config Config) {
+	const committees, perLine = 571, 21
+	w, cut, lines := build(b, config), parse(b, 1e-3), config.Lines
 	table := make([][]uint32, committees)
 	for i := range table {
 		table[i] = everyNth(lines, i, committees)
@@ -198,4 +200,55 @@ func TestTheChosenShareOfReportsStraggles(t *testing.T) {
 	if delay := build(t, Default(6, 10)).Delay(1, 1); delay != 0 {
 		t.Errorf("a prompt collector waits %v", delay)
 	}
+}
+
+func TestAVariedStormDiffersBetweenLinesAndCollectors(t *testing.T) {
+	const lines = 20_000
+	config := Default(4, lines)
+	config.Faults, config.StormEvery, config.StormShare, config.StormVaried, config.StormScattered = 0, 1, 0.5, true, true
+	window := build(t, config).Window(1, parse(t, 1e-3))
+	committee := window.Committee(everyNth(lines, 0, 1))
+	a, b := committee.Honest(0), committee.Honest(1)
+	var values []evidence.P
+	same, runs := 0, 0
+	for _, line := range committee.Faulty {
+		i, _ := slices.BinarySearch(a.Lines, line)
+		j, _ := slices.BinarySearch(b.Lines, line)
+		if values = append(values, a.P[i]); a.P[i] == b.P[j] {
+			same++
+		}
+		if !window.Storm.Has(line + 1) {
+			runs++
+		}
+	}
+	wantNear(t, "faults", len(window.AllFaults()), lines/2, 0.05)
+	wantNear(t, "runs of faulty lines", runs, lines/4, 0.05)
+	weakest, strongest := slices.Min(values).Float(), slices.Max(values).Float()
+	if same > 10 || weakest > 1.01e-4 || weakest < 3e-5 || strongest < 0.99e-15 || strongest > 3e-15 {
+		t.Errorf("%d p-values are shared, and they run from %g to %g", same, weakest, strongest)
+	}
+}
+
+func TestCollectorsDifferInWhatTheySee(t *testing.T) {
+	config := Default(7, 200_000)
+	config.Vantage, config.Sensitivity = 0.5, 0.2
+	w, partial, seen := build(t, config), 0, 0
+	for number := range int64(60) {
+		for _, fault := range w.Faults(number) {
+			if fault.Partial {
+				partial++
+				seen += int(w.Seen(fault, 1).Shift / ClearShift)
+			} else if a, b := w.Seen(fault, 1), w.Seen(fault, 2); (a == b) != fault.Obvious() && a.Shift < ClearShift-1 {
+				t.Fatalf("two collectors see %+v as %+v and %+v", fault, a, b)
+			}
+		}
+	}
+	wantNear(t, "partial faults", partial, 60*100, 0.1)
+	wantNear(t, "of which one collector sees", seen, float64(partial)/2, 0.1)
+}
+
+func BenchmarkFullSizeStorm(b *testing.B) {
+	config := Default(1, 2_000_000)
+	config.StormEvery, config.StormShare, config.StormVaried = 1, 1, true
+	benchmarkWindows(b, config)
 }

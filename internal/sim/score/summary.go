@@ -1,0 +1,130 @@
+package score
+
+import (
+	"math"
+	"slices"
+)
+
+// A Summary is the score of a whole run. A recall is 1 if there was nothing to find.
+// docs/simulation.md explains each field.
+type Summary struct {
+	Windows    int `json:"windows"`
+	Deferred   int `json:"deferred"` // missing ones included
+	Missing    int `json:"missing"`
+	Alerts     int `json:"alerts"` // late ones included
+	LateAlerts int `json:"late_alerts"`
+	False      int `json:"false_alerts"`
+	// MeanFDP averages over all windows; one without alerts has an FDP of 0.
+	MeanFDP float64 `json:"mean_fdp"`
+
+	Faults            int     `json:"faults"`
+	Recall            float64 `json:"recall"`
+	ClearFaults       int     `json:"clear_faults"`
+	ClearLost         int     `json:"clear_lost"`
+	ClearRecall       float64 `json:"clear_recall"`
+	PromptClearRecall float64 `json:"prompt_clear_recall"`
+	PromptFaults      int     `json:"prompt_faults"`
+	PromptFaultsInSet float64 `json:"prompt_faults_in_set"`
+	UnheardFaults     int     `json:"unheard_faults"`
+	UnnamedFaults     int     `json:"unnamed_faults"`
+	WeakFaults        int     `json:"weak_faults"`
+	WeakRecall        float64 `json:"weak_recall"`
+	// These two are over the windows in which the cutoff's alerts are known, and absent if there is none.
+	WeakRecallAtCutoff float64 `json:"weak_recall_at_cutoff,omitempty"`
+	WeakKept           float64 `json:"weak_kept,omitempty"`
+
+	BlindPerWindow     float64 `json:"blind_lines_per_window"`
+	UndecidedPerWindow float64 `json:"undecided_lines_per_window"`
+
+	// The latencies are over every reader's read of every window.
+	LatencyP50MS       float64 `json:"latency_p50_ms"`
+	LatencyP90MS       float64 `json:"latency_p90_ms"`
+	LatencyP99MS       float64 `json:"latency_p99_ms"`
+	LatencyMaxMS       float64 `json:"latency_max_ms"`
+	RecordLatencyP50MS float64 `json:"record_latency_p50_ms"`
+	RecordLatencyP99MS float64 `json:"record_latency_p99_ms"`
+	LateLatencyP50MS   float64 `json:"late_latency_p50_ms"`
+	LateLatencyP99MS   float64 `json:"late_latency_p99_ms"`
+}
+
+// Summary adds up the windows so far.
+func (c *Card) Summary() Summary { return Summarise(c.rows) }
+
+// Summarise adds up some windows.
+func Summarise(rows []Row) Summary {
+	s := Summary{Windows: len(rows)}
+	// sum counts over all rows, and known over those whose alerts at the cutoff are known.
+	var sum, known Row
+	for _, row := range rows {
+		s.Deferred += count(row.Status != Published)
+		s.Missing += count(row.Status == Missing)
+		s.MeanFDP += row.FDP() / float64(len(rows))
+		if sum.add(row); row.WeakAtCutoff >= 0 {
+			known.add(row)
+		}
+	}
+	s.Alerts, s.LateAlerts, s.False = sum.Alerts+sum.Late, sum.Late, sum.False
+	s.Faults, s.Recall = sum.Faults, recall(sum.Found, sum.Faults)
+	s.ClearFaults, s.ClearLost, s.ClearRecall = sum.Clear, sum.Clear-sum.ClearFound, recall(sum.ClearFound, sum.Clear)
+	s.PromptClearRecall, s.PromptFaults, s.PromptFaultsInSet = recall(sum.ClearInSet, sum.Clear), sum.Prompt, recall(sum.PromptInSet, sum.Prompt)
+	s.UnheardFaults, s.UnnamedFaults, s.WeakFaults, s.WeakRecall = sum.Unheard, sum.Unnamed, sum.Weak, recall(sum.WeakFound, sum.Weak)
+	if known.Weak > 0 {
+		s.WeakRecallAtCutoff, s.WeakKept = recall(known.WeakAtCutoff, known.Weak), recall(known.WeakFound, known.WeakAtCutoff)
+	}
+	windows := float64(max(1, len(rows)))
+	s.BlindPerWindow, s.UndecidedPerWindow = float64(sum.Blind)/windows, float64(sum.Undecided)/windows
+
+	sets, records, late := sum.LatenciesMS, sum.RecordLatenciesMS, sum.LateLatenciesMS
+	for _, latencies := range [][]float64{sets, records, late} {
+		slices.Sort(latencies)
+	}
+	s.LatencyP50MS, s.LatencyP90MS, s.LatencyP99MS, s.LatencyMaxMS = Percentile(sets, 0.5), Percentile(sets, 0.9), Percentile(sets, 0.99), Percentile(sets, 1)
+	s.RecordLatencyP50MS, s.RecordLatencyP99MS = Percentile(records, 0.5), Percentile(records, 0.99)
+	s.LateLatencyP50MS, s.LateLatencyP99MS = Percentile(late, 0.5), Percentile(late, 0.99)
+	return s
+}
+
+// counts returns the fields of a row that add up.
+func (r *Row) counts() []*int {
+	return []*int{
+		&r.Alerts, &r.Late, &r.False, &r.Blind, &r.Undecided, &r.Faults, &r.Found, &r.Clear, &r.ClearFound, &r.ClearInSet,
+		&r.Prompt, &r.PromptInSet, &r.Unheard, &r.Weak, &r.WeakFound, &r.WeakAtCutoff, &r.Unnamed,
+	}
+}
+
+func (r *Row) add(other Row) {
+	more := other.counts()
+	for i, total := range r.counts() {
+		*total += *more[i]
+	}
+	r.LatenciesMS = append(r.LatenciesMS, other.LatenciesMS...)
+	r.RecordLatenciesMS = append(r.RecordLatenciesMS, other.RecordLatenciesMS...)
+	r.LateLatenciesMS = append(r.LateLatenciesMS, other.LateLatenciesMS...)
+}
+
+// The limits within which a run counts.
+const (
+	MaxFDP         = 0.05
+	MinClearRecall = 0.99
+)
+
+// Passed reports whether the run counts: it had windows, none of them was
+// deferred, its mean FDP is within the bound and it found the clear faults.
+func (s Summary) Passed() bool {
+	return s.Windows > 0 && s.Deferred == 0 && s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall
+}
+
+func recall(found, all int) float64 {
+	if all == 0 {
+		return 1
+	}
+	return float64(found) / float64(all)
+}
+
+// Percentile returns the least value that a share of sorted do not exceed.
+func Percentile(sorted []float64, share float64) float64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[int(math.Ceil(share*float64(len(sorted))))-1]
+}
