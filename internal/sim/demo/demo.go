@@ -70,11 +70,9 @@ func (r *run) create() (err error) {
 	return err
 }
 
-// downtime is how long an aggregator stays down once somebody has killed it by hand.
-const downtime = 10 * time.Second
-
 // revive starts an aggregator again that somebody has killed by hand.
 func (r *run) revive(index int) {
+	downtime := min(10*r.Window, 30*time.Second)
 	r.killedByHand.Add(1)
 	fmt.Fprintf(r.Progress, "Aggregator %d was killed. It starts again in %v.\n", index, downtime)
 	time.AfterFunc(downtime, func() {
