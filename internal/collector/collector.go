@@ -41,6 +41,7 @@ type Collector struct {
 	disk     disk
 	assigned chan struct{} // signals a new assignment
 	tally    tally
+	started  time.Time
 	trouble  func() wire.Trouble // the uplink's
 
 	mu           sync.Mutex // guards what follows
@@ -49,9 +50,9 @@ type Collector struct {
 	doubts       doubts
 	readings     []reading
 	sources      sources
-	skew         time.Duration              // the cluster's clock less this machine's, in whole seconds
-	metrics      map[string]detect.MetricID // spares the detector a string for each sample
-	accepted     int64                      // the serial of the last acceptance acted on
+	skew         time.Duration // the cluster's clock less this machine's, in whole seconds
+	generation   int32         // grows whenever the lines change
+	accepted     int64         // the serial of the last acceptance acted on
 	stats        stats
 	saveFailures uint64
 }
@@ -64,7 +65,7 @@ func New(config Config) (*Collector, error) {
 		disk:     disk(config.Data),
 		assigned: make(chan struct{}, 1),
 		detector: detect.New(config.Test, config.Window),
-		metrics:  map[string]detect.MetricID{},
+		started:  time.Now(),
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)

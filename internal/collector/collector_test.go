@@ -379,19 +379,6 @@ func TestDroppedSamplesAreCountedAndExplained(t *testing.T) {
 	})
 }
 
-func TestASecondSeriesTakesOverOnlyFromASilentOne(t *testing.T) {
-	all := sources{lines: 1}
-	for _, step := range []struct {
-		series uint64
-		second int64
-		want   bool
-	}{{1, 0, true}, {2, 0, false}, {2, 60, false}, {1, 60, true}, {1, 30, true}, {2, 120, false}, {2, 180, true}, {1, 181, false}} {
-		if got := all.admit(0, 0, step.series, 1e9+step.second); got != step.want {
-			t.Fatalf("%+v: admitted %v", step, got)
-		}
-	}
-}
-
 func TestStampsMoveToTheClustersClock(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	for name, c := range map[string]struct {

@@ -17,6 +17,7 @@ const (
 	early
 	unassigned
 	unnamed
+	standby
 	ambiguous
 	malformed
 	ignored
@@ -33,7 +34,8 @@ var outcomes = [outcomeCount]struct{ name, why string }{
 	early:      {"early", "they are stamped minutes into the future: check the feed's clock and precision"},
 	unassigned: {"unassigned", "their line is not one of this collector's: poll those that /lines or /targets lists"},
 	unnamed:    {"unnamed", "no label says which line or metric they belong to: see --line-label and --metric-label"},
-	ambiguous:  {"ambiguous", "a series with other labels already feeds their line and metric: add the label that differs to --metric-label"},
+	standby:    {"standby", "a series with other labels and like values already feeds their line and metric: theirs takes over if it stops"},
+	ambiguous:  {"ambiguous", "a series with other labels and other values already feeds their line and metric: add the label that differs to --metric-label"},
 	malformed:  {"malformed", "they could not be read"},
 	ignored:    {"ignored", "they are not readings, or the config ignores their metric"},
 	excess:     {"too_many_metrics", "the collector already tests as many metrics as it will: name those that matter in --config, and ignore the rest"},
@@ -41,7 +43,7 @@ var outcomes = [outcomeCount]struct{ name, why string }{
 }
 
 // harmless outcomes are explained once, and not as warnings.
-func (o outcome) harmless() bool { return o == delayed || o == ignored }
+func (o outcome) harmless() bool { return o == delayed || o == standby || o == ignored }
 
 // explainEvery spaces out the log's lines about one outcome.
 const explainEvery = time.Minute

@@ -60,8 +60,9 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	kept := c.doubts.move(c.detector.Lines(), r)
 	starting := c.roster.assignment == nil
 	if starting || !slices.Equal(r.lines, c.roster.lines) {
+		c.sources.move(c.detector.Lines(), r)
 		c.detector.SetLines(r.lines)
-		c.sources.move(c.roster.lines, r)
+		c.generation++
 	}
 	c.roster = r
 	c.accept(kept, starting)

@@ -12,54 +12,81 @@ import (
 func (c *Collector) Ready() bool { return c.currentRoster().assignment != nil }
 
 // Take passes samples to the test. The collector must be Ready.
-func (c *Collector) Take(samples []feed.Sample, local bool) {
-	var counts [outcomeCount]uint64
+func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
+	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample
 
 	c.mu.Lock()
-	now := c.uplink.Now()
+	now, uptime := c.uplink.Now(), c.uptime()
 	c.skew = steadySkew(c.skew, measureSkew(now))
 	for i := range samples {
 		s := &samples[i]
-		result := c.observe(s, clusterTime(s.Time, now, c.skew, local), now)
+		result := c.observe(s, clusterTime(s.Time, now, c.skew, local), uptime)
 		if counts[result]++; first[result] == nil {
 			first[result] = s
 		}
 	}
 	c.mu.Unlock()
 
-	for result, s := range first {
-		if s != nil {
-			c.account(outcome(result), counts[result], func() string { return describe(s, now) })
+	for i, s := range first {
+		if s == nil {
+			continue
+		}
+		result := outcome(i)
+		c.account(result, uint64(counts[i]), func() string { return describe(s, now) })
+		switch result {
+		case unassigned, ambiguous, excess:
+			receipt.Unwanted += counts[i]
+		case late, early, malformed, overflow:
+			if receipt.Lost == 0 {
+				receipt.Why = fmt.Sprintf("%s (%s: %s)", describe(s, now), outcomes[i].name, outcomes[i].why)
+			}
+			receipt.Lost += counts[i]
 		}
 	}
 }
+
+// uptime is never 0.
+func (c *Collector) uptime() time.Duration { return time.Since(c.started) + 1 }
 
 var detectorOutcomes = [...]outcome{
 	detect.Taken: taken, detect.Delayed: delayed, detect.Late: late, detect.Early: early, detect.Invalid: malformed, detect.Full: overflow,
 }
 
-func (c *Collector) observe(s *feed.Sample, t, now time.Time) outcome {
-	line, ok := c.roster.index[string(s.Line)]
+func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {
+	if s.Slot.Generation != c.generation {
+		if result := c.locate(s.Series); result != taken {
+			return result
+		}
+	}
+	line, metric := int(s.Slot.Line), detect.MetricID(s.Slot.Metric)
+	sources := &c.sources.byMetric[metric]
+	if sources.other(line, s.Source) {
+		return sources.hold(line, reserve{s.Source, t, s.Value})
+	}
+	result := detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
+	if result == taken || result == delayed {
+		sources.hear(line, s.Source, s.Value, uptime)
+	}
+	return result
+}
+
+// locate fills in a series' slot, or says why it has none.
+func (c *Collector) locate(s *feed.Series) outcome {
+	line, ok := c.roster.index[s.Line]
 	if !ok {
 		return unassigned
 	}
-	metric, ok := c.metrics[string(s.Metric)]
+	if c.detector.Ignores(s.Metric) {
+		return ignored
+	}
+	metric, ok := c.detector.Metric(s.Metric)
 	if !ok {
-		name := string(s.Metric)
-		if c.detector.Ignores(name) {
-			return ignored
-		}
-		if metric, ok = c.detector.Metric(name); !ok {
-			return excess
-		}
-		c.metrics[name] = metric
+		return excess
 	}
-	// A stamp in the future must not buy its series a long tenure.
-	if !c.sources.admit(line, metric, s.Series, min(t.Unix(), now.Unix())) {
-		return ambiguous
-	}
-	return detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
+	c.sources.name(metric, s.Metric)
+	s.Slot = feed.Slot{Generation: c.generation, Line: int32(line), Metric: int32(metric)}
+	return taken
 }
 
 // Drop accounts for samples that a parser passed over.

@@ -28,6 +28,8 @@ type memo struct {
 	Aggregators []string `json:"aggregators"`
 	// Accepted is the serial of the last acceptance that the saved baselines reflect.
 	Accepted int64 `json:"accepted"`
+	// Contests says which series the baselines were learnt from, where there are several.
+	Contests contests `json:"contests,omitempty"`
 }
 
 // restore loads the baselines and the doubts, and adds the aggregators last heard of to the seeds.
@@ -50,6 +52,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 	c.restoreDoubts(doubts)
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
 	c.accepted = known.Accepted
+	c.sources.restore(known.Contests, c.detector)
 	return nil
 }
 
@@ -80,7 +83,7 @@ func (c *Collector) save() error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var memoErr, doubtsErr error
-		known, memoErr = json.Marshal(memo{jsonVersion, c.roster.assignment.Aggregators, c.accepted})
+		known, memoErr = json.Marshal(memo{jsonVersion, c.roster.assignment.Aggregators, c.accepted, c.sources.contests(c.roster.lines)})
 		doubts, doubtsErr = json.Marshal(c.savedDoubts())
 		return errors.Join(memoErr, doubtsErr, c.detector.Save(w))
 	}

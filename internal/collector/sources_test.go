@@ -1,9 +1,14 @@
 package collector
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/evidence"
 )
 
 func TestASeriesKeepsItsMetricThroughAChangeOfLines(t *testing.T) {
@@ -17,5 +22,88 @@ func TestASeriesKeepsItsMetricThroughAChangeOfLines(t *testing.T) {
 			b.poll(time.Second)
 		}
 		b.wantLast(nil, []uint32{0})
+	})
+}
+
+// A poller sends the series with these tags around a level, at one second of each poll.
+type poller struct {
+	tags  string
+	level float64
+	phase int64
+}
+
+// play runs pollers for so many polls, and returns how many of the reports made meanwhile had strong p-values, or lines without data.
+func (b *bench) play(polls int, pollers ...poller) (alerting, blind int) {
+	before, every := len(b.sent()), int64(b.every/time.Second)
+	for range int64(polls) * every {
+		for _, p := range pollers {
+			if time.Now().Unix()%every != p.phase%every {
+				continue
+			}
+			var rows strings.Builder
+			for _, line := range b.polled {
+				fmt.Fprintf(&rows, "dsl,line=%s,%s snr=%.2f %d\n", line, p.tags, p.level+0.3*b.random.NormFloat64(), time.Now().UnixMilli())
+			}
+			b.write("%s", rows.String())
+		}
+		time.Sleep(time.Second)
+	}
+	for _, r := range b.sent()[before:] {
+		if slices.ContainsFunc(r.P, func(p evidence.P) bool { return p >= evidence.Strong }) {
+			alerting++
+		}
+		blind += min(1, len(r.NoData))
+	}
+	return alerting, blind
+}
+
+func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
+	up, down := poller{"way=up,if=1", 8, 3}, poller{"way=down,if=1", 28, 3}
+	for name, c := range map[string]struct {
+		before, after []poller
+		faulty        bool
+	}{
+		"a label changes":            {before: []poller{{"if=1", 30, 3}}, after: []poller{{"if=2", 30, 3}}},
+		"it changes with a fault":    {before: []poller{{"if=1", 30, 3}}, after: []poller{{"if=2", 3, 3}}, faulty: true},
+		"it changes in both ways":    {before: []poller{up, down}, after: []poller{{"way=down,if=2", 28, 3}, {"way=up,if=2", 8, 3}}},
+		"a replica is just behind":   {before: []poller{{"ha=a", 30, 3}, {"ha=b", 30, 4}}, after: []poller{{"ha=b", 30, 4}}},
+		"a replica is half behind":   {before: []poller{{"ha=a", 30, 3}, {"ha=b", 30, 34}}, after: []poller{{"ha=b", 30, 34}}},
+		"a replica is a poll behind": {before: []poller{{"ha=a", 30, 3}, {"ha=b", 30, 59}}, after: []poller{{"ha=b", 30, 59}}},
+	} {
+		for _, every := range []time.Duration{time.Second, window, time.Minute} {
+			t.Run(fmt.Sprint(name, "/", every), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					b := newBench(t, "", assignment(0, names(0, 20)))
+					b.every = every
+					polls := int(max(every, window) / every)
+					b.play(60*polls, c.before...)
+					if alerting, blind := b.play(10*polls, c.after...); alerting > 0 != c.faulty || blind > 0 {
+						t.Errorf("%d windows alerted and %d were blind", alerting, blind)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnotherMeasurementNeverTakesOver(t *testing.T) {
+	up, down := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 20)))
+		b.play(600, down, up)
+		for _, pollers := range [][]poller{{up, down}, {up}} {
+			for _, restart := range []bool{false, true} {
+				if restart {
+					b.stop()
+					b = newBench(t, data, assignment(0, names(0, 20)))
+				}
+				if alerting, _ := b.play(300, pollers...); alerting > 0 {
+					t.Errorf("with %v, restarted %v: %d windows alerted", pollers, restart, alerting)
+				}
+			}
+		}
+		b.play(30, up, down)
+		b.wantLast(nil, nil)
 	})
 }

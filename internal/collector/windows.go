@@ -99,5 +99,6 @@ func (c *Collector) poll(window int64) {
 func (c *Collector) foresee(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sources.replace(c.detector, c.uptime())
 	c.detector.Foresee(window)
 }

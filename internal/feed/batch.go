@@ -2,21 +2,21 @@ package feed
 
 import (
 	"fmt"
-	"strings"
+	"time"
 )
 
 // batchSize bounds how long one write holds the sink at a time.
 const batchSize = 512
 
-// A batch carries one write's samples to the sink, and tallies the rest.
+// A batch carries one write's samples to the sink, and tallies the rest. It serves each write in turn.
 type batch struct {
-	sink   Sink
-	naming Naming
-	local  bool
+	catalogue
+	sink  Sink
+	local bool
 
 	samples []Sample
-	names   []byte // backs the samples' Line and Metric
 	dropped [Ignored + 1]tally
+	receipt Receipt
 	symbols [][]byte // room for those of a remote write 2.0
 }
 
@@ -25,45 +25,17 @@ type tally struct {
 	first string
 }
 
-// series names the series with these labels, or counts its n samples as
-// unnamed. The result is valid until the next call to recycle.
-func (b *batch) series(ls labels, n int) (Sample, bool) {
-	start := len(b.names)
-	names, lineParts := ls.appendJoined(b.names, b.naming.Line, '/')
-	middle := len(names)
-	names, metricParts := ls.appendJoined(names, b.naming.Metric, '_')
-	if lineParts < len(b.naming.Line) || metricParts == 0 {
-		wanted := b.naming.Line
-		if lineParts == len(wanted) {
-			wanted = b.naming.Metric
-		}
-		b.drop(Unnamed, n, func() string {
-			return fmt.Sprintf("%.80q needs the label or tag %s", ls.get(NameLabel), strings.Join(wanted, ", "))
-		})
-		return Sample{}, false
-	}
-	b.names = names
-	return Sample{Line: names[start:middle], Metric: names[middle:], Series: ls.fingerprint()}, true
-}
-
-// add queues a sample made by series.
-func (b *batch) add(s Sample) {
-	if b.samples = append(b.samples, s); len(b.samples) == batchSize {
+func (b *batch) add(s *Series, t time.Time, value float64) {
+	if s.refusal != nil {
+		b.drop(s.refusal.problem, 1, func() string { return s.refusal.why })
+	} else if b.samples = append(b.samples, Sample{s, t, value}); len(b.samples) == batchSize {
 		b.deliver()
-	}
-}
-
-// recycle frees the names once they have piled up. No result of series may be in use.
-func (b *batch) recycle() {
-	if len(b.names) > 16<<10 {
-		b.deliver()
-		b.names = b.names[:0]
 	}
 }
 
 func (b *batch) deliver() {
 	if len(b.samples) > 0 {
-		b.sink.Take(b.samples, b.local)
+		b.sink.Take(b.samples, b.local, &b.receipt)
 		b.samples = b.samples[:0]
 	}
 }
@@ -78,17 +50,17 @@ func (b *batch) drop(p Problem, n int, describe func() string) {
 
 // finish delivers what is left and readies b for another write. It returns an
 // error if part of this one was malformed.
-func (b *batch) finish() error {
+func (b *batch) finish() (Receipt, error) {
 	b.deliver()
-	dropped := b.dropped
-	b.names, b.dropped = b.names[:0], [len(dropped)]tally{}
+	dropped, receipt := b.dropped, b.receipt
+	b.dropped, b.receipt = [len(dropped)]tally{}, Receipt{}
 	for p, t := range dropped {
 		if t.n > 0 {
 			b.sink.Drop(Problem(p), t.n, t.first)
 		}
 	}
 	if t := dropped[Malformed]; t.n > 0 {
-		return fmt.Errorf("partial write: %d malformed and the rest taken; the first: %s", t.n, t.first)
+		return receipt, fmt.Errorf("partial write: %d malformed and the rest taken; the first: %s", t.n, t.first)
 	}
-	return nil
+	return receipt, nil
 }

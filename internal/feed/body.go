@@ -29,7 +29,6 @@ var errTooLarge = &refusal{http.StatusRequestEntityTooLarge,
 
 // A workspace holds the memory that one write needs, for the next to reuse.
 type workspace struct {
-	batch    batch
 	sent     bytes.Buffer
 	expanded bytes.Buffer
 	gzip     gzip.Reader

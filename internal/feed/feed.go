@@ -4,20 +4,26 @@ package feed
 
 import (
 	"fmt"
-	"hash/maphash"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// A Sample is one reading. Line and Metric are borrowed: they are valid only
-// during the call that delivers the sample.
+// A Sample is one reading.
 type Sample struct {
-	Line, Metric []byte
-	// Series fingerprints the sample's labels. Two samples of one line and
-	// metric that differ in it come from different sources.
-	Series uint64
+	*Series
 	// Time is by the sender's clock, and zero if the sender gave none.
 	Time  time.Time
 	Value float64
+}
+
+// A Receipt counts the samples of a write that a sink did not keep.
+type Receipt struct {
+	// Unwanted samples are of series that it does not test.
+	Unwanted int
+	// Lost samples were wanted, and could not be used. Why describes the first.
+	Lost int
+	Why  string
 }
 
 // A Problem is why part of a write yielded no sample.
@@ -34,9 +40,9 @@ const (
 type Sink interface {
 	// Ready reports whether samples can be taken. Until then senders are told to retry.
 	Ready() bool
-	// Take consumes samples. local says that the sender runs on this machine,
-	// and so shares its clock.
-	Take(samples []Sample, local bool)
+	// Take consumes samples, and adds to the receipt those that it does not keep.
+	// local says that the sender runs on this machine, and so shares its clock.
+	Take(samples []Sample, local bool, receipt *Receipt)
 	// Drop accounts for n samples that were passed over. detail describes the first.
 	Drop(problem Problem, n int, detail string)
 }
@@ -76,19 +82,17 @@ func (ls labels) get(name string) []byte {
 	return nil
 }
 
-var fingerprintSeed = maphash.MakeSeed()
-
-// fingerprint does not depend on the labels' order, which Influx leaves free.
+// fingerprint does not depend on the labels' order, which Influx leaves free. Collectors store it.
 func (ls labels) fingerprint() uint64 {
 	var sum uint64
 	for _, l := range ls {
-		sum += (maphash.Bytes(fingerprintSeed, l.name) | 1) * maphash.Bytes(fingerprintSeed, l.value)
+		sum += (xxhash.Sum64(l.name) | 1) * xxhash.Sum64(l.value)
 	}
 	return sum
 }
 
-// appendJoined appends the values of the named labels, and returns how many there were.
-func (ls labels) appendJoined(dst []byte, names []string, separator byte) (_ []byte, found int) {
+// join returns the values of the named labels, and how many there were.
+func (ls labels) join(names []string, separator byte) (dst []byte, found int) {
 	for _, name := range names {
 		value := ls.get(name)
 		if len(value) == 0 {

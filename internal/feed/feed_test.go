@@ -23,7 +23,7 @@ import (
 type recorder struct {
 	starting bool
 	samples  []string
-	series   []uint64
+	series   []uint32
 	dropped  [Ignored + 1]int
 }
 
@@ -31,14 +31,14 @@ func (r *recorder) Ready() bool { return !r.starting }
 
 func (r *recorder) Drop(p Problem, n int, _ string) { r.dropped[p] += n }
 
-func (r *recorder) Take(samples []Sample, _ bool) {
+func (r *recorder) Take(samples []Sample, _ bool, _ *Receipt) {
 	for _, s := range samples {
 		at := "now"
 		if !s.Time.IsZero() {
 			at = fmt.Sprint(s.Time.UnixMilli())
 		}
 		r.samples = append(r.samples, fmt.Sprintf("%s %s %v %s", s.Line, s.Metric, s.Value, at))
-		r.series = append(r.series, s.Series)
+		r.series = append(r.series, s.Source)
 	}
 }
 
@@ -68,11 +68,14 @@ func nested(dst []byte, id protowire.Number, body []byte) []byte {
 
 // promSeries encodes a request of one series with one sample. Requests concatenate.
 func promSeries(value float64, millis int64, labelPairs ...string) []byte {
-	var series []byte
-	for pair := range slices.Chunk(labelPairs, 2) {
+	return nested(nil, 1, nested(promLabels(labelPairs...), 2, promSample(value, millis)))
+}
+
+func promLabels(pairs ...string) (series []byte) {
+	for pair := range slices.Chunk(pairs, 2) {
 		series = nested(series, 1, nested(nested(nil, 1, []byte(pair[0])), 2, []byte(pair[1])))
 	}
-	return nested(nil, 1, nested(series, 2, promSample(value, millis)))
+	return series
 }
 
 func promSample(value float64, millis int64) []byte {
@@ -139,14 +142,26 @@ func TestWrites(t *testing.T) {
 			target: "/api/v1/write", body: remote(good, good[:9]), status: 400, reason: "remote write 1.0",
 			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Malformed: 1, Ignored: 0},
 		},
-		"wrong precision":   {target: "/write?precision=s", body: []byte("dsl,line=A snr=1 1700000000000000000"), status: 400, reason: "precision"},
-		"unknown precision": {target: "/write?precision=d", body: point, status: 400, reason: "precision"},
-		"truncated gzip":    {target: "/write", body: gzipped(point)[:30], header: []string{"Content-Encoding", "gzip"}, status: 400, reason: "EOF"},
-		"unknown encoding":  {target: "/write", body: point, header: []string{"Content-Encoding", "br"}, status: 415, reason: "gzip"},
-		"too large":         {target: "/write", body: huge, status: 413, reason: "smaller"},
-		"gzip bomb":         {target: "/write", body: gzipped(huge), header: []string{"Content-Encoding", "gzip"}, status: 413, reason: "smaller"},
-		"snappy bomb":       {target: "/api/v1/write", body: protowire.AppendVarint(nil, 1<<30), status: 413, reason: "smaller"},
-		"not snappy":        {target: "/api/v1/write", body: point, status: 400, reason: "Snappy"},
+		"any series about a scrape": {
+			target: "/api/v1/write", body: remote(good, promSeries(0, 5000, "__name__", "scrape_response_size_bytes", "line", "A")), status: 204,
+			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Ignored: 1},
+		},
+		"a scrape's series relayed as Influx": {
+			target: "/write", body: []byte("prometheus,line=A scrape_series_added=0\nscrape_timeout_seconds,line=A value=1\nup,line=A value=1"), status: 204,
+			samples: []string{"A up 1 now"}, dropped: [...]int{Ignored: 2},
+		},
+		"a series with no name": {target: "/api/v1/write", body: remote(promSeries(1, 5000, "line", "A")), status: 400, reason: "__name__"},
+		"an empty name":         {target: "/api/v1/write", header: second, body: remote(symbols, promSeries2(1, 1, 0)), status: 400, reason: "__name__"},
+		"another content type":  {target: "/api/v1/write", body: remote(good), header: []string{"Content-Type", "application/json"}, status: 415, reason: protobuf},
+		"remote write in gzip":  {target: "/api/v1/write", body: gzipped(good), header: []string{"Content-Encoding", "gzip"}, status: 415, reason: "snappy"},
+		"wrong precision":       {target: "/write?precision=s", body: []byte("dsl,line=A snr=1 1700000000000000000"), status: 400, reason: "precision"},
+		"unknown precision":     {target: "/write?precision=d", body: point, status: 400, reason: "precision"},
+		"truncated gzip":        {target: "/write", body: gzipped(point)[:30], header: []string{"Content-Encoding", "gzip"}, status: 400, reason: "EOF"},
+		"unknown encoding":      {target: "/write", body: point, header: []string{"Content-Encoding", "br"}, status: 415, reason: "gzip"},
+		"too large":             {target: "/write", body: huge, status: 413, reason: "smaller"},
+		"gzip bomb":             {target: "/write", body: gzipped(huge), header: []string{"Content-Encoding", "gzip"}, status: 413, reason: "smaller"},
+		"snappy bomb":           {target: "/api/v1/write", body: protowire.AppendVarint(nil, 1<<30), status: 413, reason: "smaller"},
+		"not snappy":            {target: "/api/v1/write", body: point, status: 400, reason: "Snappy"},
 		"an unknown message": {
 			target: "/api/v1/write", body: remote(good), status: 415, reason: remoteWrite2,
 			header: []string{"Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request"},
@@ -161,7 +176,7 @@ func TestWrites(t *testing.T) {
 		},
 		"a stray byte in a number": {target: "/write", body: []byte("dsl,line=A snr=1\x002"), status: 400, reason: "line 1"},
 		"native histograms and metadata": {
-			target: "/api/v1/write", body: remote(good, nested(nil, 1, nested(nil, 4, nil)), nested(nil, 3, nil)), status: 204,
+			target: "/api/v1/write", body: remote(good, nested(nil, 1, nested(promLabels("__name__", "h"), 4, nil)), nested(nil, 3, nil)), status: 204,
 			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Ignored: 1},
 		},
 		"remote write 2.0": {
@@ -200,7 +215,7 @@ func TestWrites(t *testing.T) {
 func TestASenderIsToldWhatWasWritten(t *testing.T) {
 	// Each has three good samples, a bad one, two histograms and an exemplar. The second's references are not packed.
 	for message, body := range map[string][]byte{
-		remoteWrite1: slices.Concat(nested(nil, 1, []byte("\x22\x00\x22\x00\x1a\x00")),
+		remoteWrite1: slices.Concat(nested(nil, 1, append(promLabels("__name__", "h"), "\x22\x00\x22\x00\x1a\x00"...)),
 			bytes.Repeat(promSeries(1, 5000, "__name__", "snr", "line", "A"), 3), nested(nil, 1, []byte("\x12\x01\x09"))),
 		remoteWrite2: slices.Concat(symbols, nested(nil, 5, []byte("\x08\x01\x08\x02\x1a\x00\x1a\x00\x22\x00")),
 			bytes.Repeat(promSeries2(1, 1, 2, 3, 4), 3), promSeries2(1, 9, 9)),
@@ -259,7 +274,7 @@ func (checker) Ready() bool { return true }
 
 func (checker) Drop(Problem, int, string) {}
 
-func (c checker) Take(samples []Sample, _ bool) {
+func (c checker) Take(samples []Sample, _ bool, _ *Receipt) {
 	for _, s := range samples {
 		if len(s.Line) == 0 || len(s.Metric) == 0 || math.IsNaN(s.Value) {
 			c.Fatalf("yielded %+v", s)
@@ -267,12 +282,16 @@ func (c checker) Take(samples []Sample, _ bool) {
 	}
 }
 
+func newBatch(sink Sink) *batch {
+	return &batch{sink: sink, catalogue: catalogue{naming: DefaultNaming()}}
+}
+
 func fuzz(f *testing.F, seed []byte, parse func([]byte, *batch)) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		b := batch{sink: checker{t}, naming: DefaultNaming()}
-		parse(slices.Clone(body), &b)
-		_ = b.finish()
+		b := newBatch(checker{t})
+		parse(slices.Clone(body), b)
+		_, _ = b.finish()
 	})
 }
 
@@ -302,10 +321,10 @@ func BenchmarkParse(b *testing.B) {
 		"remote-write": func(to *batch) { parseRemoteWrite(remote, to) },
 	} {
 		b.Run(name, func(b *testing.B) {
-			to := batch{sink: checker{b}, naming: DefaultNaming()}
+			to := newBatch(checker{b})
 			for b.Loop() {
-				parse(&to)
-				_ = to.finish()
+				parse(to)
+				_, _ = to.finish()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines*metrics), "ns/sample")
 		})

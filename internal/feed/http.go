@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -20,8 +21,9 @@ const (
 	patience = 2 * time.Second
 )
 
-// The messages of remote write's two versions.
+// Remote write's content type, and the messages of its two versions.
 const (
+	protobuf     = "application/x-protobuf"
 	remoteWrite1 = "prometheus.WriteRequest"
 	remoteWrite2 = "io.prometheus.write.v2.Request"
 )
@@ -38,18 +40,24 @@ type receiver struct {
 	sink       Sink
 	turns      chan struct{}
 	workspaces sync.Pool
+
+	parsing sync.Mutex // Bodies are read side by side, and parsed in turn.
+	batch   batch
 }
 
 // Register adds the endpoints of Influx 1, Influx 2 and Prometheus remote write to mux.
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	rc := &receiver{sink: sink, turns: make(chan struct{}, concurrentWrites)}
-	rc.workspaces.New = func() any { return &workspace{batch: batch{sink: sink, naming: naming}} }
+	rc.workspaces.New = func() any { return new(workspace) }
+	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming}}
 
 	mux.HandleFunc("POST /write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v2/write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v1/write", answer(rc.remoteWrite))
-	// Telegraf creates its database before it writes.
-	mux.HandleFunc("POST /query", fixedJSON(`{"results":[{"statement_id":0}]}`))
+	// Clients look for their database, or create it, before they write.
+	nothing := fixedJSON(`{"results":[{"statement_id":0}]}`)
+	mux.HandleFunc("GET /query", nothing)
+	mux.HandleFunc("POST /query", nothing)
 }
 
 func (rc *receiver) influx(_ http.ResponseWriter, r *http.Request) error {
@@ -58,48 +66,56 @@ func (rc *receiver) influx(_ http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return rc.refuseWhole(fmt.Errorf("precision %.20q: use ns, us, ms, s, m or h", precision))
 	}
-	return rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) { parseInflux(body, unit, b) })
-}
-
-func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
-	encoding := cmp.Or(r.Header.Get("Content-Encoding"), "snappy")
-	// A content type that is absent or unreadable names no version, which means 1.0.
-	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
-	message := cmp.Or(params["proto"], remoteWrite1)
-	parse, ok := remoteWriteParsers[message]
-	if !ok {
-		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType,
-			fmt.Sprintf("message %.60q: send %s or %s", message, remoteWrite1, remoteWrite2)})
-	}
-	var count written
-	err := rc.write(r, encoding, func(body []byte, b *batch) { count = parse(body, b) })
-	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples))
-	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
-	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
+	_, err := rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) { parseInflux(body, unit, b) })
 	return err
 }
 
-func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) error {
+func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
+	// A sender that names no type, version or encoding means those of 1.0.
+	given := cmp.Or(r.Header.Get("Content-Type"), protobuf)
+	media, params, _ := mime.ParseMediaType(given)
+	parse, ok := remoteWriteParsers[cmp.Or(params["proto"], remoteWrite1)]
+	if !ok || media != protobuf {
+		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType,
+			fmt.Sprintf("content type %.100q: send %s, with proto=%s or %s", given, protobuf, remoteWrite1, remoteWrite2)})
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
+		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("content encoding %.40q: use snappy", encoding)})
+	}
+	var count written
+	receipt, err := rc.write(r, "snappy", func(body []byte, b *batch) { count = parse(body, b) })
+	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples-receipt.Unwanted-receipt.Lost))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
+	if err == nil && receipt.Lost > 0 {
+		return fmt.Errorf("partial write: %d dropped and the rest taken; the first: %s", receipt.Lost, receipt.Why)
+	}
+	return err
+}
+
+func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) (Receipt, error) {
 	if !rc.sink.Ready() {
-		return &refusal{http.StatusServiceUnavailable, "the collector has no assignment yet: retry"}
+		return Receipt{}, &refusal{http.StatusServiceUnavailable, "the collector has no assignment yet: retry"}
 	}
 	select {
 	case rc.turns <- struct{}{}:
 		defer func() { <-rc.turns }()
 	case <-time.After(patience):
-		return &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
+		return Receipt{}, &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
 	}
 	w := rc.workspaces.Get().(*workspace)
 	defer rc.workspaces.Put(w)
 
 	body, err := w.body(r, encoding)
 	if err != nil {
-		return rc.refuseWhole(err)
+		return Receipt{}, rc.refuseWhole(err)
 	}
+	rc.parsing.Lock()
+	defer rc.parsing.Unlock()
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
-	w.batch.local = err == nil && from.Addr().IsLoopback()
-	parse(body, &w.batch)
-	return w.batch.finish()
+	rc.batch.local = err == nil && from.Addr().IsLoopback()
+	parse(body, &rc.batch)
+	return rc.batch.finish()
 }
 
 // refuseWhole counts a write that could not be read at all as one malformed sample.

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -39,21 +41,100 @@ type field struct {
 	numeric bool
 }
 
+// An influxParser reads one write, row by row.
+type influxParser struct {
+	*batch
+	unit  time.Duration
+	row   row
+	point point
+	// Most rows have the time of the row before.
+	digits []byte
+	time   time.Time
+}
+
 func parseInflux(body []byte, unit time.Duration, b *batch) {
 	body = bytes.TrimPrefix(body, []byte("\ufeff"))
-	maskStrayBytes(body)
-	decoder := lineprotocol.NewDecoderWithBytes(body)
-	p := point{labels: labels{
+	p := newInfluxParser(unit, b)
+	for above := 0; len(body) > 0; above++ {
+		size := bytes.IndexByte(body, '\n') + 1
+		if size == 0 {
+			size = len(body)
+		}
+		plain := p.row.scan(bytes.TrimSuffix(bytes.TrimSuffix(body[:size], []byte("\n")), []byte("\r")))
+		switch {
+		case plain && p.addKnown():
+		case !plain && bytes.IndexByte(body[:size], '"') >= 0: // Quoted text may run on into the next row.
+			p.decode(body, above, nil)
+			return
+		case plain:
+			p.decode(body[:size], above, p.row.fields)
+		default:
+			p.decode(body[:size], above, nil)
+		}
+		body = body[size:]
+	}
+}
+
+func newInfluxParser(unit time.Duration, b *batch) *influxParser {
+	return &influxParser{batch: b, unit: unit, point: point{labels: labels{
 		nameIndex:        {name: []byte(NameLabel)},
 		measurementIndex: {name: []byte(MeasurementLabel)},
 		fieldIndex:       {name: []byte(FieldLabel)},
-	}}
-	for decoder.Next() {
-		if err := p.read(decoder, unit); err != nil {
-			b.drop(Malformed, 1, func() string { return fmt.Sprintf("%.200s", err) })
+	}}}
+}
+
+// addKnown adds the scanned row's samples, if all its series are known and its time is good.
+func (p *influxParser) addKnown() bool {
+	for i := range p.row.fields {
+		f := &p.row.fields[i]
+		if f.series = p.find(f.hash); f.series == nil {
+			return false
+		}
+	}
+	if !bytes.Equal(p.row.time, p.digits) {
+		t, err := parseTime(p.row.time, p.unit)
+		if err != nil {
+			return false
+		}
+		p.digits, p.time = p.row.time, t
+	}
+	for i := range p.row.fields {
+		f := &p.row.fields[i]
+		p.addField(f.series, p.time, &f.field)
+	}
+	return true
+}
+
+func (p *influxParser) addField(s *Series, t time.Time, f *field) {
+	if f.numeric {
+		p.add(s, t, f.value)
+	} else {
+		p.drop(Ignored, 1, func() string { return fmt.Sprintf("field %.80q holds text", f.key) })
+	}
+}
+
+// decode reads any text, which has so many rows above it. If the text was
+// scanned to the same fields, their series are known by those hashes from now on.
+func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
+	maskStrayBytes(text)
+	for decoder := lineprotocol.NewDecoderWithBytes(text); decoder.Next(); {
+		if err := p.point.read(decoder, p.unit); err != nil {
+			if placed, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
+				placed.Line += int64(above)
+			}
+			p.drop(Malformed, 1, func() string { return fmt.Sprintf("%.200s", err) })
 			continue
 		}
-		p.emit(b)
+		same := slices.EqualFunc(p.point.fields, scanned, func(a field, b rowField) bool { return bytes.Equal(a.key, b.key) })
+		for i := range p.point.fields {
+			f := &p.point.fields[i]
+			ls := p.point.labelsOf(f)
+			key := ls.fingerprint()
+			if same {
+				key = scanned[i].hash
+			}
+			p.addField(p.enter(key, ls), p.point.time, f)
+		}
 	}
 }
 
@@ -99,7 +180,11 @@ func (p *point) read(d *lineprotocol.Decoder, unit time.Duration) error {
 	if err := p.readFields(d); err != nil {
 		return err
 	}
-	return p.readTime(d, unit)
+	digits, err := d.TimeBytes()
+	if err == nil {
+		p.time, err = parseTime(digits, unit)
+	}
+	return err
 }
 
 func (p *point) readTags(d *lineprotocol.Decoder) error {
@@ -140,37 +225,25 @@ func (p *point) readFields(d *lineprotocol.Decoder) error {
 	}
 }
 
-func (p *point) readTime(d *lineprotocol.Decoder, unit time.Duration) error {
-	p.time = time.Time{}
-	digits, err := d.TimeBytes()
-	if err != nil || digits == nil {
-		return err
+// parseTime returns the zero time for no digits.
+func parseTime(digits []byte, unit time.Duration) (time.Time, error) {
+	if len(digits) == 0 {
+		return time.Time{}, nil
 	}
 	n, err := strconv.ParseInt(string(digits), 10, 64)
 	nanos := n * int64(unit)
 	if err != nil || nanos/int64(unit) != n {
-		return fmt.Errorf("timestamp %.30s is out of range in units of %v: check the precision parameter", digits, unit)
+		return time.Time{}, fmt.Errorf("timestamp %.30s is out of range in units of %v: check the precision parameter", digits, unit)
 	}
-	p.time = time.Unix(0, nanos)
-	return nil
+	return time.Unix(0, nanos), nil
 }
 
-func (p *point) emit(b *batch) {
-	measurement := p.labels[measurementIndex].value
-	for _, f := range p.fields {
-		if !f.numeric {
-			b.drop(Ignored, 1, func() string { return fmt.Sprintf("field %.80q holds text", f.key) })
-			continue
-		}
-		name := append(p.labels[nameIndex].value[:0], measurement...)
-		if string(f.key) != "value" {
-			name = append(append(name, '_'), f.key...)
-		}
-		p.labels[nameIndex].value, p.labels[fieldIndex].value = name, f.key
-		b.recycle()
-		if s, ok := b.series(p.labels, 1); ok {
-			s.Time, s.Value = p.time, f.value
-			b.add(s)
-		}
+// labelsOf returns a field's labels, which are valid until the next call.
+func (p *point) labelsOf(f *field) labels {
+	name := append(p.labels[nameIndex].value[:0], p.labels[measurementIndex].value...)
+	if string(f.key) != "value" {
+		name = append(append(name, '_'), f.key...)
 	}
+	p.labels[nameIndex].value, p.labels[fieldIndex].value = name, f.key
+	return p.labels
 }

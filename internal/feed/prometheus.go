@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -22,16 +24,6 @@ const (
 	sampleValue     = 1
 	sampleTimestamp = 2
 )
-
-// bookkeeping holds the series that Prometheus adds to every target. They
-// carry the line's label but describe the poller, whose failure makes a line
-// blind and not faulty.
-var bookkeeping = map[string]bool{
-	"up": true, "scrape_duration_seconds": true, "scrape_samples_scraped": true,
-	"scrape_samples_post_metric_relabeling": true, "scrape_series_added": true,
-	"scrape_timeout_seconds": true, "scrape_sample_limit": true, "scrape_body_size_bytes": true,
-	"ALERTS": true, "ALERTS_FOR_STATE": true,
-}
 
 // A protoField is one field of a message: bytes if it is length-delimited, else a number.
 type protoField struct {
@@ -85,12 +77,8 @@ type timeSeries struct {
 
 func (t *timeSeries) reset() { *t = timeSeries{labels: t.labels[:0], readings: t.readings[:0]} }
 
-// written counts what a write was not refused, which its sender must be told.
+// written counts the parts of a write that were well formed.
 type written struct{ samples, histograms, exemplars int }
-
-func (w *written) add(t *timeSeries) {
-	*w = written{w.samples + len(t.readings), w.histograms + t.histograms, w.exemplars + t.exemplars}
-}
 
 type reading struct {
 	millis int64
@@ -109,12 +97,10 @@ func parseRemoteWrite(body []byte, b *batch) (count written) {
 		if !f.is(requestSeries, protowire.BytesType) {
 			return nil
 		}
-		series.reset()
-		if err := walk(f.bytes, series.readField); err != nil {
+		if s, err := series.identify(f.bytes, b); err != nil {
 			malformed(err)
 		} else {
-			series.emit(b)
-			count.add(&series)
+			series.emit(s, b, &count)
 		}
 		return nil
 	})
@@ -122,6 +108,44 @@ func parseRemoteWrite(body []byte, b *batch) (count written) {
 		malformed(err)
 	}
 	return count
+}
+
+// identify reads a series. Senders put its labels first, and those need no reading if they have come before.
+func (t *timeSeries) identify(message []byte, b *batch) (*Series, error) {
+	const labelTag = seriesLabel<<3 | byte(protowire.BytesType)
+	end := 0
+	for end+1 < len(message) && message[end] == labelTag && message[end+1] < 0x80 {
+		end = min(len(message), end+2+int(message[end+1]))
+	}
+	t.reset()
+	if err := t.readRest(message[end:]); err != nil {
+		return nil, err
+	}
+	key, labelsFirst := xxhash.Sum64(message[:end]), len(t.labels) == 0
+	if labelsFirst {
+		if s := b.find(key); s != nil {
+			return s, nil
+		}
+	}
+	if err := walk(message[:end], t.readField); err != nil {
+		return nil, err
+	}
+	if !labelsFirst {
+		key = t.labels.fingerprint()
+	}
+	return b.enter(key, t.labels), nil
+}
+
+// readRest has a short cut for the usual ending: one sample, with a value and then a time.
+func (t *timeSeries) readRest(rest []byte) error {
+	const sampleTag, valueTag, timeTag, timeAt = 0x12, 0x09, 0x10, 12
+	if len(rest) > timeAt && rest[0] == sampleTag && int(rest[1]) == len(rest)-2 && rest[2] == valueTag && rest[timeAt-1] == timeTag {
+		if millis, n := protowire.ConsumeVarint(rest[timeAt:]); timeAt+n == len(rest) {
+			t.readings = append(t.readings, reading{int64(millis), math.Float64frombits(binary.LittleEndian.Uint64(rest[3:]))})
+			return nil
+		}
+	}
+	return walk(rest, t.readField)
 }
 
 func (t *timeSeries) readField(f protoField) error {
@@ -167,29 +191,20 @@ func (r *reading) readField(f protoField) error {
 	return nil
 }
 
-func (t *timeSeries) emit(b *batch) {
-	name := t.labels.get(NameLabel)
+func (t *timeSeries) emit(s *Series, b *batch, count *written) {
+	if s.refusal != nil && s.refusal.problem == Malformed {
+		b.drop(Malformed, max(1, len(t.readings)), func() string { return s.refusal.why })
+		return
+	}
+	*count = written{count.samples + len(t.readings), count.histograms + t.histograms, count.exemplars + t.exemplars}
 	if t.histograms > 0 {
-		b.drop(Ignored, t.histograms, func() string { return fmt.Sprintf("%.80q is a native histogram", name) })
-	}
-	if len(t.readings) == 0 {
-		return
-	}
-	if bookkeeping[string(name)] {
-		b.drop(Ignored, len(t.readings), func() string { return fmt.Sprintf("%q describes the poller", name) })
-		return
-	}
-	b.recycle()
-	s, ok := b.series(t.labels, len(t.readings))
-	if !ok {
-		return
+		b.drop(Ignored, t.histograms, func() string { return fmt.Sprintf("%.80q is a native histogram", s.Metric) })
 	}
 	for _, r := range t.readings {
 		if math.IsNaN(r.value) { // The stale marker is one of the NaNs.
-			b.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q is stale or NaN", name) })
-			continue
+			b.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q is stale or NaN", s.Metric) })
+		} else {
+			b.add(s, time.UnixMilli(r.millis), r.value)
 		}
-		s.Time, s.Value = time.UnixMilli(r.millis), r.value
-		b.add(s)
 	}
 }

@@ -48,8 +48,7 @@ func parseRemoteWrite2(body []byte, b *batch) (count written) {
 			malformed(err)
 			return nil
 		}
-		series.emit(b)
-		count.add(&series.timeSeries)
+		series.emit(b.enter(series.labels.fingerprint(), series.labels), b, &count)
 		return nil
 	})
 	return count

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/feed"
 	"github.com/quorvet/quorvet/internal/table"
 )
 
@@ -42,7 +43,11 @@ func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detect
 		return m, nil
 	}
 	m := &metric{name: strings.Clone(name), firstRow: rows.Row()}
-	if m.id, m.tested = detector.Metric(name); !m.tested && !detector.Ignores(name) {
+	ignored := detector.Ignores(name) || strings.HasPrefix(name, feed.ScrapePrefix)
+	if !ignored {
+		m.id, m.tested = detector.Metric(name)
+	}
+	if !m.tested && !ignored {
 		return nil, rows.Errorf("metric %q is one too many: name it in the config, or ignore some (%d are tested without)", name, detect.MaxMetrics)
 	}
 	if m.tested || len(ms.list) < maxNames {
@@ -100,7 +105,7 @@ func oneKeyApart(a, b string) bool {
 type Names struct {
 	// Tested metrics can give verdicts, and Rare ones have too few rows for any.
 	Tested, Rare []string
-	// Ignored metrics are dropped by the config.
+	// Ignored metrics are dropped by the config, or describe a scrape.
 	Ignored []string
 	// Absent are the config's names and patterns that match no metric.
 	Absent []string

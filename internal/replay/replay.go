@@ -38,6 +38,8 @@ type Recording struct {
 	lines    placement.Numbering
 	metrics  metrics
 	spool    spool
+	order    order
+	hours    localHours
 }
 
 var columns = []table.Column{
@@ -54,6 +56,7 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 	}
 	r := &Recording{
 		window:   options.Window,
+		hours:    localHours{},
 		detector: detect.New(options.Config, options.Window),
 		metrics:  metrics{config: options.Config, byName: map[string]*metric{}},
 		spool:    spool{memory: cmp.Or(options.Memory, defaultMemory), windows: map[int64]*bucket{}},
@@ -72,7 +75,7 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 		return r.add(rows, fields, &last)
 	})
 	if err == nil {
-		err = r.metrics.check()
+		err = cmp.Or(r.metrics.check(), r.hours.check())
 	}
 	if err != nil {
 		r.spool.close()
@@ -87,6 +90,7 @@ type cursor struct {
 	time   string
 	offset int64
 	bucket *bucket
+	hour   *localHour // nil if the time has a zone
 }
 
 func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error {
@@ -120,7 +124,9 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	case last.bucket.count == detect.MaxWaiting:
 		return rows.Errorf("one window has over %d samples: use a shorter one", detect.MaxWaiting)
 	}
-	r.Samples++
+	if r.Samples++; last.hour != nil {
+		last.hour.rows++
+	}
 	return r.spool.add(last.bucket, sample{last.offset, value, line, uint32(m.id)})
 }
 
@@ -135,6 +141,9 @@ func (r *Recording) seek(rows *table.Reader, when string, last *cursor) error {
 	}
 	if year := t.UTC().Year(); year < 1970 || year > 2200 {
 		return rows.Errorf("time %q is not between 1970 and 2200", when)
+	}
+	if last.hour = nil; rows.Local() {
+		last.hour = r.hours.add(t)
 	}
 	at := t.UnixNano()
 	last.time, last.offset, last.bucket = when, at%int64(r.window), r.spool.bucket(at/int64(r.window))

@@ -94,18 +94,18 @@ func (s *spool) spill() (err error) {
 	return out.Flush()
 }
 
-// take removes a window, which must be the earliest, and visits its samples.
-func (s *spool) take(number int64, visit func(sample)) error {
+// take removes a window, which must be the earliest, and returns its blocks of samples.
+func (s *spool) take(number int64) (blocks [][]byte, err error) {
 	for _, r := range s.runs {
 		block, err := r.take(number)
 		if err != nil {
-			return fmt.Errorf("reading the temporary file: %w", err)
+			return nil, fmt.Errorf("reading the temporary file: %w", err)
 		}
-		decode(block, visit)
+		blocks = append(blocks, block)
 	}
-	decode(s.windows[number].encoded, visit)
+	blocks = append(blocks, s.windows[number].encoded)
 	delete(s.windows, number)
-	return nil
+	return blocks, nil
 }
 
 func (s *spool) close() {

@@ -53,9 +53,18 @@ func (r *Recording) Windows() iter.Seq2[Window, error] {
 func (r *Recording) observe(number int64) error {
 	r.detector.Close(number - 1)
 	start := number * int64(r.window)
-	return r.spool.take(number, func(s sample) {
-		r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, start+s.offset), s.value)
-	})
+	blocks, err := r.spool.take(number)
+	ordered := true
+	for _, block := range blocks {
+		decode(block, func(s sample) {
+			ordered = r.order.ascending(s, start, len(r.Lines)) && ordered
+			r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, start+s.offset), s.value)
+		})
+	}
+	if !ordered {
+		return r.checkRepeats(start, blocks)
+	}
+	return err
 }
 
 // Remaining returns how many windows with samples Windows has yet to test.

@@ -33,6 +33,7 @@ type Reader struct {
 	marks      marks
 	timeLayout int // the index of the layout that last worked
 	timeSeen   bool
+	timeLocal  bool
 }
 
 // Each visits the rows of a file, and stops at the first error. It finds the

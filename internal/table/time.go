@@ -29,7 +29,7 @@ var rounded = regexp.MustCompile(`^\d(\.\d{1,5})?E\+\d\d$`)
 // gives a zone, or as Unix time in the unit that its size implies.
 func (r *Reader) Time(field string) (time.Time, error) {
 	first := !r.timeSeen
-	r.timeSeen = true
+	r.timeSeen, r.timeLocal = true, false
 	if !strings.ContainsAny(field, ":/ ") {
 		if number, err := strconv.ParseFloat(field, 64); err == nil {
 			return r.unixTime(field, number, first)
@@ -38,7 +38,7 @@ func (r *Reader) Time(field string) (time.Time, error) {
 	for i := range timeLayouts {
 		layout := (r.timeLayout + i) % len(timeLayouts)
 		if t, err := time.Parse(timeLayouts[layout], field); err == nil {
-			r.timeLayout = layout
+			r.timeLayout, r.timeLocal = layout, !strings.ContainsAny(timeLayouts[layout], "ZUG")
 			return t.UTC(), nil
 		}
 	}
@@ -47,6 +47,9 @@ func (r *Reader) Time(field string) (time.Time, error) {
 	}
 	return time.Time{}, r.Errorf("%.60q is not a time; write it as 2006-01-02T15:04:05Z or as Unix time", field)
 }
+
+// Local reports whether the time that was read last gave no zone.
+func (r *Reader) Local() bool { return r.timeLocal }
 
 func (r *Reader) unixTime(field string, number float64, first bool) (time.Time, error) {
 	if first && number > 30_000 && number < 70_000 {

@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+)
+
+// A Series is one set of labels. A poller sends the same ones for days, so each
+// is read once, and then known by the hash of its text.
+type Series struct {
+	Line, Metric string
+	// Source fingerprints the labels, and is the same in every run. Two series
+	// of one line and metric differ in it.
+	Source uint32
+	// Slot is for the sink to remember where it puts the samples.
+	Slot Slot
+
+	key     uint64
+	next    *Series // what followed it last time, and most likely will again
+	refusal *dropped
+}
+
+// A Slot is a place among a sink's lines and metrics, as they were in one generation.
+type Slot struct{ Generation, Line, Metric int32 }
+
+// dropped says why a series' samples are passed over.
+type dropped struct {
+	problem Problem
+	why     string
+}
+
+// A catalogue starts afresh once it takes catalogueBytes, so that labels which
+// change with every write cannot fill the memory. It holds some 300,000 series.
+const (
+	catalogueBytes = 32 << 20
+	entryBytes     = 100
+)
+
+// A catalogue holds the series seen so far.
+type catalogue struct {
+	naming Naming
+	byKey  map[uint64]*Series
+	names  map[string]string // one copy of each
+	bytes  int
+	last   *Series
+}
+
+// find returns nil for a series that it does not know.
+func (c *catalogue) find(key uint64) *Series {
+	if c.last != nil && c.last.next != nil && c.last.next.key == key {
+		c.last = c.last.next
+		return c.last
+	}
+	s := c.byKey[key]
+	if s != nil {
+		c.last.next, c.last = s, s
+	}
+	return s
+}
+
+// enter returns the series with a key, and makes it from its labels if it is new.
+func (c *catalogue) enter(key uint64, ls labels) *Series {
+	if s := c.find(key); s != nil {
+		return s
+	}
+	if c.byKey == nil || c.bytes > catalogueBytes {
+		*c = catalogue{naming: c.naming, byKey: map[uint64]*Series{}, names: map[string]string{}, last: new(Series)}
+	}
+	s := &Series{key: key, Source: uint32(ls.fingerprint() >> 32)}
+	if s.refusal = c.name(s, ls); s.refusal != nil {
+		c.bytes += len(s.refusal.why)
+	}
+	c.byKey[key], c.last.next, c.last = s, s, s
+	c.bytes += entryBytes
+	return s
+}
+
+// name gives a series its line and metric, or says why it has none.
+func (c *catalogue) name(s *Series, ls labels) *dropped {
+	name := ls.get(NameLabel)
+	if len(name) == 0 {
+		return &dropped{Malformed, "a series has no " + NameLabel}
+	}
+	if ls.describePoller() {
+		return &dropped{Ignored, fmt.Sprintf("%.80q describes the poller", name)}
+	}
+	line, lineParts := ls.join(c.naming.Line, '/')
+	metric, metricParts := ls.join(c.naming.Metric, '_')
+	if lineParts == len(c.naming.Line) && metricParts > 0 {
+		s.Line, s.Metric = c.keep(line), c.keep(metric)
+		return nil
+	}
+	wanted := c.naming.Line
+	if lineParts == len(wanted) {
+		wanted = c.naming.Metric
+	}
+	return &dropped{Unnamed, fmt.Sprintf("%.80q needs the label or tag %s", name, strings.Join(wanted, ", "))}
+}
+
+func (c *catalogue) keep(name []byte) string {
+	kept, ok := c.names[string(name)]
+	if !ok {
+		kept = string(name)
+		c.names[kept] = kept
+		c.bytes += len(kept) + entryBytes
+	}
+	return kept
+}
+
+// ScrapePrefix begins the names of the series in which Prometheus and its kin describe a scrape.
+const ScrapePrefix = "scrape_"
+
+// describePoller picks out the series that a poller adds to every target. They carry
+// the line's label, but a poller's failure makes a line blind and not faulty.
+// In Influx, up is more likely a link's state.
+func (ls labels) describePoller() bool {
+	name, field := ls.get(NameLabel), ls.get(FieldLabel)
+	switch string(name) {
+	case "up", "ALERTS", "ALERTS_FOR_STATE":
+		return field == nil
+	}
+	return bytes.HasPrefix(name, []byte(ScrapePrefix)) || bytes.HasPrefix(field, []byte(ScrapePrefix))
+}
