@@ -20,25 +20,28 @@ import (
 	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/feed"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/probe"
 	"github.com/quorvet/quorvet/internal/uplink"
 )
 
 type collectorCommand struct {
-	Dir         string   `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
-	Listen      string   `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
-	Config      string   `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
-	LineLabel   []string `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
-	MetricLabel []string `placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
-	TokenFile   string   `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
-	Data        string   `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
+	Dir         string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
+	Probe       string        `placeholder:"icmp|tcp" help:"Ping the lines, or connect to them, at the inventory's addresses."`
+	ProbeEvery  time.Duration `default:"1s" help:"The time between the probes of one line."`
+	Listen      string        `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
+	Config      string        `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
+	LineLabel   []string      `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
+	MetricLabel []string      `placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
+	TokenFile   string        `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
+	Data        string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
 }
 
 func (collectorCommand) Help() string {
-	return `The collector takes Influx line protocol at /write and /api/v2/write, and Prometheus remote write at /api/v1/write. It lists the lines to poll at /lines, at /targets for Prometheus, and in data/lines.txt. Its address is in data/address.
+	return `With --probe, the collector measures its lines by itself. It also takes Influx line protocol at /write and /api/v2/write, and Prometheus remote write at /api/v1/write. It lists the lines to poll at /lines, at /targets for Prometheus, and in data/lines.txt. Its address is in data/address.
 
 Examples:
 
-	quorvet collector fleet/collectors/collector-0
+	quorvet collector fleet/collectors/collector-0 --probe icmp
 	quorvet collector fleet/collectors/collector-0 --line-label node,port --config dsl.yaml
 	curl -d 'dsl,line=line-7 snr=31.5' "http://$(cat fleet/collectors/collector-0/data/address)/write"`
 }
@@ -72,6 +75,13 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if c.Probe != "" {
+		prober, err := running.Prober(probe.Config{Method: probe.Method(c.Probe), Every: c.ProbeEvery})
+		if err != nil {
+			return errors.Join(err, listener.Close())
+		}
+		group.Go(func() error { prober.Run(ctx); return nil })
+	}
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })
 	return group.Wait()
