@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,11 +17,13 @@ const (
 	aloneFor = 24 * time.Hour
 )
 
-// contact records when this aggregator last had all that was committed.
+// contact records when this aggregator last had all that was committed, and which peers it refuses.
 type contact struct {
 	last atomic.Pointer[time.Time]
 	// aloneFile is touched by an administrator to say that no majority is running elsewhere.
 	aloneFile string
+	// superseded has when each peer of an older lineage was last refused, by id.
+	superseded sync.Map
 }
 
 // keep passes a barrier now and then, until ctx ends.

@@ -124,6 +124,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
+		} else if s.isSuperseded(m.ID) {
+			row.Reachable, row.Phase = true, ledger.PhaseSuperseded
 		}
 		// A disk from before a restore may hold another epoch under the same number.
 		if len(answer.Reply.Heard) == len(heard) {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -25,9 +24,6 @@ const (
 )
 
 const dialTimeout = 3 * time.Second
-
-// opaque hides a TLS connection's protocol from net/http, which would not know it.
-type opaque struct{ net.Conn }
 
 // listen serves the socket until ctx ends.
 func (s *Server) listen(ctx context.Context) {
@@ -53,25 +49,13 @@ func (s *Server) listen(ctx context.Context) {
 		Routes: []door.Route{
 			{Protocol: "h2", Serve: public.Admit},
 			{Protocol: "http/1.1", Serve: public.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.intake.Gathering, TicketKey: s.Folder.Tokens.Newest, Serve: s.intake.ServeLink},
-			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromPeer(s.ledger.Serve)},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.intake.Gathering, Resume: true, Serve: s.intake.ServeLink},
+			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.ledger.Serve)},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
-				private.Admit(opaque{conn}, identity.Identity{})
+				private.Admit(conn, identity.Identity{})
 			})},
 		},
 	})
-}
-
-// fromPeer passes on the connections of aggregators that are not revoked.
-func (s *Server) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
-	return func(conn net.Conn, who identity.Identity) {
-		index, err := strconv.ParseUint(who.Name, 10, 32)
-		if err != nil || s.store.Head().IsRevoked(who) {
-			conn.Close()
-			return
-		}
-		serve(conn, index+1)
-	}
 }
 
 // publicHandler leaves collectors' requests to the intake's limits, and screens all others.
@@ -115,7 +99,7 @@ func (s *Server) readersHandler() http.Handler {
 func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
 	for _, m := range s.ledger.Status().Members {
 		if m.ID == id {
-			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol) }) // It is opaque too.
+			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol) })
 		}
 	}
 	return nil, fmt.Errorf("aggregator %d is not a member", id-1)
@@ -134,9 +118,9 @@ func (s *Server) dial(ctx context.Context, m ledger.Member, protocol string) (ne
 		socket.Close()
 		return nil, err
 	}
-	if who, _ := identity.Peer(conn.ConnectionState()); who.Name != strconv.FormatUint(m.ID-1, 10) {
+	if who, _ := identity.Peer(conn.ConnectionState()); who != peerIdentity(m.ID) {
 		conn.Close()
 		return nil, fmt.Errorf("%s is aggregator %s, not %d", m.Address, who.Name, m.ID-1)
 	}
-	return conn, nil
+	return s.guardDialled(conn, m.ID, protocol)
 }

@@ -26,8 +26,8 @@ type Route struct {
 	Open func() bool
 	// Hold, if set, keeps the handshakes of spare links waiting while it is true.
 	Hold func() bool
-	// TicketKey, if set, lets clients resume sessions that began at any door with the same key.
-	TicketKey func() identity.TokenKey
+	// Resume lets clients resume sessions that began at this aggregator.
+	Resume bool
 	// Serve takes over the connection. who is zero if there was no certificate.
 	Serve func(conn net.Conn, who identity.Identity)
 }
@@ -65,8 +65,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	}
 	for _, route := range config.Routes {
 		server := config.Credentials.ServerTLS(protocols...)
-		if route.TicketKey != nil {
-			server = config.Credentials.ResumingTLS(route.Protocol, route.TicketKey)
+		if route.Resume {
+			server = config.Credentials.ResumingTLS(route.Protocol)
 		}
 		d.lanes, d.servers = append(d.lanes, newLane()), append(d.servers, server)
 	}

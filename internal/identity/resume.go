@@ -4,11 +4,12 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"time"
 )
 
-// ticketPurpose keeps the key of tickets apart from any token's MAC, and versions them.
-const ticketPurpose = "quorvet session tickets 1"
+// ticketPurpose keeps the key of tickets apart from any other use of the private key, and versions them.
+const ticketPurpose = "quorvet session tickets 2"
 
 // spentTicket is given to a connection that was itself resumed, since crypto/tls
 // must give something. A usable one would let a chain of tickets outlast any
@@ -16,36 +17,49 @@ const ticketPurpose = "quorvet session tickets 1"
 var spentTicket = []byte{0}
 
 // ResumingTLS is ServerTLS for a protocol that only collectors speak. A full
-// handshake earns a ticket, with which a collector skips the signatures at any
-// aggregator that has the same key, for seven days at most.
+// handshake earns a ticket, with which a collector skips the signatures at this
+// aggregator, for seven days at most. Whoever can seal a ticket can pass as any
+// collector, so the key is derived from this aggregator's private key, and shared with nobody.
 //
 // A ticket holds the certificate, so the caller sees the same identity, and checks
 // for revocation as ever. crypto/tls checks the certificate's dates again, and
 // always runs a fresh key exchange, so the key opens no recorded traffic.
-func (c *Credentials) ResumingTLS(protocol string, key func() TokenKey) *tls.Config {
+func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 	config := c.ServerTLS(protocol)
 	config.SessionTicketsDisabled = false
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		if state.DidResume {
 			return spentTicket, nil
 		}
-		return key().sealer().EncryptTicket(state, session)
+		sealer, err := c.sealer()
+		if err != nil {
+			return nil, err
+		}
+		return sealer.EncryptTicket(state, session)
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
 		// A resuming client never sees this aggregator's certificate, so could not tell that it has expired.
 		if time.Now().After(c.Expires()) {
 			return nil, nil //nolint:nilnil // That asks for a full handshake.
 		}
-		return key().sealer().DecryptTicket(ticket, state)
+		sealer, err := c.sealer()
+		if err != nil {
+			return nil, err
+		}
+		return sealer.DecryptTicket(ticket, state)
 	}
 	return config
 }
 
 // sealer returns a configuration that is good only for sealing and opening tickets.
-func (k TokenKey) sealer() *tls.Config {
-	mac := hmac.New(sha256.New, k[:])
+func (c *Credentials) sealer() (*tls.Config, error) {
+	key, err := x509.MarshalPKCS8PrivateKey(c.certificate().PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	mac := hmac.New(sha256.New, key)
 	mac.Write([]byte(ticketPurpose))
 	var sealer tls.Config
 	sealer.SetSessionTicketKeys([][32]byte{[32]byte(mac.Sum(nil))})
-	return &sealer
+	return &sealer, nil
 }

@@ -146,7 +146,12 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if refusal := spend(r, time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost); refusal != nil {
 		return refusal
 	}
+	// Parsing that brings no new report is charged by its size, up to the price of the largest.
+	taken := in.Shard.Taken(c.id)
 	window, refusal := in.takeJSON(c, body)
+	if in.Shard.Taken(c.id) == taken {
+		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
+	}
 	if refusal == nil {
 		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Last})
 	}

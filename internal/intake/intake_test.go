@@ -59,7 +59,7 @@ func newRig(t *testing.T) *rig {
 		Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
 		Routes: []door.Route{
 			{Protocol: "http/1.1", Serve: web.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: in.ServeLink, TicketKey: func() identity.TokenKey { return identity.TokenKey{1} }},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: in.ServeLink, Resume: true},
 		},
 	})
 	return r
@@ -168,6 +168,25 @@ func TestRequestsInALoopAreRefused(t *testing.T) {
 		}
 	}
 	t.Fatal("100 assignments were served")
+}
+
+func TestRepeatsOfAReportAreRefusedLongBeforeNewOnes(t *testing.T) {
+	r, padding := newRig(t), strings.Repeat(" ", 8000)
+	post := func(w int) int {
+		code, _ := r.post(fmt.Sprintf(`{"epoch":1,"window":%d%s}`, w, padding))
+		return code
+	}
+	for w := window - 40; w <= window; w++ {
+		if code := post(w); code != http.StatusAccepted {
+			t.Fatalf("a backlog of reports got %d", code)
+		}
+	}
+	for range 40 {
+		if post(window) == http.StatusTooManyRequests {
+			return
+		}
+	}
+	t.Fatal("40 repeats were parsed")
 }
 
 // refusalOf sends frames, and returns the first refusal.

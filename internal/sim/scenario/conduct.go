@@ -33,9 +33,6 @@ const (
 	mostLag  = 9 * time.Second
 )
 
-// reconnection is how long a lost collector may take to have links again, once it can.
-const reconnection = 10 * time.Second
-
 func (s Scenario) checkCollectors() error {
 	for name, share := range map[string]float64{
 		"liars": s.Liars, "lagging collectors": s.Lagging, "hung collectors": s.Hung, "bad uplinks": s.BadUplinks, "lost collectors": s.Lose,
@@ -131,9 +128,9 @@ func (s *Stage) sentWithin(window int64, collector uint32, limit time.Duration) 
 	if s.Ailment(collector) == Hung || delay > limit {
 		return false
 	}
-	// A loss begins a little before a close, and ends half a window after one.
+	// A loss begins a little before a close, and its collectors get a window to link again.
 	length := s.Schedule.Window
-	for other := window - int64((reconnection+length/2)/length); other <= window+int64((delay+length/10)/length); other++ {
+	for other := window - 1; other <= window+int64((delay+length/10)/length); other++ {
 		if s.Lost(other, collector) {
 			return false
 		}

@@ -1,0 +1,125 @@
+package aggregator
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
+)
+
+// This file decides which aggregators are heard. The checks are on the connection,
+// at every read, so they cover every kind of message and connections that are already open.
+//
+// A removed aggregator is never heard. Beyond that, the log judges its own peers: its
+// recovery must reach across restores and changes of members, so each of its messages
+// bears a lineage. On every other protocol a peer must be a member of the same lineage.
+// The dialler sends its lineage as the connection's first bytes, and does not wait for an answer.
+
+// noLineage is that of a replica with no state yet. It holds nothing wrong, so any lineage hears it.
+const noLineage = math.MaxUint64
+
+var errNotHeard = errors.New("the aggregator at the other end was removed, or is from another restore")
+
+func (s *Server) lineage() uint64 {
+	if head := s.store.Head(); head.Current != nil || head.Lineage != 0 {
+		return head.Lineage
+	}
+	return noLineage
+}
+
+func peerIdentity(id uint64) identity.Identity {
+	return identity.Identity{Role: identity.Aggregator, Name: strconv.FormatUint(id-1, 10)}
+}
+
+// isMember also says yes while no members are known.
+func (s *Server) isMember(id uint64) bool {
+	members := s.ledger.Status().Members
+	return len(members) == 0 || slices.ContainsFunc(members, func(m ledger.Member) bool { return m.ID == id })
+}
+
+// guardDialled returns a new connection to a peer, which ends once that peer must not be heard.
+func (s *Server) guardDialled(conn net.Conn, id uint64, protocol string) (net.Conn, error) {
+	who, lineage := peerIdentity(id), s.lineage()
+	if protocol == logProtocol {
+		return guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) }}, nil
+	}
+	if _, err := conn.Write(binary.BigEndian.AppendUint64(nil, lineage)); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return announced{guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) && s.isMember(id) && s.lineage() == lineage }}}, nil
+}
+
+// fromLog passes on the log's connections, for as long as their aggregators are not removed.
+func (s *Server) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+	return func(conn net.Conn, who identity.Identity) {
+		index, err := strconv.ParseUint(who.Name, 10, 32)
+		if err != nil || s.store.Head().IsRevoked(who) {
+			conn.Close()
+			return
+		}
+		serve(guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) }}, index+1)
+	}
+}
+
+// fromPeer is fromLog for any other protocol among aggregators.
+func (s *Server) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+	return s.fromLog(func(conn net.Conn, from uint64) {
+		var claim [8]byte
+		_ = conn.SetReadDeadline(time.Now().Add(dialTimeout))
+		_, err := io.ReadFull(conn, claim[:])
+		_ = conn.SetReadDeadline(time.Time{})
+		theirs := binary.BigEndian.Uint64(claim[:])
+		heard := func() bool {
+			ours := s.lineage()
+			if theirs < ours && ours != noLineage {
+				s.contact.superseded.Store(from, time.Now())
+			}
+			return (theirs == ours || theirs == noLineage || ours == noLineage) && s.isMember(from)
+		}
+		if err != nil || !heard() {
+			conn.Close()
+			return
+		}
+		serve(guarded{conn, heard}, from)
+	})
+}
+
+// isSuperseded reports whether a peer was lately refused for running on a disk from before a restore.
+func (s *Server) isSuperseded(id uint64) bool {
+	refused, ok := s.contact.superseded.Load(id)
+	return ok && time.Since(refused.(time.Time)) < 3*pulse
+}
+
+// A guarded connection drops what it reads, and closes, once its peer is not heard.
+type guarded struct {
+	net.Conn
+	heard func() bool
+}
+
+func (g guarded) Read(b []byte) (int, error) {
+	n, err := g.Conn.Read(b)
+	if n > 0 && !g.heard() {
+		g.Close()
+		return 0, errNotHeard
+	}
+	return n, err
+}
+
+// An announced connection also stops writing then, since the lineage that it announced may have changed.
+type announced struct{ guarded }
+
+func (a announced) Write(b []byte) (int, error) {
+	if !a.heard() {
+		a.Close()
+		return 0, errNotHeard
+	}
+	return a.Conn.Write(b)
+}
