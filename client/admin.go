@@ -68,8 +68,8 @@ type ChangePlan struct {
 	// LinesMoved go to another committee, and LinesRewired to another place in the topology or another address.
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
-	// AlertsAtRisk alerted lately, and are evacuated or forced to another committee,
-	// which cannot judge them. They stay blind until they improve or are accepted.
+	// AlertsAtRisk are faulty, and are evacuated or forced to another committee without
+	// their baselines. They stay blind until they improve or are accepted.
 	AlertsAtRisk Names `json:"alerts_at_risk"`
 	// Enrolled lists in full the collectors that this request adds.
 	Enrolled []string `json:"enrolled,omitempty"`
@@ -109,7 +109,7 @@ type ChangeProgress struct {
 	LinesToMove Names `json:"lines_to_move"`
 	// PerLine is the size to which committees are being widened, if they are.
 	PerLine int `json:"per_line,omitempty"`
-	// Holding are the alerting or blind lines for whose sake it waits.
+	// Holding are the faulty or blind lines whose baselines it waits for.
 	Holding Names `json:"holding"`
 }
 

@@ -39,7 +39,7 @@ func (o *Office) Change(ctx context.Context, request client.ChangeRequest, mark 
 }
 
 func (o *Office) attempt(ctx context.Context, head *state.Head, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
-	situation, err := o.situation(ctx, head)
+	situation, err := o.situation(head, o.cluster.Readiness(ctx, latest(head).Number))
 	if err != nil {
 		return client.ChangePlan{}, err
 	}

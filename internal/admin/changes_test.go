@@ -71,8 +71,8 @@ func TestFaultsOutliveAMoveOfLines(t *testing.T) {
 	d.settle()
 	d.pass(50)
 	d.sound(since, faulty...)
-	if all := d.committees(); len(all) != 3 || all[2].Lines < 150 || all[2].Lines >= 200 {
-		t.Errorf("want a third committee with all its share but the faulty lines: %+v", all)
+	if all := d.committees(); len(all) != 3 || all[2].Lines < 188 {
+		t.Errorf("want a third committee with its share of the lines: %+v", all)
 	}
 }
 
@@ -128,39 +128,24 @@ func TestASeatWaitsForItsNewCollector(t *testing.T) {
 	d.sound(d.first)
 }
 
-func TestARotationWaitsForAFault(t *testing.T) {
+func TestARotationFinishesUnderAFault(t *testing.T) {
 	d := newDrill(t, 450, 39, 13)
 	before := d.committees()
 	since := d.collapse("line-7")
 	d.run("admin", "rotate")
-	d.progressUntil("only the faulty line's committee is left", func(p client.ChangeProgress) bool {
-		return p.Staged == 0 && p.StaleSeats <= 10 && slices.Equal(p.Holding.First, []string{"line-7"})
-	})
-	d.pass(100)
-	d.run("changes")
+	d.settle()
+	d.pass(50)
 	d.sound(since, "line-7")
-	stayed := func(c int) int {
-		return len(slices.DeleteFunc(d.committees()[c].Members, func(m client.Member) bool { return !slices.Contains(before[c].Members, m) }))
-	}
-	home, _, _ := d.firstEpoch().Position(7)
-	if stayed(home) < 10 {
-		t.Errorf("only %d of 13 members have seen the line healthy", stayed(home))
-	}
-	for c := range before {
-		if c != home && stayed(c) == 13 {
-			t.Errorf("committee %d waits for another's fault", c)
+	for c, committee := range d.committees() {
+		if !slices.ContainsFunc(committee.Members, func(m client.Member) bool { return !slices.Contains(before[c].Members, m) }) {
+			t.Errorf("committee %d is as it was", c)
 		}
 	}
 
 	d.repair("line-7")
-	d.settle()
+	d.until("the repair is seen", func(w *client.Window) bool { return !alerts(w, "line-7") })
 	d.collapse("line-7", "line-8")
 	d.sound(d.first)
-	for c := range before {
-		if stayed(c) == 13 {
-			t.Errorf("committee %d is as it was", c)
-		}
-	}
 }
 
 func TestACapturedCommitteeIsEvacuated(t *testing.T) {

@@ -26,7 +26,7 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
 		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
 	}
-	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, situation), line)
+	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, situation), line)
 	plan.Committees = watching(end)
 	plan.Spares -= plan.Committees * plan.PerLine
 	before := latest(head)
@@ -43,20 +43,18 @@ func foresee(head *state.Head, next *placement.Epoch, situation placement.Situat
 	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
 		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
 	}
-	needed, moves := max(recent, min(next.Change.WarmUp, longestLookBack)), plan.LinesMoved.Count+plan.Seats > 0
-	if moves && !next.Change.Forced && head.Retention > 0 && head.Retention < needed {
-		plan.Risks = append(plan.Risks, fmt.Sprintf("only %d windows are kept, and it takes %d to tell which lines are safe to move", head.Retention, needed))
-	}
 	return plan, nil
 }
 
-// alertsAtRisk returns the alerting lines that go to collectors who never saw them healthy.
-func alertsAtRisk(d placement.Difference, forced bool, situation placement.Situation) []uint32 {
+// alertsAtRisk returns the faulty lines that go to collectors who will not be told their baselines.
+func alertsAtRisk(d placement.Difference, forced bool, faults *state.ActiveFaults, situation placement.Situation) []uint32 {
 	lines := slices.Clone(d.LinesEvacuated)
-	if forced {
-		lines = append(lines, d.LinesMoved...)
+	for _, line := range d.LinesMoved {
+		if forced && situation.Pinned.Has(line) {
+			lines = append(lines, line)
+		}
 	}
-	return slices.DeleteFunc(lines, func(line uint32) bool { return int(line) >= len(situation.Alerting) || !situation.Alerting[line] })
+	return slices.DeleteFunc(lines, func(line uint32) bool { return !faults.Has(line) })
 }
 
 // risks lists what an operator must accept, beyond what was accepted for the epoch before.

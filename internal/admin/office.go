@@ -15,7 +15,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
@@ -31,8 +30,6 @@ type Cluster interface {
 	Now() time.Time
 	// Readiness gathers from all aggregators what collectors say of the staged epoch.
 	Readiness(ctx context.Context, epoch uint64) []Readiness
-	// Evidence returns what a line's collectors said of it in a recent window, by seat.
-	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 }
 
 // Office is safe for concurrent use.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
@@ -24,6 +25,8 @@ type desk struct {
 	*Office
 	replica *statetest.Replica
 	t       *testing.T
+	// ownPrograms says that the collectors run tests of their own. Otherwise they are of a build that hands nothing over.
+	ownPrograms bool
 }
 
 func newDesk(t *testing.T, collectors, perLine int) *desk {
@@ -41,24 +44,22 @@ func (d *desk) Now() time.Time { return d.store.Head().Schedule.End(d.store.Head
 
 func (d *desk) Readiness(context.Context, uint64) (all []Readiness) {
 	for id := range latest(d.store.Head()).Collectors {
-		all = append(all, Readiness{Collector: uint32(id)})
+		all = append(all, Readiness{Collector: uint32(id), Rehearses: !d.ownPrograms, Findings: wire.AppendFindings(nil, new(evidence.Report))})
 	}
 	return all
 }
-
-func (*desk) Evidence(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, nil }
 
 func (d *desk) change(request client.ChangeRequest) error {
 	_, err := d.Change(d.t.Context(), request, state.Mark{})
 	return err
 }
 
-// pass decides windows in which one line alerts, and lets the office act after each.
+// pass decides windows in which a bare majority reports one line, and lets the office act after each.
 func (d *desk) pass(windows int, faulty uint32) {
 	for range windows {
 		head := d.store.Head()
 		window := head.Last + 1
-		d.replica.Must(d.t, state.NewDecide(window, head.Current.Number, []wire.Alert{{Line: faulty, E: 255}}, nil, nil, 0),
+		d.replica.Must(d.t, state.NewDecide(window, head.Current.Number, []wire.Alert{{Line: faulty, E: wire.StrengthOf(head.Current.Merger.Clear().Float())}}, nil, nil, 0),
 			&state.Settle{Window: window, NowMS: head.Schedule.Close(window).UnixMilli()})
 		synctest.Wait()
 	}
@@ -205,7 +206,7 @@ func TestAFaultKeepsItsWitnessesAfterARestore(t *testing.T) {
 				strangers := slices.DeleteFunc(slices.Clone(d.store.Head().Current.Committees[c].Members), func(id uint32) bool {
 					return slices.Contains(before.Committees[c].Members, id)
 				})
-				if len(strangers) > placement.SeatsPerStep(perLine) {
+				if len(strangers) > 0 {
 					t.Errorf("%d of %d members never saw the line healthy", len(strangers), perLine)
 				}
 			})
@@ -246,30 +247,60 @@ func TestCommitteesFromTheSparesOfAnAbandonedWideningAreARisk(t *testing.T) {
 	}
 }
 
-func TestAMoveThatCannotLookBackIsARisk(t *testing.T) {
+func TestAnEvacuationNamesTheAlertsThatItWillEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDesk(t, 14, 7)
-		request := enrolling(7)
-		request.DryRun = true
-		plan := func() client.ChangePlan { return must.Get(d.Change(t.Context(), request, state.Mark{})) }
-		faulty, _ := d.store.Head().Current.Inventory.Lookup(plan().LinesMoved.First[0])
-		d.pass(1, faulty)
-		d.pass(10, faulty+1)
-		name := d.store.Head().Current.Inventory.Name(faulty)
-		if situation := must.Get(d.situation(t.Context(), d.store.Head())); !situation.Alerting[faulty] || len(plan().Risks) > 0 {
-			t.Fatalf("with every window kept, %s should be known to have alerted", name)
-		}
-		d.replica.Must(t, &state.Retain{Windows: 5})
-		d.pass(1, faulty+1)
-		if situation := must.Get(d.situation(t.Context(), d.store.Head())); !situation.Alerting[faulty] && len(plan().Risks) == 0 {
-			t.Errorf("%s alerted lately, and may move without a warning", name)
-		}
-		request.DryRun, request.AcceptRisks = false, true
-		must.Do(d.change(request))
-		if err := d.change(client.ChangeRequest{Force: true}); err != nil {
-			t.Errorf("forcing it: %v", err)
+		d := newDesk(t, 21, 7)
+		current := d.store.Head().Current
+		lost, kept := current.Committees[1].Lines[3], current.Committees[0].Lines[3]
+		d.pass(1, lost)
+		d.pass(1, kept)
+		plan := must.Get(d.Change(t.Context(), client.ChangeRequest{Evacuate: []int{1}, DryRun: true}, state.Mark{}))
+		if !slices.Equal(plan.AlertsAtRisk.First, []string{current.Inventory.Name(lost)}) {
+			t.Errorf("%+v", plan.AlertsAtRisk)
 		}
 	})
+}
+
+func TestAShortRetentionHidesNoFaultFromAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t, 14, 7)
+		before, request := d.store.Head().Current.Epoch, enrolling(7)
+		request.DryRun = true
+		faulty, _ := before.Inventory.Lookup(must.Get(d.Change(t.Context(), request, state.Mark{})).LinesMoved.First[0])
+		d.replica.Must(t, &state.Retain{Windows: 1})
+		d.pass(1, faulty)
+		d.pass(10, faulty+1)
+		must.Do(d.change(enrolling(7)))
+		if moved := placement.Compare(before, d.store.Head().Next.Epoch).LinesMoved; len(moved) == 0 || slices.Contains(moved, faulty) {
+			t.Errorf("line %d alerted lately, and these move: %v", faulty, moved)
+		}
+	})
+}
+
+func TestALineMovesOnceItsBaselinesAreKeptOrCannotBe(t *testing.T) {
+	for name, c := range map[string]struct{ kept, ownPrograms, moves bool }{
+		"owed": {}, "kept": {kept: true, moves: true}, "tested by other programs": {ownPrograms: true, moves: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDesk(t, 14, 7)
+				before := d.store.Head().Current.Epoch
+				d.ownPrograms = c.ownPrograms
+				faulty := before.Committees[1].Lines[0]
+				if d.pass(1, faulty); c.kept {
+					head := d.store.Head()
+					d.replica.Must(t, &state.KeepExpected{Revision: head.Revision, Asked: head.Last, Lines: map[uint32]wire.Expected{faulty: {Complete: true}}})
+				}
+				must.Do(d.change(client.ChangeRequest{Remove: []string{before.Collectors[before.Committees[1].Members[0]].Name}, AcceptRisks: true}))
+				defer d.lead()()
+				d.pass(300, faulty)
+				p := must.Get(d.Progress(t.Context()))
+				if held := slices.Equal(p.Holding.First, []string{before.Inventory.Name(faulty)}); p.Done != c.moves || held == c.moves {
+					t.Errorf("%+v", p)
+				}
+			})
+		})
+	}
 }
 
 // The leader may activate an overdue epoch as soon as a window is decided.

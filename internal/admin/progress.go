@@ -21,7 +21,8 @@ func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
 	if p.Done {
 		return p, nil
 	}
-	situation, err := o.situation(ctx, head)
+	readiness := o.cluster.Readiness(ctx, next.Number)
+	situation, err := o.situation(head, readiness)
 	if err != nil {
 		return p, err
 	}
@@ -29,7 +30,7 @@ func (o *Office) Progress(ctx context.Context) (client.ChangeProgress, error) {
 		p.Staged, p.ReadyAt, p.FirstWindow = next.Number, head.Schedule.Start(next.Change.Ready), head.Next.First
 	}
 	if head.Next != nil && head.Next.First == 0 {
-		r := reviewStaged(head, situation, o.cluster.Readiness(ctx, next.Number))
+		r := reviewStaged(head, situation, readiness)
 		p.WaitingFor, p.ColdLines = collectorNames(next, r.awaited), names(r.cold, next.Inventory.Name)
 	}
 	end, _, err := next.Finish(situation.Excluded)

@@ -20,6 +20,17 @@ type Readiness struct {
 	Findings wire.Findings
 }
 
+// latestWord returns, for each collector that is running, the most that any aggregator knows.
+func latestWord(answers []Readiness) map[uint32]Readiness {
+	heard := map[uint32]Readiness{}
+	for _, answer := range answers {
+		if held, ok := heard[answer.Collector]; !ok || answer.Window > held.Window || !held.Rehearses {
+			heard[answer.Collector] = answer
+		}
+	}
+	return heard
+}
+
 // Rehearsals holds what one aggregator has heard. Its zero value is ready, and
 // it is safe for concurrent use.
 type Rehearsals struct {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -15,24 +16,20 @@ type review struct {
 	coming int
 	// awaited collectors cannot yet take the seats that they are given.
 	awaited []uint32
-	// endangered lines would stop alerting, though they are still faulty.
+	// endangered lines would lose collectors whose baselines are not in the log.
 	endangered []uint32
 }
 
 type reviewer struct {
 	review
 	current, next *placement.Epoch
-	situation     placement.Situation
+	faults        *state.ActiveFaults
 	heard         map[uint32]Readiness
 }
 
 func reviewStaged(head *state.Head, situation placement.Situation, answers []Readiness) review {
-	r := reviewer{current: head.Current.Epoch, next: head.Next.Epoch, situation: situation, heard: map[uint32]Readiness{}}
-	for _, answer := range answers {
-		if held, ok := r.heard[answer.Collector]; !situation.Excluded[answer.Collector] && (!ok || answer.Window > held.Window || !held.Rehearses) {
-			r.heard[answer.Collector] = answer
-		}
-	}
+	r := reviewer{current: head.Current.Epoch, next: head.Next.Epoch, faults: head.Faults, heard: latestWord(answers)}
+	maps.DeleteFunc(r.heard, func(id uint32, _ Readiness) bool { return situation.Excluded[id] })
 	for c, committee := range r.next.Committees {
 		if len(committee.Lines) > 0 {
 			r.committee(c, committee)
@@ -46,15 +43,19 @@ func (r *reviewer) committee(c int, committee placement.Committee) {
 	kept, keptSighted := make([]bool, len(committee.Lines)), 0
 	for position, line := range committee.Lines {
 		was, _, had := r.current.Position(line)
-		if kept[position] = had && was == c; kept[position] && !r.situation.Blind[line] {
+		if kept[position] = had && was == c; kept[position] && !r.faults.Blind(line) {
 			keptSighted++
 		}
 	}
 	missing, unready := make([]int, len(committee.Lines)), []int(nil) // by position; seats
+	absent := 0
 	for seat, id := range committee.Members {
+		if _, running := r.heard[id]; !running {
+			absent++
+		}
 		lacks := 0
 		for _, position := range r.lacking(id, len(committee.Lines)) {
-			if missing[position]++; kept[position] && !r.situation.Blind[committee.Lines[position]] {
+			if missing[position]++; kept[position] && !r.faults.Blind(committee.Lines[position]) {
 				lacks++
 			}
 		}
@@ -66,6 +67,9 @@ func (r *reviewer) committee(c int, committee placement.Committee) {
 	for position, line := range committee.Lines {
 		if was, _, had := r.current.Position(line); kept[position] || (had && r.next.Committees[was].Evacuated) {
 			continue
+		}
+		if r.faults.Blind(line) { // It has no samples to warm up on, so it only needs its collectors running.
+			missing[position] = absent
 		}
 		if r.coming++; missing[position] >= degraded {
 			r.cold = append(r.cold, line)

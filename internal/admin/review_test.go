@@ -19,9 +19,9 @@ func newHead(t *testing.T, collectors int) (*state.Head, placement.Situation) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	head := &state.Head{Current: &state.Term{Epoch: epoch}}
+	head := &state.Head{Current: &state.Term{Epoch: epoch}, Faults: new(state.ActiveFaults)}
 	head.Schedule.Window = 10 * time.Second
-	return head, placement.Situation{Alerting: make([]bool, 280), Blind: make([]bool, 280)}
+	return head, placement.Situation{}
 }
 
 func stageFor(t *testing.T, head *state.Head, request client.ChangeRequest) client.ChangePlan {
@@ -93,16 +93,6 @@ func TestAMinorityCannotKeepLinesFromMoving(t *testing.T) {
 		if head.Last = Patience * DefaultWarmUp; r.mustWait(head) {
 			t.Errorf("%d of 7 are cold: it waits for ever", claiming)
 		}
-	}
-}
-
-func TestAnEvacuationNamesTheAlertsThatItWillEnd(t *testing.T) {
-	head, situation := newHead(t, 21)
-	lost, kept := head.Current.Committees[1].Lines[3], head.Current.Committees[0].Lines[3]
-	situation.Alerting[lost], situation.Alerting[kept] = true, true
-	_, plan, err := propose(head, client.ChangeRequest{Evacuate: []int{1}}, situation)
-	if err != nil || !slices.Equal(plan.AlertsAtRisk.First, []string{head.Current.Inventory.Name(lost)}) {
-		t.Errorf("%+v, %v", plan.AlertsAtRisk, err)
 	}
 }
 

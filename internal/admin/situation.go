@@ -1,54 +1,64 @@
 package admin
 
 import (
-	"context"
-	"errors"
+	"math/bits"
 
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
-const (
-	// recent is for how many windows an alert or a blind spell keeps a line where it is.
-	recent = 40
-	// longestLookBack bounds how much of a drawn-out warm-up is read.
-	longestLookBack = 400
-)
-
-// resuming reports whether no window has been decided since a restore. Nothing
-// then says which lines are in trouble, so no step may be planned or activated.
-func resuming(head *state.Head) bool { return errors.Is(head.Absent(head.Last), state.ErrLost) }
-
-// situation reads which lines were in trouble lately, or during the staged epoch's warm-up.
-func (o *Office) situation(ctx context.Context, head *state.Head) (placement.Situation, error) {
-	lines := head.Current.Inventory.Len()
-	s := placement.Situation{Alerting: make([]bool, lines), Blind: make([]bool, lines), Excluded: excluded(head)}
-	from := head.Last - recent + 1
-	if head.Next != nil {
-		from = max(head.Last-longestLookBack, min(from, head.Next.Change.Ready-head.Next.Change.WarmUp-1))
+// situation says what a step must respect, by the active faults and by who is running.
+//
+// A line that is owed baselines is pinned, usually for a few windows. It is
+// fragile too if changing a step's seats could lose them: most of its committee
+// is down, or its alert has few backers to spare. A committee of programs that
+// run their own tests never hands baselines over, so nothing waits for it.
+func (o *Office) situation(head *state.Head, readiness []Readiness) (placement.Situation, error) {
+	current, heard := head.Current, latestWord(readiness)
+	s := placement.Situation{
+		Pinned: lineset.NewBitmap(current.Inventory.Len()), Fragile: lineset.NewBitmap(current.Inventory.Len()),
+		Down: map[uint32]bool{}, Excluded: excluded(head),
 	}
-	for window := from; window <= head.Last; window++ {
-		if head.Absent(window) != nil {
+	for c, committee := range current.Committees {
+		down, own := 0, 0
+		for _, id := range committee.Members {
+			switch word, running := heard[id]; {
+			case s.Excluded[id]:
+			case !running:
+				s.Down[id], down = true, down+1
+			case !word.Rehearses:
+				own++
+			}
+		}
+		counted := len(committee.Members) - bits.OnesCount64(head.Excluded(current, c))
+		if counted-own < current.Merger.Need() {
 			continue
 		}
-		record, err := o.store.Record(window)
-		if err != nil {
-			return s, err
-		}
-		for _, alert := range record.Alerts {
-			s.Alerting[alert.Line] = true
-		}
-		for _, line := range record.Blind {
-			s.Blind[line] = true
-		}
-		for line := 0; record.AllBlind && line < lines; line++ {
-			s.Blind[line] = true
-		}
-		if window == head.Last && record.Epoch == head.Current.Number {
-			if s.Backers, err = o.backers(ctx, head.Current, record); err != nil {
-				return s, err
+		for _, line := range committee.Lines {
+			if head.Faults.Owed(line) == 0 {
+				continue
 			}
+			if s.Pinned.Add(line); counted-down < current.Merger.Need() {
+				s.Fragile.Add(line)
+			}
+		}
+	}
+	if head.Absent(head.Last) != nil {
+		return s, nil
+	}
+	record, err := o.store.Record(head.Last)
+	if err != nil {
+		return s, err
+	}
+	// Each backer from the bare majority up adds the least e-value of a clear fault.
+	unit := current.Merger.Clear().Float()
+	least, most := wire.StrengthOf(unit), wire.StrengthOf(unit*(0.5+float64(placement.SeatsPerStep(current.Rule.PerLine))))
+	for _, alert := range record.Alerts {
+		if least <= alert.E && alert.E <= most && s.Pinned.Has(alert.Line) {
+			s.Fragile.Add(alert.Line)
 		}
 	}
 	return s, nil

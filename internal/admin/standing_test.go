@@ -116,7 +116,8 @@ func TestAFaultOutlivesAForcedMove(t *testing.T) {
 	if all := d.committees(); len(all) != 1 || all[0].Index != 0 {
 		t.Fatalf("the lines did not move: %+v", all)
 	}
-	d.outlast(since, lines[0], lines[1])
+	d.pass(100)
+	d.sound(since, lines...)
 }
 
 func TestAFaultOutlivesTheLossOfBaselines(t *testing.T) {
@@ -134,12 +135,14 @@ func TestAFaultOutlivesTheLossOfBaselines(t *testing.T) {
 	}
 }
 
-// Two members report the fault and two cannot judge it, so the liar's word would decide.
+// Two members report the fault and two cannot judge it until they inherit its baselines, so the liar's word would decide.
 func TestALiarCannotEndAFaultThatOthersCannotJudge(t *testing.T) {
 	d := newDrill(t, 200, 5, 5)
 	d.lying.Store("collector-4", true)
 	since := d.collapse("line-7", "line-150")
-	d.wipe("collector-0")
-	d.wipe("collector-1")
-	d.outlast(since, "line-7", "line-150")
+	d.wipe("collector-0", "collector-1")
+	inherited := d.until("the faults alert again", func(w *client.Window) bool { return alerts(w, "line-7") && alerts(w, "line-150") }).Number
+	d.pass(100)
+	d.unresolved(since, "line-7", "line-150")
+	d.sound(inherited, "line-7", "line-150")
 }

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/placement"
@@ -16,13 +18,17 @@ const (
 	noticeTime    = 10 * time.Second
 )
 
+// resuming reports whether no window has been decided since a restore. The active
+// faults are then as old as the backup, so no step may be planned or activated.
+func resuming(head *state.Head) bool { return errors.Is(head.Absent(head.Last), state.ErrLost) }
+
 // Run carries changes through until ctx ends or a command fails. It is the
 // leader's duty, and acts just after a window is decided, out of the next one's way.
 func (o *Office) Run(ctx context.Context) error {
 	var looked int64
 	for {
 		head, err := o.store.Await(ctx, func(h *state.Head) bool {
-			if h.Last < looked+lookEvery || h.Pending || resuming(h) {
+			if h.Last < looked+lookEvery || h.Pending || h.Faults == nil || resuming(h) {
 				return false
 			}
 			if h.Next == nil { // Who backs a fault shows only once the epoch has decided a window.
@@ -33,14 +39,15 @@ func (o *Office) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		situation, err := o.situation(ctx, head)
+		readiness := o.cluster.Readiness(ctx, latest(head).Number)
+		situation, err := o.situation(head, readiness)
 		if err != nil {
 			return err
 		}
 		if looked = head.Last; head.Next == nil {
 			err = o.carryOn(ctx, head, situation)
 		} else {
-			err = o.activate(ctx, head, situation)
+			err = o.activate(ctx, head, situation, readiness)
 		}
 		if err != nil {
 			return err
@@ -60,19 +67,21 @@ func (o *Office) carryOn(ctx context.Context, head *state.Head, situation placem
 
 // activate commits the staged epoch's first window, once its collectors are
 // ready, and without the lines that are not safe to move.
-func (o *Office) activate(ctx context.Context, head *state.Head, situation placement.Situation) error {
+func (o *Office) activate(ctx context.Context, head *state.Head, situation placement.Situation, readiness []Readiness) error {
 	next := head.Next.Epoch
 	if !next.Change.Forced {
-		r := reviewStaged(head, situation, o.cluster.Readiness(ctx, next.Number))
-		if len(r.endangered) > 0 && next.Change.Routine { // One committee's fault need not hold up the others.
+		r := reviewStaged(head, situation, readiness)
+		// One committee that cannot hand its baselines over need not hold up the others.
+		overdue := func(line uint32) bool { return head.Faults.Owed(line) == state.RecoveryWindows }
+		if next.Change.Routine && slices.ContainsFunc(r.endangered, overdue) {
 			return o.carryOn(ctx, head, situation)
 		}
 		if r.mustWait(head) {
 			return nil
 		}
 		for _, line := range r.cold {
-			if int(line) < len(situation.Blind) {
-				situation.Blind[line] = true
+			if head.Current.Inventory.Active(line) {
+				situation.Pinned.Add(line)
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,38 +64,21 @@ func (d *drill) addCommittee() {
 	}
 }
 
-// heldBy checks that a line keeps alerting, and holds a change up, for several warm-ups.
-func (d *drill) heldBy(line string, since int64) {
-	d.Helper()
-	d.pass(200)
-	d.sound(since, line)
-	if p := must.Get(d.operator.Progress(d.Context())); p.Done || !slices.Equal(p.Holding.First, []string{line}) {
-		d.Fatalf("the change is not held up by %s: %+v", line, p)
-	}
-}
-
 func (d *drill) latest() *client.Window {
 	return d.until("any window", func(*client.Window) bool { return true })
 }
 
-func TestAFaultKeepsTheLastCollectorsThatKnowIt(t *testing.T) {
+func TestTheLastCollectorsThatKnowAFaultCanBeReplaced(t *testing.T) {
 	d := newDrill(t, 200, 5, 5)
 	since := d.collapse("line-7")
 	d.wipe("collector-0", "collector-1")
-	d.run("admin", "replace", "collector-4", "heir")
-	d.collect("heir")
-	d.heldBy("line-7", since)
-
-	// One that never knew the fault can be replaced meanwhile.
-	d.run("admin", "replace", "collector-0", "second")
-	d.collect("second")
-	d.progressUntil("only the needed collector is left", func(p client.ChangeProgress) bool {
-		return slices.Equal(p.Leaving.First, []string{"collector-4"})
-	})
-	d.pass(10)
-	d.sound(since, "line-7")
-	d.faults.Clear()
+	for _, name := range collectors(2, 5) {
+		d.run("admin", "replace", name, "new-"+name)
+		d.collect("new-" + name)
+	}
 	d.settle()
+	d.pass(50)
+	d.sound(since, "line-7")
 }
 
 func TestAFaultDuringAnHeirsWarmUpInAWeakenedCommittee(t *testing.T) {
@@ -106,30 +88,24 @@ func TestAFaultDuringAnHeirsWarmUpInAWeakenedCommittee(t *testing.T) {
 	d.run("admin", "replace", "collector-4", "heir")
 	since := d.collapse("line-7")
 	d.collect("heir")
-	d.heldBy("line-7", since)
-
-	d.collect("collector-1") // It was down when the fault began, and has its baselines.
 	d.settle()
+	d.pass(50)
 	d.sound(since, "line-7")
 }
 
-func TestALineComesBackFaultyDuringARotation(t *testing.T) {
+func TestALineComesBackFaultyAfterARotation(t *testing.T) {
 	d := newDrill(t, 450, 39, 13)
-	home, _, _ := d.firstEpoch().Position(7)
-	before := d.committees()[home].Members
 	d.silent.Store("line-7", true)
 	d.run("admin", "rotate")
-	d.until("more than a step's seats have changed", func(*client.Window) bool {
-		return len(slices.DeleteFunc(d.committees()[home].Members, func(m client.Member) bool { return slices.Contains(before, m) })) > 3
-	})
+	d.settle()
 	d.faults.Store("line-7", d.now())
 	d.silent.Clear()
 	since := d.until("it alerts", func(w *client.Window) bool { return alerts(w, "line-7") }).Number
-	d.progressUntil("the other committees are done", func(p client.ChangeProgress) bool { return p.Staged == 0 && p.StaleSeats <= 13 })
-	d.heldBy("line-7", since)
+	d.pass(50)
+	d.sound(since, "line-7")
 }
 
-func TestLinesStayWithABlindCommittee(t *testing.T) {
+func TestFaultsThatBeginWhileACommitteeIsBlindOutliveAMove(t *testing.T) {
 	for name, blind := range map[string]func(*drill) (undo func()){
 		"its feeds are down": func(d *drill) func() {
 			for _, name := range collectors(0, 5) {

@@ -76,6 +76,8 @@ func (s *Server) found(ctx context.Context) error {
 		switch head := s.store.Head(); {
 		case head.Restored:
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second))}
+		case head.Faults == nil && head.Cluster != "":
+			step = &state.TrackFaults{}
 		case head.Current != nil:
 			return nil
 		case head.Cluster == "":
@@ -101,7 +103,7 @@ func (s *Server) found(ctx context.Context) error {
 func (s *Server) gatherer() *gather.Gatherer {
 	return &gather.Gatherer{
 		Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(),
-		Trouble: s.store.Trouble, HeadStart: &s.headStart,
+		HeadStart: &s.headStart,
 	}
 }
 

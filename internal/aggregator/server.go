@@ -116,7 +116,7 @@ func open(config Config) (*Server, error) {
 	s.shard = shard.New(s.store.Head, s.clock.Now)
 	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
-	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals, Trouble: s.store.Trouble})
+	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals})
 
 	s.shard.Serve(s.mesh)
 	healthCall.Serve(s.mesh, s.health)
@@ -127,6 +127,7 @@ func open(config Config) (*Server, error) {
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.wireIncidents()
 	s.wireAdmin()
+	s.wireHandovers()
 	return s, nil
 }
 

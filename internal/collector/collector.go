@@ -16,7 +16,7 @@ import (
 // Config describes a collector.
 type Config struct {
 	// Uplink says how to reach the cluster. The collector logs to its Logger,
-	// and sets its OnAssignment.
+	// and sets its OnAssignment and OnHandover.
 	Uplink uplink.Config
 	// Window is the cluster's window length.
 	Window time.Duration
@@ -43,11 +43,13 @@ type Collector struct {
 	tally    tally
 	started  time.Time
 	trouble  func() wire.Trouble // the uplink's
+	ask      func(wire.Handover) // likewise
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
 	roster       roster
 	doubts       doubts
+	askAt        int64 // the first window in which to ask for more baselines
 	readings     []reading
 	sources      sources
 	skew         time.Duration // the cluster's clock less this machine's, in whole seconds
@@ -79,8 +81,9 @@ func New(config Config) (*Collector, error) {
 		default:
 		}
 	}
+	config.Uplink.OnHandover = c.onHandover
 	c.uplink = uplink.New(config.Uplink)
-	c.trouble = c.uplink.Trouble
+	c.trouble, c.ask = c.uplink.Trouble, c.uplink.Ask
 	return c, nil
 }
 

@@ -5,100 +5,181 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/evidence"
 )
 
-// A baseline that was learnt during a fault takes the fault for normal. So if
-// the cluster says that a line is faulty when this collector has its first
-// verdict on it, the collector doubts that baseline, and gives no verdict that
-// would call the line healthy. The doubt ends when the line's level improves,
-// when an operator accepts the line, or when the cluster has seen it recover.
+// A baseline that is learnt during a fault takes the fault for normal. So a line
+// that is new to this collector is in doubt until the cluster has seen it well
+// while its baselines here were warm.
 //
-// The cluster's word only withholds p-values. It changes none, and no baseline.
+// If the cluster finds it faulty or blind before that, the collector asks what
+// its committee expected of it, and tests it against that (inherit.go). Until it
+// can tell the fault from health, it gives no verdict that calls the line healthy.
+// Where nobody can say what was expected, it waits for the line to improve
+// (improve.go), for an operator to accept it, or for the others to see it recover.
+//
+// A line that is not in doubt keeps its own baselines, whatever the cluster says.
 
-// doubts is what a collector cannot yet vouch for. The collector's lock guards it.
-type doubts struct {
-	untried []bool // by roster index: the lines that have had no verdict since they came, or lost a baseline
-	byName  map[string]*doubt
-}
+// A stage is how far a collector can judge a line in doubt.
+type stage int
+
+const (
+	// learning: the line has no known fault.
+	learning stage = iota
+	// unsure: the line is faulty, and the baselines may have been learnt during the fault.
+	unsure
+	// trying: the line is faulty, and its test against inherited baselines has only just begun.
+	trying
+	// witnessing: the line is faulty, and the test shows whether it still is.
+	witnessing
+)
+
+const (
+	// trialWindows is how many verdicts inherited baselines are given to show a fault, or to fit a healthy line.
+	trialWindows = 32
+	// newsDelay is how many windows after a collector's own outlier the cluster's news of it may come.
+	newsDelay = 8
+)
+
+// doubts holds the lines in doubt, by name. The collector's lock guards it.
+type doubts map[string]*doubt
 
 type doubt struct {
-	// Levels are the doubted baselines.
-	Levels []detect.Level `json:"levels,omitempty"`
-	// Relearning says that the line looked better, and that new baselines will show whether it is.
-	Relearning bool `json:"relearning,omitempty"`
-	// worse says that the last window was an outlier, and not for the better.
-	worse bool
+	stage stage
+	heard bool // the cluster has said how the line stands
+
+	p         float64 // the last verdict: NaN for none, and 0 before the first window
+	outlierIn int64   // the last window in which it was an outlier
+	verdicts  int     // that count towards trialWindows
+
+	askAt     int64 // the first window in which to ask for its baselines
+	inherited bool  // some baseline came from its committee
+	complete  bool  // and it needs no other
+
+	// For an unsure line:
+	levels     []detect.Level // its baselines
+	relearning bool           // it looked better, and new baselines will show whether it is
+	worse      bool           // the last window was an outlier, and not for the better
+}
+
+// vouches reports whether a healthy verdict on the line can be believed. A line that is not in doubt has a nil d.
+func (d *doubt) vouches() bool { return d == nil || d.stage == witnessing || d.stage == learning }
+
+func clearFault(value float64) bool {
+	p, err := evidence.ParseP(value)
+	return err == nil && value > 0 && p >= evidence.Strong
 }
 
 // withhold returns a window's p-values, by roster index, without those that
-// cannot be trusted. It starts the doubts that are due. The caller holds the lock.
-func (c *Collector) withhold(values []float64) []float64 {
-	var withheld []int
-	var doubted []string
-	var news *news
-	for line, untried := range c.doubts.untried {
-		if !untried || math.IsNaN(values[line]) {
-			continue
-		}
-		if news == nil {
-			news = c.roster.news(c.trouble())
-		}
-		if news.stale {
-			withheld = append(withheld, line)
-		} else if c.doubts.untried[line] = false; news.faulty.Has(uint32(line)) {
-			c.doubts.byName[c.roster.lines[line]] = new(doubt)
-			doubted = append(doubted, c.roster.lines[line])
-		}
+// cannot be trusted. The caller holds the lock.
+func (c *Collector) withhold(window int64, values []float64) []float64 {
+	if len(c.doubts) == 0 {
+		return values
 	}
-	if len(doubted) > 0 {
-		c.logger.Warn("these lines were faulty before this collector knew them, so it cannot call them healthy until they improve or are accepted",
-			"lines", len(doubted), "first", doubted[:min(len(doubted), 5)])
-	}
-	for name, d := range c.doubts.byName {
+	values = slices.Clone(values)
+	cut := c.roster.cut()
+	for name, d := range c.doubts {
 		line := c.roster.index[name]
-		outlier := values[line] <= c.roster.cut()
-		if !outlier || !d.worse {
-			withheld = append(withheld, line)
+		d.p = max(values[line], math.SmallestNonzeroFloat64)
+		outlier := d.p <= cut
+		if outlier {
+			d.outlierIn = window
+		}
+		// An unsure line's first outlier may be its repair.
+		if trusted := d.vouches() || outlier && (d.stage == trying || d.worse); !trusted || !d.heard {
+			values[line] = math.NaN()
 		}
 		d.worse = outlier // Unless reconsider finds otherwise.
-	}
-	if len(withheld) > 0 {
-		values = slices.Clone(values)
-	}
-	for _, line := range withheld {
-		values[line] = math.NaN()
 	}
 	return values
 }
 
-// reconsider ends the doubts for which the last window gave ground. The caller holds the lock.
-func (c *Collector) reconsider() {
-	if len(c.doubts.byName) == 0 {
+// reconsider moves each doubt on, by the window before this one and the cluster's news. The caller holds the lock.
+func (c *Collector) reconsider(window int64) {
+	if len(c.doubts) == 0 {
 		return
 	}
 	news, judge := c.roster.news(c.trouble()), levelJudge{typical: c.typicalLevel, asked: map[string]float64{}}
-	for name, d := range c.doubts.byName {
+	if news.stale {
+		return
+	}
+	var met []string
+	for name, d := range c.doubts {
 		line := c.roster.index[name]
-		levels := slices.DeleteFunc(c.detector.Levels(line), overflowed)
-		switch {
-		case d.Relearning && judge.improved(d.Levels, levels, usual) && !c.detector.Learning(line, awaitedPoll):
-			delete(c.doubts.byName, name)
-		case !d.Relearning && judge.improved(d.Levels, levels, now):
-			d.Relearning, d.worse = true, false
-			c.detector.Relearn(line)
-		case news.recovered(line):
-			delete(c.doubts.byName, name)
-		case !d.Relearning || len(levels) >= len(d.Levels) && !c.detector.Learning(line, awaitedPoll):
-			d.Levels, d.Relearning = levels, false
+		switch faulty := news.faulty.Has(uint32(line)); {
+		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay:
+			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
+		case faulty && d.stage == learning:
+			*d, met = doubt{stage: unsure}, append(met, name)
+		case d.stage != learning && news.recovered(line):
+			*d = doubt{stage: learning, inherited: d.inherited, p: d.p}
+		}
+		if d.heard = true; c.resolve(line, d, news, &judge) {
+			delete(c.doubts, name)
 		}
 	}
+	if len(met) > 0 {
+		slices.Sort(met)
+		c.logger.Info("these lines were faulty before this collector knew them, so it asks for their baselines", "lines", len(met), "first", met[:min(len(met), 5)])
+	}
+	c.askForBaselines(window, news)
 }
 
-// typicalLevel returns the median baseline of a metric on the lines that are not in doubt, or NaN.
+// resolve takes a line's last verdict into its doubt, and reports whether that ends it.
+func (c *Collector) resolve(line int, d *doubt, news *news, judge *levelJudge) (ended bool) {
+	judged := d.p > 0
+	switch d.stage {
+	case learning:
+		if !judged || news.blind.Has(uint32(line)) {
+			return false
+		}
+		if !d.inherited || d.p > c.roster.cut() {
+			return !c.detector.Learning(line, longestPoll)
+		}
+		// The others see the line well, so if this goes on, their baselines do not fit what this collector measures.
+		if d.verdicts++; d.verdicts > trialWindows {
+			c.detector.Relearn(line)
+			*d = doubt{stage: learning, heard: true}
+		}
+	case trying:
+		if judged {
+			d.verdicts++
+		}
+		if over := d.verdicts > trialWindows; clearFault(d.p) || over && d.complete {
+			d.stage, d.verdicts = witnessing, 0
+		} else if over {
+			c.detector.Relearn(line)
+			*d = doubt{stage: unsure, heard: true, askAt: never}
+		}
+	case unsure:
+		return c.awaitRepair(line, d, judge)
+	case witnessing:
+	}
+	return false
+}
+
+// awaitRepair reports whether an unsure line has improved, and new baselines have borne that out.
+func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired bool) {
+	levels := slices.DeleteFunc(c.detector.Levels(line), overflowed)
+	switch {
+	case clearFault(d.p) && len(levels)+len(d.levels) == 0: // The fault is past a limit, and needs no baseline.
+		d.stage = witnessing
+	case d.relearning && judge.improved(d.levels, levels, usual) && !c.detector.Learning(line, longestPoll):
+		return true
+	case !d.relearning && judge.improved(d.levels, levels, now):
+		d.relearning, d.worse = true, false
+		c.detector.Relearn(line)
+	case !d.relearning || len(levels) >= len(d.levels) && !c.detector.Learning(line, longestPoll):
+		d.levels, d.relearning = levels, false
+	}
+	return false
+}
+
+// typicalLevel returns the median baseline of a metric on the lines that have no known fault, or NaN.
 func (c *Collector) typicalLevel(metric string) float64 {
 	var all []float64
 	for line, name := range c.roster.lines {
-		if c.doubts.byName[name] != nil {
+		if !c.doubts[name].vouches() {
 			continue
 		}
 		if level, ok := levelOf(c.detector.Levels(line), metric); ok {
@@ -112,20 +193,30 @@ func (c *Collector) typicalLevel(metric string) float64 {
 	return all[len(all)/2]
 }
 
-// move carries the doubts from one list of lines to a new roster. It returns,
-// by the roster's index, the lines that were on that list.
-func (d *doubts) move(from []string, to roster) (kept []bool) {
-	untried := slices.Repeat([]bool{true}, len(to.lines))
-	kept = make([]bool, len(to.lines))
-	for i, name := range from {
-		if line, stays := to.index[name]; stays {
-			kept[line], untried[line] = true, d.untried[i]
+// withheld counts the lines that the collector cannot call healthy.
+func (d doubts) withheld() (lines int) {
+	for _, doubt := range d {
+		if !doubt.vouches() {
+			lines++
 		}
 	}
-	d.untried = untried
-	for name := range d.byName {
-		if line, stays := to.index[name]; !stays || !kept[line] {
-			delete(d.byName, name)
+	return lines
+}
+
+// move carries the doubts from one list of lines to a new roster, and puts its
+// new lines in doubt. It returns, by the roster's index, the lines that were on that list.
+func (d doubts) move(from []string, to roster) (kept []bool) {
+	kept = make([]bool, len(to.lines))
+	for _, name := range from {
+		if line, stays := to.index[name]; stays {
+			kept[line] = true
+		} else {
+			delete(d, name)
+		}
+	}
+	for line, name := range to.lines {
+		if !kept[line] {
+			d[name] = new(doubt)
 		}
 	}
 	return kept

@@ -1,20 +1,37 @@
 package collector
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/detect"
+)
 
 // savedDoubts is doubts on the disk. A line that has baselines and is not named in it is trusted.
+//
+// It is written before the baselines, so it never says that any were inherited:
+// a collector that starts asks for those again.
 type savedDoubts struct {
-	Version int               `json:"version"`
-	Untried []string          `json:"untried,omitempty"`
-	Doubted map[string]*doubt `json:"doubted,omitempty"`
+	Version int `json:"version"`
+	// Untried lists, in order, the lines that have no known fault.
+	Untried []string               `json:"untried,omitempty"`
+	Doubted map[string]*savedDoubt `json:"doubted,omitempty"`
+}
+
+type savedDoubt struct {
+	// Witness says that the collector sees the line's fault by its own means.
+	Witness    bool           `json:"witness,omitempty"`
+	Levels     []detect.Level `json:"levels,omitempty"`
+	Relearning bool           `json:"relearning,omitempty"`
 }
 
 // savedDoubts shares memory with the collector. The caller holds the lock.
 func (c *Collector) savedDoubts() savedDoubts {
-	s := savedDoubts{Version: jsonVersion, Doubted: c.doubts.byName}
-	for line, untried := range c.doubts.untried {
-		if untried {
-			s.Untried = append(s.Untried, c.roster.lines[line])
+	s := savedDoubts{Version: jsonVersion, Doubted: map[string]*savedDoubt{}}
+	for name, d := range c.doubts {
+		if d.stage == learning {
+			s.Untried = append(s.Untried, name)
+		} else {
+			s.Doubted[name] = &savedDoubt{Witness: d.stage == witnessing && !d.inherited, Levels: d.levels, Relearning: d.relearning}
 		}
 	}
 	slices.Sort(s.Untried)
@@ -24,14 +41,21 @@ func (c *Collector) savedDoubts() savedDoubts {
 // restoreDoubts follows the loading of the baselines.
 func (c *Collector) restoreDoubts(s savedDoubts) {
 	lines := c.detector.Lines()
-	c.doubts = doubts{untried: make([]bool, len(lines)), byName: map[string]*doubt{}}
-	for line, name := range lines {
-		_, c.doubts.untried[line] = slices.BinarySearch(s.Untried, name)
-		if d := s.Doubted[name]; d != nil {
-			c.doubts.byName[name] = d
+	c.doubts = doubts{}
+	for _, name := range lines {
+		_, untried := slices.BinarySearch(s.Untried, name)
+		switch d := s.Doubted[name]; {
+		case d != nil && d.Witness:
+			c.doubts[name] = &doubt{stage: witnessing}
+		case d != nil:
+			c.doubts[name] = &doubt{stage: unsure, levels: d.Levels, relearning: d.Relearning}
+		case untried:
+			c.doubts[name] = new(doubt)
 		}
 	}
 	for _, line := range c.detector.Lost() { // A new config may have dropped the baseline that shows a fault.
-		c.doubts.untried[line] = s.Doubted[lines[line]] == nil
+		if name := lines[line]; c.doubts[name].vouches() {
+			c.doubts[name] = new(doubt)
+		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// awaitedPoll is, in windows, the longest polling interval of a metric that a
+// longestPoll is, in windows, the longest polling interval of a metric that a
 // move waits for. It is warm within the four warm-ups that the cluster allows.
-const awaitedPoll = 7
+const longestPoll = 7
 
 // rehearse says which lines of a coming epoch are not warm yet, so that the
 // cluster moves none before its new collectors are. The caller holds the lock.
@@ -28,8 +28,8 @@ func (c *Collector) rehearse() {
 	values := last.values()
 	var cold []uint32
 	for position, name := range next.Lines {
-		line, doubted := c.roster.index[name], c.doubts.byName[name] != nil // Waiting would not end a doubt.
-		if math.IsNaN(values[line]) && !doubted || c.detector.Learning(line, awaitedPoll) {
+		line, doubted := c.roster.index[name], !c.doubts[name].vouches() // Waiting would not end a doubt.
+		if math.IsNaN(values[line]) && !doubted || c.detector.Learning(line, longestPoll) {
 			cold = append(cold, uint32(position))
 		}
 	}

@@ -26,7 +26,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
-	values := c.withhold(c.detector.Seal(window))
+	values := c.withhold(window, c.detector.Seal(window))
 	c.keep(window, values)
 	duty := c.roster.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {

@@ -95,13 +95,13 @@ func (c *Collector) accept(had []bool, starting bool) {
 	}
 	for line := range due {
 		name := c.roster.lines[line]
-		// Baselines saved before a change do not show which metric it was in.
-		missed := !c.detector.Accept(line) && starting && !c.doubts.untried[line] && c.doubts.byName[name] == nil
-		if missed {
+		d := c.doubts[name]
+		delete(c.doubts, name)
+		// Baselines that were saved, or inherited, before a change do not show which metric it was in.
+		if !c.detector.Accept(line) && (starting && d == nil || d != nil && d.inherited) {
 			c.detector.Relearn(line)
+			c.doubts[name] = new(doubt)
 		}
-		c.doubts.untried[line] = missed
-		delete(c.doubts.byName, name)
 	}
 }
 

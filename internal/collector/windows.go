@@ -75,11 +75,11 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 }
 
 // settle does what the window before left for later.
-func (c *Collector) settle(int64) {
+func (c *Collector) settle(window int64) {
 	c.mu.Lock()
 	c.detector.Settle()
 	c.uplink.SetPolling(c.detector.Interval())
-	c.reconsider()
+	c.reconsider(window)
 	c.rehearse()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -23,11 +22,9 @@ func TestAContestedLineWaitsOutTheGraceOnlyIfItHasAStandingFault(t *testing.T) {
 		{sent: 200 * time.Millisecond},
 	} {
 		scenario(t, func(t *testing.T, r *rig) {
-			r.gatherer.Trouble = func() (*state.Trouble, error) {
-				if c.standing {
-					return nil, errors.New("unread, so any line may have one")
-				}
-				return new(state.Trouble), nil
+			if c.standing {
+				r.replica.Must(t, state.NewDecide(r.window, 1, []wire.Alert{{Line: r.term.Committees[0].Lines[7], E: 255}}, nil, nil, 0), &state.Settle{Window: r.window})
+				r.window++
 			}
 			for _, last := range []bool{false, true} {
 				r.prompt(1)

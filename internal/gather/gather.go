@@ -37,8 +37,6 @@ type Gatherer struct {
 	Streak *Streak
 	// Since is when the leadership began.
 	Since time.Time
-	// Trouble says which lines have a standing fault. It may be nil.
-	Trouble func() (*state.Trouble, error)
 	// HeadStart may be nil.
 	HeadStart *HeadStart
 }

@@ -80,12 +80,7 @@ func (s *Set) withhold() {
 }
 
 // standing returns those of a committee's positions that have a standing fault.
-// If the faults cannot be read, any line may have one.
 func (r *run) standing(committee int, positions []uint32) []uint32 {
-	if len(positions) == 0 || r.Trouble == nil {
-		return nil
-	}
-	trouble, err := r.Trouble()
 	lines := r.term.Committees[committee].Lines
-	return slices.DeleteFunc(positions, func(position uint32) bool { return err == nil && !trouble.Faulty(lines[position]) })
+	return slices.DeleteFunc(positions, func(position uint32) bool { return !r.head.Faults.Has(lines[position]) })
 }

@@ -38,9 +38,9 @@ type Config struct {
 	Answered func(code int)
 	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.
 	Polling func(collector uint32, windows int)
-	// Rehearsals and Trouble may be nil.
+	// Rehearsals and Handovers may be nil.
 	Rehearsals Rehearsals
-	Trouble    func() (*state.Trouble, error)
+	Handovers  Handovers
 }
 
 // Intake is safe for concurrent use.

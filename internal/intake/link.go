@@ -28,6 +28,7 @@ type link struct {
 	timer *time.Timer
 	// sending guards the write deadline.
 	sending sync.Mutex
+	asked   questions
 }
 
 // ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it.
@@ -107,6 +108,8 @@ func (l *link) serveFrame(limit int) (int, error) {
 		}
 	case wire.KindRehearsal:
 		err = l.rehearse(c, body)
+	case wire.KindHandover:
+		acknowledge, price, err = false, max(price, largest/4), l.handOver(c, body)
 	case wire.KindPing:
 		l.Shard.Hear(c.id)
 		l.seen(c)
@@ -148,8 +151,9 @@ func (l *link) sendStatus() {
 	l.owed.Store(false)
 	head := l.Head()
 	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision, TakesCopies: true}
-	status.Trouble = l.notice(head, l.id.Load())
+	status.Trouble = notice(head, l.id.Load())
 	l.send(wire.Frame(wire.KindStatus, status.Encode()))
+	l.ask(head)
 }
 
 func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }

@@ -6,7 +6,7 @@ import "slices"
 const slack = 0.2
 
 // moveLines houses new lines and those of closed committees, and evens out
-// loads that have drifted. A troubled line stays with those who saw it healthy.
+// loads that have drifted. A pinned line stays.
 func (s *step) moveLines() {
 	open := s.openAtRandom()
 	if len(open) == 0 {
@@ -18,7 +18,7 @@ func (s *step) moveLines() {
 	}
 	if housed < s.Inventory.Count() {
 		s.house(open, s.lines(func(line, home uint32) bool {
-			return home == nowhere || s.Committees[home].Evacuated || (s.Committees[home].Closed && !s.troubled(line))
+			return home == nowhere || s.Committees[home].Evacuated || (s.Committees[home].Closed && !s.Pinned.Has(line))
 		}))
 	}
 
@@ -34,7 +34,7 @@ func (s *step) moveLines() {
 		excess[c] = s.loads[c] - (s.Inventory.Count()+i)/len(open) // The fullest keep the remainder.
 	}
 	var moving []uint32
-	for _, line := range s.lines(func(line, _ uint32) bool { return !s.troubled(line) }) {
+	for _, line := range s.lines(func(line, _ uint32) bool { return !s.Pinned.Has(line) }) {
 		if home := s.homes[line]; excess[home] > 0 {
 			excess[home]--
 			moving = append(moving, line)

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/must"
 )
 
@@ -70,11 +71,16 @@ func replaceAll(roster []Collector) []Collector {
 	return roster
 }
 
-func alerting(e *Epoch, lines ...uint32) Situation {
-	s := Situation{Alerting: make([]bool, e.Inventory.Len())}
-	for _, line := range lines {
-		s.Alerting[line] = true
-	}
+// pinned is the situation in which the log has no baselines of some lines.
+func pinned(e *Epoch, lines ...uint32) Situation {
+	s := Situation{Pinned: lineset.NewBitmap(e.Inventory.Len())}
+	s.Pinned.Add(lines...)
+	return s
+}
+
+func fragile(e *Epoch, lines ...uint32) Situation {
+	s := pinned(e, lines...)
+	s.Fragile = s.Pinned
 	return s
 }
 
@@ -148,7 +154,7 @@ func TestRotationRedrawsEverySeatAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestAFaultKeepsItsWitnessesUntilItEnds(t *testing.T) {
+func TestAFragileLineKeepsItsCollectorsUntilItsBaselinesAreKept(t *testing.T) {
 	e := must.Get(Synthetic(2000, 210, 21, Key{}))
 	const faulty = 77
 	home, _, _ := e.Position(faulty)
@@ -157,21 +163,32 @@ func TestAFaultKeepsItsWitnessesUntilItEnds(t *testing.T) {
 		"replace": editRoster(replaceAll),
 		"remove":  remove(func(c Collector) bool { return slices.Contains(e.Committees[home].Members, must.Get(idOf(e, c.Name))) }),
 	} {
-		stalled := last(must.Get(settle(e, alerting(e, faulty), edit)))
-		if got := witnesses(e, stalled, faulty); got < 21-SeatsPerStep(21) || !stalled.Change.Unfinished {
-			t.Errorf("%s: %d witnesses, unfinished %v", name, got, stalled.Change.Unfinished)
+		situation := fragile(e, faulty)
+		stalled := last(must.Get(settle(e, situation, edit)))
+		if got := witnesses(e, stalled, faulty); got != 21 || !stalled.Change.Unfinished || !slices.Equal(Holding(stalled, stalled, situation), []uint32{faulty}) {
+			t.Errorf("%s: %d witnesses, unfinished %v, held by %v", name, got, stalled.Change.Unfinished, Holding(stalled, stalled, situation))
 		}
-		dark := last(must.Get(settle(stalled, Situation{Blind: alerting(e, faulty).Alerting}, func(*Draft) error { return nil })))
-		if got := witnesses(e, dark, faulty); got < 21-SeatsPerStep(21) {
-			t.Errorf("%s: %d witnesses once the line is blind", name, got)
-		}
-		healed := last(must.Get(settle(stalled, Situation{}, func(*Draft) error { return nil })))
-		forced := last(must.Get(settle(stalled, alerting(e, faulty), func(d *Draft) error { d.Force(); return nil })))
-		for _, end := range []*Epoch{healed, forced} {
+		kept := last(must.Get(settle(stalled, Situation{}, func(*Draft) error { return nil })))
+		forced := last(must.Get(settle(stalled, situation, func(d *Draft) error { d.Force(); return nil })))
+		for _, end := range []*Epoch{kept, forced} {
 			if end.Change.Unfinished || witnesses(e, end, faulty) > 12 {
 				t.Errorf("%s: unfinished %v, %d old members", name, end.Change.Unfinished, witnesses(e, end, faulty))
 			}
 		}
+	}
+}
+
+func TestAFragileLineSparesOnlyMembersThatAreOfNoUseToIt(t *testing.T) {
+	e := must.Get(Synthetic(200, 21, 21, Key{}))
+	members, situation := e.Committees[0].Members, fragile(e, 7)
+	situation.Down, situation.Excluded = map[uint32]bool{members[0]: true}, map[uint32]bool{members[1]: true}
+	next := must.Get(settle(e, situation, editRoster(replaceAll)))[1]
+	if changed := next.Committees[0].Newcomers; changed != 0b11 || Endangered(e, next, situation) != nil {
+		t.Errorf("seats %b change, and endanger %v", changed, Endangered(e, next, situation))
+	}
+	stagedEarlier := must.Get(settle(e, Situation{}, editRoster(replaceAll)))[1]
+	if got := Endangered(e, stagedEarlier, situation); !slices.Equal(got, []uint32{7}) {
+		t.Errorf("%v are endangered", got)
 	}
 }
 
@@ -186,8 +203,7 @@ func TestTroubleDuringTheWarmUpHoldsALineBack(t *testing.T) {
 	e := must.Get(Synthetic(300, 21, 7, Key{}))
 	staged := must.Get(settle(e, Situation{}, enrol("new-", 7)))[1]
 	moved := Compare(e, staged).LinesMoved
-	during := alerting(e, moved[0])
-	during.Blind = alerting(e, moved[1]).Alerting
+	during := pinned(e, moved[:2]...)
 
 	held := HoldBack(e, staged, during)
 	if got := Compare(e, held).LinesMoved; !slices.Equal(got, moved[2:]) || held.Number != staged.Number+1 {
@@ -200,7 +216,7 @@ func TestTroubleDuringTheWarmUpHoldsALineBack(t *testing.T) {
 
 func TestEvacuationIgnoresWhatTheCommitteeSays(t *testing.T) {
 	e := must.Get(Synthetic(300, 21, 7, Key{}))
-	flood := alerting(e, e.Committees[1].Lines...)
+	flood := fragile(e, e.Committees[1].Lines...)
 	after := HoldBack(e, must.Get(settle(e, flood, func(d *Draft) error { return d.Evacuate(1) }))[1], flood)
 	d := Compare(e, after)
 	if !slices.Equal(d.LinesEvacuated, e.Committees[1].Lines) || !slices.Equal(d.Retired, slices.Sorted(slices.Values(e.Committees[1].Members))) {
@@ -328,7 +344,7 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 				current, staged = Cancel(current, staged), nil
 				continue
 			}
-			situation := alerting(current, uint32(n))
+			situation := fragile(current, uint32(n))
 			var next *Epoch
 			if err == nil {
 				next, err = d.Step(situation)
@@ -343,7 +359,7 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 				continue
 			}
 			if staged = next; rapid.Bool().Draw(t, "activate") {
-				current, staged = must.Get(UnmarshalEpoch(must.Get(HoldBack(current, next, alerting(current, uint32(n), 50)).MarshalBinary()))), nil
+				current, staged = must.Get(UnmarshalEpoch(must.Get(HoldBack(current, next, pinned(current, uint32(n), 50)).MarshalBinary()))), nil
 			}
 			for c, committee := range current.Committees {
 				if len(committee.Lines) > 0 && slices.ContainsFunc(committee.Members, func(id uint32) bool { return current.Collectors[id].Retired }) {
@@ -352,15 +368,4 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 			}
 		}
 	})
-}
-
-// With few committees, a shuffle often returns a member to another seat of its own.
-func TestWitnessesAreCountedThroughAnyShuffle(t *testing.T) {
-	for seed := range byte(200) {
-		e := must.Get(Synthetic(30, 39, 13, Key{seed}))
-		stalled := last(must.Get(settle(e, alerting(e, 7), func(d *Draft) error { return d.Rotate(Key{1, seed}, 0) })))
-		if got := witnesses(e, stalled, 7); got < 13-SeatsPerStep(13) {
-			t.Fatalf("seed %d: %d witnesses", seed, got)
-		}
-	}
 }

@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // Difference is what changes between two epochs, by line and collector id.
 type Difference struct {
@@ -63,24 +60,4 @@ func (d Difference) NeedsWarmUp() bool { return len(d.LinesAdded)+len(d.LinesMov
 // Empty reports whether nothing changes.
 func (d Difference) Empty() bool {
 	return !d.NeedsWarmUp() && len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
-}
-
-// Holding returns the troubled lines of the current epoch that keep the work
-// begun by next from going on.
-func Holding(current, next *Epoch, situation Situation) (lines []uint32) {
-	if next.Change.Forced {
-		return nil
-	}
-	unwitnessed, endangered := current.unwitnessed(situation), Endangered(current, next, situation)
-	for c, committee := range current.Committees {
-		wanted := next.Committees[c]
-		seatsWait := wanted.Stale != 0 || next.Widening() || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
-		for _, line := range committee.Lines {
-			_, atRisk := slices.BinarySearch(endangered, line)
-			if atRisk || (seatsWait && unwitnessed[line]|situation.Backers[line] != 0) || (wanted.Closed && !wanted.Evacuated && situation.troubled(line)) {
-				lines = append(lines, line)
-			}
-		}
-	}
-	return lines
 }

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
@@ -48,7 +47,7 @@ func (e *Epoch) successor() *Epoch {
 	return &Epoch{
 		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
 		Collectors: slices.Clone(e.Collectors), Committees: cloneCommittees(e.Committees),
-		Compromised: e.Compromised, Departed: e.Departed, Unwitnessed: maps.Clone(e.Unwitnessed), Change: e.Change,
+		Compromised: e.Compromised, Departed: e.Departed, Change: e.Change,
 	}
 }
 
@@ -102,8 +101,7 @@ func (d *Draft) Trust() {
 	}
 }
 
-// Force lets the unfinished work go on although lines alert or are blind.
-// Collectors that first meet such a line cannot report its fault.
+// Force lets the unfinished work go on although lines are pinned.
 func (d *Draft) Force() { d.next.Change.Forced = true }
 
 // Cancel returns an epoch that, staged in place of the given one (which may be

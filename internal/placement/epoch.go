@@ -62,7 +62,7 @@ type Change struct {
 	Batch int `json:"batch,omitempty"`
 	// PerLine is the size to which committees are being widened, or were in this epoch.
 	PerLine int `json:"per_line,omitempty"`
-	// Forced says that lines and seats move even while lines alert or are blind.
+	// Forced says that lines and seats move even while lines are pinned.
 	Forced bool `json:"forced,omitempty"`
 	// Routine says that it only carries on the work of the epoch before, so that
 	// nothing an operator asked for is lost if it is drawn again.
@@ -83,11 +83,8 @@ type Epoch struct {
 	// Compromised is the share of liars that the fleet was sized for.
 	Compromised float64 `json:"compromised"`
 	// Departed counts the collectors that ever left a seat without a successor.
-	Departed int `json:"departed,omitempty"`
-	// Unwitnessed masks, for a line that keeps alerting, the seats whose members
-	// have never seen it healthy.
-	Unwitnessed map[uint32]uint64 `json:"unwitnessed,omitempty"`
-	Change      Change            `json:"change,omitzero"`
+	Departed int    `json:"departed,omitempty"`
+	Change   Change `json:"change,omitzero"`
 
 	key Key // draws the next change
 

@@ -52,7 +52,7 @@ func (s *step) grow() {
 			}
 		}
 		s.Committees = append(s.Committees, Committee{Members: members})
-		s.loads, s.worn, s.idle = append(s.loads, 0), append(s.worn, 0), append(s.idle, true)
+		s.loads, s.worn, s.idle, s.frozen = append(s.loads, 0), append(s.worn, 0), append(s.idle, true), append(s.frozen, false)
 		spares, s.changed = rest, true
 	}
 }

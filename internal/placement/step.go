@@ -8,28 +8,7 @@ import (
 	"slices"
 )
 
-// Situation is what recent windows and operators have said. Its zero value is
-// a fleet without trouble.
-type Situation struct {
-	Alerting []bool // by line
-	Blind    []bool // by line
-	// Backers masks, for the clear faults that few members report, the seats that do.
-	Backers map[uint32]uint64
-	// Excluded holds the collectors whose reports do not count. Replacing one
-	// loses nothing, and none is given a seat.
-	Excluded map[uint32]bool
-}
-
-func (s Situation) alerting(line uint32) bool { return int(line) < len(s.Alerting) && s.Alerting[line] }
-
-// troubled lines may be faulty, so a collector that met one now could learn
-// its fault as normal.
-func (s Situation) troubled(line uint32) bool {
-	return s.alerting(line) || (int(line) < len(s.Blind) && s.Blind[line])
-}
-
-// SeatsPerStep is the most members of a committee of k that may not have seen
-// an alerting line healthy: half of the minority that a committee can outvote.
+// SeatsPerStep is the most seats of a committee of k that change in one step: half of the minority that a committee can outvote.
 func SeatsPerStep(k int) int { return max(1, (k-1)/4) }
 
 // step is one bounded move towards what a draft wants.
@@ -41,8 +20,8 @@ type step struct {
 	loads  []int // by committee
 	// worn masks, by committee, the seats that count against SeatsPerStep.
 	worn []uint64
-	// backers holds, by committee, the masks of Situation.Backers.
-	backers map[int][]uint64
+	// frozen says which committees have a fragile line.
+	frozen []bool
 	// idle says which committees had no lines before this step.
 	idle    []bool
 	heirOf  map[string]uint32
@@ -52,18 +31,11 @@ type step struct {
 // Step returns the next epoch. The draft must not be edited or stepped again.
 func (d *Draft) Step(situation Situation) (*Epoch, error) {
 	e := d.next
-	e.Unwitnessed = d.current.unwitnessed(situation)
 	s := newStep(e, d.homes, situation)
 	for c, committee := range d.current.Committees {
 		s.idle[c] = len(committee.Lines) == 0
 		s.worn[c] = newcomers(committee, e.Committees[c])
-	}
-	if !e.Change.Forced {
-		s.backers = d.current.backersByCommittee(situation)
-		for line, seats := range e.Unwitnessed {
-			c, _, _ := d.current.Position(line)
-			s.worn[c] |= seats
-		}
+		s.frozen[c] = slices.ContainsFunc(committee.Lines, s.Fragile.Has)
 	}
 	if s.advance(); len(e.open()) == 0 {
 		return nil, errors.New("no committee would be left to take the lines: enrol more collectors first")
@@ -84,10 +56,10 @@ func newStep(e *Epoch, homes []uint32, situation Situation) *step {
 	count := len(e.Committees)
 	s := &step{
 		Epoch: e, Situation: situation, random: e.key.stream("step", e.Number), homes: homes,
-		loads: make([]int, count), worn: make([]uint64, count), idle: make([]bool, count),
+		loads: make([]int, count), worn: make([]uint64, count), idle: make([]bool, count), frozen: make([]bool, count),
 	}
 	if e.Change.Forced {
-		s.Alerting, s.Blind = nil, nil
+		s.Pinned, s.Fragile = nil, nil
 	}
 	for _, c := range homes {
 		if c != nowhere {
@@ -129,29 +101,7 @@ func (s *step) close(c int) {
 	s.changed = true
 }
 
-// unwitnessed carries the masks forward for the lines that still alert, or have
-// gone blind since: no data is not recovery.
-func (e *Epoch) unwitnessed(situation Situation) map[uint32]uint64 {
-	masks := map[uint32]uint64{}
-	for line, seats := range e.Unwitnessed {
-		if situation.troubled(line) && e.Inventory.Active(line) {
-			masks[line] = seats
-		}
-	}
-	for _, committee := range e.Committees {
-		if committee.Newcomers == 0 {
-			continue
-		}
-		for _, line := range committee.Lines {
-			if situation.alerting(line) {
-				masks[line] |= committee.Newcomers
-			}
-		}
-	}
-	return masks
-}
-
-// newcomers counts a member who only changes seats, so that the masks never lose track of one.
+// newcomers masks the seats whose members differ.
 func newcomers(before, after Committee) (seats uint64) {
 	for seat, id := range after.Members {
 		if seat >= len(before.Members) || id != before.Members[seat] {
@@ -163,7 +113,7 @@ func newcomers(before, after Committee) (seats uint64) {
 
 // mayChange reports whether a seat can get a new member in this step.
 func (s *step) mayChange(c, seat int) bool {
-	if s.needed(c, seat) {
+	if s.frozen[c] && !s.spared(s.Committees[c].Members[seat], s.Epoch) {
 		return false
 	}
 	worn := s.worn[c] | 1<<seat
@@ -171,7 +121,7 @@ func (s *step) mayChange(c, seat int) bool {
 		s.Excluded[s.Committees[c].Members[seat]]
 }
 
-// rehearse returns a step that follows e in a fleet without trouble.
+// rehearse returns a step that follows e if no line is pinned.
 func (e *Epoch) rehearse(excluded map[uint32]bool) *step {
 	s := newStep(e.successor(), e.homes(), Situation{Excluded: excluded})
 	s.begin()
@@ -192,7 +142,7 @@ func (e *Epoch) markUnfinished(situation Situation) {
 	e.Change.Unfinished = s.changed
 }
 
-// Finish returns where the work begun by e ends if no line is in trouble, and
+// Finish returns where the work begun by e ends if no line is pinned, and
 // the number of further steps. It fails if some collector could never leave.
 func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 	s, steps := e.rehearse(excluded), 0
@@ -213,7 +163,7 @@ func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 }
 
 // HoldBack returns staged, or else an epoch to stage in its place in which the
-// lines that were in trouble during its warm-up stay where they are.
+// lines that are pinned by now stay where they are.
 func HoldBack(current, staged *Epoch, during Situation) *Epoch {
 	if staged.Change.Forced {
 		return staged
@@ -224,7 +174,7 @@ func HoldBack(current, staged *Epoch, during Situation) *Epoch {
 			continue
 		}
 		for _, line := range committee.Lines {
-			if homes[line] != uint32(c) && homes[line] != nowhere && during.troubled(line) {
+			if homes[line] != uint32(c) && homes[line] != nowhere && during.Pinned.Has(line) {
 				homes[line], held = uint32(c), true
 			}
 		}

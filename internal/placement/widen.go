@@ -78,6 +78,9 @@ func (s *step) closeLightest(count int) {
 func (s *step) widest() int {
 	worn := 0
 	for _, c := range s.open() {
+		if s.frozen[c] {
+			return s.Rule.PerLine
+		}
 		worn = max(worn, bits.OnesCount64(s.worn[c]))
 	}
 	k := s.Change.PerLine

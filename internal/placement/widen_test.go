@@ -83,15 +83,15 @@ func TestWideningKeepsHostsApart(t *testing.T) {
 	}
 }
 
-func TestWideningWaitsForALineThatKeepsAlerting(t *testing.T) {
+func TestWideningWaitsForAFragileLine(t *testing.T) {
 	e := must.Get(Synthetic(500, 44, 11, Key{}))
-	situation := alerting(e, 7)
+	situation := fragile(e, 7)
 	held := last(must.Get(settle(e, situation, func(d *Draft) error { return errors.Join(enrol("new-", 40)(d), d.Widen(21)) })))
 	k := held.Rule.PerLine
-	if k == 11 || !held.Change.Unfinished || k-witnesses(e, held, 7) > SeatsPerStep(k) || !slices.Equal(Holding(held, held, situation), []uint32{7}) {
+	if k != 11 || !held.Change.Unfinished || !slices.Equal(Holding(held, held, situation), []uint32{7}) {
 		t.Errorf("%d of %d members have seen the line healthy, and it is held by %v", witnesses(e, held, 7), k, Holding(held, held, situation))
 	}
 	if end := last(must.Get(settle(held, Situation{}, func(*Draft) error { return nil }))); end.Rule.PerLine != 21 {
-		t.Errorf("after the repair, committees have %d seats", end.Rule.PerLine)
+		t.Errorf("once its baselines are kept, committees have %d seats", end.Rule.PerLine)
 	}
 }

@@ -41,6 +41,7 @@ func (a *Accept) apply(c *change) ([]byte, error) {
 	}
 	h.Accepted = a.after(h.Accepted)
 	h.Revision++
+	c.markFaults(a.Lines, (*word).accept)
 	return c.saveSetup()
 }
 

@@ -148,6 +148,7 @@ func (c *change) extend(record *wire.Record) error {
 	h := c.head
 	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
 	c.appendRecord(record)
+	c.observe(record)
 	h.Latest, h.Digest = record.Window, record.Digest
 	if h.Retention > 0 {
 		h.Oldest = max(h.Oldest, min(record.Window-h.Retention, h.Final)+1)

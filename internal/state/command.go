@@ -49,6 +49,7 @@ var commands = byKind(
 	setupCommands,
 	incidentCommands,
 	restoreCommands,
+	faultCommands,
 	retiredCommands,
 )
 

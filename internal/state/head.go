@@ -21,6 +21,8 @@ type Head struct {
 	Current *Term
 	// Next is the epoch that is staged to follow, or nil.
 	Next *Term
+	// Faults is nil until TrackFaults, which comes before the first window that this build decides.
+	Faults *ActiveFaults
 	// earlier holds the epochs before Current that have a window after Final, oldest first.
 	earlier []*Term
 	// unlabelled is the set of window Last+1, while it awaits its label.

@@ -67,6 +67,7 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	alerts, added := mergeAlerts(before, wire.ZipAlerts(lines, strengths))
 	if len(added) > 0 {
 		h.LateSeq++
+		c.markFaults(lines, (*word).alert)
 		c.tx.Append(streamLateNews, h.LateSeq, wire.AppendAlerts(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), added))
 	}
 	if l.Final {

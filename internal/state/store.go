@@ -45,7 +45,6 @@ var (
 type Store struct {
 	read      func(func(ledger.Reader) error) error
 	published atomic.Pointer[publication]
-	trouble   lastTrouble
 
 	// Only the ledger's calls touch these.
 	head  Head
@@ -95,6 +94,10 @@ func (s *Store) Load(r ledger.Reader) error {
 		if set := decided.Set; served {
 			head.unlabelled = &set
 		}
+	}
+	faults, err := loadFaults(r)
+	if head.Faults = faults; err != nil {
+		return err
 	}
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
 	s.head, s.blind = head, blind

@@ -30,6 +30,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 			u.onAssignment(l, assignment)
 		}
 		return err
+	case wire.KindHandover:
+		return u.onHandover(l, body)
 	case wire.KindRefusal:
 		refusal, err := wire.DecodeRefusal(body)
 		if err != nil {

@@ -34,6 +34,9 @@ type Config struct {
 	// OnAssignment is called from Run with the first assignment, and again
 	// whenever it changes. No link is replaced while it runs.
 	OnAssignment func(*wire.Assignment)
+	// OnHandover is called with an aggregator's question or answer about baselines, and returns any reply.
+	// Without it, the answer is that no line needs any.
+	OnHandover func(wire.Handover) *wire.Handover
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -74,6 +77,9 @@ type pending struct {
 func New(config Config) *Uplink {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnHandover == nil {
+		config.OnHandover = noBaselines
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.

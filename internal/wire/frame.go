@@ -82,6 +82,9 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, nil, err
 	}
+	if Kind(header[0]) == KindHandover {
+		limit = max(limit, MaxHandoverSize)
+	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	if size > int64(limit) {
 		return 0, nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, limit)

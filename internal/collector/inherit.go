@@ -1,0 +1,129 @@
+package collector
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// The collector's side of package handover.
+
+// A line's baselines are asked for again after so many windows: if there was no answer, and if nobody knew them.
+const askAgain, askAgainIfUnknown = 4, 32
+
+// never is the askAt of a line whose question is answered.
+const never = math.MaxInt64
+
+// askForBaselines asks about the lines in doubt that are faulty or blind. The caller holds the lock.
+func (c *Collector) askForBaselines(window int64, news *news) {
+	if window < c.askAt {
+		return
+	}
+	for _, duty := range c.roster.assignment.Duties() {
+		var asked []uint32
+		for position, name := range duty.Lines {
+			if d := c.doubts[name]; d != nil && d.askAt <= window && (d.stage != learning || news.blind.Has(uint32(c.roster.index[name]))) {
+				asked = append(asked, uint32(position))
+			}
+		}
+		if len(asked) == 0 {
+			continue
+		}
+		doubtAt := func(position uint32) *doubt { return c.doubts[duty.Lines[position]] }
+		slices.SortStableFunc(asked, func(a, b uint32) int { return cmp.Compare(doubtAt(a).askAt, doubtAt(b).askAt) })
+		asked, c.askAt = asked[:min(len(asked), wire.MaxAsked)], window+askAgain
+		for _, position := range asked {
+			doubtAt(position).askAt = c.askAt
+		}
+		c.ask(wire.Handover{Revision: c.roster.assignment.Revision, Epoch: duty.Epoch, Asked: asked})
+	}
+}
+
+// onHandover answers an aggregator's question, or takes its answer.
+func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var lines []string // none if the message is about another assignment
+	if a := c.roster.assignment; a != nil && a.Revision == message.Revision {
+		for _, duty := range a.Duties() {
+			if duty.Epoch == message.Epoch {
+				lines = duty.Lines
+			}
+		}
+	}
+	if len(message.Asked) > 0 {
+		return c.offer(message, lines)
+	}
+	for position, name := range lines {
+		if expected, ok := message.Answers[uint32(position)]; ok {
+			c.inherit(name, expected)
+		}
+	}
+	return nil
+}
+
+// inherit tests a line in doubt against what its committee expected of it.
+func (c *Collector) inherit(name string, expected wire.Expected) {
+	d := c.doubts[name]
+	if d == nil || d.askAt == never {
+		return
+	}
+	if !expected.Complete && (len(expected.Baselines) == 0 || d.vouches()) {
+		d.askAt += askAgainIfUnknown
+		return
+	}
+	if d.stage == unsure {
+		*d = doubt{stage: trying, heard: true}
+	}
+	d.askAt, d.complete = never, expected.Complete
+	line := c.roster.index[name]
+	own := c.detector.Levels(line)
+	for _, b := range expected.Baselines {
+		// A collector that sees the fault by its own baseline keeps that.
+		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
+			c.detector.Expect(line, detect.Level{Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Alerting: b.Alerting})
+			d.inherited = true
+		}
+	}
+}
+
+// offer answers a question for as many of its lines as fit in a frame.
+func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover {
+	answer := question.Reply()
+	var last []float64
+	if n := len(c.readings); n > 0 && c.readings[n-1].roster.assignment == c.roster.assignment {
+		last = c.readings[n-1].values()
+	}
+	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool { return int64(position) >= int64(len(lines)) })
+	for _, position := range asked {
+		line := c.roster.index[lines[position]]
+		answer.Answers[position] = c.expected(line, last != nil && clearFault(last[line]))
+	}
+	for len(asked) > 0 && len(answer.Frame()) > wire.MaxHandoverSize {
+		for _, position := range asked[len(asked)/2:] {
+			delete(answer.Answers, position)
+		}
+		asked = asked[:len(asked)/2]
+	}
+	return answer
+}
+
+// expected returns what a new collector must be told of a line. While a fault shows, that
+// is only the metrics that show it: the others go on drifting, and are better learnt afresh.
+func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
+	if e.Complete = c.doubts[c.roster.lines[line]].vouches(); !e.Complete {
+		return e
+	}
+	levels := c.detector.Levels(line)
+	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Level) bool { return l.Alerting })
+	for _, level := range levels {
+		b := wire.Baseline{Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Alerting: level.Alerting}
+		if b.Valid() && (level.Alerting || !faulty) {
+			e.Baselines = append(e.Baselines, b)
+		}
+	}
+	return e
+}

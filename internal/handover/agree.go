@@ -1,0 +1,75 @@
+package handover
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+const (
+	// noiseRatio is how far the members' estimates of a noise may differ and still agree.
+	noiseRatio = 4
+	// levelShare is the share of a level by which they may differ on it, however small the noise.
+	levelShare = 0.01
+)
+
+// agree returns what a majority of a committee expects of a line. answers has
+// the complete ones, and majority is how many members make one.
+//
+// Any majority holds an honest member. So a level that a majority lie close to
+// is close to an honest one, and a metric that a majority leave out is one that
+// an honest member needs no baseline for. The result is complete only if each
+// metric is settled in one of those ways.
+func agree(answers []wire.Expected, majority int) wire.Expected {
+	byMetric := map[string][]wire.Baseline{}
+	for _, answer := range answers {
+		named := map[string]bool{} // A member has one say in each metric.
+		for _, b := range answer.Baselines {
+			if !named[b.Metric] {
+				named[b.Metric], byMetric[b.Metric] = true, append(byMetric[b.Metric], b)
+			}
+		}
+	}
+	result := wire.Expected{Complete: len(answers) >= majority}
+	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
+		switch offered := byMetric[metric]; {
+		case len(offered) >= majority:
+			baseline, agreed := middle(offered, majority)
+			if result.Complete = result.Complete && agreed; baseline.Valid() {
+				result.Baselines = append(result.Baselines, baseline)
+			}
+		case len(answers)-len(offered) < majority:
+			result.Complete = false
+		}
+	}
+	return result
+}
+
+// middle returns the median of one metric's baselines, and whether a majority is
+// close to it. Members differ when the level depends on where it is measured
+// from, as a round trip does. The noise then grows to cover that.
+func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool) {
+	sorted := func(value func(wire.Baseline) float64) []float64 {
+		values := make([]float64, len(offered))
+		for i, b := range offered {
+			values[i] = value(b)
+		}
+		slices.Sort(values)
+		return values
+	}
+	usual := sorted(func(b wire.Baseline) float64 { return b.Usual })[len(offered)/2]
+	spread := sorted(func(b wire.Baseline) float64 { return math.Abs(b.Usual - usual) })[majority-1]
+	noises := sorted(func(b wire.Baseline) float64 { return b.Noise })
+	least, most := noises[len(noises)-majority], noises[majority-1] // Some honest noise is at least the one, and some at most the other.
+	slack := max(least, levelShare*math.Abs(usual))
+	alerting := 0
+	for _, b := range offered {
+		if b.Alerting {
+			alerting++
+		}
+	}
+	return wire.Baseline{Metric: offered[0].Metric, Usual: usual, Noise: max(most, spread), Alerting: 2*alerting > len(offered)},
+		spread <= slack && most <= noiseRatio*slack
+}

@@ -1,0 +1,16 @@
+package statetest
+
+import (
+	"maps"
+	"strings"
+	"testing"
+)
+
+// Without returns a replica that has loaded this one's storage less the keys
+// with a prefix, as a build from before those keys would have left it.
+func (r *Replica) Without(t testing.TB, prefix string) *Replica {
+	t.Helper()
+	older := r.Restarted(t)
+	maps.DeleteFunc(older.disk.keys, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+	return older.Restarted(t)
+}

@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+)
+
+// KindHandover is a frame that holds a Handover. It goes both ways, and gets no Status.
+const KindHandover Kind = 8
+
+const (
+	// MaxHandoverSize bounds the body of a KindHandover frame from a collector.
+	MaxHandoverSize = 32 << 10
+	// MaxAsked is how many lines one Handover may ask about.
+	MaxAsked = 256
+)
+
+// A Handover asks what is expected of some lines, or answers. An aggregator asks a
+// committee about its faulty and blind lines. A collector that is new to such a line asks an aggregator.
+type Handover struct {
+	// Revision and Epoch name the assignment, and the duty in it, that the positions refer to.
+	Revision uint64 `json:"revision"`
+	Epoch    uint64 `json:"epoch"`
+	// Window tells an aggregator's questions apart. An answer repeats it.
+	Window int64 `json:"window,omitempty"`
+	// Asked holds a question's positions.
+	Asked []uint32 `json:"asked,omitempty"`
+	// Answers is keyed by position. It may leave out lines that were asked about.
+	Answers map[uint32]Expected `json:"answers,omitempty"`
+}
+
+// Expected is how a line measures when it is healthy.
+type Expected struct {
+	// Baselines has none for a metric that needs none, or that can be learnt afresh.
+	Baselines []Baseline `json:"baselines,omitempty"`
+	// Complete says that a line which meets these baselines is healthy. A collector
+	// that cannot tell the line's fault from its health answers without it.
+	Complete bool `json:"complete,omitempty"`
+}
+
+// Baseline is one metric's healthy level and the noise around it, in the metric's units.
+type Baseline struct {
+	Metric string  `json:"metric"`
+	Usual  float64 `json:"usual"`
+	Noise  float64 `json:"noise"`
+	// Alerting says that the line is away from this level.
+	Alerting bool `json:"alerting,omitempty"`
+}
+
+// Valid reports whether the numbers are small enough to calculate with.
+func (b Baseline) Valid() bool { return b.Noise >= 0 && math.Abs(b.Usual)+b.Noise <= math.MaxFloat32 }
+
+// Reply returns an answer to h that has no lines yet.
+func (h Handover) Reply() *Handover {
+	return &Handover{Revision: h.Revision, Epoch: h.Epoch, Window: h.Window, Answers: map[uint32]Expected{}}
+}
+
+// Frame returns h as a whole frame. Its baselines must be valid.
+func (h Handover) Frame() []byte {
+	body, _ := json.Marshal(h) // It fails only on numbers that are not finite.
+	return Frame(KindHandover, body)
+}
+
+// DecodeHandover reads the body of a KindHandover frame.
+func DecodeHandover(body []byte) (h Handover, err error) {
+	if err := json.Unmarshal(body, &h); err != nil {
+		return h, fmt.Errorf("handover: %w", err)
+	}
+	if len(h.Asked) > MaxAsked {
+		return h, fmt.Errorf("handover: ask about at most %d lines at a time", MaxAsked)
+	}
+	for _, expected := range h.Answers {
+		for _, baseline := range expected.Baselines {
+			if !baseline.Valid() {
+				return h, fmt.Errorf("handover: the baseline of %q is out of range", baseline.Metric)
+			}
+		}
+	}
+	return h, nil
+}
