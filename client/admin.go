@@ -156,7 +156,7 @@ const adminPatience = 5 * time.Minute
 func postSlowly[T any](ctx context.Context, c *Client, path string, change any) (T, error) {
 	body, err := json.Marshal(change)
 	if err == nil {
-		body, err = c.write(ctx, request{method: http.MethodPost, path: path, body: body, wait: adminPatience})
+		body, err = c.change(ctx, request{method: http.MethodPost, path: path, body: body, wait: adminPatience})
 	}
 	return decode[T](body, err)
 }

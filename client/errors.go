@@ -43,7 +43,7 @@ func (e *Error) Is(target error) bool {
 		return target == ErrGone
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return target == ErrDenied
-	case http.StatusConflict:
+	case http.StatusConflict, http.StatusPreconditionFailed:
 		return target == ErrConflict
 	case http.StatusServiceUnavailable:
 		return target == ErrUnavailable

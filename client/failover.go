@@ -35,7 +35,7 @@ func get[T any](ctx context.Context, c *Client, path string) (T, error) {
 func post[T any](ctx context.Context, c *Client, path string, change any) (T, error) {
 	body, err := json.Marshal(change)
 	if err == nil {
-		body, err = c.write(ctx, request{method: http.MethodPost, path: path, body: body})
+		body, err = c.change(ctx, request{method: http.MethodPost, path: path, body: body})
 	}
 	return decode[T](body, err)
 }

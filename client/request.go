@@ -32,6 +32,8 @@ var errSilent = errors.New("no answer in time")
 type request struct {
 	method, path string
 	body         []byte
+	// position is what the sender of a change had seen of the log, or empty.
+	position string
 	// wait is how long a healthy server may rightly take, beyond the client's timeout.
 	wait time.Duration
 }
@@ -60,6 +62,9 @@ func (c *Client) open(ctx context.Context, address string, r request) (*response
 	}
 	out.Header.Set("Authorization", "Bearer "+c.token)
 	out.Header.Set("Accept-Encoding", "zstd")
+	if r.position != "" {
+		out.Header.Set(PositionHeader, r.position)
+	}
 	answer := &response{ctx: ctx, cancel: cancel, patience: c.timeout + r.wait}
 	answer.watchdog = time.AfterFunc(answer.patience, func() { cancel(errSilent) })
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"time"
 )
 
@@ -82,7 +83,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // that was ever committed, so that they recover without one that will never
 // return. If that is untrue, decided windows can be lost. It needs an operator.
 func (c *Client) Vouch(ctx context.Context, address string) error {
-	_, err := post[struct{}](ctx, c.Pin(address), "/v1/vouch", struct{}{})
+	// That aggregator has no position to give.
+	_, err := c.Pin(address).write(ctx, request{method: http.MethodPost, path: "/v1/vouch", body: []byte("{}")})
 	return err
 }
 

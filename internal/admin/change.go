@@ -57,11 +57,16 @@ func (o *Office) attempt(ctx context.Context, head *state.Head, request client.C
 		return plan, err
 	}
 	plan.Epoch = next.Number
+	if len(request.Evacuate) == 0 {
+		return plan, nil
+	}
+	quarantine := &state.Quarantine{Mark: mark}
+	quarantine.Reason = "its committee was evacuated"
 	for _, c := range request.Evacuate {
-		mark.Reason = fmt.Sprintf("committee %d was evacuated", c)
-		if _, err := o.cluster.Submit(ctx, &state.Quarantine{Collectors: head.Current.Committees[c].Members, Mark: mark}); err != nil {
-			return plan, fmt.Errorf("the move is staged, but quarantining committee %d failed: %w", c, err)
-		}
+		quarantine.Collectors = append(quarantine.Collectors, head.Current.Committees[c].Members...)
+	}
+	if _, err := o.cluster.Submit(ctx, quarantine); err != nil {
+		return plan, fmt.Errorf("the move is staged, but the quarantine failed: %w", err)
 	}
 	return plan, nil
 }

@@ -27,6 +27,7 @@ const (
 type memberChange struct {
 	Step client.Membership
 	Mark state.Mark
+	Seen state.Position
 }
 
 type memberOutcome struct {
@@ -81,9 +82,10 @@ func (a *administration) Backup(ctx context.Context, w io.Writer) error {
 
 // ChangeMembers implements api.Admin, from any node.
 func (a *administration) ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error {
+	seen, _ := state.PositionFrom(ctx)
 	for s := a.server; ; {
 		if leader := s.ledger.Status().Leader; leader != 0 {
-			outcome, err := membersCall.Call(ctx, s.mesh, leader, memberChange{step, mark})
+			outcome, err := membersCall.Call(ctx, s.mesh, leader, memberChange{step, mark, seen})
 			if outcome.Refusal != "" {
 				return state.Refusal(outcome.Refusal)
 			} else if !outcome.Again {
@@ -99,6 +101,13 @@ func (a *administration) ChangeMembers(ctx context.Context, step client.Membersh
 // changeMembers runs on the leader. A removed aggregator's certificate is
 // revoked, so its index is never used again.
 func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
+	guard, err := state.Guard(state.WithPosition(ctx, change.Seen), &state.Touch{Topic: new(state.SetAggregators).Kind()})
+	if err == nil {
+		_, err = s.commit(ctx, guard)
+	}
+	if err != nil {
+		return err
+	}
 	step, members := change.Step, s.ledger.Status().Members
 	id, who := uint64(step.Index)+1, identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(step.Index)}
 	switch step.Action {

@@ -45,6 +45,7 @@ type Config struct {
 // Server is a running aggregator.
 type Server struct {
 	Config
+	pauses
 	id        uint64
 	ledger    *ledger.Ledger
 	store     *state.Store
@@ -125,6 +126,7 @@ func open(config Config) (*Server, error) {
 	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
+	s.chores = append(s.chores, s.pauses.watch)
 	s.wireIncidents()
 	s.wireAdmin()
 	s.wireHandovers()

@@ -30,7 +30,11 @@ const leaderWait = 5 * time.Second
 
 // Submit implements api.Cluster. On success this node has applied the command too.
 func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, error) {
-	encoded, err := state.Encode(command)
+	guarded, err := state.Guard(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := state.Encode(guarded)
 	if err != nil {
 		return nil, err
 	}

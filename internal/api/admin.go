@@ -64,6 +64,9 @@ func (s *server) change(c *call) (any, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
 	defer cancel()
 	plan, err := s.Admin.Change(ctx, request, s.mark(c, ""))
+	if err == nil && plan.Epoch == 0 && !request.DryRun { // Asking for things as they are overtakes an older request too.
+		_, err = s.Cluster.Submit(ctx, &state.Touch{Topic: new(state.Stage).Kind()})
+	}
 	return plan, outcome(err)
 }
 

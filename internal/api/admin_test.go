@@ -26,7 +26,7 @@ type inbox struct {
 
 func (i *inbox) Change(_ context.Context, request client.ChangeRequest, _ state.Mark) (client.ChangePlan, error) {
 	i.request = request
-	return client.ChangePlan{}, nil
+	return client.ChangePlan{Epoch: 2}, nil
 }
 
 // The limit of 256 MiB is not tried: the server holds that much before it refuses.

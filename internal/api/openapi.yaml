@@ -413,6 +413,16 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/position:
+    get:
+      operationId: position
+      tags: [operator]
+      summary: The present position in the log. Send it with a change as the header Quorvet-Position, and the change gets 412 if a newer one has overtaken it.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object, required: [position], properties: {position: {type: string}}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/retention:
     get:
       operationId: retention

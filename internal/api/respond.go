@@ -35,6 +35,9 @@ func (s *server) refusal(c *call, err error) *client.Error {
 	if chosen, ok := errors.AsType[*client.Error](err); ok {
 		return chosen
 	}
+	if errors.Is(err, state.ErrOvertaken) {
+		return refuse(http.StatusPreconditionFailed, "%v", err)
+	}
 	if isRefusal(err) {
 		return refuse(http.StatusConflict, "%v", err)
 	}

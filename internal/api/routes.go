@@ -72,6 +72,7 @@ func (s *server) routes() []route {
 		{post, "/v1/release", operators, fresh, s.release},
 
 		{get, "/v1/status", readers, running, s.status},
+		{get, "/v1/position", operators, fresh, s.position},
 		{get, "/v1/me", readers, running, me},
 		{post, "/v1/vouch", operators, running, s.vouch},
 		{post, "/v1/accept", operators, fresh, s.accept},
@@ -103,10 +104,7 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	if c.Method == http.MethodPost {
-		if err := c.receive(); err != nil {
-			return nil, err
-		}
-		c.received = s.Cluster.Now()
+		return s.runChange(r, c)
 	}
 	if r.need == fresh {
 		if err := s.freshen(c); err != nil {
@@ -144,11 +142,10 @@ func (s *server) freshen(c *call) error {
 	if s.Store.Head().Current == nil {
 		return unavailable("the cluster is starting")
 	}
-	// A change that waited out a pause here may since have been made elsewhere, and undone.
-	if c.Context().Err() != nil {
-		return unavailable("the sender has given up")
+	if err := s.showPosition(c); err != nil {
+		return err
 	}
-	return nil
+	return c.stillWanted()
 }
 
 func (s *server) authenticate(c *call, allowed access) error {

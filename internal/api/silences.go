@@ -45,17 +45,7 @@ func (s *server) addSilence(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	all, err := s.Store.Silences()
-	if err != nil {
-		return nil, err
-	}
-	add := &state.AddSilence{Silence: silence}
-	if earlier, found := add.Earlier(all); found && earlier.Lifted == nil {
-		return s.publicSilence(earlier), nil
-	} else if found {
-		return nil, refuse(http.StatusConflict, "this repeats silence %d, which has just been lifted: to set it again, change its reason or its length", earlier.ID)
-	}
-	stored, err := s.submit(c, add)
+	stored, err := s.submit(c, &state.AddSilence{Silence: silence})
 	if err == nil {
 		err = json.Unmarshal(stored, &silence)
 	}

@@ -41,6 +41,8 @@ type change struct {
 	tx    ledger.Tx
 	head  *Head
 	blind *blindBase
+	// guarded says that the command has passed the guard against late attempts.
+	guarded bool
 }
 
 // commands makes an empty command of each kind.
@@ -50,6 +52,7 @@ var commands = byKind(
 	incidentCommands,
 	restoreCommands,
 	faultCommands,
+	guardCommands,
 	retiredCommands,
 )
 

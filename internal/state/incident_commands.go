@@ -131,7 +131,8 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	for _, other := range all {
-		if a.repeats(other) {
+		// Without the guard, only the stamps can tell a late attempt from setting a lifted silence again.
+		if a.repeats(other) && (other.Lifted == nil || !c.guarded && !other.Lifted.At.Before(s.Created.At)) {
 			return json.Marshal(other)
 		}
 	}
@@ -145,35 +146,12 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 	return json.Marshal(s)
 }
 
-// repeats allows for a silence that starts when it is sent, but never cuts one
-// short by over a twentieth. One that was lifted meanwhile may be set again.
+// repeats allows for a silence that starts when it is sent, but never cuts one short by over a twentieth.
 func (a *AddSilence) repeats(other incident.Silence) bool {
 	s := a.Silence
 	leeway := min(retrySpan, s.Until.Sub(s.From)/20)
-	return a.resembles(other, leeway) && (other.Lifted == nil || !other.Lifted.At.Before(s.Created.At))
-}
-
-func (a *AddSilence) resembles(other incident.Silence, leeway time.Duration) bool {
-	s := a.Silence
 	return other.Created.By == s.Created.By && other.Place == s.Place && other.Reason == s.Reason &&
 		s.From.Sub(other.From).Abs() <= leeway && s.Until.Sub(other.Until).Abs() <= leeway
-}
-
-// Earlier finds a silence at which this may be another attempt, and which applying it could
-// bring back. The log catches only an attempt that was stamped before the lift. So stamp the
-// command, pass a barrier, ask this, and submit it only if there is none.
-func (a *AddSilence) Earlier(all []incident.Silence) (earlier incident.Silence, found bool) {
-	s := a.Silence
-	for _, other := range all {
-		alike := other.Until.Equal(s.Until) || other.Until.Sub(other.From) == s.Until.Sub(s.From)
-		switch {
-		case other.Lifted == nil && a.repeats(other):
-			return other, true
-		case other.Lifted != nil && alike && a.resembles(other, retrySpan) && s.Created.At.Sub(other.Created.At) <= retrySpan:
-			earlier, found = other, true
-		}
-	}
-	return earlier, found
 }
 
 // LiftSilence ends a silence early.

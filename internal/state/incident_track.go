@@ -105,8 +105,13 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 		return err
 	}
 
-	if !t.keepsAcks && saved.Acknowledged != nil && change.Renews(&saved.Incident) {
-		saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
+	if !t.keepsAcks && saved.ID != 0 && change.Renews(&saved.Incident) {
+		if err := c.noteNews(id); err != nil {
+			return err
+		}
+		if saved.Acknowledged != nil {
+			saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
+		}
 	}
 	ever := len(saved.Ever)
 	saved.Apply(change)
@@ -144,7 +149,7 @@ func (c *change) expireIncidents(before time.Time) error {
 		for _, event := range events {
 			c.tx.Delete(tableHistory.key(id, event.Seq))
 		}
-		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableEvidence} {
+		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableEvidence, tableNews} {
 			c.tx.Delete(t.key(id))
 		}
 		c.tx.Delete(indexKey(&i))

@@ -22,6 +22,14 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
 	// restores too. It stays below 2^53, where readers of JSON lose digits.
 	h.Revision = max(h.Revision+1, r.Lineage>>11)
+	var o order
+	if err := load(c.tx, keyOrder, &o); err != nil {
+		return nil, err
+	}
+	first := max(o.Count+1, h.Revision) // No request from before the restore may pass.
+	if err := c.save(keyOrder, order{Count: first, Floor: first}); err != nil {
+		return nil, err
+	}
 	return c.saveSetup()
 }
 

@@ -46,6 +46,8 @@ type Replica struct {
 	Barriers atomic.Int64
 	// LongAlone says that it has passed no barrier for longer than api.RevocationBound.
 	LongAlone atomic.Bool
+	// Woke has it say that it was stopped until just now.
+	Woke atomic.Bool
 
 	cluster   *Cluster
 	index     int
@@ -145,13 +147,20 @@ func (r *Replica) Barrier(ctx context.Context) error {
 }
 
 // Submit implements api.Cluster.
-func (r *Replica) Submit(_ context.Context, command state.Command) ([]byte, error) {
+func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	command, err := state.Guard(ctx, command)
+	if err != nil {
+		return nil, err
+	}
 	result, err := r.cluster.submit(command)
 	if r.Condition() == Forgetful {
 		return nil, ledger.ErrInDoubt
 	}
 	return result, err
 }
+
+// JustWoke implements api.Cluster.
+func (r *Replica) JustWoke() bool { return r.Woke.Load() }
 
 // Now implements api.Cluster.
 func (r *Replica) Now() time.Time { return r.cluster.Now() }

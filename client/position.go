@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+// PositionHeader carries a position in the cluster's log. Answers about the present
+// have one. A change that has one is refused with 412 if a newer change has overtaken it.
+const PositionHeader = "Quorvet-Position"
+
+// Position is the answer of /v1/position.
+type Position struct {
+	Position string `json:"position"`
+}
+
+// mostOvertakes is how often a change goes behind other operators' before it gives up.
+const mostOvertakes = 50
+
+// change sends a change with the present position, so that it can do no harm
+// if it is held up and arrives after a newer one.
+func (c *Client) change(ctx context.Context, r request) ([]byte, error) {
+	for overtakes := 1; ; overtakes++ {
+		present, err := get[Position](ctx, c, "/v1/position")
+		if err != nil && !errors.Is(err, ErrNotFound) { // An older cluster has no positions.
+			return nil, err
+		}
+		r.position = present.Position
+		body, err := c.write(ctx, r)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != http.StatusPreconditionFailed || overtakes == mostOvertakes {
+			return body, err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(rand.N(retryAfter)):
+		}
+	}
+}
