@@ -108,15 +108,15 @@ func TestAChangeMovesOnOnlyIfItWasNotTaken(t *testing.T) {
 		t.Errorf("with no majority: %v", err)
 	}
 	setAll(c, apitest.Forgetful)
-	barriers := func() (n int64) {
+	submits := func() (n int64) {
 		for _, replica := range c.Replicas {
-			n += replica.Barriers.Load()
+			n += replica.Submits.Load()
 		}
 		return n
 	}
-	before := barriers()
-	if _, err := operator.AddNote(t.Context(), 1, "in doubt"); !errors.Is(err, client.ErrUncertain) || barriers() != before+1 {
-		t.Errorf("a lost answer gave %v, after %d tries", err, barriers()-before)
+	before := submits()
+	if _, err := operator.AddNote(t.Context(), 1, "in doubt"); !errors.Is(err, client.ErrUncertain) || submits() != before+1 {
+		t.Errorf("a lost answer gave %v, after %d tries", err, submits()-before)
 	}
 	c.Replicas[0].Set(apitest.Recovering)
 	c.Replicas[1].Set(apitest.CutOff)

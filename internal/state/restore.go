@@ -17,6 +17,9 @@ type Restore struct {
 func (*Restore) Kind() Kind { return 64 }
 
 func (r *Restore) apply(c *change) ([]byte, error) {
+	if err := c.loseUnfinished(); err != nil {
+		return nil, err
+	}
 	h := c.head
 	h.Restored, h.Lineage = true, r.Lineage
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other

@@ -46,6 +46,8 @@ type Replica struct {
 	Barriers atomic.Int64
 	// LongAlone says that it has passed no barrier for longer than api.RevocationBound.
 	LongAlone atomic.Bool
+	// Submits counts the commands that it has sent on.
+	Submits atomic.Int64
 	// Woke has it say that it was stopped until just now.
 	Woke atomic.Bool
 
@@ -148,6 +150,7 @@ func (r *Replica) Barrier(ctx context.Context) error {
 
 // Submit implements api.Cluster.
 func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	r.Submits.Add(1)
 	command, err := state.Guard(ctx, command)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,10 @@ export const deadlineMS = 15000;
 const tokenKey = "quorvet-token";
 const timeoutMS = 8000;
 
+/** A change names the position in the log that the page was read at, so that it undoes nothing if it is held up. */
+const positionHeader = "Quorvet-Position";
+let position = "";
+
 /** The token lasts as long as the tab. It is no cookie, so no other site can make the browser send it. */
 export const session = {
   token: () => sessionStorage.getItem(tokenKey),
@@ -52,10 +56,11 @@ async function call(path, options) {
   const patience = new AbortController();
   setTimeout(() => patience.abort(), timeoutMS);
   const response = await fetch("v1/" + path, {
-    headers: { Authorization: "Bearer " + session.token() },
+    headers: { Authorization: "Bearer " + session.token(), [positionHeader]: position },
     signal: patience.signal,
     ...options,
   });
+  position = response.headers.get(positionHeader) ?? position;
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body);
   return body;
@@ -101,9 +106,12 @@ export async function getAll(path, query = {}) {
 /**
  * @param {string} path
  * @param {object} change
+ * @param {number} tries
+ * @returns {Promise<any>}
  */
-export function post(path, change = {}) {
+export function post(path, change = {}, tries = 5) {
   return call(path, { method: "POST", body: JSON.stringify(change) }).catch((error) => {
+    if (refused(error, 412) && tries > 1) return post(path, change, tries - 1); // Another change came first.
     throw error instanceof Refusal ? error : new Error("no answer came, so the change may or may not have been made");
   });
 }
