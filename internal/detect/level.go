@@ -27,8 +27,8 @@ func (d *Detector) Levels(line int) (levels []Level) {
 	return levels
 }
 
-// Expect replaces a metric's baseline on one line by a level's Usual and Noise. It needs no warm-up.
-func (d *Detector) Expect(line int, level Level) {
+// Inherit replaces a metric's baseline on one line by a level's Usual and Noise. It needs no warm-up.
+func (d *Detector) Inherit(line int, level Level) {
 	id, tested := d.Metric(level.Metric)
 	if !tested {
 		return
