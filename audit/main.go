@@ -18,15 +18,18 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/recorder"
+	"github.com/quorvet/quorvet/audit/simulate"
 )
 
 type commands struct {
-	All       allCommand       `cmd:"" help:"The whole audit: at least 500 faults, the scenarios and the mutants."`
-	Chaos     chaosCommand     `cmd:"" help:"Fail local clusters under load and attack, and check their records."`
-	Scenarios scenariosCommand `cmd:"" help:"Do the same amid JSON reports, operators' changes, restores, an upgrade and a long outage."`
-	Mutants   mutantsCommand   `cmd:"" help:"Show that the checker catches broken builds."`
-	Record    recordCommand    `cmd:"" help:"Be a running cluster's collectors and readers, and write down all that they send and read."`
-	Check     checkCommand     `cmd:"" help:"Hold a record against the promises."`
+	All         allCommand         `cmd:"" help:"The whole audit: at least 500 faults, the scenarios and the mutants."`
+	Chaos       chaosCommand       `cmd:"" help:"Fail local clusters under load and attack, and check their records."`
+	Scenarios   scenariosCommand   `cmd:"" help:"Do the same amid JSON reports, operators' changes, restores, an upgrade and a long outage."`
+	Mutants     mutantsCommand     `cmd:"" help:"Show that the checker catches broken builds."`
+	Simulate    simulateCommand    `cmd:"" help:"Fail whole clusters in simulated time, and check their records."`
+	SimulateOne simulateOneCommand `cmd:"" hidden:""`
+	Record      recordCommand      `cmd:"" help:"Be a running cluster's collectors and readers, and write down all that they send and read."`
+	Check       checkCommand       `cmd:"" help:"Hold a record against the promises."`
 }
 
 func main() {
@@ -35,7 +38,10 @@ func main() {
 	parsed := kong.Parse(&commands{},
 		kong.Name("audit"), kong.Description("Test Quorvet's promises from outside."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"acts": strings.Join(chaos.Acts(), ","), "scenarios": strings.Join(chaos.Scenarios(), ",")},
+		kong.Vars{
+			"acts": strings.Join(chaos.Acts(), ","), "scenarios": strings.Join(chaos.Scenarios(), ","),
+			"simulated_acts": strings.Join(simulate.Acts(), ","), "works": strings.Join(simulate.Works(), ","),
+		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed.FatalIfErrorf(parsed.Run())

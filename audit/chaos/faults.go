@@ -27,15 +27,11 @@ var singles = []fault{
 
 // note lists a fault as starting now, and returns the function that lists its end.
 func (r *run) note(name string, effect record.Effect, nodes, others []int) (ended func()) {
-	at := len(r.faults)
-	r.faults = append(r.faults, record.Fault{
-		Start: record.At(time.Now()), End: record.Never, Name: name, Effect: effect, Nodes: nodes, Others: others,
-		Leader: slices.Contains(nodes, r.leader),
-	})
-	if (effect == record.Down || effect == record.Cut) && r.faults[at].Leader {
+	onLeader := slices.Contains(nodes, r.leader)
+	if (effect == record.Down || effect == record.Cut) && onLeader {
 		r.leader = -1 // Until the cluster is asked again.
 	}
-	return func() { r.faults[at].End = record.At(time.Now()) }
+	return r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others, Leader: onLeader})
 }
 
 // crash kills the nodes at one moment. Its undoing does something to each disk, and starts them.

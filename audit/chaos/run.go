@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -84,7 +83,7 @@ type run struct {
 	changes    int
 	spoiled    int // disks that are bad, or were made so in this act
 	lost       []int
-	faults     []record.Fault
+	faults     record.Faults
 	violations []check.Violation
 }
 
@@ -180,11 +179,7 @@ func (r *run) perform() error {
 	}
 	stopping.Wait()
 	r.verify()
-	var list strings.Builder
-	for _, f := range r.faults {
-		fmt.Fprintf(&list, "%v # %v\n", f, f.Start)
-	}
-	return os.WriteFile(filepath.Join(r.recordDir(), record.FaultsFile), []byte(list.String()), 0o644)
+	return r.faults.Save(r.recordDir())
 }
 
 // playActs reports whether the cluster is whole at the end.

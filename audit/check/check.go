@@ -32,6 +32,12 @@ const (
 	NotHidden    Rule = "5 not-hidden"
 	BlindNamed   Rule = "6 blind-named"
 	NotBlinded   Rule = "6 not-blinded"
+	NotHeld      Rule = "7 not-held"
+	NotUndone    Rule = "not-undone"
+	Finishes     Rule = "finishes"
+	Paged        Rule = "paged"
+	Explained    Rule = "explained"
+	NotFramed    Rule = "not-framed"
 	SameEvents   Rule = "same-events"
 	Confirmed    Rule = "confirmed"
 	Withdrawn    Rule = "withdrawn"
@@ -83,7 +89,11 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.checkSweep()
 	c.checkEvents()
 	c.checkChanges()
+	c.checkSettings()
+	c.checkTasks()
 	c.checkWithdrawals()
+	c.checkPagers()
+	c.checkExplanations()
 	c.checkRecovery()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {
@@ -99,6 +109,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		}
 		c.checkChain(w)
 		c.checkTiming(w)
+		c.checkHeld(w, epochs[w.Epoch], reports[number])
 		c.checkEvidence(w, epochs[w.Epoch], reports[number])
 	}
 	c.count(len(epochs))
@@ -147,7 +158,7 @@ func (c *checker) checkRecovery() {
 		to := from.Add(patience)
 		disturbed := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 			// An aggregator that is yet to be added, or has gone for good, disturbs nothing.
-			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut)
+			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut || f.Effect == record.Slow)
 		})
 		if disturbed || to > c.Close(c.Last) {
 			continue

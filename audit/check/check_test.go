@@ -133,11 +133,11 @@ func TestEachBreachIsNamed(t *testing.T) {
 		"shown by a minority": {after: around(2, "down 0,1"), want: []Rule{Majority}},
 		"a missing window":    {tell: func(t *told) { t.missing = true }, want: []Rule{Decided}},
 		"early":               {tell: func(t *told) { t.seenAfter = -time.Second }, want: []Rule{NotEarly, TrueLabel}},
-		"published late":      {tell: func(t *told) { deferred(t); t.status = "published" }, want: []Rule{TrueLabel}},
-		"read late":           {tell: func(t *told) { t.seenAfter = 20 * time.Second }, want: []Rule{Readable}},
+		"published late":      {tell: func(t *told) { deferred(t); t.status = "published" }, want: []Rule{TrueLabel, NotHeld}},
+		"read late":           {tell: func(t *told) { t.seenAfter = 20 * time.Second }, want: []Rule{Readable, NotHeld}},
 		"a false latency": {tell: func(t *told) { t.seenAfter = 20 * time.Second }, after: func(r *record.Record) {
 			r.Reads = append(r.Reads, record.Read{Ask: record.AskWindow, Window: victim, Began: r.Close(victim + 17), Ended: r.Close(victim + 18), Code: 404})
-		}, want: []Rule{InOrder, TrueLabel}},
+		}, want: []Rule{InOrder, TrueLabel, NotHeld}},
 		"deferred for nothing": {tell: deferred, after: around(20, "cut 0/1,2"), want: []Rule{NotDeferred}},
 		"deferred in an outage": {tell: deferred, after: func(r *record.Record) {
 			r.Probes = []record.Probe{{Replica: 0, At: r.Close(victim)}, {Replica: 0, At: r.Close(victim + 9), Recovered: true}}

@@ -188,7 +188,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 			h.fail(BlindNamed, "%s had %d verdicts, and is not named blind", line, t.verdicts)
 		}
 	}
-	if h.blind[line] && t.honestPrompt >= need && h.undisturbed {
+	if h.blind[line] && t.honestPrompt >= need && !t.faulty && h.undisturbed {
 		h.fail(NotBlinded, "%s is blind, though %d honest verdicts were sent promptly (%d ms)", line, t.honestPrompt, h.window.LatencyMS)
 	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -50,6 +51,15 @@ func (r Result) TotalFaults() (total int) {
 // Broke reports whether any of the rules was broken.
 func (r Result) Broke(rules ...Rule) bool {
 	return slices.ContainsFunc(r.Violations, func(v Violation) bool { return slices.Contains(rules, v.Rule) })
+}
+
+// Broken counts the violations of each rule, in words.
+func (r Result) Broken() string {
+	counts := map[Rule]int{}
+	for _, v := range r.Violations {
+		counts["["+v.Rule+"]"]++
+	}
+	return strings.TrimSpace(list(counts))
 }
 
 // Add takes in the result of another run, whose violations are marked with its name.

@@ -82,7 +82,7 @@ func (t timeline) electorates(at record.Time) []uint {
 func (t timeline) clique(at record.Time) bool {
 	reach := t.reach(at)
 	for voter := range reach {
-		if !t.recovered(voter, at) {
+		if !t.recovered(voter, at) || t.slow(voter, at) {
 			reach[voter] = 0
 		}
 	}
@@ -127,6 +127,18 @@ func (t timeline) active(at record.Time) (active []record.Fault) {
 
 func (t timeline) down(replica int, at record.Time) bool {
 	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Separates(replica, replica) })
+}
+
+func (t timeline) slow(replica int, at record.Time) bool {
+	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Effect == record.Slow && slices.Contains(f.Nodes, replica) })
+}
+
+// calm reports whether no fault stood at any moment from one time to another, but for aggregators that were absent all along.
+func (t timeline) calm(from, to record.Time) bool {
+	return t.healthy(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		absent := f.Effect == record.Down && f.Start < from && f.End > to
+		return f.Start <= to && f.End >= from && !absent
+	})
 }
 
 func (t timeline) split(from, to record.Time) bool {

@@ -24,16 +24,22 @@ type window struct {
 	LatencyMS  int64 `json:"latency_ms"`
 	Previous   string
 	Digest     string
-	Alerts     []struct {
-		Line string
-		E    uint64
-	}
+	Alerts     []alert
 
 	blind *blindList
 	// committed is when it says its set was committed, and seen when the first reader had it.
 	committed, seen record.Time
 	// undecided is the start of the last read that was told it is not decided.
 	undecided record.Time
+}
+
+type alert struct {
+	Line string
+	E    uint64
+}
+
+func (w *window) alerts(line string) bool {
+	return slices.ContainsFunc(w.Alerts, func(a alert) bool { return a.Line == line })
 }
 
 type blindList struct {
@@ -203,5 +209,23 @@ func (c *checker) checkTiming(w *window) {
 		c.fail(TrueLabel, w.Number, "it is published, and was still undecided at %v", w.undecided)
 	case w.seen > late && c.timeline.healthy(closed.Add(-c.slack), late):
 		c.fail(Readable, w.Number, "it is published, and with a majority connected nobody had read it before %v", w.seen)
+	}
+}
+
+// checkHeld wants a window to be read soon if nothing failed and no honest report was late, whatever liars and dead collectors did.
+func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
+	// quiet is how long before the close nothing may have failed.
+	const soon, quiet = 3 * time.Second, 30 * time.Second
+	closed := c.Close(w.Number)
+	// Windows are published in order, so one may have had to wait for the one before.
+	from := closed
+	if before := c.windows[w.Number-1]; before != nil {
+		from = max(from, before.seen)
+	}
+	if e == nil || w.seen <= from.Add(soon+c.slack) || !c.timeline.calm(closed.Add(-quiet), w.seen) {
+		return
+	}
+	if !slices.ContainsFunc(reports, func(r record.Report) bool { return !e.lies(r.Collector) && r.Sent > closed.Add(prompt) }) {
+		c.fail(NotHeld, w.Number, "nothing failed and no honest report was late, and it took %v", w.seen.Sub(closed))
 	}
 }

@@ -1,8 +1,11 @@
 package check
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+
+	"github.com/quorvet/quorvet/audit/record"
 )
 
 // happening is what matters of an incident's event.
@@ -36,8 +39,27 @@ func (c *checker) checkWithdrawals() {
 				reported[h.Seq] = true
 				c.fail(Withdrawn, 0, "incident %d %s, at event %d", incident, wrong, h.Seq)
 			}
+			if h, stale := c.staleAcknowledgement(history); stale && !reported[h.Seq] {
+				reported[h.Seq] = true
+				c.fail(NotUndone, 0, "incident %d is acknowledged at event %d, by an attempt that had ended before it escalated", incident, h.Seq)
+			}
 		}
 	}
+}
+
+// staleAcknowledgement finds one that follows an escalation of which its sender cannot have known.
+func (c *checker) staleAcknowledgement(history []happening) (_ happening, found bool) {
+	at := slices.IndexFunc(history, func(h happening) bool { return h.Type == "escalated" })
+	if at < 0 {
+		return happening{}, false
+	}
+	after := slices.IndexFunc(history[at:], func(h happening) bool { return h.Type == "acknowledged" })
+	key := record.Key{Kind: record.Acknowledge, Subject: fmt.Sprint("incident ", history[at].Incident)}
+	attempts := slices.DeleteFunc(slices.Clone(c.Changes), func(a record.Change) bool { return a.Key != key })
+	if after < 0 || len(attempts) == 0 || attempts[len(attempts)-1].Ended > c.Close(history[at].Window).Add(-c.slack) {
+		return happening{}, false
+	}
+	return history[at+after], true
 }
 
 // misjudged returns the first event of one incident that is wrong about its acknowledgement.

@@ -13,6 +13,9 @@ const (
 	Lift        Kind = "lift"
 	RevokeToken Kind = "revoke-token"
 
+	// Retain has no subject.
+	Retain Kind = "retain"
+
 	// These have a collector as their subject.
 	Quarantine Kind = "quarantine"
 	Release    Kind = "release"
@@ -58,4 +61,18 @@ type Look struct {
 	Count int `json:"count"`
 	// Contradicts says that an incident and its history disagree on whether it is acknowledged.
 	Contradicts bool `json:"contradicts,omitempty"`
+}
+
+// Setting is an attempt to set a value that later attempts replace, or a reading of it.
+type Setting struct {
+	Change
+	Value string `json:"value"`
+	Read  bool   `json:"read,omitempty"`
+}
+
+// Task is a change of many steps, from when the cluster took it until it was done or the recorder ended.
+type Task struct {
+	What  string `json:"what"`
+	Began Time   `json:"began"`
+	Ended Time   `json:"ended"`
 }

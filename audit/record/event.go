@@ -27,16 +27,19 @@ func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15
 
 // Event is one line of a record file. Exactly one member is set.
 type Event struct {
-	Header *Header `json:"header,omitempty"`
-	Duty   *Duty   `json:"duty,omitempty"`
-	Table  *Table  `json:"table,omitempty"`
-	Report *Report `json:"report,omitempty"`
-	Read   *Read   `json:"read,omitempty"`
-	Body   *Body   `json:"body,omitempty"`
-	Probe  *Probe  `json:"probe,omitempty"`
-	Change *Change `json:"change,omitempty"`
-	Look   *Look   `json:"look,omitempty"`
-	Span   *Span   `json:"span,omitempty"`
+	Header  *Header  `json:"header,omitempty"`
+	Duty    *Duty    `json:"duty,omitempty"`
+	Table   *Table   `json:"table,omitempty"`
+	Report  *Report  `json:"report,omitempty"`
+	Read    *Read    `json:"read,omitempty"`
+	Body    *Body    `json:"body,omitempty"`
+	Probe   *Probe   `json:"probe,omitempty"`
+	Change  *Change  `json:"change,omitempty"`
+	Look    *Look    `json:"look,omitempty"`
+	Setting *Setting `json:"setting,omitempty"`
+	Task    *Task    `json:"task,omitempty"`
+	Pager   *Pager   `json:"pager,omitempty"`
+	Span    *Span    `json:"span,omitempty"`
 }
 
 // Header begins each file, with what the cluster says of itself.
@@ -106,16 +109,21 @@ const (
 	AskLatest Ask = "latest"
 	// AskEvents is a page of the incidents' events. Its Read has no window.
 	AskEvents Ask = "events"
+	// These explain the windows. AskEvidence is of a line in a window, and AskHistory of a line.
+	AskEvidence Ask = "evidence"
+	AskHistory  Ask = "history"
+	AskSuspects Ask = "suspects"
 )
 
 // Read is one request that a replica answered.
 type Read struct {
-	Replica int   `json:"replica"`
-	Ask     Ask   `json:"ask"`
-	Window  int64 `json:"window,omitempty"`
-	Began   Time  `json:"began"`
-	Ended   Time  `json:"ended"`
-	Code    int   `json:"code"`
+	Replica int    `json:"replica"`
+	Ask     Ask    `json:"ask"`
+	Window  int64  `json:"window,omitempty"`
+	Line    string `json:"line,omitempty"`
+	Began   Time   `json:"began"`
+	Ended   Time   `json:"ended"`
+	Code    int    `json:"code"`
 	// Sum names the Body of an answer with code 200.
 	Sum string `json:"sum,omitempty"`
 	// After is the last event that the reader of AskEvents did not ask for.
@@ -136,4 +144,24 @@ type Probe struct {
 	Replica   int  `json:"replica"`
 	At        Time `json:"at"`
 	Recovered bool `json:"recovered"`
+}
+
+// Pager is what one replica and Alertmanager showed at about one moment.
+type Pager struct {
+	At Time `json:"at"`
+	// Live has the incidents that are open or recovering, and Firing their alerts. Outages are in neither.
+	Live   []Page `json:"live,omitempty"`
+	Firing []Page `json:"firing,omitempty"`
+	// Unattended are lines that alerted as clear faults, and are in no live incident.
+	Unattended []string `json:"unattended,omitempty"`
+}
+
+// Page is an incident, or its alert.
+type Page struct {
+	Incident uint64 `json:"incident"`
+	Severity string `json:"severity"`
+	// Acknowledged is, of an alert, that Alertmanager suppresses it.
+	Acknowledged bool `json:"acknowledged,omitempty"`
+	// Excused says that an operator's silence covers the incident, or may have since it began to recover.
+	Excused bool `json:"excused,omitempty"`
 }

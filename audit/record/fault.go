@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Never is the End of a fault that was not undone.
@@ -25,12 +28,14 @@ const (
 	Cut Effect = "cut"
 	// Split leaves each collector only some of the aggregators.
 	Split Effect = "split"
+	// Slow aggregators may be of no help to a majority: their disks take seconds to sync, or several have wrong clocks.
+	Slow Effect = "slow"
 	// Joins and Leaves give and take the aggregators' votes for good, at some moment between the start and the end.
 	Joins  Effect = "joins"
 	Leaves Effect = "leaves"
 	// Undone runs from the start of a backup until the cluster is started on it.
 	Undone Effect = "undone"
-	// None excuses nothing: a wrong clock, a slow disk, a change of inventory.
+	// None excuses nothing: one wrong clock, a disk that syncs within a second, a change of inventory.
 	None Effect = "none"
 )
 
@@ -47,6 +52,26 @@ type Fault struct {
 	// Nodes are down, or cut from Others.
 	Nodes, Others []int
 	Leader        bool
+}
+
+// Faults is a list of faults that is being made.
+type Faults []Fault
+
+// Begin lists a fault as starting now, and returns the function that lists its end.
+func (list *Faults) Begin(f Fault) (ended func()) {
+	at := len(*list)
+	f.Start, f.End = At(time.Now()), Never
+	*list = append(*list, f)
+	return func() { (*list)[at].End = At(time.Now()) }
+}
+
+// Save writes the list into a record's folder.
+func (list *Faults) Save(dir string) error {
+	var text []byte
+	for _, f := range *list {
+		text = fmt.Appendf(text, "%v # %v\n", f, f.Start)
+	}
+	return os.WriteFile(filepath.Join(dir, FaultsFile), text, 0o644)
 }
 
 // Separates reports whether the fault keeps two aggregators from working together.
@@ -116,9 +141,9 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Split, Joins, Leaves, Undone, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, split, joins, leaves, undone or none", f.Effect)
-	case slices.Contains([]Effect{Down, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
+	case !slices.Contains([]Effect{Down, Cut, Split, Slow, Joins, Leaves, Undone, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, split, slow, joins, leaves, undone or none", f.Effect)
+	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}
 	return f, nil

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -90,13 +91,16 @@ type Record struct {
 	Duties  []Duty
 	Tables  []Table
 	Reports []Report
-	// Reads are of windows, and EventReads of the incidents' events.
-	Reads, EventReads []Read
-	Bodies            map[string]json.RawMessage
-	Probes            []Probe
-	Changes           []Change
-	Looks             []Look
-	Faults            []Fault
+	// Reads are of windows, EventReads of the incidents' events, and Explanations of the rest.
+	Reads, EventReads, Explanations []Read
+	Bodies                          map[string]json.RawMessage
+	Probes                          []Probe
+	Changes                         []Change
+	Looks                           []Look
+	Settings                        []Setting
+	Tasks                           []Task
+	Pagers                          []Pager
+	Faults                          []Fault
 }
 
 // Load reads every recorder's file and every list of faults in or under dir.
@@ -166,6 +170,8 @@ func (r *Record) add(e Event) error {
 		r.Reports = append(r.Reports, *e.Report)
 	case e.Read != nil && e.Read.Ask == AskEvents:
 		r.EventReads = append(r.EventReads, *e.Read)
+	case e.Read != nil && slices.Contains([]Ask{AskEvidence, AskHistory, AskSuspects}, e.Read.Ask):
+		r.Explanations = append(r.Explanations, *e.Read)
 	case e.Read != nil:
 		r.Reads = append(r.Reads, *e.Read)
 	case e.Body != nil:
@@ -174,6 +180,12 @@ func (r *Record) add(e Event) error {
 		r.Probes = append(r.Probes, *e.Probe)
 	case e.Change != nil:
 		r.Changes = append(r.Changes, *e.Change)
+	case e.Setting != nil:
+		r.Settings = append(r.Settings, *e.Setting)
+	case e.Task != nil:
+		r.Tasks = append(r.Tasks, *e.Task)
+	case e.Pager != nil:
+		r.Pagers = append(r.Pagers, *e.Pager)
 	case e.Look != nil:
 		r.Looks = append(r.Looks, *e.Look)
 	}

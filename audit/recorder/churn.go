@@ -77,7 +77,7 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 	if err := o.host(ctx, f, heir); err != nil {
 		return err
 	}
-	if err := seeThrough(ctx, cluster, func() bool { return seated(ctx, cluster, heir.name) }); err != nil {
+	if err := o.seeThrough(ctx, cluster, "replacing "+old.name, func() bool { return seated(ctx, cluster, heir.name) }); err != nil {
 		return err
 	}
 	old.leave()
@@ -106,14 +106,20 @@ func (o *operator) host(ctx context.Context, f *fleet, newcomer seat) error {
 	return err
 }
 
-// seeThrough waits until a change is done. It forces it every half minute, since the script's
-// storms trouble most lines, which can hold up a committee's second step for good.
-func seeThrough(ctx context.Context, cluster *client.Client, done func() bool) error {
-	for waited := 1; !done(); waited++ {
-		if !pace.Sleep(ctx, time.Second) {
+// seeThrough waits until a change is done. Unless the script is a carrier's it forces it every
+// half minute, since storms then trouble most lines.
+func (o *operator) seeThrough(ctx context.Context, cluster *client.Client, what string, done func() bool) error {
+	task := record.Task{What: what, Began: now()}
+	defer func() {
+		task.Ended = now()
+		o.out.Write(record.Event{Task: &task})
+	}()
+	for forced := time.Now(); !done(); {
+		if !pace.Sleep(ctx, max(time.Second, 2*o.beat())) {
 			return ctx.Err()
 		}
-		if waited%30 == 0 {
+		if !o.Carrier && time.Since(forced) > 30*time.Second {
+			forced = time.Now()
 			_, _ = cluster.Change(ctx, client.ChangeRequest{Force: true, AcceptRisks: true}) // It is tried again.
 		}
 	}

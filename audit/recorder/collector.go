@@ -96,7 +96,7 @@ func (c *collector) report(schedule wire.Schedule, duty *wire.Duty, window int64
 		return
 	}
 	tell := func(l lie, window int64) record.Report {
-		return c.compose(duty, window, 0, func(_ uint64, state condition) float64 { return l.p(state) })
+		return c.compose(duty, window, 0, func(_ line, state condition) float64 { return l.p(state) })
 	}
 	switch l := c.script.lie(window, hash(c.name)); l {
 	case twoFaced:
@@ -114,7 +114,7 @@ func (c *collector) report(schedule wire.Schedule, duty *wire.Duty, window int64
 // testify sends an honest report. first is when it did so under an earlier epoch, or 0.
 func (c *collector) testify(duty *wire.Duty, window int64, first record.Time) {
 	self := hash(c.name)
-	report := c.compose(duty, window, first, func(line uint64, state condition) float64 { return c.script.honest(window, line, self, state) })
+	report := c.compose(duty, window, first, func(l line, state condition) float64 { return c.script.honest(window, l, self, state) })
 	if c.uplink.send(duty, report); c.revises {
 		c.kept.Store(window, report)
 	}
@@ -135,15 +135,15 @@ func (c *collector) revise(assignment *wire.Assignment, horizon int64) {
 }
 
 // compose makes a report, and records it as sent.
-func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, test func(line uint64, state condition) float64) record.Report {
+func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, test func(l line, state condition) float64) record.Report {
 	sent := record.Report{Collector: c.name, Epoch: duty.Epoch, Window: window, First: first}
 	for i, name := range duty.Lines {
-		position, line := uint32(i), hash(name)
-		state := c.script.condition(window, line)
-		if !c.lies && (state == plain || state == weak) {
+		position, l := uint32(i), lineNamed(name)
+		state := c.script.condition(window, l)
+		if !c.lies && state.faulty() {
 			sent.Faulty = append(sent.Faulty, position)
 		}
-		if p := test(line, state); math.IsNaN(p) {
+		if p := test(l, state); math.IsNaN(p) {
 			sent.NoData = append(sent.NoData, position)
 		} else if p <= duty.Cut {
 			sent.Lines, sent.P = append(sent.Lines, position), append(sent.P, p)

@@ -49,22 +49,22 @@ func (f *fleet) connect(ctx context.Context, seats []seat) error {
 // link starts connecting the collector of the last seat.
 func (f *fleet) link() (*collector, error) {
 	index := len(f.seats) - 1
-	c := &collector{seat: f.seats[index], script: Script{f.Seed}, out: f.out, noted: map[uint64]bool{}, revises: f.Revise}
+	c := &collector{seat: f.seats[index], script: f.script(), out: f.out, noted: map[uint64]bool{}, revises: f.Revise}
 	own, err := folder.LoadCollector(folder.CollectorDir(f.Dir, c.name))
 	if err != nil {
 		return nil, err
 	}
-	dialer := &net.Dialer{}
+	dial := f.dialer(c.name)
 	if source := f.Source; source.IsValid() {
 		for range index {
 			source = source.Next()
 		}
-		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+		dial = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}}).DialContext
 	}
 	if f.JSON && index%2 == 0 {
-		c.uplink = newPoster(own.Credentials.ClientTLS("http/1.1"), dialer, f.addresses)
+		c.uplink = newPoster(own.Credentials.ClientTLS("http/1.1"), dial, f.addresses)
 	} else {
-		c.uplink = frames{uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: f.addresses, Dial: dialer.DialContext})}
+		c.uplink = frames{uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: f.addresses, Dial: dial})}
 	}
 	go c.uplink.Run(f.linked)
 	f.collectors = append(f.collectors, c)

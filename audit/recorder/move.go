@@ -126,7 +126,7 @@ func (m mover) stage(ctx context.Context, request client.ChangeRequest) error {
 
 // finish waits until the cluster says that nothing remains to be done. From then on every committee must show the outcome.
 func (m mover) finish(ctx context.Context, kind record.Kind, began record.Time, outcome func(members []string) bool) error {
-	if err := seeThrough(ctx, m.cluster, func() bool {
+	if err := m.seeThrough(ctx, m.cluster, string(kind), func() bool {
 		progress, err := m.cluster.Progress(ctx)
 		return err == nil && progress.Done
 	}); err != nil {

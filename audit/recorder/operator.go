@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// operators is how many make changes at once, and how many look for them.
+	// operators is how many make changes at once, and how many look for them. A carrier has one.
 	operators     = 3
 	changeTimeout = 8 * time.Second
 )
@@ -45,7 +45,7 @@ type change struct {
 
 // newOperator returns nil if this recorder makes no changes.
 func (c Config) newOperator(r *readers) (*operator, error) {
-	if !c.hosts(0) || !c.Operate && !c.Churn && c.Move == "" {
+	if !c.hosts(0) || !c.Operate && !c.Adjust && !c.Churn && c.Move == "" {
 		return nil, nil
 	}
 	home, err := folder.LoadOperator(c.Dir)
@@ -54,19 +54,23 @@ func (c Config) newOperator(r *readers) (*operator, error) {
 
 // client returns the product's own, for the changes that take many steps.
 func (o *operator) client() (*client.Client, error) {
-	return client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token(string(identity.Operator))})
+	return client.New(client.Config{Addresses: o.access.Addresses, CA: o.access.CA, Token: o.token(string(identity.Operator)), Dial: o.dialer(ClientsHost)})
 }
 
 func (o *operator) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for range operators {
+	count := operators
+	if o.Carrier {
+		count = 1
+	}
+	for range count {
 		group.Go(func() {
-			for pace.Sleep(ctx, rand.N(15*pause)) {
+			for pace.Sleep(ctx, rand.N(15*o.beat())) {
 				o.act(ctx)
 			}
 		})
 		group.Go(func() {
-			for pace.Sleep(ctx, 2*pause) {
+			for pace.Sleep(ctx, 2*o.beat()) {
 				if made := o.changes(); len(made) > 0 {
 					back := min(len(made), []int{5, 50, len(made)}[rand.N(3)])
 					o.look(ctx, made[len(made)-1-rand.N(back)], o.anyReplica())
@@ -76,8 +80,6 @@ func (o *operator) run(ctx context.Context) {
 	}
 	group.Wait()
 }
-
-func (o *operator) anyReplica() int { return rand.N(len(o.access.Addresses)) }
 
 func (o *operator) changes() []change {
 	o.mu.Lock()

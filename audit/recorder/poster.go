@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -49,8 +48,8 @@ type posting struct {
 	sent map[string]time.Time
 }
 
-func newPoster(credentials *tls.Config, dialer *net.Dialer, addresses []string) *poster {
-	transport := &http.Transport{TLSClientConfig: credentials, DialContext: dialer.DialContext, TLSHandshakeTimeout: postTimeout, MaxConnsPerHost: 2}
+func newPoster(credentials *tls.Config, dial Dialer, addresses []string) *poster {
+	transport := &http.Transport{TLSClientConfig: credentials, DialContext: dial, TLSHandshakeTimeout: postTimeout, MaxConnsPerHost: 2}
 	p := &poster{http: &http.Client{Transport: transport, Timeout: postTimeout}, owners: map[string]*owner{}}
 	for _, address := range addresses {
 		p.owners[address] = &owner{wake: make(chan struct{}, 1)}
@@ -113,7 +112,7 @@ func (p *poster) serve(ctx context.Context, address string) {
 		}
 		select {
 		case <-p.owners[address].wake:
-		case <-time.After(pause):
+		case <-time.After(refresh / 4):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,7 @@ const (
 	deadline     = 15 * time.Second
 	readTimeout  = 3 * time.Second
 	probeTimeout = time.Second
-	// pause is the time between the requests of a reader that does not wait for a window.
+	// pause is the wait before a request is tried again.
 	pause = 100 * time.Millisecond
 	// hoppers is how many readers change replica at each request. One that meets a frozen replica waits there.
 	hoppers = 3
@@ -36,8 +37,7 @@ const (
 // readers read with plain HTTPS, one replica a request, so that no client
 // library hides an answer or a change of replica.
 type readers struct {
-	// dir is the folder that init made.
-	dir    string
+	Config
 	header record.Header
 	access *folder.Client
 	http   *http.Client
@@ -47,16 +47,23 @@ type readers struct {
 	seen sync.Map
 }
 
-func newReaders(dir string, access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
+func newReaders(config Config, access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(access.CA) {
 		return nil, errors.New("ca.pem holds no certificate")
 	}
 	transport := &http.Transport{
-		MaxIdleConnsPerHost: sweepers + hoppers, TLSHandshakeTimeout: readTimeout,
+		MaxIdleConnsPerHost: sweepers + hoppers, TLSHandshakeTimeout: readTimeout, DialContext: config.dialer(ClientsHost),
 		TLSClientConfig: &tls.Config{RootCAs: roots},
 	}
-	return &readers{dir: dir, header: header, access: access, http: &http.Client{Transport: transport}, out: out, first: first}, nil
+	return &readers{Config: config, header: header, access: access, http: &http.Client{Transport: transport}, out: out, first: first}, nil
+}
+
+func (r *readers) anyReplica() int { return rand.N(len(r.access.Addresses)) }
+
+// beat is the time between the requests of a reader that does not wait for a window.
+func (r *readers) beat() time.Duration {
+	return time.Duration(r.header.WindowMS) * time.Millisecond / 5
 }
 
 // run reads until ctx ends.
@@ -71,6 +78,10 @@ func (r *readers) run(ctx context.Context) {
 	}
 	group.Go(func() { r.followEvents(ctx) })
 	group.Go(func() { r.followTables(ctx) })
+	group.Go(func() { r.explain(ctx) })
+	if r.Alertmanager != "" {
+		group.Go(func() { r.watchPager(ctx) })
+	}
 	group.Go(func() { r.watchDeadlines(ctx) })
 	group.Wait()
 }
@@ -78,8 +89,8 @@ func (r *readers) run(ctx context.Context) {
 // followEvents reads the newest events, and a few before them, from any replica.
 func (r *readers) followEvents(ctx context.Context) {
 	const overlap = 5
-	for last := int64(0); pace.Sleep(ctx, 4*pause); {
-		_, body := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskEvents, After: max(0, last-overlap)}, "")
+	for last := int64(0); pace.Sleep(ctx, 4*r.beat()); {
+		_, body := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskEvents, After: max(0, last-overlap)}, "")
 		var page struct{ Last int64 }
 		if json.Unmarshal(body, &page) == nil {
 			last = max(last, page.Last)
@@ -90,14 +101,16 @@ func (r *readers) followEvents(ctx context.Context) {
 // follow reads each window from one replica as soon as that shows it.
 func (r *readers) follow(ctx context.Context, replica int) {
 	for window := r.first; ctx.Err() == nil; {
-		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=1s"); code {
+		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=2s"); code {
 		case http.StatusOK:
 			r.read(ctx, record.Read{Replica: replica, Ask: record.AskBlind, Window: window}, "")
 			window++
 		case http.StatusGone:
 			window++
+		case http.StatusNotFound:
+			pace.Sleep(ctx, max(pause, r.header.Close(window).Sub(now())-pause))
 		default:
-			pace.Sleep(ctx, pause)
+			pace.Sleep(ctx, max(pause, r.beat()/4))
 		}
 	}
 }
@@ -107,7 +120,7 @@ func (r *readers) follow(ctx context.Context, replica int) {
 func (r *readers) keepUp(ctx context.Context) {
 	for window := r.first; ctx.Err() == nil; {
 		window = max(window, r.header.LastClosed(now().Add(-deadline)))
-		if code, _ := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
+		if code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskWindow, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
 			window++
 		} else {
 			pace.Sleep(ctx, pause)
@@ -135,8 +148,8 @@ func (r *readers) watchDeadlines(ctx context.Context) {
 
 // hop asks any replica for the latest window, for a recent one, or for any.
 func (r *readers) hop(ctx context.Context) {
-	for pace.Sleep(ctx, pause) {
-		read := record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow}
+	for pace.Sleep(ctx, rand.N(2*r.beat())) {
+		read := record.Read{Replica: r.anyReplica(), Ask: record.AskWindow}
 		switch last := max(r.first, r.header.LastClosed(now())+1); rand.N(4) {
 		case 0:
 			read.Window = max(r.first, last-rand.Int64N(8))
@@ -162,7 +175,7 @@ func (r *readers) probe(ctx context.Context, replica int) {
 			was = is
 			r.out.Write(record.Event{Probe: &record.Probe{Replica: replica, At: now(), Recovered: is}})
 		}
-		pace.Sleep(ctx, 2*pause)
+		pace.Sleep(ctx, r.beat())
 	}
 }
 
@@ -197,7 +210,7 @@ func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool 
 // await returns once some replica shows a window, or ctx ends.
 func (r *readers) await(ctx context.Context, window int64) {
 	_ = pace.Until(ctx, func() bool { // The checker reports a window that never came.
-		code, _ := r.read(ctx, record.Read{Replica: rand.N(len(r.access.Addresses)), Ask: record.AskWindow, Window: window}, "?wait=1s")
+		code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskWindow, Window: window}, "?wait=1s")
 		return code == http.StatusOK
 	})
 }
@@ -205,15 +218,22 @@ func (r *readers) await(ctx context.Context, window int64) {
 // read makes a request, and records its answer. The code is 0 if there was none.
 func (r *readers) read(ctx context.Context, read record.Read, query string) (code int, body []byte) {
 	path := map[record.Ask]string{
-		record.AskLatest: "/v1/windows/latest",
-		record.AskWindow: fmt.Sprintf("/v1/windows/%d", read.Window),
-		record.AskBlind:  fmt.Sprintf("/v1/windows/%d/blind", read.Window),
-		record.AskEvents: fmt.Sprintf("/v1/events?limit=10000&after=%d", read.After),
+		record.AskLatest:   "/v1/windows/latest",
+		record.AskWindow:   fmt.Sprintf("/v1/windows/%d", read.Window),
+		record.AskBlind:    fmt.Sprintf("/v1/windows/%d/blind", read.Window),
+		record.AskEvents:   fmt.Sprintf("/v1/events?limit=10000&after=%d", read.After),
+		record.AskEvidence: fmt.Sprintf("/v1/evidence?line=%s&window=%d", url.QueryEscape(read.Line), read.Window),
+		record.AskHistory:  "/v1/history?line=" + url.QueryEscape(read.Line),
+		record.AskSuspects: "/v1/suspects",
 	}[read.Ask]
+	role := identity.Reader
+	if read.Ask == record.AskEvidence || read.Ask == record.AskSuspects {
+		role = identity.Operator // Only operators are told collectors' names.
+	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Began = now()
-	code, body = r.get(ctx, read.Replica, path+query)
+	code, body = call(ctx, r.http, r.access.Addresses[read.Replica]+path+query, r.token(string(role)), nil)
 	read.Ended, read.Code = now(), code
 	if code == http.StatusOK {
 		read.Sum = r.out.Keep(body)
@@ -233,7 +253,7 @@ func (r *readers) get(ctx context.Context, replica int, path string) (code int, 
 
 // token reads a token from the folder at each use, since a rekey issues it again.
 func (r *readers) token(name string) string {
-	token, _ := os.ReadFile(filepath.Join(r.dir, name+".token")) // Without it the answer is a 401, which the checker reports.
+	token, _ := os.ReadFile(filepath.Join(r.Dir, name+".token")) // Without it the answer is a 401, which the checker reports.
 	return strings.TrimSpace(string(token))
 }
 
@@ -243,7 +263,10 @@ func call(ctx context.Context, client *http.Client, where, token string, send []
 	if send != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+where, bytes.NewReader(send))
+	if !strings.HasPrefix(where, "http://") {
+		where = "https://" + where
+	}
+	request, err := http.NewRequestWithContext(ctx, method, where, bytes.NewReader(send))
 	if err != nil {
 		return 0, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -23,22 +24,42 @@ import (
 
 // Config is also the flags of `audit record`.
 type Config struct {
-	Dir         string        `arg:"" type:"existingdir" help:"The folder that init made. The aggregators' folders are not needed."`
-	Out         string        `required:"" placeholder:"DIR" help:"Where to write the record."`
-	Aggregators []string      `placeholder:"HOST:PORT" help:"Every aggregator, in the order of their indexes. The default is init's."`
-	Duration    time.Duration `help:"How long to report. The default is until SIGINT or SIGTERM."`
-	Seed        uint64        `default:"1" help:"Fixes the truth and the lies. Give every recorder of a run the same."`
-	Liars       float64       `default:"0.1" help:"The share of each committee that lies. Every fourth has the largest minority."`
-	Parts       int           `default:"1" help:"Deal the collectors into this many parts."`
-	Part        []int         `placeholder:"I" help:"The parts to host, counted from 0. The default is all. The recorder with part 0 also reads."`
-	Source      netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
-	JSON        bool          `help:"Have every other collector report in JSON, as a program of one's own would."`
-	Revise      bool          `help:"Report a window again if its epoch proves to be over, as Quorvet's collector does."`
-	KeepUp      bool          `help:"Add a reader that skips any backlog, to see whether the windows behind it are on time."`
-	Operate     bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
-	Churn       bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
-	Move        string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
+	Dir          string        `arg:"" type:"existingdir" help:"The folder that init made. The aggregators' folders are not needed."`
+	Out          string        `required:"" placeholder:"DIR" help:"Where to write the record."`
+	Aggregators  []string      `placeholder:"HOST:PORT" help:"Every aggregator, in the order of their indexes. The default is init's."`
+	Duration     time.Duration `help:"How long to report. The default is until SIGINT or SIGTERM."`
+	Seed         uint64        `default:"1" help:"Fixes the truth and the lies. Give every recorder of a run the same."`
+	Liars        float64       `default:"0.1" help:"The share of each committee that lies. Every fourth has the largest minority."`
+	Parts        int           `default:"1" help:"Deal the collectors into this many parts."`
+	Part         []int         `placeholder:"I" help:"The parts to host, counted from 0. The default is all. The recorder with part 0 also reads."`
+	Source       netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
+	JSON         bool          `help:"Have every other collector report in JSON, as a program of one's own would."`
+	Revise       bool          `help:"Report a window again if its epoch proves to be over, as Quorvet's collector does."`
+	KeepUp       bool          `help:"Add a reader that skips any backlog, to see whether the windows behind it are on time."`
+	Operate      bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
+	Churn        bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
+	Adjust       bool          `help:"The recorder that reads also sets the retention and one liar's quarantine, over and over. It needs private/."`
+	Carrier      bool          `help:"Play an ordinary carrier, with lines that are always faulty or off, and faults that last. No change is then forced."`
+	Alertmanager string        `placeholder:"HOST:PORT" help:"Also record what this Alertmanager shows. It must speak plain HTTP."`
+	Move         string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
+	// Dial, if set, gives the dialer of a collector, by its name, or of the other clients.
+	Dial func(host string) Dialer `kong:"-"`
 }
+
+// A Dialer opens connections.
+type Dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// ClientsHost is what Config.Dial is asked for readers and operators.
+const ClientsHost = "clients"
+
+func (c Config) dialer(host string) Dialer {
+	if c.Dial == nil {
+		return new(net.Dialer).DialContext
+	}
+	return c.Dial(host)
+}
+
+func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier} }
 
 const (
 	startTimeout = 2 * time.Minute
@@ -79,7 +100,7 @@ func Run(ctx context.Context, config Config, ready func()) error {
 
 func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, fleet *fleet, out *record.Writer) error {
 	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1}
-	readers, err := newReaders(c.Dir, access, header, out, span.First)
+	readers, err := newReaders(c, access, header, out, span.First)
 	if err != nil {
 		return err
 	}
@@ -107,7 +128,10 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	if operator != nil && c.Operate {
 		operating.Go(func() { operator.run(ctx) })
 	}
-	var churned, moved error
+	var adjusted, churned, moved error
+	if operator != nil && c.Adjust {
+		operating.Go(func() { adjusted = operator.adjust(ctx, fleet.seats) })
+	}
 	if operator != nil && c.Churn {
 		operating.Go(func() { churned = operator.churn(ctx, fleet) })
 	}
@@ -130,7 +154,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	finish()
 	reading.Wait()
 	out.Write(record.Event{Span: &span})
-	return errors.Join(churned, moved)
+	return errors.Join(adjusted, churned, moved)
 }
 
 func (c Config) hosts(part int) bool { return len(c.Part) == 0 || slices.Contains(c.Part, part) }
@@ -159,7 +183,7 @@ func (c Config) survey(ctx context.Context) (header record.Header, seats []seat,
 	if err != nil {
 		return header, nil, err
 	}
-	cluster, err := client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token})
+	cluster, err := client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token, Dial: c.dialer(ClientsHost)})
 	if err != nil {
 		return header, nil, err
 	}
@@ -195,7 +219,7 @@ func (c Config) cast(ctx context.Context, cluster *client.Client) (seats []seat,
 		if c.Move != "" && committee.Index != 1 {
 			share = 0 // The liars are then a minority of any committee that they can be dealt into.
 		}
-		seats = append(seats, Script{c.Seed}.cast(committee.Index, names, share)...)
+		seats = append(seats, c.script().cast(committee.Index, names, share)...)
 	}
 	return seats, nil
 }

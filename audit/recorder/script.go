@@ -9,7 +9,11 @@ import (
 
 // Script is what the collectors find and do: a function of the seed, so that
 // recorders on several machines agree without talking.
-type Script struct{ Seed uint64 }
+type Script struct {
+	Seed uint64
+	// Carrier has faults stand or last. Otherwise each window has its own, and some have storms.
+	Carrier bool
+}
 
 // Pace is how promptly a window's reports come.
 type Pace int
@@ -23,8 +27,12 @@ const (
 	// Straggling windows also get one honest report of each committee late, with
 	// liars answering first. Only a cluster that waits for it finds the clear faults.
 	Straggling
-	// Dark windows get nothing from one committee's honest members, so they wait for the cutoff.
+	// Dark windows get nothing from one committee's honest members.
 	Dark
+	// Tardy windows get three in ten of the honest reports late, at any time until just after the cutoff.
+	Tardy
+	// Depleted windows get nothing from three collectors in ten, which stay connected.
+	Depleted
 )
 
 const (
@@ -63,6 +71,10 @@ func (s Script) Pace(window int64) Pace {
 		return Withheld
 	case u < 0.3:
 		return Straggling
+	case u < 0.35:
+		return Tardy
+	case s.draw("site", uint64(window/(4*spell)), 0) < 0.05:
+		return Depleted
 	}
 	return Prompt
 }
@@ -71,13 +83,20 @@ func (s Script) Pace(window int64) Pace {
 type condition int
 
 const (
-	normal condition = iota
-	weak             // faulty, with p from 1e-3 to 1e-11
-	plain            // a clear fault
-	patchy           // normal, and about half of its collectors have no data
+	normal  condition = iota
+	weak              // faulty, with p from 1e-3 to 1e-11
+	plain             // a clear fault
+	patchy            // normal, and about half of its collectors have no data
+	partial           // faulty, but only some of its collectors see that, and always the same
+	off               // normal, and none of its collectors has data
 )
 
-func (s Script) condition(window int64, line uint64) condition {
+func (c condition) faulty() bool { return c == plain || c == weak || c == partial }
+
+func (s Script) condition(window int64, l line) condition {
+	if s.Carrier {
+		return s.onCarrier(window, l)
+	}
 	share := 0.004
 	switch u := s.draw("weather", uint64(window), 0); {
 	case u < 1.0/stormEvery:
@@ -85,11 +104,13 @@ func (s Script) condition(window int64, line uint64) condition {
 	case u > 0.85: // With no fault, one false alert makes the window's FDP 1.
 		share = 0
 	}
-	switch u := s.draw("condition", uint64(window), line); {
+	switch u := s.draw("condition", uint64(window), l.hash); {
 	case u < share:
 		return plain
 	case u < 2*share:
 		return weak
+	case u < 2.5*share:
+		return partial
 	case u > 0.99:
 		return patchy
 	}
@@ -98,16 +119,17 @@ func (s Script) condition(window int64, line uint64) condition {
 
 // honest returns a collector's p-value, or NaN for no data. On a normal line it
 // is uniform, and in every other window all collectors have the same one.
-func (s Script) honest(window int64, line, collector uint64, c condition) float64 {
+func (s Script) honest(window int64, l line, collector uint64, c condition) float64 {
+	line := l.hash
 	own := s.draw("own", uint64(window), mix(collector)+line)
 	switch {
 	case c == plain && own < 0.5:
 		return 1e-12
-	case c == plain:
+	case c == plain, c == partial && s.draw("vantage", collector, line) < 0.6:
 		return 1e-12 * own * own
 	case c == weak:
 		return math.Pow(10, -3-6*s.draw("size", uint64(window), line)-2*own)
-	case c == patchy && s.draw("data", uint64(window), mix(collector)+line) < 0.5:
+	case c == off, c == patchy && s.draw("data", uint64(window), mix(collector)+line) < 0.5:
 		return math.NaN()
 	case window%2 == 0:
 		return s.draw("shared", uint64(window), line)
@@ -140,7 +162,7 @@ func (l lie) p(c condition) float64 {
 	switch {
 	case l == blank:
 		return math.NaN()
-	case l == hide, l == invert && (c == plain || c == weak):
+	case l == hide, l == invert && c.faulty():
 		return 1
 	}
 	return 0
@@ -154,6 +176,10 @@ func (s Script) delay(window int64, seat seat) (_ time.Duration, sends bool) {
 		return 9800*time.Millisecond + time.Duration(u*float64(time.Second)), u < 0.3
 	case pace == Straggling && seat.straggles:
 		return time.Duration(u * float64(straggle)), true
+	case pace == Tardy && u < 0.3:
+		return time.Duration(u / 0.3 * float64(11*time.Second)), true
+	case pace == Depleted:
+		return 0, s.draw("dead", uint64(window/(4*spell)), hash(seat.name)) >= 0.3
 	case pace == Dark && seat.committee == 0:
 		return 0, seat.lies
 	}

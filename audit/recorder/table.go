@@ -3,8 +3,8 @@ package recorder
 import (
 	"context"
 	"encoding/json"
-	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/internal/identity"
@@ -15,8 +15,8 @@ const committeesPath = "/v1/committees?limit=10000"
 
 // followTables records each epoch's committees. An epoch lasts at least its successor's notice of 10 s.
 func (r *readers) followTables(ctx context.Context) {
-	for noted := map[uint64]bool{}; pace.Sleep(ctx, 5*pause); {
-		r.noteTable(ctx, rand.N(len(r.access.Addresses)), noted)
+	for noted := map[uint64]bool{}; pace.Sleep(ctx, min(5*r.beat(), 5*time.Second)); {
+		r.noteTable(ctx, r.anyReplica(), noted)
 	}
 }
 

@@ -66,7 +66,7 @@ func (a *Aggregator) Start() {
 	ctx, stop := context.WithCancel(c.life)
 	p := &process{sockets: c.Network.Start(a.Host), stop: stop, ended: make(chan struct{})}
 	var alertmanager notify.Target
-	must.Do(alertmanager.UnmarshalText([]byte("http://" + alertmanagerAddress)))
+	must.Do(alertmanager.UnmarshalText([]byte("http://" + AlertmanagerAddress)))
 	config := aggregator.Config{
 		Folder: a.folder(), Data: dataDir, Listener: p.sockets.Listen(a.Address), Alertmanagers: []notify.Target{alertmanager},
 		Logger: slog.New(muted{c.logger.Handler(), &p.killed}).With("aggregator", a.Index),

@@ -11,10 +11,11 @@ import (
 	"time"
 )
 
-// AlertmanagerHost is the stand-in's name in the network.
-const AlertmanagerHost = "alertmanager"
-
-const alertmanagerAddress = AlertmanagerHost + ":9093"
+// The stand-in's name in the network, and its address.
+const (
+	AlertmanagerHost    = "alertmanager"
+	AlertmanagerAddress = AlertmanagerHost + ":9093"
+)
 
 // Alert is one that Alertmanager holds.
 type Alert struct {
@@ -24,7 +25,8 @@ type Alert struct {
 	EndsAt      time.Time         `json:"endsAt"`
 	UpdatedAt   time.Time         `json:"updatedAt"`
 	// Silenced says that a silence in force matches it.
-	Silenced bool `json:"-"`
+	Silenced bool   `json:"-"`
+	Status   status `json:"status"`
 }
 
 type silence struct {
@@ -37,9 +39,11 @@ type silence struct {
 		Name  string `json:"name"`
 		Value string `json:"value"`
 	} `json:"matchers"`
-	Status struct {
-		State string `json:"state"`
-	} `json:"status"`
+	Status status `json:"status"`
+}
+
+type status struct {
+	State string `json:"state"`
 }
 
 func (s silence) mutes(a Alert) bool {
@@ -64,13 +68,16 @@ func (c *Cluster) startAlertmanager() *Alertmanager {
 	mux := http.NewServeMux()
 	handle(m, mux, "GET /api/v2/alerts", func(*http.Request, struct{}) any { return m.firing() })
 	handle(m, mux, "GET /api/v2/silences", func(*http.Request, struct{}) any { return slices.AppendSeq([]silence{}, maps.Values(m.inForce())) })
+	handle(m, mux, "GET /api/v2/status", func(*http.Request, struct{}) any {
+		return map[string]any{"config": map[string]string{"original": "route: {receiver: pager}"}}
+	})
 	handle(m, mux, "POST /api/v2/alerts", m.takeAlerts)
 	handle(m, mux, "POST /api/v2/silences", m.takeSilence)
 	handle(m, mux, "DELETE /api/v2/silence/{id}", func(r *http.Request, _ struct{}) any {
 		delete(m.silences, r.PathValue("id"))
 		return nil
 	})
-	listener, server := c.Network.Start(AlertmanagerHost).Listen(alertmanagerAddress), &http.Server{Handler: mux}
+	listener, server := c.Network.Start(AlertmanagerHost).Listen(AlertmanagerAddress), &http.Server{Handler: mux}
 	c.running.Go(func() { _ = server.Serve(listener) }) // It ends with the network.
 	return m
 }
@@ -130,6 +137,9 @@ func (m *Alertmanager) firing() []Alert {
 		a := m.alerts[key]
 		for _, s := range m.silences {
 			a.Silenced = a.Silenced || s.mutes(a)
+		}
+		if a.Status.State = "active"; a.Silenced {
+			a.Status.State = "suppressed"
 		}
 		alerts = append(alerts, a)
 	}

@@ -1,0 +1,49 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// pageLimit is how long incidents may lag behind the alerts, or Alertmanager behind the incidents, while nothing fails.
+const pageLimit = 45 * time.Second
+
+// checkPagers wants each clear fault to be in an incident, and Alertmanager to show the incidents as they are.
+func (c *checker) checkPagers() {
+	since, reported := map[string]record.Time{}, map[string]bool{}
+	for _, pager := range c.Pagers {
+		standing := map[string]record.Time{}
+		for _, amiss := range discrepancies(pager) {
+			first, ok := since[amiss]
+			if !ok {
+				first = pager.At
+			}
+			from := pager.At.Add(-pageLimit)
+			if standing[amiss] = first; first <= from && !reported[amiss] && c.timeline.calm(from, pager.At) {
+				reported[amiss] = true
+				c.fail(Paged, 0, "from %v to %v, %s", first, pager.At, amiss)
+			}
+		}
+		since = standing
+	}
+}
+
+func discrepancies(pager record.Pager) (amiss []string) {
+	for _, line := range pager.Unattended {
+		amiss = append(amiss, line+" was a clear fault in no live incident")
+	}
+	for _, live := range pager.Live {
+		if !live.Excused && !slices.Contains(pager.Firing, live) {
+			amiss = append(amiss, fmt.Sprintf("Alertmanager lacked %+v", live))
+		}
+	}
+	for _, firing := range pager.Firing {
+		if !slices.ContainsFunc(pager.Live, func(live record.Page) bool { return live.Incident == firing.Incident }) {
+			amiss = append(amiss, fmt.Sprintf("Alertmanager had %+v, which was not live", firing))
+		}
+	}
+	return amiss
+}

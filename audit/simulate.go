@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simulate"
+)
+
+const resultFile = "result.json"
+
+type simulateCommand struct {
+	Place place         `embed:""`
+	Hours float64       `default:"1" help:"How much simulated time to cover, with one seed after another."`
+	Each  time.Duration `default:"30m" help:"How much of it each seed covers."`
+	Jobs  int           `default:"4" help:"How many run side by side, on one core each."`
+	Acts  []string      `enum:"${simulated_acts}" placeholder:"NAME" help:"Play just these, in turn, from: ${simulated_acts}."`
+	Work  string        `enum:",${works}" default:"" placeholder:"NAME" help:"What the operators do, from: ${works}. Each seed draws one by default."`
+}
+
+func (c simulateCommand) Run(ctx context.Context) error {
+	return c.Place.within(func(p place) error {
+		var (
+			mu    sync.Mutex
+			total check.Result
+			runs  errgroup.Group
+		)
+		runs.SetLimit(c.Jobs)
+		began, seeds := time.Now(), 0
+		for ; seeds < int(math.Ceil(c.Hours/c.Each.Hours())) && ctx.Err() == nil; seeds++ {
+			config := simulate.Config{Seed: p.Seed + uint64(seeds), Duration: c.Each, Acts: c.Acts, Work: c.Work}
+			name := fmt.Sprint("seed-", config.Seed)
+			config.Dir = filepath.Join(p.Dir, name)
+			runs.Go(func() error {
+				result, err := simulateApart(ctx, config)
+				mu.Lock()
+				defer mu.Unlock()
+				if total.Add(name, result); err != nil || len(result.Violations) > 0 {
+					fmt.Fprintf(os.Stderr, "%s failed: %s\n", name, result.Broken())
+					return err
+				}
+				return os.RemoveAll(config.Dir)
+			})
+		}
+		err := runs.Wait()
+		fmt.Printf("simulated %.1f hours with %d seeds, in %v\n", (time.Duration(total.Windows+total.Lost) * 10 * time.Second).Hours(), seeds, time.Since(began).Round(time.Second))
+		return errors.Join(err, verdict(total, 3))
+	})
+}
+
+// simulateApart makes one run in a process of its own. One that crashes or hangs leaves its goroutines in the file "output".
+func simulateApart(ctx context.Context, config simulate.Config) (result check.Result, err error) {
+	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
+		return result, err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return result, err
+	}
+	argument, _ := json.Marshal(config) // It has only numbers and strings.
+	running, cancel := context.WithTimeout(ctx, time.Minute+config.Duration/10)
+	defer cancel()
+	cmd := exec.CommandContext(running, self, "simulate-one", string(argument))
+	cmd.Env, cmd.Cancel = simcluster.Environment(), func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	output, failure := cmd.CombinedOutput()
+	if text, err := os.ReadFile(filepath.Join(config.Dir, resultFile)); err == nil {
+		failure = errors.Join(failure, json.Unmarshal(text, &result))
+	}
+	if failure == nil || ctx.Err() != nil {
+		return result, ctx.Err()
+	}
+	first, _, _ := strings.Cut(string(output), "\n")
+	result.Violations = append(result.Violations, check.Violation{Rule: check.ProcessLives, Detail: fmt.Sprintf("%v: %s", failure, first)})
+	return result, os.WriteFile(filepath.Join(config.Dir, "output"), output, 0o644)
+}
+
+type simulateOneCommand struct {
+	Config string `arg:"" help:"The run, as JSON."`
+}
+
+// Run never returns. Simulated time is to be had only inside a test.
+func (c simulateOneCommand) Run() error {
+	var config simulate.Config
+	if err := json.Unmarshal([]byte(c.Config), &config); err != nil {
+		return err
+	}
+	os.Args = os.Args[:1]
+	testing.Main(func(_, _ string) (bool, error) { return true, nil }, []testing.InternalTest{{Name: "simulate", F: func(t *testing.T) {
+		simulate.Run(t, simcluster.RunHere, config, func(t *testing.T, result check.Result) {
+			text, _ := json.Marshal(result) // It has only finite numbers and strings.
+			if err := os.WriteFile(filepath.Join(config.Dir, resultFile), text, 0o644); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}}}, nil, nil)
+	return nil
+}

@@ -1,0 +1,163 @@
+package simulate
+
+import (
+	"hash/crc32"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/recorder"
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
+)
+
+// A fault is injected by calling it, and undone by calling what it returns.
+type fault func(r *run, nodes []int) (undo func())
+
+// fatal faults take aggregators out of the cluster, and mild ones leave them in it or half in it.
+var (
+	fatal = []fault{(*run).kill, (*run).powerLoss, (*run).stop, (*run).wipe, (*run).stale, (*run).freeze, (*run).isolate, (*run).isolateFromAll}
+	mild  = []fault{(*run).mute, (*run).deafen, (*run).unreachable, (*run).bridge, (*run).slowDisk}
+)
+
+// each does something to the nodes now, and something else when it is undone.
+func (r *run) each(name string, effect record.Effect, nodes []int, do, undo func(*simcluster.Aggregator)) func() {
+	ended := r.note(name, effect, nodes, nil)
+	for _, node := range nodes {
+		do(r.Aggregators[node])
+	}
+	return func() {
+		ended()
+		for _, node := range nodes {
+			undo(r.Aggregators[node])
+		}
+	}
+}
+
+func (r *run) kill(nodes []int) func() {
+	return r.each("kill", record.Down, nodes, func(a *simcluster.Aggregator) {
+		a.Kill()
+		r.old[a.Index] = a.Disk.Copy()
+	}, (*simcluster.Aggregator).Start)
+}
+
+func (r *run) powerLoss(nodes []int) func() {
+	return r.each("power-loss", record.Down, nodes, (*simcluster.Aggregator).PowerOff, (*simcluster.Aggregator).Start)
+}
+
+func (r *run) stop(nodes []int) func() {
+	return r.each("clean-restart", record.Down, nodes, (*simcluster.Aggregator).Stop, (*simcluster.Aggregator).Start)
+}
+
+// spoil is a loss of power that costs the disks, as long as those stay a minority.
+func (r *run) spoil(name string, nodes []int, disk func(node int) *simcluster.Disk) func() {
+	return r.each(name, record.Down, nodes, (*simcluster.Aggregator).PowerOff, func(a *simcluster.Aggregator) {
+		if r.spoiled++; 2*r.spoiled < len(r.voters) {
+			a.Disk = disk(a.Index)
+		}
+		a.Start()
+	})
+}
+
+func (r *run) wipe(nodes []int) func() {
+	return r.spoil("wiped-disk", nodes, func(int) *simcluster.Disk { return simcluster.NewDisk() })
+}
+
+// stale starts a node on the disk that it had when it was last killed.
+func (r *run) stale(nodes []int) func() {
+	return r.spoil("stale-disk", nodes, func(node int) *simcluster.Disk {
+		if r.old[node] == nil {
+			return simcluster.NewDisk()
+		}
+		return r.old[node].Copy()
+	})
+}
+
+func (r *run) freeze(nodes []int) func() {
+	thaws := map[int]func(){}
+	return r.each("freeze", record.Down, nodes, func(a *simcluster.Aggregator) { thaws[a.Index] = a.Freeze() }, func(a *simcluster.Aggregator) { thaws[a.Index]() })
+}
+
+// slowDisk excuses nothing if a sync takes well under a second.
+func (r *run) slowDisk(nodes []int) func() {
+	name, effect, sync := "slow-disk", record.None, r.between(20*time.Millisecond, 500*time.Millisecond)
+	if r.random.IntN(2) == 0 {
+		name, effect, sync = "stalling-disk", record.Slow, r.between(time.Second, 8*time.Second)
+	}
+	r.logger.Info("a sync takes", "time", sync)
+	return r.each(name, effect, nodes, func(a *simcluster.Aggregator) { a.SetSyncTime(sync) }, func(a *simcluster.Aggregator) { a.SetSyncTime(0) })
+}
+
+// skew sets the nodes' clocks wrong, all alike. One wrong clock excuses nothing.
+func (r *run) skew(nodes []int, offset time.Duration) func() {
+	name, effect := "wrong-clock", record.None
+	if len(nodes) > 1 {
+		name, effect = "wrong-clocks", record.Slow
+	}
+	r.logger.Info("clocks are off", "by", offset)
+	return r.each(name, effect, nodes, func(a *simcluster.Aggregator) { a.SetClock(offset) }, func(a *simcluster.Aggregator) { a.SetClock(0) })
+}
+
+func (r *run) partition(name string, effect record.Effect, nodes, others []int, holds func(simnet.Flow) bool) func() {
+	ended, heal := r.note(name, effect, nodes, others), r.Network.Cut(holds)
+	return func() {
+		ended()
+		heal()
+	}
+}
+
+// cut holds those flows between the nodes and the other aggregators that also match.
+func (r *run) cut(name string, nodes []int, matches func(f simnet.Flow, hosts []string) bool) func() {
+	hosts, others := simcluster.Hosts(nodes...), without(r.members, nodes)
+	between := simnet.Between(hosts, simcluster.Hosts(others...))
+	return r.partition(name, record.Cut, nodes, others, func(f simnet.Flow) bool { return between(f) && matches(f, hosts) })
+}
+
+// isolate leaves the nodes their collectors and readers.
+func (r *run) isolate(nodes []int) func() {
+	return r.cut("partition", nodes, func(simnet.Flow, []string) bool { return true })
+}
+
+func (r *run) mute(nodes []int) func() {
+	return r.cut("one-way-out", nodes, func(f simnet.Flow, hosts []string) bool { return slices.Contains(hosts, f.From) })
+}
+
+func (r *run) deafen(nodes []int) func() {
+	return r.cut("one-way-in", nodes, func(f simnet.Flow, hosts []string) bool { return slices.Contains(hosts, f.To) })
+}
+
+// unreachable lets the nodes dial the others, but not be dialled, as a firewall would.
+func (r *run) unreachable(nodes []int) func() {
+	return r.cut("one-way-dial", nodes, func(f simnet.Flow, hosts []string) bool { return !slices.Contains(hosts, f.Dialer) })
+}
+
+// isolateFromAll leaves the nodes only their readers and operators.
+func (r *run) isolateFromAll(nodes []int) func() {
+	touching := simnet.Touching(simcluster.Hosts(nodes...)...)
+	return r.partition("partition-with-collectors", record.Cut, nodes, without(r.members, nodes), func(f simnet.Flow) bool {
+		return touching(f) && f.Dialer != recorder.ClientsHost
+	})
+}
+
+// bridge cuts the nodes from some of the others, while the rest reach them all.
+func (r *run) bridge(nodes []int) func() {
+	others := without(r.order(), nodes)
+	others = others[:1+r.random.IntN(max(1, len(others)-1))]
+	return r.partition("partial-partition", record.Cut, nodes, others, simnet.Between(simcluster.Hosts(nodes...), simcluster.Hosts(others...)))
+}
+
+// split cuts each collector from four aggregators, those in `from` among them. Of five that leaves it one,
+// so that none has enough of a committee's reports.
+func (r *run) split(from []int) func() {
+	hosts, turn := simcluster.Hosts(without(r.members, from)...), r.random.IntN(1000)
+	return r.partition("split-collectors", record.Split, nil, nil, func(f simnet.Flow) bool {
+		first := (int(crc32.ChecksumIEEE([]byte(f.Dialer))>>1) + turn) % len(hosts)
+		left := slices.Concat(hosts, hosts)[first:][:len(r.members)-4]
+		return (strings.HasPrefix(f.Dialer, "collector-") || strings.HasPrefix(f.Dialer, "heir-")) && !slices.Contains(left, f.From) && !slices.Contains(left, f.To)
+	})
+}
+
+func without(nodes, some []int) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return slices.Contains(some, node) })
+}

@@ -1,0 +1,196 @@
+// Package simulate fails a whole cluster in simulated time, under the audit's
+// recorder, and has the record checked. A seed draws the cluster, its operators' work and its faults.
+package simulate
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/recorder"
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/must"
+)
+
+// The fleet is small, so that an hour takes little time.
+const (
+	collectors = 21
+	perLine    = 7
+	lines      = 1000
+
+	// slack is how far the cluster's time may be from the true time.
+	slack = 250 * time.Millisecond
+	// settleTimeout is how long a cluster may take to be whole again after an act.
+	settleTimeout = time.Minute
+)
+
+// Config describes one run.
+type Config struct {
+	Seed uint64
+	// Duration is for how much simulated time acts begin.
+	Duration time.Duration
+	// Acts, if named, are the only ones, and are played in turn.
+	Acts []string
+	// Work, if named, is what the operators do. The default is drawn.
+	Work string
+	// Dir gets the log and the record.
+	Dir string
+}
+
+// run is used by one goroutine.
+type run struct {
+	*simcluster.Cluster
+	Config
+	ctx    context.Context
+	random *rand.Rand
+	logger *slog.Logger
+	work   work
+
+	// members are the aggregators in the cluster, and voters those of them that vote.
+	members, voters []int
+	// old has a disk that each aggregator once had.
+	old map[int]*simcluster.Disk
+	// spoiled counts the disks that this act has replaced.
+	spoiled    int
+	changes    int
+	leader     int
+	faults     record.Faults
+	violations []check.Violation
+}
+
+// Runner is simcluster.Run or simcluster.RunHere.
+type Runner func(*testing.T, simcluster.Config, func(*testing.T, *simcluster.Cluster))
+
+// Run makes one run, and passes what the checker found to judge.
+func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check.Result)) {
+	r := &run{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), old: map[int]*simcluster.Disk{}}
+	log := must.Get(os.Create(filepath.Join(config.Dir, "log")))
+	defer log.Close()
+	r.logger = slog.New(slog.NewTextHandler(log, nil))
+	cluster := simcluster.Config{
+		Aggregators: draw(r, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Seed: config.Seed, Log: log,
+		Network: draw(r, simnet.Conditions{RoundTrip: time.Millisecond}, simnet.Conditions{RoundTrip: 30 * time.Millisecond, Loss: 0.001}),
+	}
+	if r.work = draw(r, works...); config.Work != "" {
+		r.work = works[slices.Index(Works(), config.Work)]
+	}
+	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
+		r.Cluster, r.ctx = c, t.Context()
+		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name)
+		r.perform()
+		recorded, err := record.Load(r.recordDir())
+		if err != nil {
+			t.Fatal(err, r.violations)
+		}
+		result := check.Check(recorded, slack)
+		result.Violations = append(result.Violations, r.violations...)
+		judge(t, result)
+	})
+}
+
+func draw[T any](r *run, from ...T) T { return from[r.random.IntN(len(from))] }
+
+func (r *run) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(r.random.Int64N(int64(most-least)))
+}
+
+func (r *run) recordDir() string { return filepath.Join(r.Config.Dir, "record") }
+
+func (r *run) perform() {
+	r.members, r.voters = r.Indexes(), r.Indexes()[:5]
+	deck := r.deck()
+	if slices.ContainsFunc(deck, func(a act) bool { return a.name == "replace" }) {
+		r.note(absent, record.Down, []int{r.NewAggregator().Index}, nil)
+	}
+	stop := r.startRecorder()
+	time.Sleep(30 * time.Second)
+	for end, turn := time.Now().Add(r.Duration), 0; r.settle() && time.Now().Before(end); turn++ {
+		next := deck[turn%len(deck)]
+		if r.Acts == nil {
+			next = draw(r, deck...)
+		}
+		r.logger.Info("act", "name", next.name, "leader", r.leader)
+		next.play(r)
+		time.Sleep(draw(r, 0, r.between(0, 20*time.Second), r.between(time.Minute, 3*time.Minute)))
+	}
+	time.Sleep(time.Minute)
+	stop()
+	must.Do(r.faults.Save(r.recordDir()))
+}
+
+// startRecorder returns once the collectors are connected.
+func (r *run) startRecorder() (stop func()) {
+	config := r.work.config
+	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
+	config.Carrier, config.Revise, config.Alertmanager = true, true, simcluster.AlertmanagerAddress
+	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
+	for _, a := range r.Aggregators {
+		config.Aggregators = append(config.Aggregators, a.Address)
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	ready, ended := make(chan struct{}), make(chan error, 1)
+	go func() { ended <- recorder.Run(ctx, config, func() { close(ready) }) }()
+	select {
+	case <-ready:
+	case err := <-ended:
+		ended <- err
+	}
+	return func() {
+		cancel()
+		if err := <-ended; err != nil {
+			r.violate(check.WholeRecord, "the recorder failed: %v", err)
+		}
+	}
+}
+
+// settle waits until every aggregator serves and one leads, and reports whether they do.
+// It does not wait for windows, so faults also strike during a catch-up.
+func (r *run) settle() bool {
+	for began := time.Now(); time.Since(began) < settleTimeout; time.Sleep(time.Second) {
+		for _, node := range r.members {
+			if a := r.Aggregators[node]; !a.Running() {
+				r.violate(check.ProcessLives, "aggregator %d stopped by itself: %v", node, a.Err())
+				a.Start()
+			}
+		}
+		if leader, whole := r.whole(); whole {
+			r.leader, r.spoiled = leader, 0
+			return true
+		}
+	}
+	r.violate(check.Recovers, "the cluster was not whole %v after its faults were undone", settleTimeout)
+	return false
+}
+
+func (r *run) whole() (leader int, _ bool) {
+	status, _ := r.Aggregators[draw(r, r.members...)].Status()
+	return status.Leader, slices.Contains(r.members, status.Leader) && !slices.ContainsFunc(r.members, func(node int) bool {
+		row, _ := status.Aggregator(node)
+		return !row.Serving
+	})
+}
+
+// note lists a fault as starting now, and returns the function that lists its end.
+func (r *run) note(name string, effect record.Effect, nodes, others []int) (ended func()) {
+	r.logger.Info("fault", "name", name, "nodes", nodes, "others", others)
+	end := r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others, Leader: slices.Contains(nodes, r.leader)})
+	return func() {
+		r.logger.Info("undone", "name", name, "nodes", nodes)
+		end()
+	}
+}
+
+func (r *run) violate(rule check.Rule, format string, args ...any) {
+	detail := fmt.Sprintf("at %v: %s", record.At(time.Now()), fmt.Sprintf(format, args...))
+	r.logger.Error(detail)
+	r.violations = append(r.violations, check.Violation{Rule: rule, Detail: detail})
+}

@@ -1,0 +1,129 @@
+package simulate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/placement"
+)
+
+// absent names the time for which a spare aggregator has not been started.
+const absent = "not-yet-added"
+
+// insist repeats an operator's request, as a person would, and reports whether it succeeded in time.
+func (r *run) insist(operator *client.Client, request func(context.Context, *client.Client) error) (err error) {
+	defer operator.Close()
+	for began := time.Now(); time.Since(began) < 5*time.Minute; time.Sleep(2 * time.Second) {
+		ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
+		err = request(ctx, operator)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// changeInventory retires some lines and adds others. The change takes effect during the acts that follow.
+func (r *run) changeInventory() {
+	r.changes++
+	list := []byte("line,port,node,region\n")
+	for line := 20 * r.changes; line < lines+25*r.changes; line++ {
+		port := line / placement.LinesPerPort
+		node := port / placement.PortsPerNode
+		list = fmt.Appendf(list, "line-%d,port-%d,node-%d,region-%d\n", line, port%placement.PortsPerNode, node, node/placement.NodesPerRegion)
+	}
+	operator := r.Operator(r.members...)
+	defer operator.Close()
+	if _, err := operator.Change(r.ctx, client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}); err != nil {
+		r.logger.Warn("the change of inventory was refused", "error", err)
+		return
+	}
+	r.note("inventory-change", record.None, nil, nil)()
+}
+
+// replaceAggregator adds the spare, promotes it and removes a voter, with a fault during each step.
+// The one that was removed runs on for a while.
+func (r *run) replaceAggregator() {
+	spare, home := r.Aggregators[len(r.Aggregators)-1], must.Get(folder.LoadOperator(r.Cluster.Dir))
+	if _, added := home.Member(spare.Index); added || !r.despiteFault(client.Membership{Action: "add", Index: spare.Index, Address: spare.Address}, record.None) {
+		return
+	}
+	member := folder.Member{Index: spare.Index, Address: spare.Address}
+	must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
+	r.faults[slices.IndexFunc(r.faults, func(f record.Fault) bool { return f.Name == absent })].End = record.At(time.Now())
+	r.members = append(r.members, spare.Index)
+	if spare.Start(); !r.settle() || !r.despiteFault(client.Membership{Action: "promote", Index: spare.Index}, record.Joins) {
+		return
+	}
+	old := without(r.order(), without(r.members, r.voters))[:1]
+	if r.voters = append(r.voters, spare.Index); !r.settle() || !r.despiteFault(client.Membership{Action: "remove", Index: old[0]}, record.Leaves) {
+		return
+	}
+	r.members, r.voters = without(r.members, old), without(r.voters, old)
+	r.note("removed", record.Down, old, nil)
+	r.hold()
+	r.Aggregators[old[0]].Kill()
+}
+
+// despiteFault takes one step in changing the members while an aggregator fails, and reports whether it could.
+func (r *run) despiteFault(step client.Membership, effect record.Effect) bool {
+	defer r.note(step.Action+"-aggregator", effect, []int{step.Index}, nil)()
+	done, operator := make(chan error, 1), r.Operator(without(r.members, []int{step.Index})...)
+	go func() {
+		done <- r.insist(operator, func(ctx context.Context, c *client.Client) error { return c.ChangeMembers(ctx, step) })
+	}()
+	time.Sleep(r.between(0, 200*time.Millisecond))
+	undo := r.anyFault(r.order()[:1])
+	r.hold()
+	undo()
+	err := <-done
+	if err != nil {
+		r.violate(check.Recovers, "%+v failed: %v", step, err)
+	}
+	return err == nil
+}
+
+// restore takes a backup, carries on for an act, loses every disk, and follows the manual.
+// The record knows an epoch by its number, so no change of epoch may be under way.
+func (r *run) restore() {
+	if r.work.config.Churn || r.work.config.Move != "" {
+		return
+	}
+	var backup bytes.Buffer
+	restored := r.note("restore", record.Undone, nil, nil)
+	if err := r.insist(r.Operator(r.members...), func(ctx context.Context, c *client.Client) error {
+		if progress, err := c.Progress(ctx); err != nil || !progress.Done {
+			return errors.Join(err, fmt.Errorf("a change is under way: %+v", progress))
+		}
+		backup.Reset()
+		_, err := c.Backup(ctx, &backup, false)
+		return err
+	}); err != nil {
+		r.violate(check.Recovers, "no backup could be taken: %v", err)
+		restored()
+		return
+	}
+	r.overlap(1)
+	r.aim()
+	restart := r.each("lost-disks", record.Down, r.members, func(a *simcluster.Aggregator) {
+		a.PowerOff()
+		a.Disk = simcluster.NewDisk()
+	}, (*simcluster.Aggregator).Start)
+	clear(r.old) // A disk from before the restore could not join.
+	r.hold()
+	if err := r.Aggregators[draw(r, r.voters...)].Restore(backup.Bytes()); err != nil {
+		r.violate(check.Recovers, "the backup could not be restored: %v", err)
+	}
+	restored()
+	restart()
+}
