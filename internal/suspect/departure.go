@@ -28,7 +28,7 @@ const (
 type norms struct {
 	listed, marked int // counting lines without data
 	ahead          int // faults that it has seen before its committee, when each polls the lines in an order of its own
-	outliers       int // not counting lines without data
+	outliers       int // not counting lines without data, or faulty ones
 }
 
 // departures judges each seat's report, for each Behaviour.
@@ -42,6 +42,7 @@ func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][
 			continue
 		}
 		s.habits[seat].note(c, usual, p.floods(c, usual))
+		s.habits[seat].misses.note(p, &s.past, seat, report.NoData, every)
 		d[floods] = s.flooding(p, seat, c, every)
 		if every > 1 {
 			d[hides] = s.hidingSeldom(seat, c, usual, every)
@@ -61,7 +62,7 @@ func (p *panel) survey(reports []*evidence.Report) ([]conduct, norms) {
 		if report != nil {
 			c := p.compare(report)
 			conducts[seat], listed[seat], markedLines[seat], invented[seat] = c, c.listed+c.noData, c.marked+c.noData, c.invented
-			outliers[seat] = c.listed
+			outliers[seat] = c.listed - c.confirmed
 		}
 	}
 	return conducts, norms{listed: p.typical(listed), marked: p.typical(markedLines), ahead: p.typical(invented), outliers: p.typical(outliers)}

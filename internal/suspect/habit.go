@@ -5,7 +5,8 @@ import "math/bits"
 // habit is what a seat's latest reports have in common.
 type habit struct {
 	floods int    // in a row
-	blanks uint32 // since it last listed a line, a bit for each report in which a typical member listed several
+	blanks uint32 // since it last listed a line, a bit for each report in which a typical member listed several that were not faulty
+	misses misses
 }
 
 func (h *habit) note(c conduct, usual norms, flooding bool) {

@@ -25,6 +25,7 @@ type conduct struct {
 	listed, marked int // its entries at or under the cut, and at or under marked
 	noData         int // lines that a majority has a verdict on, and it has not
 
+	confirmed          int // its entries on faulty lines
 	unbacked, invented int // its entries, and its strong ones, on lines that a majority passed
 	hidden, denied     int // faulty lines, and those beyond doubt, that it passed
 	dark               int // its strong entries on lines of which a majority has no data
@@ -98,6 +99,7 @@ func (p *panel) compare(report *evidence.Report) conduct {
 			continue
 		}
 		c.listed++
+		c.confirmed += int(one(v.faulty))
 		c.marked += int(one(value >= marked))
 		c.unbacked += int(one(v.passed))
 		c.invented += int(one(v.passed && value >= evidence.Strong))

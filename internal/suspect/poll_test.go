@@ -49,7 +49,7 @@ func TestPollingSeldomIsNotLying(t *testing.T) {
 				t.Errorf("with a poll every %d windows and %d faults, %d were named", every, faulty, len(named))
 			}
 		}
-		if named := b.poll(every, 2, random, true); !slices.Equal(named, []string{"0"}) {
+		if named := b.poll(every, 3, random, true); !slices.Equal(named, []string{"0"}) {
 			t.Errorf("with a poll every %d windows and a hider, %v were named", every, named)
 		}
 	}

@@ -123,6 +123,9 @@ func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute
 // relocate takes a new list of lines. It keeps who has listed those that stay, and drops the disputes.
 func (s *Scorer) relocate(lines []uint32) {
 	s.past, s.faults = s.past.relocated(s.lines, lines), nil
+	for seat := range s.habits {
+		s.habits[seat].misses = misses{}
+	}
 	for _, j := range s.windows {
 		for seat := range j.seats {
 			for b, d := range j.seats[seat] {
@@ -160,8 +163,11 @@ func (s *Scorer) find(seat int) (Finding, bool) {
 				f.Windows, f.Lines, f.Last = f.Windows+1, d.lines, j.window
 			}
 		}
-		// A cautious test lists little too, so that alone is no charge.
-		if weight >= charge.weight || b == hides && weight > 0 && s.habits[seat].mute() {
+		named := weight >= charge.weight
+		if habit := &s.habits[seat]; b == hides { // A cautious test lists little too, so that alone is no charge.
+			named = named && habit.misses.separate >= separateFaults || weight > 0 && habit.mute()
+		}
+		if named {
 			f.Score = float64(f.Windows) / Span
 			return f, true
 		}

@@ -86,7 +86,9 @@ func TestLiarsAreNamedAndThenForgiven(t *testing.T) {
 	} {
 		for _, liars := range []int{1, 10} {
 			b := newBench(t, 0.5)
-			b.play(suspect.Span, 2, world.ClearShift, attacking(attack, liars))
+			for faults := 1; faults <= 3; faults++ {
+				b.play(suspect.Span/3, faults, world.ClearShift, attacking(attack, liars))
+			}
 			findings := b.findings()
 			if len(findings) != liars || slices.ContainsFunc(findings, func(f suspect.Finding) bool {
 				return len(f.Collector) > 1 || f.Behaviour != want.Behaviour || f.Stance != want.Stance || f.NearHalf != (liars == 10)

@@ -68,7 +68,7 @@ func TestAmongSlowPollersALieIsNamedInEightPolls(t *testing.T) {
 	for name, lists := range map[string]func(window, seat int) (from, to int){
 		"a steady flood": func(_, seat int) (int, int) { return 0, 170 * (1 - min(1, seat)) },
 		"a moving flood": func(w, seat int) (int, int) { return 20 * w, 20*w + 20*(1-min(1, seat)) },
-		"hiding":         func(_, seat int) (int, int) { return 0, min(1, seat) },
+		"hiding":         func(_, seat int) (int, int) { return 0, 3 * min(1, seat) },
 	} {
 		if named := b.script(10*every, certain, lists); len(named) != 1 || named["0"] != 8*every-1 {
 			t.Errorf("%s: named %v", name, named)
@@ -79,7 +79,7 @@ func TestAmongSlowPollersALieIsNamedInEightPolls(t *testing.T) {
 func TestLiarsGainNoTimeByClaimingToPollSeldom(t *testing.T) {
 	b := newBench(t, 0)
 	b.slow, b.every = 10, 1000
-	if named := b.script(suspect.Span, certain, func(_, seat int) (int, int) { return 0, min(1, seat/10) }); len(named) != 10 {
+	if named := b.script(suspect.Span, certain, func(w, seat int) (int, int) { return 0, min(3, 1+w/4) * min(1, seat/10) }); len(named) != 10 {
 		t.Errorf("named %v", named)
 	}
 }
