@@ -45,7 +45,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		changes, err := tracker.Step(record, c.epoch)
+		changes, err := tracker.Step(incident.Window{Record: record}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}

@@ -40,8 +40,8 @@ type Event struct {
 }
 
 // Renewed reports whether an incident's history holds a change that Renews it
-// after its last acknowledgement. The log ends such an acknowledgement only if
-// every aggregator is known to have the command for that.
+// after its last acknowledgement. The log ends such an acknowledgement, but
+// one that a retired command left standing must not silence a page.
 func Renewed(history []Event) (renewed bool) {
 	resolved, place := false, ""
 	for _, event := range history {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 func TestOneCauseIsOneIncidentInItsFirstWindow(t *testing.T) {
@@ -187,7 +186,7 @@ func TestACutThatAlertsAndSilencesIsOneIncident(t *testing.T) {
 func BenchmarkStorm(b *testing.B) {
 	s := newScene(b, 2_000_000)
 	first := s.record(seen{clear: span(0, 2_000_000)})
-	step := func(tracker *incident.Tracker, record *wire.Record) {
+	step := func(tracker *incident.Tracker, record incident.Window) {
 		if _, err := tracker.Step(record, s.epoch); err != nil {
 			b.Fatal(err)
 		}
@@ -214,7 +213,7 @@ func BenchmarkStorm(b *testing.B) {
 	b.Run("next", func(b *testing.B) {
 		step(s.tracker, first)
 		for b.Loop() {
-			first.Window++
+			first.Record.Window++
 			step(s.tracker, first)
 		}
 	})

@@ -11,39 +11,47 @@ import (
 // history is the recent past of all lines. Apart from the owners, it is a
 // function of the last records alone, so a new leader rebuilds it by reading them.
 type history struct {
-	traces   []trace // ascending by line
-	blind    planes  // counts published windows only
-	deferred past
-	issued   int // the line ids that existed at the last published window
+	traces    []trace // ascending by line
+	blind     planes  // counts published windows only
+	undecided planes  // likewise; empty until a line is undecided
+	deferred  past
+	issued    int // the line ids that existed at the last published window
 
 	recalled     planes // the alerts, from recall until restore
 	dark, wanted lineset.Bitmap
 }
 
 // add shifts one window in, for an inventory of so many line ids.
-func (h *history) add(record *wire.Record, ids int) {
+func (h *history) add(w Window, ids int) {
 	issued := h.issued
-	published := h.see(record, ids)
-	h.want(record.Alerts)
+	published := h.see(w, ids)
+	h.want(w.Alerts)
 	if published {
 		h.blind.addStreaks(h.wanted, shortestDark, longestDark+1)
 	}
 	h.age(published, issued)
 	h.admitWanted()
+	h.mark(w.Alerts, 0)
+}
+
+// mark notes alerts of so many windows ago, whose lines have traces. It reports whether any is in no incident.
+func (h *history) mark(alerts []wire.Alert, age int64) (unplaced bool) {
 	at := 0
-	for _, alert := range record.Alerts {
+	for _, alert := range alerts {
 		for h.traces[at].line < alert.Line {
 			at++
 		}
-		h.traces[at].alerts |= 1
+		h.traces[at].alerts |= 1 << age
 		h.traces[at].setStrength(alert.E)
+		unplaced = unplaced || h.traces[at].owner() == 0
 	}
+	return unplaced
 }
 
 // recall is add for a window before restore. It makes no traces, so a storm's are made only once.
-func (h *history) recall(record *wire.Record, ids int) {
-	h.see(record, ids)
-	h.want(record.Alerts)
+func (h *history) recall(w Window, late []wire.Alert, ids int) {
+	h.see(w, ids)
+	h.want(w.Alerts, late)
 	h.recalled.push(h.wanted)
 }
 
@@ -80,16 +88,24 @@ func (h *history) cover(ids int) {
 
 // see notes whether a window was published, and if so its blind lines. A deferred
 // window says nothing about those, since it is the cluster that could not see.
-func (h *history) see(record *wire.Record, ids int) (published bool) {
+func (h *history) see(w Window, ids int) (published bool) {
 	h.cover(ids)
-	if h.deferred <<= 1; record.Status != wire.Published {
+	if h.deferred <<= 1; w.Status != wire.Published {
 		h.deferred |= 1
 		return false
 	}
 	clear(h.dark)
-	h.dark.Add(record.Blind...)
-	for first := 0; record.AllBlind && first < ids; first += 64 {
+	if h.dark.Add(w.Undecided...); len(w.Undecided) > 0 {
+		h.undecided.push(h.dark)
+	} else {
+		h.undecided.push(nil)
+	}
+	h.dark.Add(w.Blind...)
+	for first := 0; w.AllBlind && first < ids; first += 64 {
 		h.dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
+	}
+	for _, line := range w.Undecided {
+		h.dark[line/64] &^= 1 << (line % 64)
 	}
 	h.blind.push(h.dark)
 	h.blind.backfill(h.dark, h.issued) // Those have never been seen.
@@ -98,10 +114,12 @@ func (h *history) see(record *wire.Record, ids int) (published bool) {
 }
 
 // want starts the set of lines that need a trace.
-func (h *history) want(alerts []wire.Alert) {
+func (h *history) want(lists ...[]wire.Alert) {
 	clear(h.wanted)
-	for _, alert := range alerts {
-		h.wanted.Add(alert.Line)
+	for _, alerts := range lists {
+		for _, alert := range alerts {
+			h.wanted.Add(alert.Line)
+		}
 	}
 }
 
@@ -157,9 +175,9 @@ func (h *history) admitWanted() {
 }
 
 // well reports whether the line has been seen, and quiet, for long enough.
-// A window in which it was blind, or the cluster late, is not recovery.
+// A window in which it was blind or undecided, or the cluster late, is not recovery.
 func (h *history) well(t *trace) bool {
-	if (t.alerts | t.blind | h.deferred).last(recent) != 0 {
+	if (t.alerts|t.blind|h.deferred).last(recent) != 0 || h.undecided.past(t.line).last(recent) != 0 {
 		return false
 	}
 	return !t.alerts.fitful() || t.alerts.last(restless) == 0

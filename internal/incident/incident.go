@@ -3,7 +3,10 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 )
 
@@ -93,7 +96,33 @@ type Note struct {
 // Paging reports whether the incident is one to wake someone for.
 func (i *Incident) Paging() bool { return i.State.Live() && i.Severity == Critical }
 
-// Title describes the incident in a few words. Renewed compares it with stored ones, so its wording must not change.
+// WorstFirst orders incidents by their state, their severity and their size. Of equal ones the newer is first.
+func WorstFirst(a, b Incident) int {
+	states := []State{Open, Recovering, Resolved, Merged}
+	return cmp.Or(
+		cmp.Compare(slices.Index(states, a.State), slices.Index(states, b.State)),
+		cmp.Compare(a.Severity, b.Severity), // "critical" sorts before "warning".
+		cmp.Compare(b.size(), a.size()), cmp.Compare(b.Peak, a.Peak), cmp.Compare(b.ID, a.ID),
+	)
+}
+
+// size is the lines affected now. An outage of the cluster affects them all.
+func (i *Incident) size() int {
+	if i.Kind == Outage && i.State == Open {
+		return math.MaxInt
+	}
+	return i.Lines
+}
+
+// Headline is the Title, with how many lines are left of a live incident that has shrunk.
+func (i *Incident) Headline() string {
+	if i.State.Live() && i.Lines < i.Peak && i.Scope.Level != LevelLine {
+		return fmt.Sprintf("%d of %s", i.Lines, i.Title())
+	}
+	return i.Title()
+}
+
+// Title describes the incident at its peak. Renewed compares it with stored ones, so its wording must not change.
 func (i *Incident) Title() string {
 	what := "faulty"
 	if i.Kind == Blind {

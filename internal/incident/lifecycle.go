@@ -15,6 +15,7 @@ type tracked struct {
 	seat seat
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
 
+	isNew        bool
 	joined, left []uint32
 	released     []uint32 // these left to be grouped again, and may have come back
 	events       []EventType
@@ -91,20 +92,20 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if !c.State.Live() && c.heir == nil {
 		return Change{}, false
 	}
-	isNew, recounted := c.Window == t.window, c.Blind != c.count.blind
+	recounted := c.Blind != c.count.blind
 	c.Lines, c.Blind = c.count.lines, c.count.blind
 	if c.heir == nil {
 		t.recordPeak(c)
 		t.advanceRecovery(c)
 	}
-	if isNew {
+	if c.isNew {
 		c.Escalated = time.Time{}
 		c.events = slices.DeleteFunc(c.events, func(e EventType) bool { return e != EventMerged })
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	slices.Sort(c.joined)
 	slices.Sort(c.released)
-	if isNew {
+	if c.isNew {
 		c.ever = nil
 	}
 	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.released, c.joined))

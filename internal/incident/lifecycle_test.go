@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -105,16 +106,25 @@ func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newScene(t, 6*node)
 		s.tracker = incident.NewTracker(incident.DefaultPolicy(), schedule)
-		var records []*wire.Record
+		var records []incident.Window
+		late := map[int64][]wire.Alert{}
 		var troubles []trouble
 		for range 700 {
 			troubles = stir(random, troubles)
 			record := s.record(observe(random, troubles))
-			rebuilt, err := s.rebuild(records).Step(record, s.epoch)
+			rebuilt, err := s.rebuild(records, late).Step(record, s.epoch)
 			if want := s.step(record); err != nil || !reflect.DeepEqual(rebuilt, want) {
 				t.Fatalf("seed %d, window %d: %v\n%+v, want\n%+v", seed, record.Window, err, rebuilt, want)
 			}
 			records = append(records, record)
+			if before := records[max(0, len(records)-1-random.IntN(2))]; len(before.Undecided) > 0 && late[before.Window] == nil {
+				lines := before.Undecided[:1+random.IntN(len(before.Undecided))]
+				rebuilt := s.rebuild(records, late).Late(before.Window, s.clearAlerts(lines))
+				if want := s.late(before.Window, lines); !reflect.DeepEqual(rebuilt, want) {
+					t.Fatalf("seed %d, late in window %d:\n%+v, want\n%+v", seed, before.Window, rebuilt, want)
+				}
+				late[before.Window] = s.clearAlerts(lines)
+			}
 		}
 		if len(s.saved) < 20 {
 			t.Errorf("seed %d made only %d incidents", seed, len(s.saved))
@@ -122,7 +132,7 @@ func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
 	}
 }
 
-func (s *scene) rebuild(records []*wire.Record) *incident.Tracker {
+func (s *scene) rebuild(records []incident.Window, late map[int64][]wire.Alert) *incident.Tracker {
 	from, published := len(records), 0
 	for ; from > 0 && published < incident.Memory; from-- {
 		if records[from-1].Status == wire.Published {
@@ -131,7 +141,7 @@ func (s *scene) rebuild(records []*wire.Record) *incident.Tracker {
 	}
 	tracker := incident.NewTracker(incident.DefaultPolicy(), schedule)
 	for _, record := range records[from:] {
-		tracker.Recall(record, s.epoch)
+		must.Do(tracker.Recall(record, late[record.Window], s.epoch))
 	}
 	for _, record := range records[max(0, len(records)-incident.LongMemory-1):] {
 		var alerts []uint32
@@ -143,14 +153,14 @@ func (s *scene) rebuild(records []*wire.Record) *incident.Tracker {
 		}
 	}
 	tracker.Restore(incident.ID(len(s.saved)+1), slices.DeleteFunc(slices.Clone(s.saved), func(i incident.Saved) bool {
-		return !i.State.Live() && !i.CanReopen(schedule.End(s.window-1), schedule.Window)
+		return !i.State.Live() && !i.CanReopen(schedule.End(records[len(records)-1].Window), schedule.Window)
 	}))
 	return tracker
 }
 
 type trouble struct {
 	lines []uint32
-	kind  int     // clear, weak, blind or an outage
+	kind  int     // clear, weak, blind, undecided or an outage
 	shows float64 // the chance that a line shows it in a window
 }
 
@@ -161,18 +171,18 @@ func stir(random *rand.Rand, troubles []trouble) []trouble {
 		if random.IntN(15) == 0 {
 			lines = every(83, random.IntN(83), 65)
 		}
-		troubles = append(troubles, trouble{lines, random.IntN(19) / 6, min(1, 2*random.Float64())})
+		troubles = append(troubles, trouble{lines, random.IntN(25) / 6, min(1, 2*random.Float64())})
 	}
 	return slices.DeleteFunc(troubles, func(trouble) bool { return random.IntN(20) == 0 })
 }
 
 func observe(random *rand.Rand, troubles []trouble) (w seen) {
 	for _, t := range troubles {
-		if t.kind == 3 {
+		if t.kind == 4 {
 			w.deferred = true
 			continue
 		}
-		list := []*[]uint32{&w.clear, &w.weak, &w.blind}[t.kind]
+		list := []*[]uint32{&w.clear, &w.weak, &w.blind, &w.undecided}[t.kind]
 		for _, line := range t.lines {
 			if random.Float64() < t.shows {
 				*list = append(*list, line)

@@ -88,7 +88,7 @@ func (t *Tracker) scatteredBlind(lines []*trace, released []uint32) []*cluster {
 func (t *Tracker) sample(c *cluster) []Line {
 	var best []*trace
 	for _, trace := range c.lines {
-		if c.kind == Fault && trace.alerts&1 == 0 {
+		if c.kind == Fault && trace.strength() == 0 {
 			continue
 		}
 		at := len(best)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -32,8 +33,8 @@ func epochOf(t testing.TB, inventory *placement.Inventory) *placement.Epoch {
 
 // seen is what one window says.
 type seen struct {
-	clear, weak, blind []uint32
-	deferred           bool
+	clear, weak, blind, undecided []uint32
+	deferred                      bool
 }
 
 func span(first, count int) (lines []uint32) {
@@ -74,7 +75,7 @@ func newScene(t testing.TB, lines int) *scene {
 	return s
 }
 
-func (s *scene) record(w seen) *wire.Record {
+func (s *scene) record(w seen) incident.Window {
 	s.window++
 	record := &wire.Record{Summary: wire.Summary{Window: s.window, Status: wire.Published}}
 	if w.deferred {
@@ -87,14 +88,14 @@ func (s *scene) record(w seen) *wire.Record {
 	for _, line := range w.clear {
 		alerts[line] = s.clear
 	}
-	record.Blind = slices.Compact(slices.Sorted(slices.Values(w.blind)))
+	record.Blind = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.blind, w.undecided))))
 	for _, line := range record.Blind {
 		delete(alerts, line)
 	}
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return record
+	return incident.Window{Record: record, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {
@@ -103,11 +104,27 @@ func (s *scene) play(windows int, w seen) {
 	}
 }
 
-func (s *scene) step(record *wire.Record) []incident.Change {
+func (s *scene) step(record incident.Window) []incident.Change {
 	changes, err := s.tracker.Step(record, s.epoch)
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	return s.commit(changes)
+}
+
+// late makes some lines clear faults of a window that was already played.
+func (s *scene) late(window int64, lines []uint32) []incident.Change {
+	return s.commit(s.tracker.Late(window, s.clearAlerts(lines)))
+}
+
+func (s *scene) clearAlerts(lines []uint32) (alerts []wire.Alert) {
+	for _, line := range lines {
+		alerts = append(alerts, wire.Alert{Line: line, E: s.clear})
+	}
+	return alerts
+}
+
+func (s *scene) commit(changes []incident.Change) []incident.Change {
 	s.commits += min(1, len(changes))
 	for _, change := range changes {
 		id := change.Incident.ID

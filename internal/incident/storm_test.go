@@ -113,3 +113,11 @@ func TestACommitteeThatStaysDarkAfterABlindnessIsNotLetGo(t *testing.T) {
 	s.play(40, seen{blind: append(every(30, 0, smallCarrier/30), every(301, 1, 20)...)})
 	s.expect("blind resolved critical network 0", "blind open critical network 480")
 }
+
+func TestAnOutageOfTheClusterIsWorseThanAnyFault(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(1, seen{deferred: true})
+	if s.play(1, seen{clear: span(0, node)}); incident.WorstFirst(s.saved[0].Incident, s.saved[1].Incident) >= 0 {
+		t.Errorf("%q comes after %q", s.saved[0].Title(), s.saved[1].Title())
+	}
+}

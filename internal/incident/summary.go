@@ -56,7 +56,7 @@ func (t *Tracker) stray(c *cluster) bool {
 // With slow polls, weak faults look so by the hundred: once single lines crowd the
 // list, it is no news of one that has come and gone before.
 func (t *Tracker) sudden(line *trace) bool {
-	return line.alerts == 1 && float64(line.strength().Value()) >= t.decisive &&
+	return line.alerts.count() == 1 && float64(line.strength().Value()) >= t.decisive &&
 		(t.habits.times(line.line, 0, t.window) < 2 || !t.crowded())
 }
 

@@ -31,10 +31,19 @@ type Saved struct {
 	Ever    []uint32 // all that ever were
 }
 
+// Window is a decided window.
+type Window struct {
+	*wire.Record
+	// Undecided are those of its blind lines that have enough verdicts, and are
+	// blind only because more reports could come. Liars can arrange that, so it
+	// opens no incident. Nor is it recovery.
+	Undecided []uint32
+}
+
 // Tracker follows the decided windows, and says how each changes the incidents.
 //
 // Its decisions depend only on the changes made so far, the last Memory published
-// windows, and the alerts of the last LongMemory. So one that is given those, by
+// windows with their late alerts, and the alerts of the last LongMemory. So one that is given those, by
 // Restore, Recall and Remember, goes on as the one that made the changes would have.
 type Tracker struct {
 	policy   Policy
@@ -53,6 +62,7 @@ type Tracker struct {
 	decisive float64
 	window   int64
 	now      time.Time // the window's end
+	source   int64     // the window whose alerts are being placed: an earlier one, if they are late
 }
 
 // NewTracker returns a Tracker that knows of no window and no incident.
@@ -71,9 +81,11 @@ func (t *Tracker) Remember(window int64, alerts []uint32, lines int) {
 	}
 }
 
-// Recall reads a window whose changes were already made. Windows come in order, and Restore follows.
-func (t *Tracker) Recall(record *wire.Record, epoch *placement.Epoch) {
-	t.history.recall(record, epoch.Inventory.Len())
+// Recall reads a window whose changes were already made, and its late alerts.
+// Windows come in order, and Restore follows.
+func (t *Tracker) Recall(w Window, late []wire.Alert, epoch *placement.Epoch) error {
+	t.history.recall(w, late, epoch.Inventory.Len())
+	return t.enter(w.Window, epoch)
 }
 
 // Restore takes over the incidents that are live or can still reopen, in order
@@ -92,38 +104,48 @@ func (t *Tracker) Restore(next ID, saved []Saved) {
 
 // Step takes the next window, and returns its changes in order of id. Most
 // windows have none.
-func (t *Tracker) Step(record *wire.Record, epoch *placement.Epoch) ([]Change, error) {
-	if epoch != t.epoch {
-		rule, err := evidence.NewRule(epoch.Rule)
-		if err != nil {
-			return nil, err
-		}
-		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
+func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
+	if err := t.enter(w.Window, epoch); err != nil {
+		return nil, err
 	}
-	t.window, t.now = record.Window, t.schedule.End(record.Window).UTC()
-	t.history.add(record, t.topology.Len())
-	if Ordinary(len(record.Alerts), t.topology.Count()) {
-		t.Remember(t.window, alertedLines(record), t.topology.Count())
+	t.history.add(w, t.topology.Len())
+	if Ordinary(len(w.Alerts), t.topology.Count()) {
+		t.Remember(t.window, alertedLines(w.Record), t.topology.Count())
 	}
 	t.habits.expire(t.window)
 	t.forget()
 
 	t.releaseFaulty()
 	t.place(Fault, nil)
-	if record.Status == wire.Published {
+	if w.Status == wire.Published {
 		t.place(Blind, t.releaseBlind())
 	} else {
 		t.raiseOutage()
 	}
-	t.recount()
+	return t.changes(), nil
+}
 
-	var changes []Change
+func (t *Tracker) enter(window int64, epoch *placement.Epoch) error {
+	if epoch != t.epoch {
+		rule, err := evidence.NewRule(epoch.Rule)
+		if err != nil {
+			return err
+		}
+		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
+	}
+	t.window, t.source, t.now = window, window, t.schedule.End(window).UTC()
+	return nil
+}
+
+// changes brings every incident up to date, and returns what has changed.
+func (t *Tracker) changes() (changes []Change) {
+	t.recount()
 	for _, c := range t.cases {
 		if change, changed := t.finish(c); changed {
 			changes = append(changes, change)
 		}
 	}
-	return changes, nil
+	return changes
 }
 
 func alertedLines(record *wire.Record) []uint32 {
@@ -175,11 +197,11 @@ func (t *Tracker) unfile(c *tracked) {
 	}
 }
 
-// open starts an incident in this window.
+// open starts an incident.
 func (t *Tracker) open(kind Kind, scope Scope) *tracked {
-	c := &tracked{Incident: Incident{
+	c := &tracked{isNew: true, Incident: Incident{
 		ID: t.next, Kind: kind, State: Open, Severity: Warning, Scope: scope, Origin: scope,
-		Window: t.window, Opened: t.now, Since: t.window,
+		Window: t.source, Opened: t.schedule.End(t.source).UTC(), Since: t.window,
 	}}
 	t.next++
 	t.admit(c)

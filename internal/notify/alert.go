@@ -148,7 +148,7 @@ func (s *situation) labels(i *incident.Incident) labels {
 
 func annotations(i *incident.Incident) map[string]string {
 	a := map[string]string{
-		"summary":  i.Title(),
+		"summary":  i.Headline(),
 		"scope":    i.Scope.String(),
 		"state":    string(i.State),
 		"lines":    strconv.Itoa(i.Lines),

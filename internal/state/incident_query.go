@@ -111,7 +111,7 @@ func mentions(i *incident.Incident, search string) bool {
 	if search == "" || strings.TrimPrefix(search, "#") == strconv.FormatUint(uint64(i.ID), 10) {
 		return true
 	}
-	texts := []string{i.Title(), i.Scope.Place.String()}
+	texts := []string{i.Headline(), i.Scope.Place.String()}
 	for _, line := range i.Sample {
 		texts = append(texts, line.Name)
 	}

@@ -94,7 +94,8 @@ func (s *Store) Current(since time.Time) ([]incident.Incident, error) {
 
 // Tracking is where a new leader takes up the incidents.
 type Tracking struct {
-	Through int64 // the last window whose changes are committed, or 0
+	Through int64  // the last window whose changes are committed, or 0
+	LateSeq uint64 // the same, for late alerts
 	Next    incident.ID
 	Saved   []incident.Saved // those that are live or can reopen
 }
@@ -103,7 +104,7 @@ type Tracking struct {
 func (s *Store) Tracking() (Tracking, error) {
 	schedule := s.Head().Schedule
 	return view(s, func(r ledger.Reader) (t Tracking, err error) {
-		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyIncidentCount, &t.Next)); err != nil {
+		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next)); err != nil {
 			return t, err
 		}
 		t.Next++

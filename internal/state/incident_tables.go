@@ -15,7 +15,8 @@ import (
 const streamEvents ledger.Stream = 16 // by sequence number
 
 var (
-	keyTracked       = []byte("incident/tracked") // the last window whose changes are committed
+	keyTracked       = []byte("incident/tracked")      // the last window whose changes are committed
+	keyTrackedLate   = []byte("incident/tracked-late") // the same, for Head.LateSeq
 	keyIncidentCount = []byte("incident/count")
 	keyEventCount    = []byte("incident/event-count")
 	keySilenceCount  = []byte("incident/silence-count")

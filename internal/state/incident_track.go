@@ -10,14 +10,17 @@ import (
 	"github.com/quorvet/quorvet/internal/lineset"
 )
 
-// Track commits what a window did to the incidents. It is accepted only from
+// Track commits what a window, or some late alerts, did to the incidents. It is accepted only from
 // a leader that knew of every Track before it, so each change is made once.
 // The windows between After and Window changed nothing. An incident that
 // escalates, widens or reopens loses its acknowledgement.
 type Track struct {
-	After   int64           `json:"after"`
-	Window  int64           `json:"window"`
-	Changes []trackedChange `json:"changes,omitempty"`
+	After  int64 `json:"after"`
+	Window int64 `json:"window"`
+	// AfterLate and Late are the Head.LateSeq that was tracked before, and is now.
+	AfterLate uint64          `json:"after_late,omitempty"`
+	Late      uint64          `json:"late,omitempty"`
+	Changes   []trackedChange `json:"changes,omitempty"`
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // the joined and the left lines of each change
@@ -43,16 +46,20 @@ func NewTrack(after, window int64, changes []incident.Change) *Track {
 }
 
 // Kind implements Command.
-func (*Track) Kind() Kind { return 288 }
+func (*Track) Kind() Kind { return 576 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
 func (t *Track) apply(c *change) ([]byte, error) {
 	var tracked int64
-	if err := load(c.tx, keyTracked, &tracked); err != nil {
+	var trackedLate uint64
+	if err := errors.Join(load(c.tx, keyTracked, &tracked), load(c.tx, keyTrackedLate, &trackedLate)); err != nil {
 		return nil, err
 	}
-	if t.After != tracked || t.Window <= tracked || t.Window > c.head.Last {
+	if t.AfterLate != trackedLate || t.Late < trackedLate || t.Late > c.head.LateSeq {
+		return refuse("late alerts are tracked through %d, so %d cannot follow %d", trackedLate, t.Late, t.AfterLate)
+	}
+	if t.After != tracked || t.Window < tracked || t.Window == tracked && t.Late == trackedLate || t.Window > c.head.Last {
 		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
 	}
 	changes, err := t.decode(c.head.Current.Inventory.Len())
@@ -69,7 +76,10 @@ func (t *Track) apply(c *change) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return nil, c.save(keyTracked, t.Window)
+	if t.Late > trackedLate {
+		err = c.save(keyTrackedLate, t.Late)
+	}
+	return nil, errors.Join(err, c.save(keyTracked, t.Window))
 }
 
 func (t *Track) decode(limit int) (changes []incident.Change, err error) {

@@ -6,6 +6,7 @@ var retiredCommands = []func() Command{
 	func() Command { return new(pack) },
 	func() Command { return new(stageWider) },
 	func() Command { return new(trackKeepingAcks) },
+	func() Command { return new(trackWithoutLate) },
 }
 
 // pack switched to the denser records, which are now the only ones written.
@@ -18,6 +19,11 @@ func (*pack) apply(*change) ([]byte, error) { return nil, nil }
 type stageWider struct{ Stage }
 
 func (*stageWider) Kind() Kind { return 320 }
+
+// trackWithoutLate is a Track from before there were late alerts.
+type trackWithoutLate struct{ Track }
+
+func (*trackWithoutLate) Kind() Kind { return 288 }
 
 // trackKeepingAcks is a Track that withdraws no acknowledgement.
 type trackKeepingAcks struct{ Track }

@@ -24,6 +24,8 @@ const (
 	// bound their number, and the work that they took.
 	checkpoint = 30
 	mostWork   = 200 * time.Millisecond
+	// fewLines is the most that can be gone through for a late alert while a window is gathered.
+	fewLines = 100_000
 )
 
 // Runner does the work, for one term of leadership at a time.
@@ -68,11 +70,13 @@ type pass struct {
 	schedule  wire.Schedule
 	epoch     *placement.Epoch // the last one used
 	committed int64
-	work      time.Duration // on the windows since
+	lateSeq   uint64           // the last late news whose changes are committed
+	late      []state.LateNews // the news since, as far as it was read
+	work      time.Duration    // on the windows since
 }
 
 func (p *pass) follow(ctx context.Context) error {
-	head, err := p.await(ctx, 0)
+	head, err := p.Store.Await(ctx, func(head *state.Head) bool { return head.Current != nil })
 	if err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func (p *pass) follow(ctx context.Context) error {
 		return err
 	}
 	for window := max(p.committed+1, head.Oldest); ; window++ {
-		if _, err := p.await(ctx, window); err != nil {
+		if err := p.followLate(ctx, window); err != nil {
 			return err
 		}
 		if err := p.yield(ctx); err != nil {
@@ -92,11 +96,6 @@ func (p *pass) follow(ctx context.Context) error {
 	}
 }
 
-// await returns once the cluster has an epoch and has decided a window.
-func (p *pass) await(ctx context.Context, window int64) (*state.Head, error) {
-	return p.Store.Await(ctx, func(head *state.Head) bool { return head.Current != nil && head.Last >= window })
-}
-
 // resume rebuilds the Tracker that made the committed changes.
 func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	if err := p.yield(ctx); err != nil {
@@ -106,7 +105,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	if err != nil {
 		return err
 	}
-	p.schedule, p.committed = head.Schedule, tracking.Through
+	p.schedule, p.committed, p.lateSeq = head.Schedule, tracking.Through, tracking.LateSeq
 	p.tracker = incident.NewTracker(p.Policy, head.Schedule)
 
 	var recent []incident.Incident // The last leader may not have kept their evidence.
@@ -122,16 +121,26 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 		return err
 	}
 	for _, window := range slices.Backward(windows) {
-		record, err := p.read(window)
-		if err = cmp.Or(err, p.yield(ctx)); err != nil {
+		if err := cmp.Or(p.recall(window), p.yield(ctx)); err != nil {
 			return err
-		}
-		if record != nil {
-			p.tracker.Recall(record, p.epoch)
 		}
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved)
 	return p.remember(ctx, head.Current.Inventory)
+}
+
+func (p *pass) recall(window int64) error {
+	w, err := p.read(window)
+	if w.Record == nil || err != nil {
+		return err
+	}
+	late, err := p.Store.Late(window)
+	if gone(err) {
+		return p.tracker.Recall(w, nil, p.epoch)
+	} else if err != nil {
+		return err
+	}
+	return p.tracker.Recall(w, late.Alerts, p.epoch)
 }
 
 // remember gives the Tracker its long memory, with each window in its own inventory.
@@ -189,47 +198,58 @@ func (p *pass) memory() (windows []int64, err error) {
 	return windows, err
 }
 
-// read returns a record and sets p.epoch to its epoch. It returns nil for a
-// window that was lost or has expired.
-func (p *pass) read(window int64) (*wire.Record, error) {
-	record, err := p.Store.Record(window)
-	switch {
-	case errors.Is(err, state.ErrLost), errors.Is(err, state.ErrExpired):
-		return nil, nil
-	case err != nil:
-		return nil, err
-	case p.epoch == nil || p.epoch.Number != record.Epoch:
-		p.epoch, err = p.Store.Epoch(record.Epoch)
+func gone(err error) bool { return errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) }
+
+// read returns a window and sets p.epoch to its epoch. A window that was lost or has expired has no Record.
+func (p *pass) read(window int64) (w incident.Window, err error) {
+	if w.Record, err = p.Store.Record(window); err == nil {
+		w.Undecided, err = p.Store.OnlyUndecided(window)
 	}
-	return record, err
+	switch {
+	case gone(err):
+		return incident.Window{}, nil
+	case err == nil && (p.epoch == nil || p.epoch.Number != w.Epoch):
+		p.epoch, err = p.Store.Epoch(w.Epoch)
+	}
+	return w, err
 }
 
 func (p *pass) step(ctx context.Context, window int64) error {
 	began := time.Now()
-	record, err := p.read(window)
-	if record == nil || err != nil {
+	w, err := p.read(window)
+	if w.Record == nil || err != nil {
 		return err
 	}
 	read := time.Since(began)
-	changes, err := p.tracker.Step(record, p.epoch)
+	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked
 	if err != nil || len(changes) == 0 && window-p.committed < checkpoint && p.work < mostWork {
 		return err
 	}
+	if err := p.commit(ctx, p.lateSeq, changes); err != nil {
+		return err
+	}
+	p.Logger.Debug("incidents changed", "window", window, "alerts", len(w.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
+	return nil
+}
+
+// commit saves the changes since the last commit, which reach through the Tracker's last window and some late news.
+func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Change) error {
+	window := max(p.committed, p.tracker.Last())
 	command := state.NewTrack(p.committed, window, changes)
+	command.AfterLate, command.Late = p.lateSeq, lateSeq
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
 	if _, err := p.Commit(ctx, command); err != nil {
 		return err
 	}
-	p.committed, p.work = window, 0
-	p.Logger.Debug("incidents changed", "window", window, "alerts", len(record.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
+	p.committed, p.lateSeq, p.work = window, lateSeq, 0
 
 	var opened []incident.Incident
 	for _, change := range changes {
-		if change.Incident.Window == window {
+		if slices.Contains(change.Events, incident.EventOpened) {
 			opened = append(opened, change.Incident)
 		}
 	}

@@ -82,7 +82,7 @@ type outcome struct {
 
 func (j *judge) see(record *wire.Record) error {
 	start := time.Now()
-	changes, err := j.tracker.Step(record, j.epoch)
+	changes, err := j.tracker.Step(incident.Window{Record: record}, j.epoch)
 	j.busy += time.Since(start)
 	j.windows++
 	j.commits += min(1, len(changes))

@@ -67,16 +67,35 @@ func (c *Cluster) Lead() (stop func()) {
 
 // Play decides the next windows as they close, with clear faults on some lines.
 func (c *Cluster) Play(windows int, faulty ...uint32) {
-	var alerts []wire.Alert
-	for _, line := range faulty {
+	for range windows {
+		c.Decide(faulty, nil, nil)
+	}
+}
+
+// Undecided decides the next window with some lines undecided, and returns its number.
+func (c *Cluster) Undecided(lines ...uint32) int64 { return c.Decide(nil, nil, lines) }
+
+// Decide decides the next window as it closes, and returns its number.
+func (c *Cluster) Decide(faulty, blind, undecided []uint32) int64 {
+	window := c.Head().Last + 1
+	time.Sleep(time.Until(Schedule.Close(window)))
+	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0),
+		&state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
+	synctest.Wait()
+	return window
+}
+
+// Late makes some undecided lines late alerts, and leaves the window's list open.
+func (c *Cluster) Late(window int64, faulty ...uint32) {
+	c.Must(c.t, state.NewLate(window, clearFaults(faulty), false, false))
+	synctest.Wait()
+}
+
+func clearFaults(lines []uint32) (alerts []wire.Alert) {
+	for _, line := range lines {
 		alerts = append(alerts, wire.Alert{Line: line, E: wire.StrengthOf(1e10)})
 	}
-	for range windows {
-		window := c.Head().Last + 1
-		time.Sleep(time.Until(Schedule.Close(window)))
-		c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, alerts, nil, nil, 0), &state.Settle{Window: window, NowMS: time.Now().UnixMilli()})
-		synctest.Wait()
-	}
+	return alerts
 }
 
 // Lines returns count line ids from first, a step apart.
