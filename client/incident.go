@@ -91,11 +91,13 @@ type IncidentQuery struct {
 	Line string
 	// Period selects those that were live at some time in it.
 	Period Period
+	// WorstFirst puts open incidents first, then critical ones, then those with most lines now.
+	WorstFirst bool
 	// Stale accepts the answer of a replica that cannot reach a majority.
 	Stale bool
 }
 
-// Incidents yields the incidents that a query selects, newest first.
+// Incidents yields the incidents that a query selects, by default newest first.
 func (c *Client) Incidents(ctx context.Context, q IncidentQuery) iter.Seq2[Incident, error] {
 	query := q.Period.query()
 	for name, value := range map[string]string{
@@ -104,6 +106,9 @@ func (c *Client) Incidents(ctx context.Context, q IncidentQuery) iter.Seq2[Incid
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	if q.WorstFirst {
+		query.Set("order", "worst")
 	}
 	if q.Stale {
 		query.Set("stale", "true")

@@ -16,8 +16,16 @@ type Spell struct {
 	Through int64     `json:"through_window"`
 	Start   time.Time `json:"start"`
 	End     time.Time `json:"end"`
+	// Late marks late alerts, and Undecided a line that was blind as an undecided one.
+	Late      bool `json:"late,omitempty"`
+	Undecided bool `json:"undecided,omitempty"`
 	// PeakE is the largest e-value of an alert spell.
 	PeakE uint64 `json:"peak_e,omitempty"`
+}
+
+// Precedes reports whether a spell goes on as another, with no window between them.
+func (s Spell) Precedes(next Spell) bool {
+	return s.Through+1 == next.From && s.State == next.State && s.Late == next.Late && s.Undecided == next.Undecided
 }
 
 // History is one page of a line's past. Between its spells the line had verdicts and did not alert.
@@ -41,7 +49,7 @@ func (c *Client) Spells(ctx context.Context, line string, period Period) iter.Se
 			case err != nil:
 				yield(Spell{}, err)
 				return
-			case spell.State == held.State && spell.Through+1 == held.From:
+			case spell.Precedes(held):
 				held.From, held.Start, held.PeakE = spell.From, spell.Start, max(held.PeakE, spell.PeakE)
 			case held.State != "" && !yield(held, nil):
 				return

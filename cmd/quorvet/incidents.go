@@ -19,6 +19,7 @@ type incidentsCommand struct {
 	Search   string       `placeholder:"TEXT" help:"An id, a line's name, or part of a title, place or note."`
 	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`
 	Period   periodFlags  `embed:""`
+	Worst    bool         `help:"List the worst first, and not the newest."`
 	Stale    bool         `help:"Accept the answer of an aggregator that cannot reach a majority."`
 	Output   formatFlags  `embed:""`
 }
@@ -35,7 +36,7 @@ func (c incidentsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	query := client.IncidentQuery{Kind: c.Kind, Severity: c.Severity, Search: c.Search, Line: c.Line, Period: c.Period.period(), Stale: c.Stale}
+	query := client.IncidentQuery{Kind: c.Kind, Severity: c.Severity, Search: c.Search, Line: c.Line, Period: c.Period.period(), WorstFirst: c.Worst, Stale: c.Stale}
 	if !slices.Contains(c.State, "all") {
 		query.States = c.State
 	}

@@ -23,9 +23,11 @@ func (s *server) incidents(c *call) (any, error) {
 		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Outage),
 		Severity: choice(c, "severity", c.query.Get("severity"), incident.Warning, incident.Critical),
 		Search:   strings.TrimSpace(c.query.Get("search")),
-		Before:   incident.ID(c.number("cursor", 0)),
-		Limit:    limit + 1,
 		Now:      s.Cluster.Now(),
+	}
+	worstFirst := choice(c, "order", c.query.Get("order"), "newest", "worst") == "worst"
+	if !worstFirst {
+		q.Before, q.Limit = incident.ID(c.number("cursor", 0)), limit+1
 	}
 	q.From, q.To = c.period()
 	if c.invalid != nil {
@@ -38,7 +40,16 @@ func (s *server) incidents(c *call) (any, error) {
 		}
 		q.Line = &line
 	}
+	if lines := s.Store.Head().Current.Inventory; q.Search != "" {
+		if line, ok := findLine(lines, q.Search); ok {
+			q.Search = lines.Name(line)
+		}
+	}
 	found, _, err := s.Store.Incidents(q)
+	if worstFirst && err == nil {
+		slices.SortFunc(found, incident.WorstFirst)
+		return pageAt(c, found, publicIncident)
+	}
 	return page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) }), err
 }
 
@@ -57,7 +68,7 @@ func (c *call) states() (states []incident.State) {
 
 func publicIncident(i incident.Incident) client.Incident {
 	return client.Incident{
-		ID: uint64(i.ID), Title: i.Title(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
+		ID: uint64(i.ID), Title: i.Headline(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
 		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
 		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak,
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,

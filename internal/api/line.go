@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -26,11 +27,31 @@ func (s *server) line(c *call) (uint32, error) {
 	if c.invalid != nil {
 		return 0, c.invalid
 	}
-	id, ok := s.Store.Head().Current.Inventory.Lookup(name)
+	id, ok := findLine(s.Store.Head().Current.Inventory, name)
 	if !ok {
 		return 0, refuse(http.StatusNotFound, "there is no line %.200q", name)
 	}
 	return id, nil
+}
+
+// findLine forgives spaces around a name, and its case unless two lines differ only in that.
+func findLine(lines *placement.Inventory, typed string) (uint32, bool) {
+	name := strings.TrimSpace(typed)
+	for _, exact := range []string{typed, name} {
+		if id, ok := lines.Lookup(exact); ok {
+			return id, true
+		}
+	}
+	found := ""
+	for id := range uint32(lines.Len()) {
+		if other := lines.Name(id); other != found && strings.EqualFold(other, name) {
+			if found != "" {
+				return 0, false
+			}
+			found = other
+		}
+	}
+	return lines.Lookup(found)
 }
 
 func placeOf(lines *placement.Inventory, id uint32) client.Place {
@@ -68,16 +89,15 @@ func (s *server) lineHistory(c *call) (any, error) {
 
 // extendSpells adds the next older window to a list of spells.
 func extendSpells(spells []client.Spell, seen state.Sighting, schedule wire.Schedule) []client.Spell {
-	kind := "alert"
-	switch {
-	case seen.Alert:
-	case seen.Blind:
-		kind = "blind"
-	default:
+	if !seen.Alert && !seen.Blind {
 		return spells
 	}
-	if n := len(spells); n == 0 || spells[n-1].State != kind || spells[n-1].From != seen.Window+1 {
-		spells = append(spells, client.Spell{State: kind, Through: seen.Window, End: schedule.End(seen.Window)})
+	spell := client.Spell{State: "blind", Undecided: seen.Undecided, Through: seen.Window, End: schedule.End(seen.Window)}
+	if seen.Alert { // An undecided line can only have alerted late.
+		spell.State, spell.Late, spell.Undecided = "alert", seen.Undecided, false
+	}
+	if n := len(spells); n == 0 || !spell.Precedes(spells[n-1]) {
+		spells = append(spells, spell)
 	}
 	last := &spells[len(spells)-1]
 	last.From, last.Start, last.PeakE = seen.Window, schedule.Start(seen.Window), max(last.PeakE, seen.E.Value())

@@ -75,6 +75,22 @@ paths:
         '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/lines:
+    get:
+      operationId: searchLines
+      tags: [reader]
+      summary: A window's late alerts so far, alerts, undecided lines and blind lines, in that order and each line once.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {name: list, in: query, schema: {type: string, enum: [alerts, late, undecided, blind]}, description: "Only the lines on that list. Late alerts are undecided too, and undecided lines are blind."}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, in any case."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/WindowLines'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/windows:
     get:
       operationId: summaries
@@ -116,6 +132,7 @@ paths:
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
         - {name: search, in: query, schema: {type: string}, description: "An id, a line's name, or part of a title, place or note."}
         - {name: line, in: query, schema: {type: string}, description: "A line that it has ever affected."}
+        - {name: order, in: query, schema: {type: string, enum: [newest, worst]}, description: "With worst: open ones first, then critical ones, then by the lines affected now."}
         - {$ref: '#/components/parameters/from'}
         - {$ref: '#/components/parameters/to'}
         - {$ref: '#/components/parameters/cursor'}
@@ -743,11 +760,31 @@ components:
         until: {type: string, format: date-time}
         seconds: {type: integer, format: int64}
         reason: {type: string}
+    WindowLines:
+      type: object
+      required: [undecided_lines, late_alerts, late_final, late_complete, items]
+      properties:
+        undecided_lines: {type: integer}
+        late_alerts: {type: integer}
+        late_final: {type: boolean}
+        late_complete: {type: boolean}
+        items:
+          type: array
+          items:
+            type: object
+            required: [line, state]
+            properties:
+              line: {type: string}
+              state: {type: string, enum: [late, alert, undecided, blind]}
+              e: {type: integer, format: int64}
+        next: {type: string}
     Spell:
       type: object
       required: [state, from_window, through_window, start, end]
       properties:
         state: {type: string, enum: [alert, blind]}
+        late: {type: boolean, description: "Its alerts were late alerts."}
+        undecided: {type: boolean, description: "It was blind as an undecided line."}
         from_window: {type: integer, format: int64}
         through_window: {type: integer, format: int64}
         start: {type: string, format: date-time}

@@ -49,6 +49,7 @@ func (s *server) routes() []route {
 		{get, "/v1/windows/{number}", readers, recovered, s.window},
 		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
 		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},
+		{get, "/v1/windows/{number}/lines", readers, recovered, s.windowLines},
 		{get, "/v1/windows", readers, fresh, s.summaries},
 		{get, "/v1/chain", readers, recovered, s.chain},
 

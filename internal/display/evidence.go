@@ -10,9 +10,10 @@ import (
 
 // Spells is the table of a line's history.
 var Spells = Table[client.Spell]{
-	Columns: []string{"state", "start", "end", "from_window", "through_window", "peak_e"},
+	Columns: []string{"state", "start", "end", "from_window", "through_window", "peak_e", "note"},
 	Row: func(s client.Spell) []string {
-		return []string{s.State, when(s.Start), when(s.End), number(s.From), number(s.Through), onlyIf(s.PeakE != 0, unsigned(s.PeakE))}
+		return []string{s.State, when(s.Start), when(s.End), number(s.From), number(s.Through), onlyIf(s.PeakE != 0, unsigned(s.PeakE)),
+			onlyIf(s.Late, "late") + onlyIf(s.Undecided, "undecided")}
 	},
 	Empty: "The line was neither alerting nor blind in that time.",
 }

@@ -89,6 +89,9 @@ var Silences = Table[client.Silence]{
 		if place == "" {
 			place = "(everything)"
 		}
+		if s.Lifted != nil {
+			s.Until = s.Lifted.At
+		}
 		return []string{unsigned(s.ID), s.State, place, when(s.From), when(s.Until), s.Created.By, s.Reason}
 	},
 	Empty: "No silences.",

@@ -14,6 +14,7 @@ import (
 type Sighting struct {
 	Window       int64
 	Alert, Blind bool
+	Undecided    bool          // It is then blind too, and any alert is late.
 	E            wire.Strength // of an alert
 }
 
@@ -109,8 +110,35 @@ func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
 	if err := f.useBase(stored.base); err != nil {
 		return err
 	}
-	into.Blind = into.Blind || (position >= 0) != f.inBase
-	return nil
+	if into.Blind = into.Blind || (position >= 0) != f.inBase; !into.Blind && !stored.AllBlind {
+		return nil
+	}
+	return f.lookLate(into)
+}
+
+// lookLate finds whether a blind line was undecided, and then whether it alerted late.
+func (f *lineFinder) lookLate(into *Sighting) error {
+	undecided, err := f.reader.Item(streamUndecided, uint64(into.Window))
+	if undecided == nil {
+		return err
+	}
+	if position, _, _, err := lineset.FindPacked(undecided, f.line); position < 0 || err != nil {
+		return err
+	}
+	into.Undecided = true
+	late, openErr := f.reader.Get(openListKey(into.Window))
+	link, err := lastLateLink(f.reader, into.Window)
+	if link.Window == into.Window {
+		late = link.packed
+	}
+	if err = errors.Join(err, openErr); late == nil || err != nil {
+		return err
+	}
+	position, _, strengths, err := lineset.FindPacked(late, f.line)
+	if err == nil && position >= 0 && position < len(strengths) {
+		into.Alert, into.E = true, wire.Strength(strengths[position])
+	}
+	return err
 }
 
 func (f *lineFinder) useBase(base int64) error {
