@@ -5,6 +5,8 @@ interface Me { name: string; role: "reader" | "operator" }
 interface Stamp { by: string; at: string }
 interface Place { region?: string; node?: string; port?: string; line?: string }
 interface Alert { line: string; e: number }
+interface WindowLine { line: string; state: "alert" | "late" | "undecided" | "blind"; e?: number }
+interface LateCounts { undecided_lines: number; late_alerts: number; late_final: boolean; late_complete: boolean }
 
 interface Summary {
   window: number; start: string; end: string; status: "published" | "deferred"; epoch: number;
@@ -19,8 +21,8 @@ interface Incident {
 
 interface IncidentLine { line: string; affected: boolean }
 interface IncidentEvent { seq: number; type: string; at: string; by?: string; text: string }
-interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp }
-interface Spell { state: "alert" | "blind"; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
+interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
+interface Spell { state: "alert" | "blind"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface Testimony { collector?: string; verdict: string; p?: number }
 interface Evidence { line: string; window: number; testimonies: Testimony[] }

@@ -50,21 +50,23 @@ export function encode(query) {
 /**
  * @param {string} path
  * @param {RequestInit} options
- * @returns {Promise<any>}
+ * @param {string} [type] the form in which to ask for the answer
  */
-async function call(path, options) {
+async function request(path, options, type = "application/json") {
   const patience = new AbortController();
   setTimeout(() => patience.abort(), timeoutMS);
   const response = await fetch("v1/" + path, {
-    headers: { Authorization: "Bearer " + session.token(), [positionHeader]: position },
+    headers: { Authorization: "Bearer " + session.token(), Accept: type, [positionHeader]: position },
     signal: patience.signal,
     ...options,
   });
   position = response.headers.get(positionHeader) ?? position;
-  const body = await response.json();
-  if (!response.ok) throw new Refusal(response.status, body);
-  return body;
+  if (!response.ok) throw new Refusal(response.status, await response.json());
+  return response;
 }
+
+/** @type {(path: string, options: RequestInit) => Promise<any>} */
+const call = async (path, options) => (await request(path, options)).json();
 
 /** While behind is set, reads accept what this aggregator has, though it cannot confirm that it is current. */
 export const replica = { behind: false };
@@ -83,6 +85,14 @@ export function get(path, query = {}) {
  */
 export function getLarge(path) {
   return call(path, { signal: null });
+}
+
+/**
+ * @param {string} path
+ * @param {string} type
+ */
+export async function getBytes(path, type) {
+  return new Uint8Array(await (await request(path, { signal: null }, type)).arrayBuffer());
 }
 
 /**

@@ -4,13 +4,13 @@ import { get, Refusal, refused, replica, session } from "./api.js";
 import { clusterView } from "./cluster.js";
 import { draw, find, h } from "./dom.js";
 import { sentence } from "./format.js";
-import { heard, missed, notAnswering, showFreshness } from "./freshness.js";
+import { heard, loading, missed, notAnswering, showFreshness } from "./freshness.js";
 import { incidentsView, incidentView } from "./incidents.js";
 import { onKey } from "./keys.js";
 import { lineView } from "./line.js";
 import { silencesView } from "./silences.js";
 import { suspectsView } from "./suspects.js";
-import { address, card, form, labelled, quiet } from "./widgets.js";
+import { address, card, form, ignoreSecondClick, labelled, quiet } from "./widgets.js";
 import { windowsView, windowView } from "./windows.js";
 
 const refreshMS = 2000;
@@ -24,19 +24,36 @@ const views = new Map(Object.entries({
   line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView,
 }));
 
-/** @type {{view: View, failure: HTMLElement} | undefined} */
-let current;
-let timer = 0, running = false, again = false;
+/**
+ * Keeps a view current until another is shown. Each view has a loop of its own, so a slow one holds up no other.
+ * @param {(context: Context) => View} make
+ * @param {Me} me
+ * @param {URLSearchParams} params
+ */
+function show(make, me, params) {
+  const failure = h("p", { class: "card empty", role: "status" }), waiting = h("p", { class: "empty", role: "status" }, "Loading…");
+  const view = make({ me, params, refresh });
+  let timer = 0, running = false, asked = false;
 
-/** Refreshes the view now, or as soon as the refresh that is running ends. */
-async function refresh() {
-  again = running;
-  if (running || !current) return;
-  clearTimeout(timer);
-  running = true;
-  await load(current);
-  running = false;
-  timer = setTimeout(refresh, again ? 0 : refreshMS);
+  /** Reads what the reader has asked for, now or as soon as the read that is running ends. */
+  function refresh() {
+    asked = true;
+    if (failure.isConnected) loading(true);
+    if (!running) void run();
+  }
+  async function run() {
+    clearTimeout(timer);
+    if (!failure.isConnected) return;
+    [running, asked] = [true, false];
+    await load(view, failure);
+    running = false;
+    waiting.remove();
+    if (failure.isConnected) loading(asked);
+    timer = setTimeout(run, asked ? 0 : refreshMS);
+  }
+  document.title = `${view.title} · Quorvet`;
+  find("main").replaceChildren(failure, view.element, waiting);
+  refresh();
 }
 
 /** Asks for something that only a replica in touch with a majority can answer. */
@@ -50,8 +67,11 @@ async function isBehind() {
   }
 }
 
-/** @param {NonNullable<typeof current>} shown */
-async function load({ view, failure }) {
+/**
+ * @param {View} view
+ * @param {HTMLElement} failure
+ */
+async function load(view, failure) {
   /** @type {Status | undefined} */
   let status;
   try {
@@ -60,6 +80,7 @@ async function load({ view, failure }) {
     draw(failure);
   } catch (error) {
     if (refused(error, 401)) return signOut(sentence(error));
+    if (!failure.isConnected) return;
     if (!refused(error, 400, 403, 404, 410)) return missed(error instanceof Refusal ? sentence(error) : notAnswering);
     draw(failure, sentence(error));
   }
@@ -71,15 +92,11 @@ async function load({ view, failure }) {
 function route(me) {
   const [place, query] = location.hash.slice(2).split("?");
   const name = views.has(place) ? place : "incidents";
-  const view = (views.get(name) ?? incidentsView)({ me, params: new URLSearchParams(query), refresh: () => void refresh() });
-  current = { view, failure: h("p", { class: "card empty", role: "status" }) };
-  document.title = `${view.title} · Quorvet`;
   draw(find("nav"), Object.entries(sections).map(([section, label]) =>
     h("a", { href: address(section), "aria-current": section.startsWith(name) && "page" }, label)));
-  find("main").replaceChildren(current.failure, view.element);
+  show(views.get(name) ?? incidentsView, me, new URLSearchParams(query));
   find("main").focus({ preventScroll: true });
   scrollTo(0, 0);
-  refresh();
 }
 
 /** @param {string} [reason] */
@@ -98,6 +115,7 @@ async function signIn(token) {
   draw(find("#who"), me.name, me.name !== me.role && quiet(me.role), h("button", { onclick: () => signOut() }, "Sign out"));
   addEventListener("hashchange", () => (linkedToken() ? location.reload() : route(me)));
   addEventListener("keydown", onKey);
+  addEventListener("click", ignoreSecondClick, { capture: true });
   document.body.classList.add("signed-in");
   route(me);
   setInterval(showFreshness, 1000);

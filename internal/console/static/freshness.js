@@ -14,7 +14,13 @@ export const notAnswering = "This aggregator is not answering.";
 /** @type {Status | undefined} */
 let status;
 let heardAt = Date.now();
-let trouble = "";
+let trouble = "", pending = false;
+
+/** @param {boolean} is whether the page has yet to show what the reader last asked for */
+export function loading(is) {
+  pending = is;
+  showFreshness();
+}
 
 /** @param {Status} latest the status that came with a refresh that succeeded */
 export function heard(latest) {
@@ -47,7 +53,8 @@ function others() {
 export function showFreshness() {
   const reason = staleness();
   document.body.classList.toggle("stale", Boolean(reason));
-  draw(find("#pulse"), reason ? tag("stale", "bad") : status && tag("live", "good"));
+  document.body.classList.toggle("loading", pending);
+  draw(find("#pulse"), reason ? tag("stale", "bad") : pending ? tag("loading") : status && tag("live", "good"));
   draw(find("#stale"), reason && h("p", {}, h("strong", {}, "Stale. "), reason),
     status?.warnings?.map((warning) => h("p", { class: "warning" }, h("strong", {}, "Warning: "), warning)));
 }

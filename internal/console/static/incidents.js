@@ -19,6 +19,9 @@ const marks = (i) => [
   Boolean(i.silenced_by) && tag("silenced"),
 ];
 
+/** @param {Incident} i whose title names its place, unless it is one line */
+const placeOfLine = (i) => i.place.line && quiet(path({ ...i.place, line: "" }));
+
 /**
  * @param {Incident[]} incidents
  * @param {string} now
@@ -27,8 +30,9 @@ const marks = (i) => [
 export const incidentTable = (incidents, now, empty) => table(incidents, {
   "Severity": severityTag,
   "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i),
-    i.acknowledged && h("span", { class: "narrow" }, tag(`taken by ${i.acknowledged.by}`))],
-  "Place:wide": (i) => i.place.line && quiet(path({ ...i.place, line: "" })),
+    i.acknowledged && h("span", { class: "narrow" }, tag(`taken by ${i.acknowledged.by}`)),
+    h("div", { class: "narrow" }, placeOfLine(i))],
+  "Place:wide": placeOfLine,
   "Lines:number:wide": (i) => count(i.lines),
   "Taken by:wide": (i) => i.acknowledged?.by ?? quiet("–"),
   "Opened:wide": (i) => when(i.opened),
@@ -41,15 +45,12 @@ export const incidentTable = (incidents, now, empty) => table(incidents, {
  */
 export function incidentsView(context) {
   let now = "";
-  /** @type {Incident[]} live critical incidents, which stay above the newer warnings */
-  let pinned = [];
   const top = overview();
-  const list = pagedList(context, "incidents", 50, (/** @type {Incident[]} */ items) =>
-    incidentTable([...pinned, ...items.filter((i) => !pinned.some((p) => p.id === i.id))], now, "No incident matches."));
+  const list = pagedList(context, "incidents", 50, (/** @type {Incident[]} */ items) => incidentTable(items, now, "No incident matches."));
   const query = () => ({ ...narrow.values(), state: narrow.values().state.replace("all", "") });
   const save = async () => saveCSV("incidents.csv", /** @type {Incident[]} */ (await getAll("incidents", query())), {
     id: (i) => i.id, opened: (i) => i.opened, ended: (i) => i.ended, severity: (i) => i.severity, state: (i) => i.state,
-    peak_lines: (i) => i.peak_lines, acknowledged: (i) => i.acknowledged?.by, place: (i) => path(i.place), title: (i) => i.title,
+    lines: (i) => i.lines, peak_lines: (i) => i.peak_lines, acknowledged: (i) => i.acknowledged?.by, place: (i) => path(i.place), title: (i) => i.title,
   });
   /** @type {ReturnType<typeof filters>} */
   const narrow = filters(context,
@@ -57,14 +58,13 @@ export function incidentsView(context) {
     select("state", { live: "Live", resolved: "Resolved", all: "All" }),
     select("severity", { "": "Severity", critical: "Critical", warning: "Warning" }),
     select("kind", { "": "Kind", fault: "Faults", blind: "No data", outage: "Cluster outages" }),
+    select("order", { worst: "Worst first", newest: "Newest first" }),
     button("Export CSV", save, { class: "wide" }));
   return {
     title: "Incidents",
     element: h("div", { class: "list-first" }, top.element, card("", narrow.element, list.element)),
     async refresh(status) {
-      const { state, severity } = narrow.values();
       now = status.time;
-      pinned = state === "live" && !severity ? (await get("incidents", { ...query(), severity: "critical", limit: 20 })).items : [];
       await Promise.all([top.refresh(status), list.refresh(query())]);
     },
   };
@@ -83,7 +83,7 @@ function heading(context, i, now) {
         h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
       context.me.role === "operator" && h("div", { class: "actions" },
-        !i.acknowledged && button("Acknowledge", acknowledge, { class: "primary" }),
+        i.acknowledged ? h("button", { disabled: true }, "Taken") : button("Acknowledge", acknowledge, { class: "primary" }),
         i.kind !== "outage" && h("a", { class: "button", href: address("silences", { ...i.place }) }, "Silence…"))),
     h("div", { class: "figures" },
       figure("Lines affected", count(i.lines), `${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
@@ -98,6 +98,24 @@ const eventTable = (events) => table(events, {
   "When": (e) => when(e.at),
   "What:main": (e) => [tag(e.type), e.by && h("strong", {}, e.by, " "), h("span", { class: "prose" }, e.text)],
 }, "Nothing is kept.");
+
+/** @type {Map<number, string>} unsent notes by incident, which outlast a visit to another page */
+const drafts = new Map();
+
+/**
+ * @param {Context} context
+ * @param {number} id
+ */
+function noteForm(context, id) {
+  const text = h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" });
+  text.value = drafts.get(id) ?? "";
+  text.addEventListener("input", () => drafts.set(id, text.value));
+  return form("controls", async (values) => {
+    await post(`incidents/${id}/notes`, values);
+    drafts.delete(id);
+    context.refresh();
+  }, text, h("button", {}, "Add"));
+}
 
 /**
  * @param {Context} context
@@ -116,13 +134,10 @@ export function incidentView(context) {
     "Line": (e) => link("line", { search: e.line, window: e.window }, e.line),
     "What its collectors said:main": evidenceStrip,
   }, "No evidence is kept."));
-  const note = context.me.role === "operator" && form("controls", (values) => post(`${base}/notes`, values).then(context.refresh),
-    h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" }),
-    h("button", {}, "Add"));
   return {
     title: `Incident ${id}`,
     element: h("div", {}, head, h("div", { class: "columns" },
-      h("div", { class: "stack" }, card("History", note, events.element), card("Evidence as it opened", evidence.element)),
+      h("div", { class: "stack" }, card("History", context.me.role === "operator" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
       card("Lines", which.element, lines.element))),
     async refresh(status) {
       const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), evidence.refresh()]);

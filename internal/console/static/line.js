@@ -9,6 +9,10 @@ import { card, filters, link, quiet, searchBox, select, table, tag } from "./wid
 /** @type {Record<string, string>} */
 const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", missing: "no report", quarantined: "quarantined" };
 
+/** @param {WindowLine["state"]} state */
+export const stateTag = (state) =>
+  ({ alert: tag("alerting", "bad"), late: tag("late alert", "bad"), undecided: tag("undecided", "warn"), blind: tag("blind", "blind") })[state];
+
 /**
  * One square for each collector, and the same in words.
  * @param {Evidence} evidence
@@ -57,7 +61,7 @@ function historyCard(past, status) {
       })),
       h("div", { class: "axis quiet" }, h("span", {}, start), h("span", {}, moment((past.through_window + 1) * status.window_ms)))),
     table(past.items, {
-      "Was": (s) => (s.state === "alert" ? tag("alerting", "bad") : tag("blind", "blind")),
+      "Was": (s) => stateTag(s.late ? "late" : s.undecided ? "undecided" : s.state),
       "From:main": (s) => link("line", { search: past.place.line, window: s.from_window }, moment(s.start)),
       "For:number": (s) => between(s.start, s.end),
       "Peak e-value:number:wide": (s) => s.peak_e !== undefined && magnitude(s.peak_e),
@@ -92,7 +96,7 @@ export function lineView(context) {
     const [evidence, incidents] = await Promise.all([
       evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
     draw(body,
-      h("div", {}, h("h1", {}, line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
+      h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
       h("div", { class: "columns" }, historyCard(past, status), evidence),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
   }

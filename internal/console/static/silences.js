@@ -32,19 +32,24 @@ function silenceForm(context) {
  */
 export function silencesView(context) {
   const operator = context.me.role === "operator";
-  const list = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, {
+  /** @param {Silence} s */
+  const current = (s) => s.state === "active" || s.state === "pending";
+  /** @type {Record<string, (s: Silence) => Child>} */
+  const columns = {
     "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
-    "Place:main": (s) => [h("div", {}, path(s.place) || "The whole network"), quiet(`${s.reason} (${s.created.by})`)],
+    "Place:main": (s) => [h("div", {}, path(s.place) || "The whole network"), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`)],
     "From:wide": (s) => when(s.from),
-    "Until": (s) => when(s.until),
-    "": (s) => operator && ["active", "pending"].includes(s.state) &&
-      button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` }),
-  }, "No silences."));
+    "Until": (s) => when(s.lifted?.at ?? s.until),
+  };
+  /** @param {Silence} s */
+  const lift = (s) => operator && button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` });
+  const list = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, { ...columns, "": lift }, "None."));
+  const past = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items.filter((s) => !current(s)), columns, "None."));
   return {
     title: "Silences",
     element: h("div", {},
       h("div", {}, h("h1", {}, "Silences"), h("p", {}, quiet("Incidents within a silenced place do not page. They are still recorded."))),
-      operator && card("", silenceForm(context)), card("", list.element)),
-    refresh: () => list.refresh({ all: true }),
+      operator && card("", silenceForm(context)), card("In force and scheduled", list.element), card("Past", past.element)),
+    refresh: () => Promise.all([list.refresh(), past.refresh({ all: true })]),
   };
 }

@@ -3,7 +3,7 @@
 import { deadlineMS, get } from "./api.js";
 import { draw, h, svg } from "./dom.js";
 import { clock, count, latency, plural } from "./format.js";
-import { address, card, figure, quiet } from "./widgets.js";
+import { address, card, figure, link, quiet } from "./widgets.js";
 
 const shown = 90;
 const laneHeight = 30, laneGap = 6;
@@ -15,10 +15,26 @@ const lanes = [
   { name: "Latency", tone: "latency", value: (w) => w.latency_ms, text: latency, full: () => deadlineMS },
 ];
 
-/** @param {Summary} w */
-export const windowFigures = (w) => [
-  figure("Alerting", count(w.alert_count), `lines, at ${clock(w.end)}`),
-  figure("Blind", count(w.blind_lines), `${count(w.degraded_lines)} degraded`, w.blind_lines > 0 && "blind"),
+/**
+ * @param {number} window
+ * @returns {Promise<LateCounts>}
+ */
+export const lateCounts = (window) => get(`windows/${window}/lines`, { list: "late", limit: 1 });
+
+/** @param {LateCounts} late */
+const lateNote = (late) =>
+  `and ${plural(late.late_alerts, "late alert")}${!late.late_final ? "; more may come" : late.late_complete ? "" : "; some reports were lost"}`;
+
+/**
+ * @param {Summary} w
+ * @param {LateCounts} late
+ */
+export const windowFigures = (w, late) => [
+  figure("Alerting", count(w.alert_count), late.undecided_lines > 0 ? lateNote(late) : `lines, at ${clock(w.end)}`),
+  figure("Blind", count(w.blind_lines),
+    link("window", { number: w.window, list: "blind" },
+      late.undecided_lines > 0 ? `${count(late.undecided_lines)} undecided` : `${count(w.degraded_lines)} degraded`),
+    w.blind_lines > 0 && "blind"),
   figure(w.status === "published" ? "Published in" : "Deferred", latency(w.latency_ms), "after the close", w.status === "deferred" && "bad"),
 ];
 
@@ -58,7 +74,7 @@ export function overview() {
     /** @type {Page<Summary>} */
     const { items } = await get("windows", { limit: shown });
     draw(element, !items.length ? card("", h("p", { class: "empty" }, "No window is decided yet.")) : [
-      h("div", { class: "figures" }, windowFigures(items[0]), collectorsFigure(status)),
+      h("div", { class: "figures" }, windowFigures(items[0], await lateCounts(items[0].window)), collectorsFigure(status)),
       card("", chart(items, status)),
     ]);
   }

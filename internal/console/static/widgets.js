@@ -92,8 +92,12 @@ export function pagedList(context, path, limit, render) {
       turn("Previous", Boolean(cursor), () => trail.pop()),
       turn("Next", Boolean(next), () => next !== trail.at(-1) && trail.push(next))));
   }
-  /** @param {Query} query for a list that never changes, and so is read only when the reader asks for another part */
-  const refreshFixed = async (query) => encode({ ...query, cursor: trail.at(-1) }) === drawn || refresh(query);
+  /**
+   * For a list that is costly to read, and so is read again only when the reader asks for another part.
+   * @param {Query} query
+   * @param {boolean} changed
+   */
+  const refreshFixed = async (query, changed) => (!changed && encode({ ...query, cursor: trail.at(-1) }) === drawn) || refresh(query);
   return { element, refresh, refreshFixed };
 }
 
@@ -110,7 +114,10 @@ export function filters(context, ...controls) {
     }
   }
   let pause = 0;
-  element.addEventListener("input", () => {
+  element.addEventListener("input", ({ target }) => {
+    // A place in one line's past means nothing for another.
+    context.params.delete("cursor");
+    if (target instanceof HTMLInputElement) context.params.delete("window");
     history.replaceState(null, "", location.hash.split("?")[0] + encode({ ...Object.fromEntries(context.params), ...values(element) }));
     clearTimeout(pause);
     pause = setTimeout(context.refresh, 150);
@@ -119,7 +126,7 @@ export function filters(context, ...controls) {
 }
 
 /** @param {HTMLFormElement} form */
-const values = (form) => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+const values = (form) => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
 
 /** @param {string} hint */
 export const searchBox = (hint) => h("input", { type: "search", name: "search", placeholder: hint, "aria-label": hint, autocomplete: "off" });
@@ -149,7 +156,7 @@ export function form(className, action, ...children) {
   element.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (element.ariaBusy) return;
-    element.ariaBusy = "true";
+    [element.ariaBusy, lastAction] = ["true", performance.now()];
     try {
       await action(values(element));
       element.reset();
@@ -162,6 +169,22 @@ export function form(className, action, ...children) {
   return element;
 }
 
+/** A double click or tap, with time to spare. */
+const secondClickMS = 700;
+let lastAction = -Infinity;
+
+/**
+ * An action moves what is on the page, so the second click of a pair would hit some other control.
+ * @param {MouseEvent} event
+ */
+export function ignoreSecondClick(event) {
+  const byPointer = event.detail > 0;
+  if (byPointer && performance.now() - lastAction < secondClickMS && event.target instanceof Element && event.target.closest("a, button")) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
 /**
  * A button that runs one action at a time, and says so if it fails.
  * @param {string} text
@@ -172,7 +195,7 @@ export function button(text, action, attributes = {}) {
   let busy = false;
   async function onclick() {
     if (busy) return;
-    busy = true;
+    [busy, lastAction] = [true, performance.now()];
     await action().catch((error) => ask(sentence(error)));
     busy = false;
   }
@@ -191,6 +214,7 @@ export function ask(message, yes) {
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", () => {
+    lastAction = performance.now();
     dialog.remove();
     resolve(dialog.returnValue === "yes");
   }));

@@ -1,11 +1,13 @@
 // @ts-check
-// The list of windows, and one window's alerts.
-import { get, getLarge } from "./api.js";
+// The list of windows, and one window's lines.
+import { get, getAll, getLarge } from "./api.js";
 import { saveCSV } from "./csv.js";
 import { draw, h } from "./dom.js";
 import { count, latency, magnitude, moment } from "./format.js";
-import { overview, windowFigures } from "./timeline.js";
-import { button, card, figure, filters, link, pagedList, quiet, searchBox, table, tag } from "./widgets.js";
+import { stateTag } from "./line.js";
+import { readSet } from "./sets.js";
+import { lateCounts, overview, windowFigures } from "./timeline.js";
+import { button, card, figure, filters, link, pagedList, quiet, searchBox, select, table, tag } from "./widgets.js";
 
 /**
  * @param {Context} context
@@ -39,23 +41,34 @@ export function windowsView(context) {
 export function windowView(context) {
   const number = Number(context.params.get("number")), base = `windows/${number}`;
   const head = h("div", { class: "stack" });
-  const list = pagedList(context, `${base}/alerts`, 50, (/** @type {Alert[]} */ items) => table(items, {
-    "Line:main": (a) => link("line", { search: a.line, window: number }, a.line),
-    "e-value:number": (a) => magnitude(a.e),
-  }, "No alert matches."));
-  const saveAlerts = async () =>
-    saveCSV(`alerts-${number}.csv`, /** @type {Alert[]} */ ((await getLarge(base)).alerts), { line: (a) => a.line, e: (a) => a.e });
+  const list = pagedList(context, `${base}/lines`, 50, (/** @type {WindowLine[]} */ items) => table(items, {
+    "Line:main": (l) => link("line", { search: l.line, window: number }, l.line),
+    "Was": (l) => stateTag(l.state),
+    "e-value:number": (l) => l.e !== undefined && magnitude(l.e),
+  }, "No such line was alerting or blind in this window."));
+  let alertingShare = 0, lateAlerts = 0;
+  async function saveAlerts() {
+    /** @type {(Alert & {state?: string})[]} */
+    const alerts = (await readSet(number, alertingShare)).concat(await getAll(`${base}/lines`, { list: "late" }));
+    await saveCSV(`alerts-${number}.csv`, alerts, { line: (a) => a.line, e: (a) => a.e, late: (a) => a.state === "late" });
+  }
   const saveBlind = async () => saveCSV(`blind-${number}.csv`, (await getLarge(`${base}/blind`)).lines, { line: (line) => line });
-  const narrow = filters(context, searchBox("Search the alerts"), button("Export alerts", saveAlerts), button("Export blind lines", saveBlind));
+  const narrow = filters(context, searchBox("Search the alerts and blind lines"),
+    select("list", { "": "Alerts and blind lines", alerts: "Alerts", late: "Late alerts", undecided: "Undecided lines", blind: "Blind lines" }),
+    button("Export alerts", saveAlerts), button("Export blind lines", saveBlind));
 
-  async function refresh() {
-    await list.refreshFixed(narrow.values());
+  /** @param {Status} status */
+  async function refresh(status) {
+    const late = await lateCounts(number);
+    await list.refreshFixed(narrow.values(), late.late_alerts !== lateAlerts);
+    lateAlerts = late.late_alerts;
     /** @type {Summary} */
     const w = (await get("windows", { cursor: number + 1, limit: 1 })).items[0];
+    alertingShare = w.alert_count / status.lines;
     draw(head,
       h("div", { class: "heading" }, h("h1", {}, `Window of ${moment(w.start)}`),
         h("div", { class: "actions" }, link("window", { number: number - 1 }, "Earlier"), link("window", { number: number + 1 }, "Later"))),
-      h("div", { class: "figures" }, windowFigures(w), figure("Digest", h("code", { title: w.digest }, w.digest.slice(0, 8)), `epoch ${w.epoch}`)));
+      h("div", { class: "figures" }, windowFigures(w, late), figure("Digest", h("code", { title: w.digest }, w.digest.slice(0, 8)), `epoch ${w.epoch}`)));
   }
   return { title: `Window ${number}`, element: h("div", {}, head, card("", narrow.element, list.element)), refresh };
 }
