@@ -19,6 +19,8 @@ type ChainSpan struct {
 	// Fold is a hash of every record's summary. Replicas that agree give the same.
 	Fold     string         `json:"fold,omitempty"`
 	Problems []ChainProblem `json:"problems,omitempty"`
+	// Final is the replica's last window with a final late list. Only a walk of those lists gives it.
+	Final int64 `json:"final,omitempty"`
 }
 
 // ChainProblem is a window that is not as it should be.
@@ -32,8 +34,8 @@ type ChainProblem struct {
 // walkWait is how long a replica may take over one span.
 const walkWait = 50 * time.Second
 
-// walk has one replica check its records from one window through another.
-func (c *Client) walk(ctx context.Context, address string, from, through int64, contents bool) (ChainSpan, error) {
-	path := fmt.Sprintf("/v1/chain?from=%d&through=%d&contents=%t", from, through, contents)
+// walk has one replica check its records, or its late lists, from one window through another.
+func (c *Client) walk(ctx context.Context, address string, from, through int64, contents, late bool) (ChainSpan, error) {
+	path := fmt.Sprintf("/v1/chain?from=%d&through=%d&contents=%t&late=%t", from, through, contents, late)
 	return decode[ChainSpan](c.Pin(address).read(ctx, path, walkWait))
 }

@@ -6,6 +6,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -35,6 +36,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Dial replaces the TCP dialer. It may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Names lets clients of one cluster share a cache of its lines' names. It may be nil.
+	Names *NameCache
 }
 
 // Client is safe for concurrent use.
@@ -44,8 +47,11 @@ type Client struct {
 	timeout   time.Duration
 	logger    *slog.Logger
 	http      *http.Client
+	names     *NameCache
 	// preferred indexes the address that answered last.
 	preferred atomic.Int32
+	// quickest indexes the one that was first with the last set: as a rule, the leader.
+	quickest atomic.Int32
 }
 
 // New checks the configuration. It does not contact the cluster.
@@ -73,6 +79,7 @@ func New(config Config) (*Client, error) {
 		token:     config.Token,
 		timeout:   config.Timeout,
 		logger:    config.Logger,
+		names:     cmp.Or(config.Names, new(NameCache)),
 		http:      &http.Client{Transport: newTransport(config, roots)},
 	}
 	c.preferred.Store(rand.Int32N(int32(len(c.addresses)))) // Readers spread over the replicas.
@@ -84,7 +91,7 @@ func (c *Client) Addresses() []string { return slices.Clone(c.addresses) }
 
 // Pin returns a client that asks only the aggregator at address. It shares c's connections.
 func (c *Client) Pin(address string) *Client {
-	return &Client{addresses: []string{address}, token: c.token, timeout: c.timeout, logger: c.logger, http: c.http}
+	return &Client{addresses: []string{address}, token: c.token, timeout: c.timeout, logger: c.logger, http: c.http, names: c.names}
 }
 
 // Close drops idle connections.
@@ -101,7 +108,7 @@ func newTransport(config Config, roots *x509.CertPool) *http.Transport {
 			VerifyConnection:   func(s tls.ConnectionState) error { return verifyAggregator(s, roots) },
 		},
 		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.Timeout, PingTimeout: config.Timeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.Timeout, PingTimeout: config.Timeout, MaxReadFrameSize: 1 << 20},
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8,
 		TLSHandshakeTimeout: config.Timeout,

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -12,35 +13,43 @@ func ParseWindow(body []byte) (*Window, error) {
 	return parseWindow(append([]byte(nil), body...))
 }
 
-// parseWindow takes body over: the alerts' names point into it. A storm has two
-// million alerts, so the layout that aggregators write is read by hand, and
-// anything else is left to encoding/json.
 func parseWindow(body []byte) (*Window, error) {
-	if window, ok := parseCanonical(unsafe.String(unsafe.SliceData(body), len(body))); ok {
-		return window, nil
-	}
 	window := new(Window)
-	if err := json.Unmarshal(body, window); err != nil {
-		return nil, fmt.Errorf("unreadable window: %w", err)
+	var err error
+	if window.Alerts, err = parseAlerts(body, &window.Summary); err != nil {
+		return nil, err
 	}
 	return window, nil
 }
 
-func parseCanonical(body string) (*Window, bool) {
+// parseAlerts returns an object's alerts, and decodes its other members into heading. It takes
+// body over: the alerts' names point into it. A storm has two million alerts, so the layout
+// that aggregators write is read by hand, and anything else is left to encoding/json.
+func parseAlerts(body []byte, heading any) ([]Alert, error) {
+	if alerts, ok := parseCanonical(unsafe.String(unsafe.SliceData(body), len(body)), heading); ok {
+		return alerts, nil
+	}
+	var list struct{ Alerts []Alert }
+	if err := cmp.Or(json.Unmarshal(body, heading), json.Unmarshal(body, &list)); err != nil {
+		return nil, fmt.Errorf("unreadable window: %w", err)
+	}
+	return list.Alerts, nil
+}
+
+func parseCanonical(body string, heading any) ([]Alert, bool) {
 	head, rest, ok := strings.Cut(body, `,"alerts":[`)
-	window := new(Window)
-	if !ok || json.Unmarshal([]byte(head+"}"), &window.Summary) != nil {
+	if !ok || json.Unmarshal([]byte(head+"}"), heading) != nil {
 		return nil, false
 	}
-	window.Alerts = make([]Alert, 0, max(0, min(window.AlertCount, len(rest)/len(`{"line":""}`))))
+	alerts := make([]Alert, 0, min(strings.Count(rest, "}"), len(rest)/len(`{"line":""}`)))
 	for opening := `{"line":"`; strings.HasPrefix(rest, opening); opening = `,{"line":"` {
 		var alert Alert
 		if alert, rest, ok = parseAlert(rest[len(opening)-1:]); !ok {
 			return nil, false
 		}
-		window.Alerts = append(window.Alerts, alert)
+		alerts = append(alerts, alert)
 	}
-	return window, rest == "]}\n"
+	return alerts, rest == "]}\n"
 }
 
 // parseAlert reads `"NAME","e":N}`, and returns what follows.

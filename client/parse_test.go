@@ -14,7 +14,7 @@ func FuzzParseWindow(f *testing.F) {
 		``, `{"line":"a","e":20}`, `{"line":"é\"\\\u0001","e":64424509440},{"line":"b","e":0}`,
 	} {
 		body := head + alerts + "]}\n"
-		if _, ok := parseCanonical(body); !ok {
+		if _, ok := parseCanonical(body, new(Summary)); !ok {
 			f.Errorf("%s is not read by hand", body)
 		}
 		f.Add(body)
@@ -23,7 +23,9 @@ func FuzzParseWindow(f *testing.F) {
 	f.Add(head + `{"line":"a","e":99999999999999999999}]}` + "\n")
 	f.Add(head + `{"e":3,"line":"a"}]}` + "\n")
 	f.Fuzz(func(t *testing.T, body string) {
-		got, ok := parseCanonical(body)
+		var ok bool
+		got := new(Window)
+		got.Alerts, ok = parseCanonical(body, &got.Summary)
 		var want Window
 		if !ok || !utf8.ValidString(body) || json.Unmarshal([]byte(body), &want) != nil {
 			return

@@ -36,6 +36,8 @@ type request struct {
 	position string
 	// wait is how long a healthy server may rightly take, beyond the client's timeout.
 	wait time.Duration
+	// accept is the media type wanted, if it is not JSON.
+	accept string
 }
 
 // response is a 2xx answer whose body has not been read. A body that stays
@@ -59,6 +61,9 @@ func (c *Client) open(ctx context.Context, address string, r request) (*response
 	if err != nil {
 		cancel(nil)
 		return nil, err
+	}
+	if r.accept != "" {
+		out.Header.Set("Accept", r.accept)
 	}
 	out.Header.Set("Authorization", "Bearer "+c.token)
 	out.Header.Set("Accept-Encoding", "zstd")

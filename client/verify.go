@@ -27,10 +27,12 @@ type Verification struct {
 	From    int64 `json:"from"`
 	Through int64 `json:"through"`
 	// Windows counts those compared, and Recomputed those whose contents were checked too.
-	Windows    int64          `json:"windows"`
-	Recomputed int64          `json:"recomputed"`
-	Replicas   []ReplicaCheck `json:"replicas"`
-	Problems   []ChainProblem `json:"problems"`
+	Windows    int64 `json:"windows"`
+	Recomputed int64 `json:"recomputed"`
+	// LateLists counts the final late lists compared. Only windows with undecided lines have one stored.
+	LateLists int64          `json:"late_lists"`
+	Replicas  []ReplicaCheck `json:"replicas"`
+	Problems  []ChainProblem `json:"problems"`
 }
 
 // ReplicaCheck says how far one replica's chain was walked.
@@ -75,6 +77,21 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	if options.Contents > 0 {
 		deepFrom = v.Through - options.Contents + 1
 	}
+	v.compare(ctx, deepFrom)
+	v.compareLate(ctx, deepFrom)
+	return &v.Verification, ctx.Err()
+}
+
+type verifier struct {
+	Verification
+	client *Client
+	// late says that it walks the chain of late lists, and not that of records.
+	late     bool
+	diverged bool
+}
+
+// compare walks one chain, and checks its contents from a window on.
+func (v *verifier) compare(ctx context.Context, deepFrom int64) {
 	for next := v.From; next <= v.Through && len(v.Problems) < maxDifferences && !v.diverged; {
 		if next < deepFrom {
 			next = v.step(ctx, next, deepFrom-1, false)
@@ -82,13 +99,22 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 			next = v.step(ctx, next, v.Through, true)
 		}
 	}
-	return &v.Verification, ctx.Err()
 }
 
-type verifier struct {
-	Verification
-	client   *Client
-	diverged bool
+// compareLate does the same for the late lists, each replica's as far as they are final.
+func (v *verifier) compareLate(ctx context.Context, deepFrom int64) {
+	late := &verifier{client: v.client, late: true, Verification: Verification{From: v.From, Through: v.Through, Problems: v.Problems}}
+	for _, r := range v.Replicas {
+		late.Replicas = append(late.Replicas, ReplicaCheck{Address: r.Address, Error: r.Error, last: r.last})
+	}
+	for _, w := range late.walkAll(ctx, 0, 0, false) {
+		w.replica.last = w.Final
+	}
+	late.compare(ctx, deepFrom)
+	v.LateLists, v.Problems = late.Windows, late.Problems
+	for i, r := range late.Replicas {
+		v.Replicas[i].Error = r.Error
+	}
 }
 
 // survey learns which replicas there are, and which windows each holds.
@@ -154,7 +180,7 @@ func (v *verifier) walkAll(ctx context.Context, from, through int64, contents bo
 		asking.Go(func() {
 			w := &spans[i]
 			var err error
-			if w.ChainSpan, err = v.client.walk(ctx, w.replica.Address, from, through, contents); err != nil {
+			if w.ChainSpan, err = v.client.walk(ctx, w.replica.Address, from, through, contents, v.late); err != nil {
 				w.replica.Error = err.Error()
 			}
 		})
@@ -193,7 +219,7 @@ func (v *verifier) step(ctx context.Context, from, through int64, contents bool)
 func (v *verifier) account(w walked) {
 	r := w.replica
 	if w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
-		w.Problems = append(w.Problems, ChainProblem{Window: w.From, Problem: "it does not follow the digest of the window before"})
+		w.Problems = append(w.Problems, ChainProblem{Window: w.From, Problem: v.subject() + " does not follow the digest of the window before"})
 	}
 	for _, problem := range w.Problems {
 		problem.Replicas = []string{r.Address}
@@ -220,7 +246,14 @@ func (v *verifier) locate(ctx context.Context, from, through int64, spans []walk
 		}
 	}
 	v.Problems = append(v.Problems, ChainProblem{Window: from, Replicas: differing,
-		Problem: fmt.Sprintf("it differs from that of the other %d replicas; later windows were not all compared", len(spans)-len(differing))})
+		Problem: fmt.Sprintf("%s differs from that of the other %d replicas; later windows were not all compared", v.subject(), len(spans)-len(differing))})
+}
+
+func (v *verifier) subject() string {
+	if v.late {
+		return "its late list"
+	}
+	return "it"
 }
 
 // dissenters returns the replicas whose fold is not the commonest.

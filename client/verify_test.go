@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/api/apitest"
 	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/state"
 )
 
@@ -62,12 +63,7 @@ func TestVerifyNamesTheWindowAndReplicaThatDiffer(t *testing.T) {
 		c := withWindows(t, 100)
 		const window = apitest.First + 37
 		c.Replicas[1].Alter(window, func(stored []byte) { stored[(fault.offset+len(stored))%len(stored)] ^= 2 })
-		found := verify(t, c, fault.contents)
-		named := func(p client.ChainProblem) bool { return p.Window == window }
-		innocent := func(p client.ChainProblem) bool { return !slices.Equal(p.Replicas, []string{c.Replicas[1].Address}) }
-		if found.Err() == nil || !slices.ContainsFunc(found.Problems, named) || slices.ContainsFunc(found.Problems, innocent) {
-			t.Errorf("a wrong %s gave %+v", fault.what, found.Problems)
-		}
+		expectBlame(t, verify(t, c, fault.contents), window, c.Replicas[1].Address, fault.what)
 	}
 }
 
@@ -78,5 +74,43 @@ func TestVerifyFailsIfAReplicaCannotBeAsked(t *testing.T) {
 	found := verify(t, c, 0)
 	if found.Err() == nil || found.Replicas[0].Error == "" || !strings.Contains(found.Replicas[1].Error, "recovering") || found.Replicas[2].Windows != 3 {
 		t.Errorf("got %+v", found)
+	}
+}
+
+func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
+	const undecided, late ledger.Stream = 4, 5
+	build := func() *apitest.Cluster {
+		c := apitest.New(t, apitest.Options{})
+		for window := apitest.First; window < apitest.First+9; window += 2 {
+			c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 9}, 0), &state.Settle{Window: window})
+			if c.Decide(nil, nil); window == apitest.First+8 {
+				c.Replicas[2].Set(apitest.CutOff) // It has every record, and not the last list.
+			}
+			c.Commit(state.NewLate(window, apitest.Alerts([]uint32{5}), true, true))
+		}
+		return c
+	}
+	if found := verify(t, build(), 0); found.Err() != nil || found.LateLists != 5 {
+		t.Errorf("got %+v", found)
+	}
+	for _, fault := range []struct {
+		what     string
+		stream   ledger.Stream
+		offset   int
+		contents int64
+	}{{"undecided line", undecided, 3, 1}, {"label", late, 1, 1}, {"link", late, 3, 1}, {"e-value", late, -1, 0}} {
+		c := build()
+		const window = apitest.First + 4
+		c.Replicas[1].AlterItem(fault.stream, window, func(stored []byte) { stored[(fault.offset+len(stored))%len(stored)] ^= 2 })
+		expectBlame(t, verify(t, c, fault.contents), window, c.Replicas[1].Address, fault.what)
+	}
+}
+
+func expectBlame(t *testing.T, found *client.Verification, window int64, replica, what string) {
+	t.Helper()
+	named := func(p client.ChainProblem) bool { return p.Window == window }
+	innocent := func(p client.ChainProblem) bool { return !slices.Equal(p.Replicas, []string{replica}) }
+	if found.Err() == nil || !slices.ContainsFunc(found.Problems, named) || slices.ContainsFunc(found.Problems, innocent) {
+		t.Errorf("a wrong %s gave %+v", what, found.Problems)
 	}
 }

@@ -27,7 +27,7 @@ type Summary struct {
 	Status     WindowStatus `json:"status"`
 	Epoch      uint64       `json:"epoch"`
 	AlertCount int          `json:"alert_count"`
-	// BlindLines had fewer verdicts than an alert needs: nothing is known of them.
+	// BlindLines had fewer verdicts than an alert needs, or were undecided: nothing is known of them.
 	BlindLines int `json:"blind_lines"`
 	// DegradedLines lacked a third or more of their verdicts.
 	DegradedLines int `json:"degraded_lines"`
@@ -66,31 +66,35 @@ const FromLatest int64 = -1
 // followWait is the length of Follow's long polls.
 const followWait = 20 * time.Second
 
-// Window returns a decided window, or ErrNotFound if it is not decided yet.
+// Window returns a decided window, or the latest with FromLatest. It returns ErrNotFound if it is not decided yet.
 func (c *Client) Window(ctx context.Context, number int64) (*Window, error) {
-	return c.window(ctx, fmt.Sprint(number), 0)
+	return c.Await(ctx, number, 0)
 }
 
 // Await is Window, but waits up to wait (a minute at most) for the decision.
 func (c *Client) Await(ctx context.Context, number int64, wait time.Duration) (*Window, error) {
-	return c.window(ctx, fmt.Sprint(number), wait)
-}
-
-// Latest returns the last decided window. It never goes backwards, whichever replica answers.
-func (c *Client) Latest(ctx context.Context) (*Window, error) {
-	return c.window(ctx, "latest", 0)
-}
-
-func (c *Client) window(ctx context.Context, name string, wait time.Duration) (*Window, error) {
-	path := "/v1/windows/" + name
-	if wait > 0 {
-		path += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
-	}
-	body, err := c.read(ctx, path, wait)
+	body, err := c.read(ctx, windowPath(number, "", wait), wait)
 	if err != nil {
 		return nil, err
 	}
 	return parseWindow(body)
+}
+
+// Latest returns the last decided window. It never goes backwards, whichever replica answers.
+func (c *Client) Latest(ctx context.Context) (*Window, error) {
+	return c.Await(ctx, FromLatest, 0)
+}
+
+// windowPath returns the path of a window, or of one of its parts.
+func windowPath(number int64, part string, wait time.Duration) string {
+	path := fmt.Sprint("/v1/windows/", number, part)
+	if number == FromLatest {
+		path = "/v1/windows/latest" + part
+	}
+	if wait > 0 {
+		path += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
+	}
+	return path
 }
 
 // Blind returns a window's blind lines.
@@ -104,14 +108,15 @@ func (c *Client) Blind(ctx context.Context, number int64) (BlindLines, error) {
 // Windows that are gone yield one ErrGone, and the sequence goes on after them
 // if the caller does. Any other error is the last thing yielded.
 func (c *Client) Follow(ctx context.Context, from int64) iter.Seq2[*Window, error] {
-	return func(yield func(*Window, error) bool) {
+	return follow(ctx, c, from, func(number int64) (*Window, error) { return c.Await(ctx, number, followWait) }, func(w *Window) int64 { return w.Number })
+}
+
+// follow yields what await returns for one window after another.
+func follow[T any](ctx context.Context, c *Client, from int64, await func(int64) (*T, error), number func(*T) int64) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
 		down := outage{client: c}
 		for next := from; ctx.Err() == nil; {
-			name := fmt.Sprint(next)
-			if next == FromLatest {
-				name = "latest"
-			}
-			window, err := c.window(ctx, name, followWait)
+			window, err := await(next)
 			refusal, _ := errors.AsType[*Error](err)
 			switch {
 			case ctx.Err() != nil:
@@ -127,7 +132,7 @@ func (c *Client) Follow(ctx context.Context, from int64) iter.Seq2[*Window, erro
 				yield(nil, err)
 				return
 			default:
-				next = window.Number + 1
+				next = number(window) + 1
 			}
 			down.end()
 			if !yield(window, err) {

@@ -1,16 +1,5 @@
 package main
 
-import (
-	"context"
-	"errors"
-	"log/slog"
-	"os"
-
-	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/identity"
-)
-
 type readCommands struct {
 	Reading readerCommands `embed:"" group:"Read a running cluster"`
 	OnCall  onCallCommands `embed:"" group:"On call, with an operator's token"`
@@ -39,74 +28,4 @@ type onCallCommands struct {
 	Quarantine  quarantineCommand  `cmd:"" help:"Make collectors' reports count as missing."`
 	Release     releaseCommand     `cmd:"" help:"End the quarantine of collectors."`
 	Vouch       vouchCommand       `cmd:"" help:"Let the surviving aggregators recover without a voter that will never return."`
-}
-
-type alertsCommand struct {
-	Cluster clusterFlags `embed:""`
-	Window  *int64       `placeholder:"NUMBER" help:"The window to print, or to follow from. By default, the latest."`
-	Follow  bool         `short:"f" xor:"mode" help:"Go on printing each window as it is decided, through failovers and outages."`
-	Blind   bool         `xor:"mode" help:"List the window's blind lines instead."`
-	Output  formatFlags  `embed:""`
-}
-
-func (alertsCommand) Help() string {
-	return `Examples:
-
-	quorvet alerts fleet
-	quorvet alerts fleet --follow --json
-	quorvet alerts --aggregators a:7400,b:7400 --ca ca.pem --token-file reader.token --csv`
-}
-
-func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if c.Window != nil && *c.Window < 0 {
-		return errors.New("--window cannot be negative")
-	}
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
-	if err != nil {
-		return err
-	}
-	printer := display.NewWindowPrinter(os.Stdout, os.Stderr, c.Output.format())
-	if c.Follow {
-		return c.follow(ctx, cluster, printer, logger)
-	}
-	var window *client.Window
-	if c.Window == nil {
-		window, err = cluster.Latest(ctx)
-	} else {
-		window, err = cluster.Window(ctx, *c.Window)
-	}
-	if err != nil {
-		return err
-	}
-	if !c.Blind {
-		return printer.Print(window)
-	}
-	blind, err := cluster.Blind(ctx, window.Number)
-	if err != nil {
-		return err
-	}
-	if c.Output.JSON {
-		return display.Object(os.Stdout, blind)
-	}
-	return display.Lines.Print(os.Stdout, c.Output.format(), display.Each(blind.Lines))
-}
-
-func (c alertsCommand) follow(ctx context.Context, cluster *client.Client, printer *display.WindowPrinter, logger *slog.Logger) error {
-	from := client.FromLatest
-	if c.Window != nil {
-		from = *c.Window
-	}
-	for window, err := range cluster.Follow(ctx, from) {
-		if errors.Is(err, client.ErrGone) {
-			logger.Warn("skipping to the next window that exists", "reason", err)
-			continue
-		}
-		if err == nil {
-			err = printer.Print(window)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

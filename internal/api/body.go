@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -82,8 +83,10 @@ func (d document) appendPart(dst []byte, part int) []byte {
 
 // body is a rendered document, shared by everyone who asks for it.
 type body struct {
-	encoding encoding
-	parts    [][]byte
+	// mediaType is JSON if empty.
+	mediaType string
+	encoding  encoding
+	parts     [][]byte
 	// size is the sum of the parts, and plainSize the same before compression.
 	size, plainSize int
 }
@@ -161,9 +164,9 @@ func (d document) renderGzip() *body {
 // send writes the body. A reader that stalls is cut off, so that it cannot pin a storm in memory.
 func (b *body) send(w http.ResponseWriter) {
 	header := w.Header()
-	header.Set("Content-Type", jsonType)
+	header.Set("Content-Type", cmp.Or(b.mediaType, jsonType))
 	header.Set("Content-Length", strconv.Itoa(b.size))
-	header.Set("Vary", "Accept-Encoding")
+	header.Set("Vary", "Accept, Accept-Encoding")
 	if b.encoding != plain {
 		header.Set("Content-Encoding", string(b.encoding))
 		header.Set(client.LengthHeader, strconv.Itoa(b.plainSize))

@@ -1,84 +1,78 @@
 package api
 
 import (
-	"slices"
+	"context"
+	"fmt"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
 )
 
-// The cache holds one storm in every encoding, or the last few ordinary windows.
+// The cache holds a storm in every compressed form, or the last few ordinary windows.
 const (
-	maxCachedBytes  = 128 << 20
-	maxCachedBodies = 64
+	maxCachedBytes  = 64 << 20
+	maxCachedBodies = 128
 )
 
-// listing says which of a window's two lists a body holds.
-type listing byte
-
-const (
-	alertListing listing = iota
-	blindListing
-)
-
+// bodyKey names a rendering that never goes stale.
 type bodyKey struct {
-	window   int64
-	listing  listing
+	// resource says what is rendered, and number which of them.
+	resource string
+	number   int64
 	encoding encoding
 }
 
-type cacheEntry struct {
-	key bodyKey
-	get func() (*body, error)
-	// size is 0 until the body is rendered.
-	size int
+// bodyCache lets all the readers of a window share one rendering.
+type bodyCache struct {
+	rendering singleflight.Group
+
+	mu     sync.Mutex
+	bodies *simplelru.LRU[bodyKey, *body]
+	size   int
 }
 
-// bodyCache lets all the readers of a window share one rendering. Windows never
-// change, so nothing in it goes stale.
-type bodyCache struct {
-	mu sync.Mutex
-	// entries ends with the one used last.
-	entries []*cacheEntry
+func (c *bodyCache) find(key bodyKey) (*body, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bodies == nil {
+		return nil, false
+	}
+	return c.bodies.Get(key)
+}
+
+// keep adds a body, which stays however large it is, and evicts those used longest ago.
+func (c *bodyCache) keep(key bodyKey, b *body) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bodies == nil { // Only a size of 0 fails.
+		c.bodies, _ = simplelru.NewLRU(maxCachedBodies, func(_ bodyKey, old *body) { c.size -= old.size })
+	}
+	c.bodies.Add(key, b)
+	for c.size += b.size; c.size > maxCachedBytes && c.bodies.Len() > 1; {
+		c.bodies.RemoveOldest()
+	}
 }
 
 // get returns the key's body, calling render unless another caller has or is doing so.
 func (c *bodyCache) get(key bodyKey, render func() (*body, error)) (*body, error) {
-	c.mu.Lock()
-	var entry *cacheEntry
-	if i := slices.IndexFunc(c.entries, func(e *cacheEntry) bool { return e.key == key }); i >= 0 {
-		entry = c.entries[i]
-		c.entries = slices.Delete(c.entries, i, i+1)
-	} else {
-		entry = &cacheEntry{key: key}
-		entry.get = sync.OnceValues(func() (*body, error) {
-			b, err := render()
-			c.settle(entry, b)
-			return b, err
-		})
-	}
-	c.entries = append(c.entries, entry)
-	c.mu.Unlock()
-	return entry.get()
+	b, err, _ := c.rendering.Do(fmt.Sprint(key), func() (any, error) {
+		if b, ok := c.find(key); ok {
+			return b, nil
+		}
+		b, err := render()
+		if err == nil {
+			c.keep(key, b)
+		}
+		return b, err
+	})
+	return b.(*body), err
 }
 
-// settle accounts for a rendered body, or forgets a failure, and evicts the
-// entries used longest ago. The new one stays, however large.
-func (c *bodyCache) settle(entry *cacheEntry, b *body) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if b == nil {
-		c.entries = slices.DeleteFunc(c.entries, func(e *cacheEntry) bool { return e == entry })
-		return
+// oldBody is get for what is not urgent. Each caller queues by itself, so one that gives up leaves no work behind.
+func (s *server) oldBody(ctx context.Context, key bodyKey, render func() (*body, error)) (*body, error) {
+	if b, ok := s.bodies.find(key); ok {
+		return b, nil
 	}
-	entry.size = b.size
-	size, count := 0, len(c.entries)
-	for _, e := range c.entries {
-		size += e.size
-	}
-	c.entries = slices.DeleteFunc(c.entries, func(e *cacheEntry) bool {
-		if e == entry || e.size == 0 || size <= maxCachedBytes && count <= maxCachedBodies {
-			return false
-		}
-		size, count = size-e.size, count-1
-		return true
-	})
+	return readingHistory(ctx, s, func() (*body, error) { return s.bodies.get(key, render) })
 }

@@ -75,11 +75,15 @@ func (w *chainWalk) add(s wire.Summary) {
 // chain walks this replica's own records, for verify.
 func (s *server) chain(c *call) (any, error) {
 	from, through, contents := c.number("from", 0), c.number("through", maxNumber), c.flag("contents")
+	walk := s.walk
+	if c.flag("late") {
+		walk = s.walkLate
+	}
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
 	allow(c.writer, walkTimeout)
-	return readingHistory(c.Context(), s, func() (any, error) { return s.walk(from, through, contents) })
+	return readingHistory(c.Context(), s, func() (any, error) { return walk(from, through, contents) })
 }
 
 func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, error) {
@@ -110,22 +114,27 @@ func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, err
 	if w.Windows > 0 {
 		w.Digest, w.Fold = w.last.Digest.String(), hex.EncodeToString(w.fold.Sum(nil))
 	}
-	err = s.checkContents(&w, walked)
+	err = s.checkContents(&w, walked, "contents", s.recordMatches)
 	return w.ChainSpan, err
 }
 
-// checkContents recomputes each window's digest from its stored alerts and blind lines.
-func (s *server) checkContents(w *chainWalk, windows []int64) error {
+func (s *server) recordMatches(head *state.Head, window int64) (bool, error) {
+	record, err := s.Store.Record(window)
+	return err == nil && record.Sum(head.Cluster, head.Current.Inventory.Name) == record.Digest, err
+}
+
+// checkContents recomputes each window's digest from its stored lists.
+func (s *server) checkContents(w *chainWalk, windows []int64, what string, matches func(*state.Head, int64) (bool, error)) error {
 	for _, window := range windows {
-		record, err := s.Store.Record(window)
+		matching, err := matches(w.head, window)
 		switch {
 		case errors.Is(err, state.ErrExpired):
 		case err != nil && !s.Cluster.Serving():
 			return errRecovering
 		case err != nil:
 			w.problem(window, "it cannot be read: %v", err)
-		case record.Sum(w.head.Cluster, w.head.Current.Inventory.Name) != record.Digest:
-			w.problem(window, "its contents do not match its digest")
+		case !matching:
+			w.problem(window, "its %s do not match its digest", what)
 		}
 	}
 	return nil

@@ -43,6 +43,80 @@ paths:
         '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/set:
+    get:
+      operationId: set
+      tags: [reader]
+      summary: A window's alerts, from their first commit. The same bytes from every replica.
+      parameters:
+        - {name: number, in: path, required: true, schema: {type: string}, description: "The window's number, or latest."}
+        - {$ref: '#/components/parameters/wait'}
+        - {name: parts, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1}, description: "How many parts to split a large compact set into."}
+        - {name: part, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "Which of them to send."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Set'}}, application/vnd.quorvet.set: {schema: {type: string, format: binary}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/summary:
+    get:
+      operationId: summary
+      tags: [reader]
+      summary: A window's label and digest, without its alerts.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Summary'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/undecided:
+    get:
+      operationId: undecidedLines
+      tags: [reader]
+      summary: The lines that absent reports could have made clear faults.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BlindLines'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/late:
+    get:
+      operationId: lateAlerts
+      tags: [reader]
+      summary: The undecided lines that late reports made clear faults.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Late'}}}
+        '404': {description: "Not final yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/names/{page}:
+    get:
+      operationId: names
+      tags: [reader]
+      summary: The names that compact sets refer to by number, 262,144 to a page. A shorter page is the last.
+      parameters:
+        - {name: page, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NamePage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/windows/{number}/blind:
     get:
       operationId: blindLines
@@ -116,6 +190,7 @@ paths:
         - {name: from, in: query, schema: {type: integer, format: int64}, description: "The first window."}
         - {name: through, in: query, schema: {type: integer, format: int64}, description: "The last window."}
         - {name: contents, in: query, schema: {type: boolean}, description: "Recompute each digest too."}
+        - {name: late, in: query, schema: {type: boolean}, description: "Walk the late lists instead."}
       responses:
         '200':
           description: OK
@@ -597,7 +672,7 @@ components:
         status: {type: string, enum: [published, deferred]}
         epoch: {type: integer, format: int64}
         alert_count: {type: integer, format: int64}
-        blind_lines: {type: integer, format: int64, description: "Lines with fewer verdicts than an alert needs."}
+        blind_lines: {type: integer, format: int64, description: "Lines with fewer verdicts than an alert needs, and undecided lines."}
         degraded_lines: {type: integer, format: int64, description: "Lines that lack a third or more of their verdicts."}
         latency_ms: {type: integer, format: int64, description: "From the window's close to the commit of its alerts."}
         previous: {type: string}
@@ -618,6 +693,40 @@ components:
       properties:
         line: {type: string}
         e: {type: integer, format: int64, description: "The merged e-value, rounded down."}
+    Set:
+      type: object
+      required: [window, start, end, epoch, alert_count, blind_lines, undecided_lines, degraded_lines, alerts]
+      properties:
+        window: {type: integer, format: int64}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        epoch: {type: integer, format: int64}
+        alert_count: {type: integer, format: int64}
+        blind_lines: {type: integer, format: int64, description: "They include the undecided lines."}
+        undecided_lines: {type: integer, format: int64}
+        degraded_lines: {type: integer, format: int64}
+        alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+    Late:
+      type: object
+      required: [window, start, end, status, complete, alert_count, previous, digest, alerts]
+      properties:
+        window: {type: integer, format: int64}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        status: {type: string, enum: [published, deferred]}
+        complete: {type: boolean, description: "False if reports were lost, so that a clear fault may be missing."}
+        alert_count: {type: integer, format: int64}
+        previous: {type: string}
+        digest: {type: string, description: "The same as previous, if the window had no undecided line."}
+        alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+    NamePage:
+      type: object
+      required: [version, first, total, names]
+      properties:
+        version: {type: string, description: "Within one version, a number always means the same name."}
+        first: {type: integer, description: "The number of the page's first name."}
+        total: {type: integer}
+        names: {type: array, items: {type: string}}
     AlertPage:
       type: object
       required: [items]
@@ -640,6 +749,7 @@ components:
         windows: {type: integer, format: int64}
         previous: {type: string}
         digest: {type: string}
+        final: {type: integer, format: int64, description: "With late, the last window whose list is final."}
         fold: {type: string, description: "A hash of the summaries walked."}
         problems: {type: array, items: {type: object, properties: {window: {type: integer, format: int64}, problem: {type: string}}}}
     Place:

@@ -45,8 +45,13 @@ type route struct {
 func (s *server) routes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	return slices.Concat([]route{
-		{get, "/v1/windows/latest", readers, recovered, s.latestWindow},
+		{get, "/v1/windows/latest", readers, recovered, s.window},
 		{get, "/v1/windows/{number}", readers, recovered, s.window},
+		{get, "/v1/windows/{number}/set", readers, recovered, s.set},
+		{get, "/v1/windows/{number}/summary", readers, recovered, s.summary},
+		{get, "/v1/windows/{number}/undecided", readers, recovered, s.undecided},
+		{get, "/v1/windows/{number}/late", readers, recovered, s.late},
+		{get, "/v1/names/{page}", readers, recovered, s.names},
 		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
 		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},
 		{get, "/v1/windows/{number}/lines", readers, recovered, s.windowLines},

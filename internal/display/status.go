@@ -90,6 +90,7 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 	}
 	if v.Err() == nil {
 		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", count(v.Windows, "window"), v.Recomputed)
+		fmt.Fprintf(w, "No difference in the undecided lines, or in %s.\n", count(v.LateLists, "late list"))
 	}
 	return nil
 }

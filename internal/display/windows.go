@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/quorvet/quorvet/client"
 )
@@ -22,8 +23,9 @@ var Summaries = Table[client.Summary]{
 // Lines is a table of names.
 var Lines = Table[string]{Columns: []string{"line"}, Row: func(line string) []string { return []string{line} }, Empty: "No lines."}
 
-// WindowPrinter prints alert sets, one after another.
+// WindowPrinter prints alert sets and late lists, one after another. It is safe for concurrent use.
 type WindowPrinter struct {
+	mu           sync.Mutex
 	out, notices io.Writer
 	format       Format
 	rows         rowWriter
@@ -41,26 +43,62 @@ func NewWindowPrinter(out, notices io.Writer, format Format) *WindowPrinter {
 
 // Print writes one window. In JSON it is an object on a line of its own.
 func (p *WindowPrinter) Print(w *client.Window) error {
+	return p.print(w, headline(w.Summary), w.BlindLines > 0, w.Summary, w.Alerts)
+}
+
+// PrintLate writes one late list, in the same way.
+func (p *WindowPrinter) PrintLate(l *client.Late) error {
+	return p.print(l, lateHeadline(l), !l.Complete, client.Summary{Number: l.Number, Start: l.Start, Status: l.Status}, l.Alerts)
+}
+
+// MentionLate adds a late list to printed windows, if it has news. In JSON and CSV every
+// entry is a window's, so there it is only a notice.
+func (p *WindowPrinter) MentionLate(l *client.Late) error {
+	switch {
+	case l.AlertCount == 0 && l.Complete:
+		return nil
+	case p.format == Text:
+		return p.PrintLate(l)
+	}
+	p.Notice(lateHeadline(l) + "; --late lists them")
+	return nil
+}
+
+// Notice writes a line that is no part of the output.
+func (p *WindowPrinter) Notice(text string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fmt.Fprintln(p.notices, text)
+}
+
+func (p *WindowPrinter) print(object any, heading string, notable bool, of client.Summary, alerts []client.Alert) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	switch p.format {
 	case JSON:
-		return Object(p.out, w)
+		return Object(p.out, object)
 	case CSV:
-		if w.BlindLines > 0 || w.Status != client.Published {
-			fmt.Fprintln(p.notices, headline(w.Summary))
+		if notable || of.Status != client.Published {
+			fmt.Fprintln(p.notices, heading)
 		}
-		window, start := number(w.Number), when(w.Start)
-		for _, alert := range w.Alerts {
-			_ = p.rows.Write(alert.Line, unsigned(alert.E), window, start, string(w.Status)) // Flush reports the error.
+		window, start := number(of.Number), when(of.Start)
+		for _, alert := range alerts {
+			_ = p.rows.Write(alert.Line, unsigned(alert.E), window, start, string(of.Status)) // Flush reports the error.
 		}
 		return p.rows.Flush()
 	}
 	out := bufio.NewWriter(p.out)
-	fmt.Fprintln(out, headline(w.Summary))
+	fmt.Fprintln(out, heading)
 	rows := newRowWriter(out, Text, []string{"  line", "e-value"})
-	for _, alert := range w.Alerts {
+	for _, alert := range alerts {
 		_ = rows.Write("  "+alert.Line, unsigned(alert.E)) // out.Flush reports the error.
 	}
 	return errors.Join(rows.Flush(), out.Flush())
+}
+
+func lateHeadline(l *client.Late) string {
+	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), count(l.AlertCount, "late alert"), l.Status,
+		onlyIf(!l.Complete, ", incomplete because reports were lost"))
 }
 
 func headline(s client.Summary) string {

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Set is a window's alerts, from the moment that a majority has committed them.
+// It never changes. The Window, which adds a label and a digest, follows it.
+type Set struct {
+	SetSummary
+	// A set that came as JSON has alerts. A compact one has lines, strengths and names.
+	alerts    []Alert
+	lines     []uint32
+	strengths []byte
+	names     *nameTable
+}
+
+// SetSummary is a Set without its alerts.
+type SetSummary struct {
+	Number     int64     `json:"window"`
+	Start      time.Time `json:"start"`
+	End        time.Time `json:"end"`
+	Epoch      uint64    `json:"epoch"`
+	AlertCount int       `json:"alert_count"`
+	// BlindLines are those of which the window knows nothing. They include the UndecidedLines.
+	BlindLines int `json:"blind_lines"`
+	// UndecidedLines could have been made clear faults by reports that had not come. See Late.
+	UndecidedLines int `json:"undecided_lines"`
+	DegradedLines  int `json:"degraded_lines"`
+}
+
+// Alert returns one of the AlertCount alerts, which are in the inventory's order. It allocates nothing.
+func (s *Set) Alert(i int) Alert {
+	if s.names == nil {
+		return s.alerts[i]
+	}
+	return Alert{Line: s.names.name(s.lines[i]), E: wire.Strength(s.strengths[i]).Value()}
+}
+
+// Alerts returns all the alerts. In a storm, a loop over Alert takes far less memory.
+func (s *Set) Alerts() []Alert {
+	all := make([]Alert, s.AlertCount)
+	for i := range all {
+		all[i] = s.Alert(i)
+	}
+	return all
+}
+
+// MarshalJSON gives the set in the shape that the API serves.
+func (s *Set) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		SetSummary
+		Alerts []Alert `json:"alerts"`
+	}{s.SetSummary, s.Alerts()})
+}
+
+// Late lists the undecided lines of a window that late reports made clear faults. It is final, and never changes.
+type Late struct {
+	Number int64        `json:"window"`
+	Start  time.Time    `json:"start"`
+	End    time.Time    `json:"end"`
+	Status WindowStatus `json:"status"`
+	// Complete is false if reports were lost, so that a clear fault may be missing.
+	Complete   bool `json:"complete"`
+	AlertCount int  `json:"alert_count"`
+	// Previous and Digest chain the lists of the windows that had undecided lines. For any other window they are equal.
+	Previous string  `json:"previous"`
+	Digest   string  `json:"digest"`
+	Alerts   []Alert `json:"alerts"`
+}
+
+// Set returns a window's set, or the latest with FromLatest. It waits up to wait (a minute
+// at most) for the decision, and then returns ErrNotFound. After LoadNames it uses the compact form.
+func (c *Client) Set(ctx context.Context, number int64, wait time.Duration) (*Set, error) {
+	if c.names.table.Load() != nil {
+		return c.compactSet(ctx, number, wait)
+	}
+	body, err := c.read(ctx, windowPath(number, "/set", wait), wait)
+	if err != nil {
+		return nil, err
+	}
+	set := new(Set)
+	set.alerts, err = parseAlerts(body, &set.SetSummary)
+	return set, err
+}
+
+// FollowSets is Follow for sets, and is the quickest way to hear of alerts. It calls LoadNames in the background.
+func (c *Client) FollowSets(ctx context.Context, from int64) iter.Seq2[*Set, error] {
+	return followSets(ctx, c, from, func(set *Set) (*Set, error) { return set, nil }, func(s *Set) int64 { return s.Number })
+}
+
+// FollowLabelled yields what Follow does, but joins each compact set to its Summary. A storm
+// then takes a thirtieth of the bytes, at the price of holding the names.
+func (c *Client) FollowLabelled(ctx context.Context, from int64) iter.Seq2[*Window, error] {
+	return followSets(ctx, c, from, func(set *Set) (*Window, error) {
+		summary, err := c.Summary(ctx, set.Number, followWait)
+		if err != nil {
+			return nil, err
+		}
+		return &Window{Summary: summary, Alerts: set.Alerts()}, nil
+	}, func(w *Window) int64 { return w.Number })
+}
+
+func followSets[T any](ctx context.Context, c *Client, from int64, finish func(*Set) (*T, error), number func(*T) int64) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var loading sync.WaitGroup
+		defer loading.Wait()
+		defer cancel()
+		loading.Go(func() { c.keepLoadingNames(ctx) })
+		follow(ctx, c, from, func(number int64) (*T, error) {
+			set, err := c.Set(ctx, number, followWait)
+			if err != nil {
+				return nil, err
+			}
+			return finish(set)
+		}, number)(yield)
+	}
+}
+
+// Summary returns a window's label and digest, without its alerts. It waits as Set does.
+func (c *Client) Summary(ctx context.Context, number int64, wait time.Duration) (Summary, error) {
+	return decode[Summary](c.read(ctx, windowPath(number, "/summary", wait), wait))
+}
+
+// Undecided returns the lines that reports which had not come could have made clear faults. Blind lists them too.
+func (c *Client) Undecided(ctx context.Context, number int64) (BlindLines, error) {
+	return get[BlindLines](ctx, c, fmt.Sprintf("/v1/windows/%d/undecided", number))
+}
+
+// Late returns a window's late alerts. It waits up to wait for them to be final, and then returns ErrNotFound.
+func (c *Client) Late(ctx context.Context, number int64, wait time.Duration) (*Late, error) {
+	body, err := c.read(ctx, windowPath(number, "/late", wait), wait)
+	if err != nil {
+		return nil, err
+	}
+	late := new(Late)
+	late.Alerts, err = parseAlerts(body, late)
+	return late, err
+}
+
+// FollowLate is Follow for late lists. It yields one for every window, and most are empty.
+func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
+	return follow(ctx, c, from, func(number int64) (*Late, error) {
+		if number == FromLatest {
+			set, err := c.Set(ctx, number, followWait)
+			if err != nil {
+				return nil, err
+			}
+			number = set.Number
+		}
+		return c.Late(ctx, number, followWait)
+	}, func(l *Late) int64 { return l.Number })
+}

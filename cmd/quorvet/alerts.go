@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+type alertsCommand struct {
+	Cluster   clusterFlags `embed:""`
+	Window    *int64       `placeholder:"NUMBER" help:"The window to print, or to follow from. By default, the latest."`
+	Follow    bool         `short:"f" xor:"mode" help:"Go on printing each window as it is decided, through failovers and outages."`
+	Late      bool         `xor:"list" help:"Print only late alerts: undecided lines that late reports made clear faults."`
+	Blind     bool         `xor:"mode,list" help:"List the window's blind lines instead."`
+	Undecided bool         `xor:"mode,list" help:"List the lines that were left undecided for want of reports."`
+	Output    formatFlags  `embed:""`
+}
+
+func (alertsCommand) Help() string {
+	return `Examples:
+
+	quorvet alerts fleet
+	quorvet alerts fleet --follow --json
+	quorvet alerts fleet --follow --late --json
+	quorvet alerts --aggregators a:7400,b:7400 --ca ca.pem --token-file reader.token --csv`
+}
+
+func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	number := client.FromLatest
+	if c.Window != nil {
+		if number = *c.Window; number < 0 {
+			return errors.New("--window cannot be negative")
+		}
+	}
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	r := alertReader{cluster, display.NewWindowPrinter(os.Stdout, os.Stderr, c.Output.format()), logger}
+	switch {
+	case c.Follow && c.Late:
+		return printEach(r, cluster.FollowLate(ctx, number), r.printer.PrintLate)
+	case c.Follow:
+		return r.follow(ctx, number)
+	case !c.Late && !c.Blind && !c.Undecided:
+		return r.printWindow(ctx, number)
+	case number == client.FromLatest:
+		latest, err := cluster.Latest(ctx)
+		if err != nil {
+			return err
+		}
+		number = latest.Number
+	}
+	return c.printList(ctx, r, number)
+}
+
+func (c alertsCommand) printList(ctx context.Context, r alertReader, number int64) error {
+	if c.Late {
+		late, err := r.cluster.Late(ctx, number, wire.Deadline)
+		if err != nil {
+			return err
+		}
+		return r.printer.PrintLate(late)
+	}
+	read := r.cluster.Blind
+	if c.Undecided {
+		read = r.cluster.Undecided
+	}
+	list, err := read(ctx, number)
+	if err != nil {
+		return err
+	}
+	if c.Output.JSON {
+		return display.Object(os.Stdout, list)
+	}
+	return display.Lines.Print(os.Stdout, c.Output.format(), display.Each(list.Lines))
+}
+
+type alertReader struct {
+	cluster *client.Client
+	printer *display.WindowPrinter
+	logger  *slog.Logger
+}
+
+func (r alertReader) printWindow(ctx context.Context, number int64) error {
+	window, err := r.cluster.Window(ctx, number)
+	if err != nil {
+		return err
+	}
+	if err := r.printer.Print(window); err != nil || window.BlindLines == 0 {
+		return err
+	}
+	late, err := r.cluster.Late(ctx, window.Number, 0)
+	switch {
+	case err == nil:
+		return r.printer.MentionLate(late)
+	case errors.Is(err, client.ErrNotFound):
+		r.printer.Notice(fmt.Sprintf("%v; --late waits for them", err))
+	default:
+		r.printer.Notice(fmt.Sprintf("its late alerts are not known: %v", err))
+	}
+	return nil
+}
+
+// follow prints each window, and each late list that has news.
+func (r alertReader) follow(ctx context.Context, from int64) error {
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		first := true
+		return printEach(r, r.cluster.FollowLabelled(ctx, from), func(window *client.Window) error {
+			err := r.printer.Print(window)
+			if first {
+				first = false
+				both.Go(func() error { return printEach(r, r.cluster.FollowLate(ctx, window.Number), r.printer.MentionLate) })
+			}
+			return err
+		})
+	})
+	return both.Wait()
+}
+
+func printEach[T any](r alertReader, all iter.Seq2[T, error], show func(T) error) error {
+	for item, err := range all {
+		if errors.Is(err, client.ErrGone) {
+			r.logger.Warn("skipping to the next window that exists", "reason", err)
+			continue
+		}
+		if err == nil {
+			err = show(item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// stopAt collects output, and ends a command once that holds a text.
+type stopAt struct {
+	strings.Builder
+	text string
+	stop func()
+}
+
+func (s *stopAt) Write(p []byte) (int, error) {
+	if s.Builder.Write(p); strings.Contains(s.String(), s.text) {
+		s.stop()
+	}
+	return len(p), nil
+}
+
+func TestAlertsShowsUndecidedLinesAndLateAlerts(t *testing.T) {
+	c := newTerminal(t)
+	const window = apitest.First + 1
+	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.Settle{Window: window})
+	c.expect("alerts", "", "0 alerts, 2 blind")
+	c.expect("alerts --undecided --csv", "", "line\nline-5\nline-6\n")
+	c.Commit(state.NewLate(window, apitest.Alerts([]uint32{6}), true, true))
+	c.expect("alerts", "", "1 late alert, published\n  LINE    E-VALUE\n  line-6")
+	c.expect("alerts --late --csv", "", "line-6,64424509440,179900001,")
+	c.expect("alerts --late --json", "", `"complete":true`)
+	if got := c.run("alerts --json", ""); strings.Count(got, "\n") != 1 {
+		t.Errorf("a window in JSON must stay one object: %s", got)
+	}
+
+	ctx, stop := context.WithCancel(t.Context())
+	out := &stopAt{text: "1 late alert", stop: stop}
+	reader := alertReader{c.Client(identity.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
+	if err := reader.follow(ctx, apitest.First); err != nil || !strings.Contains(out.String(), "published after 40 ms: 48 alerts") {
+		t.Errorf("following printed %s: %v", out, err)
+	}
+}
