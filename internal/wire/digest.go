@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"hash"
-	"strconv"
 )
 
 // Digest is a SHA-256 sum. The first link of a chain has all zeros before it.
@@ -39,41 +37,52 @@ func (l *LateList) Sum(cluster string, undecided []uint32, name func(line uint32
 	return sum(heading, l.Alerts, undecided, name)
 }
 
+// sum hashes its text in pieces that stay in the processor's cache.
 func sum(heading string, alerts []Alert, lines []uint32, name func(line uint32) string) Digest {
-	text := rows{hash: sha256.New(), buffer: []byte(heading)}
-	for _, alert := range alerts {
-		text.add(name(alert.Line), rowEnds[alert.E])
+	const piece, longestRow = 16 << 10, 512 // No name is longer than 255 bytes.
+	hash, text, n := sha256.New(), new([piece + longestRow]byte), 0
+	_, _ = hash.Write([]byte(heading)) // A hash takes every write.
+	for i := range len(alerts) + len(lines) {
+		line, end := uint32(0), &lineEnd
+		if i < len(alerts) {
+			line, end = alerts[i].Line, &alertEnds[alerts[i].E]
+		} else {
+			line = lines[i-len(alerts)]
+		}
+		called := name(line)
+		n += rowStarts[len(called)].put(text[n:])
+		n += copy(text[n:], called)
+		if n += end.put(text[n:]); n >= piece {
+			_, _ = hash.Write(text[:n])
+			n = 0
+		}
 	}
-	for _, line := range lines {
-		text.add(name(line), "\n")
-	}
-	text.flush()
-	return Digest(text.hash.Sum(nil))
+	_, _ = hash.Write(text[:n])
+	return Digest(hash.Sum(nil))
 }
 
-// rowStarts has the text before a name of each length, and rowEnds the text after an alert's of each strength.
-var rowStarts, rowEnds = func() (starts, ends [256]string) {
+// snippet is a short text, padded so that one instruction copies it.
+type snippet struct {
+	padded [16]byte
+	length int
+}
+
+func snip(format string, args ...any) (s snippet) {
+	s.length = copy(s.padded[:], fmt.Sprintf(format, args...))
+	return s
+}
+
+func (s *snippet) put(dst []byte) int {
+	*(*[16]byte)(dst) = s.padded
+	return s.length
+}
+
+// rowStarts has the text before a name of each length, and alertEnds the text after an alert's of each strength.
+var rowStarts, alertEnds = func() (starts, ends [256]snippet) {
 	for i := range 256 {
-		starts[i], ends[i] = strconv.Itoa(i)+" ", fmt.Sprintf(" %d\n", Strength(i).Value())
+		starts[i], ends[i] = snip("%d ", i), snip(" %d\n", Strength(i).Value())
 	}
 	return starts, ends
 }()
 
-// rows hashes text in pieces that stay in the processor's cache.
-type rows struct {
-	hash   hash.Hash
-	buffer []byte
-}
-
-// add writes a row. No name is longer than 255 bytes.
-func (r *rows) add(name, end string) {
-	r.buffer = append(append(append(r.buffer, rowStarts[len(name)]...), name...), end...)
-	if len(r.buffer) >= 16<<10 {
-		r.flush()
-	}
-}
-
-func (r *rows) flush() {
-	_, _ = r.hash.Write(r.buffer) // A hash takes every write.
-	r.buffer = r.buffer[:0]
-}
+var lineEnd = snip("\n")
