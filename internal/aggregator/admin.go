@@ -140,19 +140,25 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 // the state that it holds. One voter is enough: the others copy it.
 // With ownMembers, the aggregators are those of the folder, not the backup's.
 func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
+	revoked, err := readRevocations(home.RevokedPath)
+	if err != nil {
+		return nil, err
+	}
 	store := state.NewStore(nil) // Only its head is read.
 	options := ledger.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
-		restore, restoreErr := state.Encode(&state.Restore{Lineage: lineage})
-		renumber, err := state.Encode(&state.Renumber{Through: home.Schedule.At(clock.Wall())})
-		return [][]byte{restore, renumber}, errors.Join(restoreErr, err)
+		commands := []state.Command{&state.Restore{Lineage: lineage}, &state.Renumber{Through: home.Schedule.At(clock.Wall())}}
+		for _, revoke := range forgotten(revoked, store.Head()) {
+			commands = append(commands, revoke)
+		}
+		return encodeAll(commands)
 	}}
 	if ownMembers {
 		options.Members = ledgerMembers(home)
 	}
-	err := ledger.Restore(data, backup, options)
+	err = ledger.Restore(data, backup, options)
 	return store.Head(), err
 }
 

@@ -75,6 +75,15 @@ func (s *Server) keepTime(ctx context.Context) {
 	}
 }
 
+// logged implements clock.Clock's Logged.
+func (s *Server) logged() (passed time.Time, ok bool) {
+	ok = s.ledger.Status().Serving
+	if head := s.store.Head(); head.Current != nil {
+		passed = head.Schedule.End(head.Last)
+	}
+	return passed, ok
+}
+
 // pulsePause is short while the time is unknown. It is also while a window nears its
 // deadline, so that a new leader knows early which aggregators are too silent to wait for.
 func (s *Server) pulsePause() time.Duration {
@@ -141,6 +150,10 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 	}
 	status.Time = s.Now().UTC()
+	if ahead := s.clock.Doubted().Round(time.Second); ahead != 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Most voters' clocks differ from the cluster's time by %v, and it is not following them. "+
+			"If they are right, see \"Clocks\" in the operations manual.", ahead))
+	}
 	return status
 }
 

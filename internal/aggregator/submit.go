@@ -71,13 +71,12 @@ func (s *Server) commit(ctx context.Context, command state.Command) ([]byte, err
 
 // commitAll commits commands in one round trip, and returns the last one's outcome.
 func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byte, error) {
+	encoded, err := encodeAll(commands)
+	if err != nil {
+		return nil, err
+	}
 	var newest state.Kind
-	encoded := make([][]byte, len(commands))
-	for i, command := range commands {
-		var err error
-		if encoded[i], err = state.Encode(command); err != nil {
-			return nil, err
-		}
+	for _, command := range commands {
 		newest = max(newest, command.Kind())
 	}
 	outcome, err := s.propose(ctx, newest, encoded[0], encoded[1:]...)
@@ -85,6 +84,16 @@ func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byt
 		return nil, err
 	}
 	return state.Outcome(outcome)
+}
+
+func encodeAll(commands []state.Command) (encoded [][]byte, err error) {
+	encoded = make([][]byte, len(commands))
+	for i, command := range commands {
+		if encoded[i], err = state.Encode(command); err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
 }
 
 // propose keeps out of the log any command that would stop an aggregator of an older build.

@@ -1,6 +1,6 @@
 // Package clock tells the cluster's time: the median of the voters' clocks,
 // carried forward on this machine's monotonic clock. One wrong clock, this
-// machine's included, does not move it.
+// machine's included, does not move it, nor does a brief error of them all.
 package clock
 
 import (
@@ -24,6 +24,10 @@ func Wall() time.Time { return time.Now().Round(0) }
 
 // Clock is safe for concurrent use.
 type Clock struct {
+	// Logged, if set before use, returns a time that the log shows to have passed, or zero
+	// if it shows none. ok is false while this replica may be behind. It must not block.
+	Logged func() (passed time.Time, ok bool)
+
 	wall   func() time.Time
 	origin time.Time
 	// epoch is the cluster's time at origin, in Unix nanoseconds, or 0 while unknown.
@@ -31,6 +35,7 @@ type Clock struct {
 
 	mu       sync.Mutex
 	readings map[uint64]reading
+	jump     *jump
 }
 
 // reading is one voter's opinion of Clock.epoch.
@@ -88,14 +93,21 @@ func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
 	slices.Sort(epochs)
 	// Of two clocks that differ, nobody can tell which is right.
 	if len(epochs) > voters/2 && (len(epochs) != 2 || epochs[1]-epochs[0] <= int64(tolerance)) {
-		c.epoch.Store(epochs[(len(epochs)-1)/2])
+		c.weigh(epochs[(len(epochs)-1)/2])
 	}
 }
 
-// Borrow takes a peer's Now, if this clock has nothing better.
+// Borrow takes a peer's Now, if this clock has nothing better, or if it confirms a jump.
 func (c *Clock) Borrow(now, asked time.Time) {
-	if possible := c.spanOf(now, asked); possible.narrow() {
-		c.epoch.CompareAndSwap(0, c.likeliest(possible))
+	possible := c.spanOf(now, asked)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch peer := c.likeliest(possible); {
+	case !possible.narrow():
+	case c.jump != nil && near(peer, c.jump.epoch) && !near(peer, c.epoch.Load()):
+		c.believe(c.jump.epoch)
+	default:
+		c.epoch.CompareAndSwap(0, peer)
 	}
 }
 
@@ -114,7 +126,11 @@ func (s span) has(epoch int64) bool { return s.earliest <= epoch && epoch <= s.l
 // likeliest moves a known epoch no further than it must. Without one it takes this
 // machine's, if that fits: a first trip includes a handshake, so its middle is too early.
 func (c *Clock) likeliest(possible span) int64 {
-	if known := c.epoch.Load(); known != 0 {
+	known := c.epoch.Load()
+	if c.jump != nil && near(c.jump.epoch, possible.latest) {
+		known = c.jump.epoch
+	}
+	if known != 0 {
 		return min(max(known, possible.earliest), possible.latest)
 	}
 	if own := c.wall().UnixNano() - int64(time.Since(c.origin)); possible.has(own) {

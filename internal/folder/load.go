@@ -21,6 +21,8 @@ type Aggregator struct {
 	Tokens      *Keyring
 	// AlonePath is a file that an administrator touches to say that the majority is down.
 	AlonePath string
+	// RevokedPath is where it keeps a copy of the revocations, which outlives a restore.
+	RevokedPath string
 	// TokenPath is the one-use token that lets an empty disk found the cluster.
 	// The file is absent once used, and from aggregators that were added later.
 	TokenPath string
@@ -39,6 +41,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 		Cluster:        cluster,
 		Credentials:    credentials,
 		AlonePath:      filepath.Join(dir, aloneFile),
+		RevokedPath:    filepath.Join(dir, "revoked.json"),
 		TokenPath:      filepath.Join(dir, createTokenFile),
 		FirstEpochPath: filepath.Join(dir, firstEpochFile),
 	}

@@ -1,0 +1,101 @@
+package simcluster_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/must"
+)
+
+func setClocks(c *simcluster.Cluster, off time.Duration) {
+	for _, a := range c.Aggregators {
+		a.SetClock(off)
+	}
+}
+
+func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		for _, off := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			for _, restarting := range []int{0, 1, 3} {
+				setClocks(c, off)
+				for _, a := range c.Aggregators[:restarting] {
+					a.PowerOff()
+				}
+				for _, a := range c.Aggregators {
+					a.Start()
+				}
+				time.Sleep(15 * time.Second)
+				setClocks(c, 0)
+				time.Sleep(25 * time.Second)
+				expectAlert(t, c)
+			}
+		}
+	})
+}
+
+func TestDecisionsGoOnAfterAWrongTimeWasBelieved(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		restart := func() {
+			for _, a := range c.Aggregators {
+				a.PowerOff()
+			}
+			for _, a := range c.Aggregators {
+				a.Start()
+			}
+		}
+		setClocks(c, time.Hour)
+		restart()
+		time.Sleep(time.Minute)
+		setClocks(c, 0)
+		for range 2 {
+			time.Sleep(time.Minute)
+			before := must.Get(c.Operator().Latest(t.Context()))
+			time.Sleep(20 * time.Second)
+			if after := must.Get(c.Operator().Latest(t.Context())); after.Number <= before.Number || after.Number < c.Schedule.At(time.Now())+300 {
+				t.Errorf("window %d followed %d", after.Number, before.Number)
+			}
+			restart()
+		}
+	})
+}
+
+func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
+	for name, folderLost := range map[string]bool{"in the same folder": false, "in a folder from before": true} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+				c.StartCollectors(simcluster.Faulty("line-7"))
+				var backup bytes.Buffer
+				must.Get(c.Operator().Backup(t.Context(), &backup, false))
+				reader := must.Get(c.Client(identity.Reader).Me(t.Context()))
+				must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: reader.Name}))
+				time.Sleep(20 * time.Second)
+				for _, a := range c.Aggregators {
+					a.PowerOff()
+					a.Disk = simcluster.NewDisk()
+				}
+				if folderLost {
+					must.Do(os.Remove(filepath.Join(folder.AggregatorDir(c.Dir, 1), "revoked.json")))
+				}
+				must.Do(c.Aggregators[1].Restore(backup.Bytes()))
+				for _, a := range c.Aggregators {
+					a.Start()
+				}
+				time.Sleep(40 * time.Second)
+				expectAlert(t, c)
+				if _, err := c.Client(identity.Reader).Latest(t.Context()); !errors.Is(err, client.ErrDenied) {
+					t.Errorf("the revoked reader got %v", err)
+				}
+			})
+		})
+	}
+}
