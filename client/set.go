@@ -146,6 +146,18 @@ func (c *Client) Late(ctx context.Context, number int64, wait time.Duration) (*L
 	return late, err
 }
 
+// LateSoFar returns the late alerts that a window has so far, and whether they are final.
+// It waits up to wait for that, or for there to be more than after.
+func (c *Client) LateSoFar(ctx context.Context, number int64, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
+	body, err := c.read(ctx, fmt.Sprintf("/v1/windows/%d/late/so-far?after=%d&wait=%dms", number, after, wait.Milliseconds()), wait)
+	if err != nil {
+		return nil, false, err
+	}
+	var heading struct{ Final bool }
+	alerts, err = parseAlerts(body, &heading)
+	return alerts, heading.Final, err
+}
+
 // FollowLate is Follow for late lists. It yields one for every window, and most are empty.
 func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
 	return follow(ctx, c, from, func(number int64) (*Late, error) {

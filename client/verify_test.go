@@ -12,6 +12,9 @@ import (
 	"github.com/quorvet/quorvet/internal/state"
 )
 
+// The streams that the state keeps its lists in.
+const records, undecided, late ledger.Stream = 1, 4, 5
+
 func withWindows(t *testing.T, count int) *apitest.Cluster {
 	c := apitest.New(t, apitest.Options{})
 	for range count {
@@ -62,7 +65,7 @@ func TestVerifyNamesTheWindowAndReplicaThatDiffer(t *testing.T) {
 	}{{"label", 1, 1}, {"link", 2, 1}, {"digest", 34, 1}, {"latency", 67, 1}, {"alerted line", -3, 0}, {"e-value", -2, 0}} {
 		c := withWindows(t, 100)
 		const window = apitest.First + 37
-		c.Replicas[1].Alter(window, func(stored []byte) { stored[(fault.offset+len(stored))%len(stored)] ^= 2 })
+		c.Replicas[1].AlterItem(records, window, func(stored []byte) { stored[(fault.offset+len(stored))%len(stored)] ^= 2 })
 		expectBlame(t, verify(t, c, fault.contents), window, c.Replicas[1].Address, fault.what)
 	}
 }
@@ -78,7 +81,6 @@ func TestVerifyFailsIfAReplicaCannotBeAsked(t *testing.T) {
 }
 
 func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
-	const undecided, late ledger.Stream = 4, 5
 	build := func() *apitest.Cluster {
 		c := apitest.New(t, apitest.Options{})
 		for window := apitest.First; window < apitest.First+9; window += 2 {

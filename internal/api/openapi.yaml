@@ -105,6 +105,20 @@ paths:
         '404': {description: "Not final yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/late/so-far:
+    get:
+      operationId: lateAlertsSoFar
+      tags: [reader]
+      summary: The late alerts that are committed so far. The list only grows.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+        - {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The wait ends once there are more alerts than this, or the list is final."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/LateSoFar'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/names/{page}:
     get:
       operationId: names
@@ -718,6 +732,13 @@ components:
         alert_count: {type: integer, format: int64}
         previous: {type: string}
         digest: {type: string, description: "The same as previous, if the window had no undecided line."}
+        alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+    LateSoFar:
+      type: object
+      required: [window, final, alerts]
+      properties:
+        window: {type: integer, format: int64}
+        final: {type: boolean}
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
     NamePage:
       type: object

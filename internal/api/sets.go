@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"hash/crc32"
-	"net/http"
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
@@ -97,44 +96,3 @@ func (s *server) isEveryLine(number int64, count int) (bool, error) {
 	epoch, err := s.Store.Epoch(set.Epoch)
 	return err == nil && count == epoch.Inventory.Count(), err
 }
-
-func (s *server) late(c *call) (any, error) {
-	answer, err := s.windowDocument(c, "late", (*state.Head).LateAbsent, func(number int64) (document, error) {
-		list, err := s.Store.Late(number)
-		if err != nil {
-			return document{}, err
-		}
-		head := s.Store.Head()
-		return lateDocument(list, head.Schedule, head.Current.Inventory), nil
-	})
-	if refusal, ok := err.(*client.Error); ok && refusal.Code == http.StatusNotFound { //nolint:errorlint // explain made it.
-		refusal.Message = "the late alerts of window " + c.PathValue("number") + " are not final yet"
-	}
-	return answer, err
-}
-
-// names serves one page of the names that compact sets refer to by number.
-func (s *server) names(c *call) (any, error) {
-	page, head := c.pathNumber("page"), s.Store.Head()
-	if c.invalid != nil {
-		return nil, c.invalid
-	}
-	if head.Current == nil {
-		return nil, unavailable("the cluster is starting")
-	}
-	lines := head.Current.Inventory
-	if page > int64(lines.Len()/client.NamesPerPage) {
-		return nil, unavailable("this aggregator has no such page of names") // Another may be an epoch ahead.
-	}
-	first, version := int(page)*client.NamesPerPage, namesVersion(head)
-	key := bodyKey{fmt.Sprint("names ", version, " ", lines.Len()), page, negotiate(c.Request)}
-	return s.oldBody(c.Context(), key, func() (*body, error) {
-		heading := fmt.Appendf(nil, `{"version":"%s","first":%d,"total":%d,"names":[`, version, first, lines.Len())
-		return document{head: heading, items: min(client.NamesPerPage, lines.Len()-first), appendItem: func(dst []byte, i int) []byte {
-			return appendString(dst, lines.Name(uint32(first+i)))
-		}}.render(key.encoding), nil
-	})
-}
-
-// namesVersion changes whenever a number may come to mean another line, which only a restore allows.
-func namesVersion(h *state.Head) string { return fmt.Sprint(h.Cluster, "/", h.Lineage) }

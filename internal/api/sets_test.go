@@ -3,6 +3,7 @@ package api_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -80,4 +81,22 @@ func TestAfterARestoreEachListSaysWhereToGoOn(t *testing.T) {
 	}
 	_, err := c.Client(identity.Reader).Late(t.Context(), first+6, time.Millisecond)
 	fails(t, "an open list", err, client.ErrNotFound)
+}
+
+func TestALateAlertCanBeReadBeforeItsListIsFinal(t *testing.T) {
+	c := start(t, apitest.Options{})
+	reader := c.Client(identity.Reader)
+	soFar := func(after int, wait time.Duration) string {
+		alerts, final, err := reader.LateSoFar(t.Context(), apitest.First, after, wait)
+		return fmt.Sprint(len(alerts), final, errors.Is(err, client.ErrNotFound))
+	}
+	same(t, "before the set", soFar(0, 0), "0 false true")
+	c.Commit(state.NewDecide(apitest.First, 1, nil, nil, []uint32{2, 3}, 0))
+	same(t, "with no late alert", soFar(0, 0), "0 false false")
+	for after, final := range []bool{false, true} {
+		got := make(chan string)
+		go func() { got <- soFar(after, time.Minute) }()
+		c.Commit(state.NewLate(apitest.First, apitest.Alerts([]uint32{3}), final, true))
+		same(t, "after a commit", <-got, fmt.Sprint(1, final, false))
+	}
 }

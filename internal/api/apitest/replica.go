@@ -108,12 +108,11 @@ func (r *Replica) Set(condition Condition) {
 	}
 }
 
-// Alter changes a stored record in place, as a bug or a bad disk might.
-func (r *Replica) Alter(window int64, change func(stored []byte)) {
-	const records ledger.Stream = 1
+// AlterItem changes what a stream holds for a window in place, as a bug or a bad disk might.
+func (r *Replica) AlterItem(stream ledger.Stream, window int64, change func(stored []byte)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	change(r.disk.Stored(records, uint64(window)))
+	change(r.disk.Stored(stream, uint64(window)))
 }
 
 // catchUp applies the rest of the log, and returns the last outcome.

@@ -38,7 +38,7 @@ func link(b *testing.B, mtu int) {
 	must.Do(unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
 	must.Do(os.WriteFile("/proc/sys/net/ipv4/conf/far/route_localnet", []byte("1"), 0))
 	must.Do(exec.Command("ip", "address", "add", "127.0.0.1", "peer", "127.0.0.2", "dev", "far").Run())
-	must.Do(exec.Command("ip", "link", "set", "far", "mtu", strconv.Itoa(mtu), "qlen", "100000", "up").Run())
+	must.Do(exec.Command("ip", "link", "set", "far", "mtu", strconv.Itoa(mtu), "txqueuelen", "30000", "up").Run())
 	go reflect(fd)
 }
 
