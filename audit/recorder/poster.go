@@ -16,8 +16,6 @@ import (
 
 const (
 	postTimeout = 1500 * time.Millisecond
-	// refresh is how often an owner is asked for the assignment, and sent each undecided report.
-	refresh = time.Second
 	// backOff is the wait after a failure, which keeps within the limit on new connections.
 	backOff = 400 * time.Millisecond
 )
@@ -67,6 +65,14 @@ func (p *poster) Assignment() *wire.Assignment {
 	return p.assignment
 }
 
+// refresh is how often an owner is asked for the assignment. Undecided reports are sent twice as often.
+func (p *poster) refresh() time.Duration {
+	if a := p.Assignment(); a != nil {
+		return max(time.Second, a.Schedule().Window/2)
+	}
+	return time.Second
+}
+
 func (p *poster) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for address := range p.owners {
@@ -97,7 +103,7 @@ func (p *poster) serve(ctx context.Context, address string) {
 	for fetched := (time.Time{}); ctx.Err() == nil; {
 		if chosen := p.chosen(); chosen == nil || slices.Contains(chosen, address) {
 			answers := p.deliver(ctx, address)
-			if answers && time.Since(fetched) > refresh {
+			if answers && time.Since(fetched) > p.refresh() {
 				if answers = p.fetch(ctx, address); answers {
 					fetched = time.Now()
 				}
@@ -112,7 +118,7 @@ func (p *poster) serve(ctx context.Context, address string) {
 		}
 		select {
 		case <-p.owners[address].wake:
-		case <-time.After(refresh / 4):
+		case <-time.After(p.refresh() / 8):
 		}
 	}
 }
@@ -135,6 +141,7 @@ func (p *poster) fetch(ctx context.Context, address string) bool {
 
 // deliver sends the reports that an aggregator is due, and reports whether it answered them.
 func (p *poster) deliver(ctx context.Context, address string) bool {
+	refresh := p.refresh() / 2
 	p.mu.Lock()
 	due := slices.DeleteFunc(slices.Clone(p.pending), func(r *posting) bool { return time.Since(r.sent[address]) < refresh })
 	p.mu.Unlock()

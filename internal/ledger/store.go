@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -59,14 +58,15 @@ type store struct {
 	// damaged is set once a corrupt block has been met.
 	damaged atomic.Bool
 	// order is held from numbering a batch until its place is fixed, and guards nextLink.
-	order    sync.Mutex
+	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
+	order    chan struct{}
 	nextLink uint64
 	// lastIndex is that of the stored log. Only the writer of the log uses it.
 	lastIndex uint64
 }
 
 func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
-	s := &store{fs: newFailStopFS(f.fs), log: log}
+	s := &store{fs: newFailStopFS(f.fs), log: log, order: make(chan struct{}, 1)}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		FS:                 s.fs,
@@ -140,14 +140,14 @@ func (s *store) classify(err error) error {
 // commit stores a batch. Every write of the ledger passes through here.
 func (s *store) commit(b *pebble.Batch, durably bool) error {
 	defer b.Close()
-	s.order.Lock()
+	s.order <- struct{}{}
 	s.link(b)
 	if !durably {
-		defer s.order.Unlock()
+		defer func() { <-s.order }()
 		return b.Commit(pebble.NoSync)
 	}
 	err := s.db.ApplyNoSyncWait(b, pebble.Sync)
-	s.order.Unlock()
+	<-s.order
 	if err != nil {
 		return err
 	}
