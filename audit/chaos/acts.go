@@ -13,7 +13,6 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/recorder"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 
@@ -67,7 +66,7 @@ func (r *run) hold(oneIn int) {
 
 // aim waits for a moment between a window's close and its commit, or for the first sight of a window.
 func (r *run) aim() {
-	const grace, commit = gather.Grace, 30 * time.Millisecond
+	const grace, commit = 500 * time.Millisecond, 30 * time.Millisecond
 	window := r.cluster.Schedule.LastClosed(time.Now()) + 1
 	closes := time.Until(r.cluster.Schedule.Close(window))
 	switch draw := r.random.IntN(6); {

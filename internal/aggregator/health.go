@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // pulse is how often aggregators ask each other for the time, and how long they wait for an answer.
@@ -34,8 +33,8 @@ type health struct {
 	Links      int
 	Heard      []uint64
 	Expires    time.Time
-	// Streak is how long the cluster has had a majority, or 0 while there is no leader.
-	Streak time.Duration
+	// Uptime is how long the cluster has had a majority, or 0 while there is no leader.
+	Uptime time.Duration
 }
 
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
@@ -48,7 +47,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 		h.Heard = s.shard.Heard(head.Current)
 	}
 	if h.Log.Leader != 0 {
-		h.Streak = s.streak.Extend(0)
+		h.Uptime = s.uptime.Extend(0)
 	}
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
@@ -56,7 +55,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	return h, nil
 }
 
-// keepTime feeds the clock and the streak, and notes each member's level.
+// keepTime feeds the clock and the uptime, and notes each member's level.
 func (s *Server) keepTime(ctx context.Context) {
 	for {
 		members := s.ledger.Status().Members
@@ -84,14 +83,10 @@ func (s *Server) logged() (passed time.Time, ok bool) {
 	return passed, ok
 }
 
-// pulsePause is short while the time is unknown. It is also while a window nears its
-// deadline, so that a new leader knows early which aggregators are too silent to wait for.
+// pulsePause is short while the time is unknown.
 func (s *Server) pulsePause() time.Duration {
-	switch age, ok := s.undecidedFor(); {
-	case !s.clock.Known():
+	if !s.clock.Known() {
 		return pulse / 10
-	case ok && wire.Cutoff-2*pulse < age && age < wire.Deadline:
-		return pulse / 4
 	}
 	return pulse
 }
@@ -105,8 +100,8 @@ func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {
 		return
 	}
 	s.levels.Store(m.ID, h.Level)
-	if h.Streak > 0 && time.Since(asked) < pulse {
-		s.streak.Extend(h.Streak)
+	if h.Uptime > 0 && time.Since(asked) < pulse {
+		s.uptime.Extend(h.Uptime)
 	}
 	if m.Voter {
 		s.clock.Observe(m.ID, h.Wall, asked, voters)

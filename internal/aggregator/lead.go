@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,10 +9,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/gather"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/publish"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/window"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -100,43 +97,19 @@ func (s *Server) found(ctx context.Context) error {
 	}
 }
 
-func (s *Server) gatherer() *gather.Gatherer {
-	return &gather.Gatherer{
-		Mesh: s.mesh, Own: s.shard, Clock: s.clock, Roster: s.roster, Streak: &s.streak, Since: s.Now(),
-		HeadStart: &s.headStart,
-	}
-}
-
-// anticipate begins on the window that this aggregator will have to gather if it is elected.
-func (s *Server) anticipate() {
-	if s.ready() {
-		s.gatherer().Anticipate(s.store.Head())
-	}
-}
-
-// keepWarm gives a voter enough open connections to each member to begin a gathering without a handshake.
-func (s *Server) keepWarm(ctx context.Context) {
-	const connections, every = 4, 15 * time.Second
-	for clock.Sleep(ctx, every) == nil && s.yield(ctx) == nil {
-		status := s.ledger.Status()
-		if slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.ID == s.id && m.Voter }) {
-			asking, cancel := context.WithTimeout(ctx, dialTimeout)
-			healthCall.CallAll(asking, s.mesh, slices.Repeat(memberIDs(status), connections), checkup{})
-			cancel()
-		}
-	}
-}
-
-func (s *Server) publish(leading context.Context) error {
-	publisher := publish.Publisher{
-		Gatherer: s.gatherer(),
-		Head:     s.store.Head, Published: s.metrics.published, Logger: s.Logger,
+func (s *Server) newWindows() *window.Node {
+	return window.New(window.Config{
+		Mesh: s.mesh, Reports: s.shard, Store: s.store, Clock: s.clock, Uptime: &s.uptime, Published: s.metrics.published, Logger: s.Logger,
+		Ask: s.intake.Request, SendAway: s.intake.SendAway,
+		Leader: func() (id, term uint64) {
+			status := s.ledger.Status()
+			return status.Leader, status.Term
+		},
 		Commit: func(ctx context.Context, commands []state.Command) error {
 			_, err := s.commitAll(ctx, commands)
 			return err
 		},
-	}
-	return errors.Join(publisher.Run(leading), leading.Err())
+	})
 }
 
 // undecidedFor returns how long ago the oldest undecided window closed, which is

@@ -3,7 +3,6 @@ package aggregator
 import (
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -11,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quorvet/quorvet/internal/admin"
-	"github.com/quorvet/quorvet/internal/gather"
+	"github.com/quorvet/quorvet/internal/window"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -106,9 +105,9 @@ func (m *metrics) report(code int) { m.reports.WithLabelValues(strconv.Itoa(code
 
 func (m *metrics) connection(reason string) { m.refused.WithLabelValues(reason).Inc() }
 
-func (m *metrics) published(label wire.Label, set *gather.Set, gathered, readable time.Duration) {
-	m.windows.WithLabelValues(label.String()).Inc()
-	m.merged.Set(float64(set.Reports))
-	m.gather.Observe(gathered.Seconds())
-	m.publish.Observe(readable.Seconds())
+func (m *metrics) published(o window.Outcome) {
+	m.windows.WithLabelValues(o.Label.String()).Inc()
+	m.merged.Set(float64(o.Reports))
+	m.gather.Observe(o.Ranked.Seconds())
+	m.publish.Observe(o.Readable.Seconds())
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/door"
 	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/intake"
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/notify"
@@ -23,6 +22,7 @@ import (
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/suspect"
+	"github.com/quorvet/quorvet/internal/window"
 )
 
 // Config describes one aggregator.
@@ -46,21 +46,20 @@ type Config struct {
 type Server struct {
 	Config
 	pauses
-	id        uint64
-	ledger    *ledger.Ledger
-	store     *state.Store
-	clock     *clock.Clock
-	sockets   *door.Sockets
-	mesh      *peer.Mesh
-	shard     *shard.Shard
-	intake    *intake.Intake
-	docket    suspect.Docket
-	roster    *gather.Roster
-	streak    gather.Streak
-	headStart gather.HeadStart
-	metrics   *metrics
-	admin     administration
-	contact   contact
+	id      uint64
+	ledger  *ledger.Ledger
+	store   *state.Store
+	clock   *clock.Clock
+	sockets *door.Sockets
+	mesh    *peer.Mesh
+	shard   *shard.Shard
+	intake  *intake.Intake
+	docket  suspect.Docket
+	windows *window.Node
+	uptime  window.QuorumUptime
+	metrics *metrics
+	admin   administration
+	contact contact
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	// levels has the state.KnownLevel that each member last told, by id.
@@ -70,7 +69,7 @@ type Server struct {
 	// epoch. A duty that returns an error is run again.
 	chores []func(context.Context)
 	duties []duty
-	// reviews are told, in order, of each window whose reports the shard holds, once it is decided.
+	// reviews are told, in order, of each window whose reports the shard holds, once it is final.
 	reviews []func(shard.Key)
 }
 
@@ -107,7 +106,7 @@ func open(config Config) (*Server, error) {
 	var err error
 	s.ledger, err = ledger.Open(ledger.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
-		Machine: s.store, Busy: s.deciding, Standing: s.anticipate, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
+		Machine: s.store, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
 		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {
@@ -115,15 +114,15 @@ func open(config Config) (*Server, error) {
 	}
 	s.mesh = peer.NewMesh(s.id, s.dialPeer)
 	s.shard = shard.New(s.store.Head, s.clock.Now)
-	s.roster = gather.NewRoster(s.Folder.Schedule)
 	s.metrics = newMetrics(s)
 	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals})
 
-	s.shard.Serve(s.mesh)
+	s.windows = s.newWindows()
+	shard.TestifyCall.Serve(s.mesh, s.shard.Testify)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = []func(context.Context){s.listen, s.keepTime, s.keepWarm, s.sweep, s.lead, s.collectGarbage}
-	s.duties = []duty{{"publishing", s.publish}, {"mirroring the members", s.mirrorMembers}}
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead, s.collectGarbage}
+	s.duties = []duty{{"publishing", s.windows.Lead}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, s.pauses.watch, s.keepRevocations)
@@ -147,7 +146,9 @@ func (s *Server) Now() time.Time { return s.clock.Now() }
 func (s *Server) Vouch() error { return s.ledger.Vouch() }
 
 // ready reports whether this aggregator can take reports.
-func (s *Server) ready() bool { return s.clock.Known() && s.store.Head().Current != nil && s.Serving() }
+func (s *Server) ready() bool {
+	return s.clock.Known() && s.store.Head().Current != nil && s.Serving() && !s.windows.CutOff()
+}
 
 // sweep tidies the shard, a few times a second so that it is not done at the moment of a decision.
 func (s *Server) sweep(ctx context.Context) {

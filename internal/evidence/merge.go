@@ -1,6 +1,10 @@
 package evidence
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+	"sync"
+)
 
 // Report is what one collector says about one window. Lines and NoData hold
 // positions in its committee's list of lines; they are ascending and disjoint.
@@ -11,133 +15,144 @@ type Report struct {
 	NoData []uint32
 }
 
-// Unsettled is a line with some strong reports, too few for a majority, which
-// the missing reports could still turn into a clear fault.
-type Unsettled struct {
-	Line   uint32
-	Strong int
-}
-
 // View is what one committee's reports say. Each list ascends by position.
 type View struct {
 	// Candidates are the lines that could alert: e is at least 1/alpha.
 	Candidates []Candidate
 	// Blind lines have fewer verdicts than an alert needs.
 	Blind []uint32
-	// BlindVerdicts is the most verdicts that a blind line has.
-	BlindVerdicts int
 	// Degraded counts the lines that lack a third or more of their verdicts,
 	// blind ones included.
-	Degraded  int
-	Unsettled []Unsettled
+	Degraded int
+	// Undecided lines have too few strong reports for a clear fault, and would have enough with the awaited ones.
+	Undecided []uint32
 	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
 	Contested []uint32
 }
 
-// tally counts what the reports say about one line.
-type tally struct{ votes, strong, noData uint8 }
+// workspace has a merge's tables, which are reused. The first three have an entry for each line.
+type workspace struct {
+	votes, strong, noData []uint16
+	backed, rowOf         []uint32
+	cells                 []P
+	sums                  []E
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func zeroed[T any](buffer []T, size int) []T {
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	clear(buffer)
+	return buffer
+}
 
 // Merge merges the reports of one committee that has so many lines. There is
 // one report for each of the k seats, nil if it is missing. The caller has
 // checked that each is well formed, and that its positions are under lines.
-func (r *Rule) Merge(lines int, reports []*Report) View {
-	tallies, missing := r.count(lines, reports)
+func (r *Rule) Merge(lines int, reports []*Report) View { return r.MergeAwaiting(lines, reports, 0) }
+
+// MergeAwaiting is Merge while so many of the missing reports may still come.
+func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	missing := r.count(w, lines, reports)
 	var view View
-	var backed []uint32
-	for line, t := range tallies {
-		absent := missing + int(t.noData)
-		if r.params.PerLine-absent < r.need {
-			view.Blind = append(view.Blind, uint32(line))
-			view.BlindVerdicts = max(view.BlindVerdicts, r.params.PerLine-absent)
-		} else if strong := int(t.strong); strong < r.need && strong+absent >= r.need {
-			view.Contested = append(view.Contested, uint32(line))
+	w.backed = w.backed[:0]
+	k, need := r.params.PerLine, r.need
+	for line, votes := range w.votes {
+		if int(votes) >= need {
+			w.backed = append(w.backed, uint32(line))
 		}
-		if 3*absent >= r.params.PerLine {
+		absent, strong := missing+int(w.noData[line]), int(w.strong[line])
+		if 3*absent >= k {
 			view.Degraded++
 		}
-		if strong := int(t.strong); strong > 0 && strong < r.need && strong+missing >= r.need {
-			view.Unsettled = append(view.Unsettled, Unsettled{uint32(line), strong})
+		if k-absent < need {
+			view.Blind = append(view.Blind, uint32(line))
 		}
-		if int(t.votes) >= r.need {
-			backed = append(backed, uint32(line))
+		if strong >= need || strong+absent < need {
+			continue
+		}
+		if k-absent >= need {
+			view.Contested = append(view.Contested, uint32(line))
+		}
+		if strong+awaited >= need {
+			view.Undecided = append(view.Undecided, uint32(line))
 		}
 	}
-	if len(backed) > 0 {
-		view.Candidates = r.candidates(lines, backed, reports)
+	if len(w.backed) > 0 {
+		view.Candidates = r.candidates(w, lines, reports)
 	}
 	return view
 }
 
-func (r *Rule) count(lines int, reports []*Report) (tallies []tally, missing int) {
-	tallies, missing = make([]tally, lines), r.params.PerLine
-	cut := r.cut
+func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
+	w.votes, w.strong, w.noData = zeroed(w.votes, lines), zeroed(w.strong, lines), zeroed(w.noData, lines)
+	missing = r.params.PerLine
 	for _, report := range reports {
 		if report == nil {
 			continue
 		}
 		missing--
+		if len(report.Lines) == lines {
+			countAtLeast(w.votes, report.P, r.cut)
+			countAtLeast(w.strong, report.P, Strong)
+			continue
+		}
 		for i, line := range report.Lines {
-			if report.P[i] >= cut {
-				tallies[line].votes++
-			}
-			if report.P[i] >= Strong {
-				tallies[line].strong++
-			}
+			w.votes[line] += atLeast(report.P[i], r.cut)
+			w.strong[line] += atLeast(report.P[i], Strong)
 		}
 		for _, line := range report.NoData {
-			tallies[line].noData++
+			w.noData[line]++
 		}
 	}
-	return tallies, missing
+	return missing
 }
 
 // candidates merges the lines that a majority backs: each gets the mean of its
 // Need smallest e-values. It lays the p-values out in one column for each seat,
 // and sorts all lines at once with a network, which has no branch to mispredict.
-func (r *Rule) candidates(lines int, backed []uint32, reports []*Report) []Candidate {
-	rowOf := make([]uint32, lines) // Row 0 takes the entries of all other lines.
-	for i, line := range backed {
-		rowOf[line] = uint32(i + 1)
+func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidate {
+	w.rowOf = zeroed(w.rowOf, lines) // Row 0 takes the entries of all other lines.
+	for i, line := range w.backed {
+		w.rowOf[line] = uint32(i + 1)
 	}
-	rows := len(backed) + 1
-	cells := make([]P, rows*r.params.PerLine)
-	column := func(seat int) []P { return cells[seat*rows:][:rows] }
+	rows := len(w.backed) + 1
+	w.cells = zeroed(w.cells, rows*r.params.PerLine)
+	column := func(seat int) []P { return w.cells[seat*rows:][:rows] }
 	for seat, report := range reports {
-		if report == nil {
-			continue
-		}
-		own := column(seat)
-		for i, line := range report.Lines {
-			own[rowOf[line]] = report.P[i]
+		switch own := column(seat); {
+		case report == nil:
+		case len(report.Lines) < lines:
+			for i, line := range report.Lines {
+				own[w.rowOf[line]] = report.P[i]
+			}
+		case len(w.backed) < lines:
+			for i, line := range w.backed {
+				own[i+1] = report.P[line]
+			}
+		default:
+			copy(own[1:], report.P)
 		}
 	}
 	for _, pair := range r.network {
 		order(column(int(pair[0])), column(int(pair[1])))
 	}
-	sums := make([]E, rows)
+	w.sums = zeroed(w.sums, rows)
 	for seat := range r.need {
+		sums := w.sums[:rows]
 		for row, p := range column(seat) {
 			sums[row] += r.Calibrate(p)
 		}
 	}
-	candidates := make([]Candidate, 0, len(backed))
-	for i, line := range backed {
-		if e := (sums[i+1] / E(r.need)).rounded(); e >= r.least {
+	candidates := make([]Candidate, 0, len(w.backed))
+	for i, line := range w.backed {
+		if e := (w.sums[i+1] / E(r.need)).rounded(); e >= r.least {
 			candidates = append(candidates, Candidate{line, e})
 		}
 	}
 	return candidates
-}
-
-// order leaves the weaker of each row's two p-values in weak.
-func order(weak, strong []P) {
-	strong = strong[:len(weak)]
-	for i, a := range weak {
-		gap := int32(a) - int32(strong[i])
-		excess := P(gap &^ (gap >> 31))
-		weak[i] -= excess
-		strong[i] += excess
-	}
 }
 
 // sortingNetwork lists the exchanges of Batcher's merge-exchange sort of k items.

@@ -74,20 +74,26 @@ func TestMergeMatchesReference(t *testing.T) {
 		w := randomWindow(rng, r, lines)
 		want := slowMerge(r, lines, w)
 		for _, cut := range []P{r.Cut(), 0} { // A sparse report says as much as a full one.
-			got := r.Merge(lines, w.reports(upTo(lines), cut))
+			reports, missing := w.reports(upTo(lines), cut), 0
+			for _, report := range reports {
+				if report == nil {
+					missing++
+				}
+			}
+			got := r.MergeAwaiting(lines, reports, missing)
 			if !slices.Equal(got.Candidates, want.Candidates) || !slices.Equal(got.Blind, want.Blind) ||
-				!slices.Equal(got.Unsettled, want.Unsettled) || !slices.Equal(got.Contested, want.Contested) || got.Degraded != want.Degraded {
+				!slices.Equal(got.Undecided, want.Undecided) || !slices.Equal(got.Contested, want.Contested) || got.Degraded != want.Degraded {
 				t.Fatalf("seed %d, k %d:\n got %+v\nwant %+v", seed, k, got, want)
 			}
 		}
 		seen.Candidates = append(seen.Candidates, want.Candidates...)
 		seen.Blind = append(seen.Blind, want.Blind...)
-		seen.Unsettled = append(seen.Unsettled, want.Unsettled...)
+		seen.Undecided = append(seen.Undecided, want.Undecided...)
 		seen.Contested = append(seen.Contested, want.Contested...)
 	}
-	if min(len(seen.Candidates), len(seen.Blind), len(seen.Unsettled), len(seen.Contested)) < 200 {
-		t.Errorf("the windows were too dull: %d candidates, %d blind, %d unsettled, %d contested",
-			len(seen.Candidates), len(seen.Blind), len(seen.Unsettled), len(seen.Contested))
+	if min(len(seen.Candidates), len(seen.Blind), len(seen.Undecided), len(seen.Contested)) < 200 {
+		t.Errorf("the windows were too dull: %d candidates, %d blind, %d undecided, %d contested",
+			len(seen.Candidates), len(seen.Blind), len(seen.Undecided), len(seen.Contested))
 	}
 }
 

@@ -25,12 +25,35 @@ type Tie struct {
 // in ascending order of line. The candidates may come in any order, with each
 // line once at most, and are left unchanged.
 func (r *Rule) Rank(candidates []Candidate) []Candidate {
-	ties := tiesOf(candidates)
-	ties = ties[:r.Admit(ties)]
-	if len(ties) == 0 {
+	if len(candidates) == 0 {
 		return nil
 	}
-	return ascending(candidates, ties[len(ties)-1].E, int(countLines(ties)))
+	var counts Histogram
+	for _, c := range candidates {
+		counts[c.E.Level()]++
+	}
+	least, size := r.Threshold(&counts)
+	if size == 0 {
+		return nil
+	}
+	return ascending(candidates, least.E(), size)
+}
+
+// Histogram counts a window's candidates by level.
+type Histogram [Levels]uint32
+
+// Threshold returns the lowest level that alerts, and how many candidates reach it. With none, the level is Levels.
+func (r *Rule) Threshold(counts *Histogram) (least Level, alerts int) {
+	var ties []Tie
+	for level := Levels - 1; level >= 0; level-- {
+		if counts[level] > 0 {
+			ties = append(ties, Tie{Level(level).E(), uint64(counts[level])})
+		}
+	}
+	if ties = ties[:r.Admit(ties)]; len(ties) == 0 {
+		return Levels, 0
+	}
+	return ties[len(ties)-1].E.Level(), int(countLines(ties))
 }
 
 // Admit is the global step on a histogram. Of ties in descending order of
@@ -79,23 +102,6 @@ func (r *Rule) safe(ties []Tie, size uint64) bool {
 		}
 	}
 	return true
-}
-
-func tiesOf(candidates []Candidate) []Tie {
-	if len(candidates) == 0 {
-		return nil
-	}
-	var counts [levelCount]uint32
-	for _, c := range candidates {
-		counts[c.E.level()]++
-	}
-	var ties []Tie
-	for level, count := range slices.Backward(counts[:]) {
-		if count > 0 {
-			ties = append(ties, Tie{levelStart(level), uint64(count)})
-		}
-	}
-	return ties
 }
 
 func countLines(ties []Tie) (lines uint64) {

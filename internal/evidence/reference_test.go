@@ -95,8 +95,8 @@ func slowMerge(r *Rule, lines int, w window) View {
 		if fraction(k-verdicts, uint64(k)).Cmp(fraction(1, 3)) >= 0 {
 			view.Degraded++
 		}
-		if 1 <= strong && strong < n && strong+missing >= n {
-			view.Unsettled = append(view.Unsettled, Unsettled{line, strong})
+		if strong < n && strong+missing >= n {
+			view.Undecided = append(view.Undecided, line)
 		}
 	}
 	return view

@@ -63,23 +63,26 @@ const One E = 1 << 16
 // Float returns e as an ordinary number.
 func (e E) Float() float64 { return float64(e) / float64(One) }
 
-// Lines are ranked on the first eight significant bits of their e-values. That
-// costs under 1% of each, and lets a histogram stand in for a sort.
+// Level numbers an e-value's first eight significant bits, in ascending order.
+// Lines are ranked by it. That costs under 1% of each e-value, and lets a histogram stand in for a sort.
+type Level uint16
+
 const (
-	levelBits  = 7
-	levelCount = (64 - levelBits + 1) << levelBits
+	levelBits = 7
+	// Levels is one more than the highest Level.
+	Levels = (64 - levelBits + 1) << levelBits
 )
 
-// level numbers e's first eight significant bits, in ascending order.
-func (e E) level() int {
+// Level returns e's level.
+func (e E) Level() Level {
 	shift := max(bits.Len64(uint64(e))-levelBits-1, 0)
-	return shift<<levelBits + int(e>>shift)
+	return Level(shift<<levelBits + int(e>>shift))
 }
 
-// levelStart returns the least E of a level.
-func levelStart(level int) E {
-	shift := max(level>>levelBits-1, 0)
-	return E(level-shift<<levelBits) << shift
+// E returns the least e-value of the level.
+func (l Level) E() E {
+	shift := max(int(l)>>levelBits-1, 0)
+	return E(int(l)-shift<<levelBits) << shift
 }
 
-func (e E) rounded() E { return levelStart(e.level()) }
+func (e E) rounded() E { return e.Level().E() }

@@ -120,7 +120,7 @@ func (in *Intake) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 	}
 	in.seen(c)
 	assignment := c.assignment()
-	assignment.Decided = c.head.Last
+	assignment.Decided = c.head.Final
 	in.nameFaulty(c, assignment)
 	reply(w, http.StatusOK, assignment)
 	return nil
@@ -153,7 +153,7 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
 	}
 	if refusal == nil {
-		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Last})
+		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Final})
 	}
 	return refusal
 }

@@ -32,7 +32,7 @@ type Config struct {
 	Shard *shard.Shard
 	Head  func() *state.Head
 	Now   func() time.Time
-	// Ready reports whether this aggregator has caught up, knows the time, and has an epoch.
+	// Ready reports whether this aggregator has caught up, knows the time, has an epoch, and is not cut off.
 	Ready func() bool
 	// Answered is told the HTTP status of each report, whichever way it came.
 	Answered func(code int)
@@ -49,6 +49,7 @@ type Intake struct {
 	links       atomic.Int64
 	meters      sync.Map // collector name to *meter
 	assignments assignments
+	directory   directory
 	largest     atomic.Pointer[largestReport]
 }
 
@@ -98,7 +99,7 @@ func (in *Intake) Gathering() bool {
 	}
 	lull := head.Schedule.Lull()
 	window := head.Schedule.LastClosed(now.Add(lull / 10))
-	return window > head.Last && now.Before(head.Schedule.Close(window).Add(lull))
+	return window > head.Decided() && now.Before(head.Schedule.Close(window).Add(lull))
 }
 
 // caller is an enrolled collector, as of one head.
@@ -110,7 +111,7 @@ type caller struct {
 
 func (in *Intake) recognise(who identity.Identity) (caller, *wire.Refusal) {
 	if !in.Ready() {
-		return caller{}, wire.Refuse(0, http.StatusServiceUnavailable, "this aggregator is not serving yet: use the next")
+		return caller{}, notServing()
 	}
 	head := in.Head()
 	id, enrolled := head.Current.CollectorID(who.Name)

@@ -240,7 +240,7 @@ func TestUndecidedReportsHaveAnAllowanceThatDecisionsFree(t *testing.T) {
 	for take(w) == nil {
 		w++
 	}
-	if held := int(w-window+80) * len(findings); take(w).Code != 429 || held > wire.Allowance(len(committee.Lines)) {
+	if held := int(w-window+80) * len(findings); take(w).Code != 429 || held > r.replica.Head().Schedule.Allowance(len(committee.Lines)) {
 		t.Fatalf("refused with %v at %d bytes", take(w), held)
 	}
 	r.replica.Must(t, &state.Lose{Through: w - 1})

@@ -48,6 +48,7 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 	in.Shard.Hear(c.id)
 	in.polling(c, 0)
 	l.sendStatus()
+	defer in.directory.add(c.id, l)()
 	for limit := wire.MaxReportSize(c.mostLines()); ; {
 		var err error
 		if limit, err = l.serveFrame(limit); err != nil {
@@ -150,7 +151,7 @@ func (l *link) take(c caller, body []byte) error {
 func (l *link) sendStatus() {
 	l.owed.Store(false)
 	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Last, Revision: head.Revision, TakesCopies: true}
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.Revision}
 	status.Trouble = notice(head, l.id.Load())
 	l.send(wire.Frame(wire.KindStatus, status.Encode()))
 	l.ask(head)

@@ -1,4 +1,4 @@
-// Package peer carries typed calls between aggregators: gob over HTTP/1.1 over
+// Package peer carries typed calls and streams between aggregators: gob over HTTP/1.1 over
 // mutual TLS. Gob skips fields that it does not know, so a call may gain fields;
 // one whose meaning changes needs a new name.
 package peer
@@ -26,8 +26,7 @@ type Mesh struct {
 	self   uint64
 	local  map[string]any
 	client *http.Client
-	// unanswered has, by id, the time of the first call since that aggregator last replied.
-	unanswered sync.Map
+	dial   func(ctx context.Context, id uint64) (net.Conn, error)
 }
 
 // NewMesh returns a mesh that reaches other aggregators by dial, which must authenticate them.
@@ -45,19 +44,11 @@ func NewMesh(self uint64, dial func(ctx context.Context, id uint64) (net.Conn, e
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	return &Mesh{ServeMux: http.NewServeMux(), self: self, local: map[string]any{}, client: &http.Client{Transport: transport}}
+	return &Mesh{ServeMux: http.NewServeMux(), self: self, local: map[string]any{}, dial: dial, client: &http.Client{Transport: transport}}
 }
 
 // Self returns this aggregator's id.
 func (m *Mesh) Self() uint64 { return m.self }
-
-// Silence returns how long an aggregator has left every call without a reply.
-func (m *Mesh) Silence(id uint64) time.Duration {
-	if since, ok := m.unanswered.Load(id); ok {
-		return time.Since(since.(time.Time))
-	}
-	return 0
-}
 
 // Close drops idle connections.
 func (m *Mesh) Close() { m.client.CloseIdleConnections() }
@@ -96,13 +87,11 @@ func (name Method[Request, Reply]) Call(ctx context.Context, m *Mesh, id uint64,
 	if err != nil {
 		return reply, err
 	}
-	m.unanswered.LoadOrStore(id, time.Now())
 	response, err := m.client.Do(post)
 	if err != nil {
 		return reply, fmt.Errorf("aggregator %d: %w", id-1, err)
 	}
 	defer response.Body.Close()
-	m.unanswered.Delete(id)
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 		return reply, fmt.Errorf("aggregator %d: %s", id-1, bytes.TrimSpace(reason))

@@ -1,6 +1,5 @@
-// Package shard holds the reports that have reached one aggregator, and merges
-// a committee's reports into a view when the leader asks. Nothing here is
-// durable: collectors send again whatever is undecided.
+// Package shard holds the reports that have reached one aggregator. Nothing here
+// is durable: collectors keep each report until its window is final, and send it again on need.
 package shard
 
 import (
@@ -19,18 +18,19 @@ import (
 const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
-	// keptBytes bounds the reports of decided windows, which are kept as evidence.
+	// keptBytes bounds the reports of final windows, which are kept as evidence.
 	keptBytes = 64 << 20
-	// keptAtLeast is how long after its decision a window is kept regardless.
+	// keptAtLeast is how long after it became final a window is kept regardless.
 	keptAtLeast = 5 * time.Second
-	// keptWindows bounds the number of decided windows that are kept.
+	// keptWindows bounds the number of final windows that are kept.
 	keptWindows = 360
 )
 
 // Shard is safe for concurrent use.
 type Shard struct {
-	head func() *state.Head
-	now  func() time.Time
+	head  func() *state.Head
+	now   func() time.Time
+	grown chan struct{}
 
 	mu      sync.Mutex
 	windows map[Key]*window
@@ -46,21 +46,16 @@ type Key struct {
 
 type account struct {
 	heardMS int64 // when it last reported, however late, or connected
-	held    int   // bytes of its undecided reports
+	held    int   // bytes of its reports on windows that are not final
 	taken   uint64
-	// punctual has the last two windows that it reported within the grace, decided or not, newest first.
-	punctual [2]int64
 }
 
 type window struct {
 	term  *state.Term
 	slots []slot // by committee
 	bytes int
-	// version counts the reports taken. grown is closed when it next grows.
-	version uint64
-	grown   chan struct{}
-	// decided is when Sweep first saw the window decided.
-	decided time.Time
+	// final is when Sweep first saw that the window was.
+	final time.Time
 	// released says that its reports no longer count against their collectors' allowances.
 	released bool
 }
@@ -73,13 +68,13 @@ type slot struct {
 
 // New returns an empty shard that follows a state and the cluster's time.
 func New(head func() *state.Head, now func() time.Time) *Shard {
-	return &Shard{head: head, now: now, windows: map[Key]*window{}}
+	return &Shard{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}}
 }
 
 // Admit returns the epoch and committee in which a collector may report on a window.
 func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, seat int, refusal *wire.Refusal) {
 	head, now := s.head(), s.now()
-	s.attend(collector, key.Window, head.Schedule, now)
+	s.Hear(collector)
 	refuse := func(code int, format string, args ...any) (*state.Term, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
@@ -87,7 +82,7 @@ func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, s
 	switch current := head.Schedule.At(now.Add(lead)); {
 	case key.Window > current:
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
-	case key.Window <= head.Last:
+	case key.Window <= head.Final:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
 	case key.Window < head.Schedule.LastClosed(now)-head.Schedule.Horizon():
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
@@ -120,6 +115,7 @@ func (s *Shard) Take(collector uint32, key Key, findings wire.Findings) *wire.Re
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
 	}
 
+	allowance := s.head().Schedule.Allowance(lines)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := s.open(key, term)
@@ -128,8 +124,8 @@ func (s *Shard) Take(collector uint32, key Key, findings wire.Findings) *wire.Re
 		return nil
 	case first != nil:
 		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case !s.hasRoom(collector, wire.Allowance(lines)-len(findings)):
-		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", wire.Allowance(lines))
+	case !s.hasRoom(collector, allowance-len(findings)):
+		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
 	}
 	s.put(w, committee, seat, findings)
 	s.account(collector).taken++
@@ -143,9 +139,9 @@ func (s *Shard) Taken(collector uint32) uint64 {
 	return s.account(collector).taken
 }
 
-// Sweep frees the allowance of decided windows, forgets what is no longer
-// needed, and returns the windows that were decided since the last call, in order.
-func (s *Shard) Sweep() (decided []Key) {
+// Sweep frees the allowance of final windows, forgets what is no longer
+// needed, and returns the windows that became final since the last call, in order.
+func (s *Shard) Sweep() (final []Key) {
 	head, now := s.head(), s.now()
 	if head.Current == nil {
 		return nil
@@ -157,24 +153,24 @@ func (s *Shard) Sweep() (decided []Key) {
 	kept := 0
 	for _, key := range slices.Backward(keys) {
 		w := s.windows[key]
-		if key.Window > head.Last && key.Window >= horizon {
+		if key.Window > head.Final && key.Window >= horizon {
 			continue
 		}
-		if w.decided.IsZero() {
-			w.decided = now
+		if w.final.IsZero() {
+			w.final = now
 			s.release(w)
-			if key.Window <= head.Last {
-				decided = append(decided, key)
+			if key.Window <= head.Final {
+				final = append(final, key)
 			}
 		}
 		kept += w.bytes
-		old := now.Sub(w.decided) > keptAtLeast && (kept > keptBytes || key.Window <= head.Last-keptWindows)
-		if old || key.Window > head.Last {
+		old := now.Sub(w.final) > keptAtLeast && (kept > keptBytes || key.Window <= head.Final-keptWindows)
+		if old || key.Window > head.Final {
 			delete(s.windows, key)
 		}
 	}
-	slices.Reverse(decided)
-	return decided
+	slices.Reverse(final)
+	return final
 }
 
 // The rest needs s.mu.
@@ -206,18 +202,17 @@ func (s *Shard) put(w *window, committee, seat int, findings wire.Findings) {
 	if !w.released {
 		s.account(members[seat]).held += len(findings) + wire.ReportOverhead
 	}
-	w.version++
-	if w.grown != nil {
-		close(w.grown)
-		w.grown = nil
+	select {
+	case s.grown <- struct{}{}:
+	default:
 	}
 }
 
-// hasRoom reports whether a collector's undecided reports take at most so many
+// hasRoom reports whether a collector's reports on open windows take at most so many
 // bytes. It does not wait for Sweep: a Status may have told of a decision already.
 func (s *Shard) hasRoom(collector uint32, most int) bool {
 	if s.account(collector).held > most {
-		last := s.head().Last
+		last := s.head().Final
 		for key, w := range s.windows {
 			if key.Window <= last {
 				s.release(w)

@@ -6,9 +6,13 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/peer"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
+
+// TestifyCall asks an aggregator what it was told of a line.
+const TestifyCall peer.Method[Question, Answers] = "testify"
 
 // Question asks what a line's collectors said in a recent window.
 type Question struct {
@@ -30,7 +34,7 @@ func (s *Shard) Testify(_ context.Context, q Question) (Answers, error) {
 		return nil, nil
 	}
 	var answers Answers
-	err := s.review(q.Key, committee, func(_ int, reports []*evidence.Report) {
+	err := s.review(q.Key, term, committee, func(reports []*evidence.Report) {
 		for seat, report := range reports {
 			answer := testimony(report, position, term.Merger.Cut())
 			answer.Collector = term.Committees[committee].Members[seat]
@@ -61,19 +65,18 @@ func (s *Shard) Review(key Key, visit func(term *state.Term, committee int, repo
 		return nil
 	}
 	for committee := range term.Committees {
-		if err := s.review(key, committee, func(_ int, reports []*evidence.Report) { visit(term, committee, reports) }); err != nil {
+		if err := s.review(key, term, committee, func(reports []*evidence.Report) { visit(term, committee, reports) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Shard) review(key Key, committee int, use func(lines int, reports []*evidence.Report)) error {
-	w, loans, err := s.pick(Selection{Key: key, Picks: []Pick{{Committee: committee, Seats: math.MaxUint64}}})
-	if err != nil || loans[0].Seats == 0 {
-		return err
+func (s *Shard) review(key Key, term *state.Term, committee int, use func([]*evidence.Report)) error {
+	if held := s.Fetch(key, Pick{Committee: committee, Seats: math.MaxUint64}); held.Seats != 0 {
+		return held.Decode(term, use)
 	}
-	return w.decode(loans[0], use)
+	return nil
 }
 
 func (s *Shard) term(key Key) *state.Term {

@@ -1,6 +1,10 @@
 package uplink
 
-import "github.com/quorvet/quorvet/internal/wire"
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
 
 // resend sends what a link is owed, as far as the aggregator has room. If that is
 // not all, it asks for another Status, which may tell of windows decided.
@@ -13,7 +17,8 @@ func (u *Uplink) resend(l *link) {
 	due := u.withinAllowance()
 	for _, p := range u.pending[:due] {
 		if p.window >= from {
-			l.send(p.frame)
+			p.sent = slices.DeleteFunc(p.sent, func(sent *link) bool { return sent == l })
+			p.sendOn(l)
 		}
 	}
 	if due < len(u.pending) {
@@ -25,11 +30,11 @@ func (u *Uplink) resend(l *link) {
 // withinAllowance returns how many pending reports, from the oldest, an aggregator
 // will hold. To send more would only have them refused, and at the cost of the link's rate.
 func (u *Uplink) withinAllowance() int {
-	lines := 0
+	lines, schedule := 0, wire.Schedule{Window: wire.Cutoff}
 	if a := u.Assignment(); a != nil && len(u.pending) > 0 {
-		lines = len(a.For(u.pending[0].window).Lines)
+		lines, schedule = len(a.For(u.pending[0].window).Lines), a.Schedule()
 	}
-	room := wire.Allowance(lines) - 2*wire.MaxReportSize(lines) // An aggregator forgets at the horizon a little later.
+	room := schedule.Allowance(lines) - 2*wire.MaxReportSize(lines) // An aggregator forgets at the horizon a little later.
 	for i, p := range u.pending {
 		if room -= len(p.frame) + wire.ReportOverhead; room < 0 && i > 0 {
 			return i

@@ -50,8 +50,9 @@ func (o *offsets) add(offset time.Duration) {
 func (o *offsets) best() time.Duration { return slices.Max(o.recent[:min(o.n, len(o.recent))]) }
 
 // setClock follows the median of the links, so that one aggregator cannot move
-// the clock. The present offset breaks a tie. There must be a link.
-func (u *Uplink) setClock() {
+// the clock. The present offset breaks a tie. If the link that has just
+// answered disagrees, the others are asked again, since their readings may be a minute old.
+func (u *Uplink) setClock(answered *link) {
 	votes := make([]time.Duration, 0, 8)
 	for l := range u.links {
 		votes = append(votes, l.offsets.best())
@@ -68,4 +69,12 @@ func (u *Uplink) setClock() {
 		}
 	}
 	u.clock.offset.Store(int64(chosen))
+	if answered != u.preferred() || (answered.offsets.best()-chosen).Abs() <= agreement {
+		return
+	}
+	for l := range u.links {
+		if l != answered && !l.awaiting {
+			l.send(pingFrame)
+		}
+	}
 }

@@ -36,7 +36,6 @@ type cluster struct {
 
 type node struct {
 	down, frozen bool
-	old          bool // it knows no KindCopy
 	statuses     int
 	polling      []byte // the last ping that had a body
 	starting     bool   // it turns every hello away
@@ -45,7 +44,8 @@ type node struct {
 	dials        int
 	hinted       []bool // whether each handshake was for a spare link
 	conns        []net.Conn
-	windows      []int64 // of the reports taken
+	link         *tls.Conn // the newest
+	windows      []int64   // of the reports taken
 }
 
 var order = []string{"a", "b", "c", "d", "e"}
@@ -147,11 +147,12 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 	if conn.Handshake() != nil {
 		return
 	}
+	c.locked(func() { n.link = conn })
 	status := func() {
 		c.waitWhileFrozen(n)
 		var s wire.Status
 		c.locked(func() {
-			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision, TakesCopies: !n.old}
+			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
 			n.statuses++
 		})
 		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
@@ -166,7 +167,7 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		if answer != nil {
 			_, _ = conn.Write(answer)
 		}
-		if kind != wire.KindFetch && (kind != wire.KindCopy || answer != nil) {
+		if kind != wire.KindFetch {
 			time.AfterFunc(wire.StatusDelay, status)
 		}
 	}
@@ -184,10 +185,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		c.fetches++
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision})
 		return wire.Frame(wire.KindAssignment, body)
-	case wire.KindReport, wire.KindCopy:
-		if kind == wire.KindCopy && n.old {
-			c.t.Error("an old aggregator was sent a copy")
-		}
+	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)
 		if code := n.refuse; code != 0 {
 			n.refuse = 0
@@ -196,6 +194,16 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		n.windows = append(n.windows, window)
 	}
 	return nil
+}
+
+// tell has an aggregator send a frame.
+func (c *cluster) tell(name string, frame []byte) {
+	var link *tls.Conn
+	c.locked(func() { link = c.nodes[name].link })
+	if _, err := link.Write(frame); err != nil {
+		c.t.Fatal(err)
+	}
+	time.Sleep(time.Millisecond)
 }
 
 func (c *cluster) send(windows ...int64) {

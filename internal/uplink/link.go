@@ -43,13 +43,14 @@ type link struct {
 	awaiting bool          // an answer is due, and the read deadline is set
 	patience time.Duration // for an answer
 	ping     *time.Timer
-	asked    time.Time // for an answer, most recently
+	written  time.Time // when a frame was last queued
 	answers  int       // Statuses so far
 
-	takesCopies bool
-	revision    uint64 // the aggregator's
-	resendFrom  int64  // the oldest window to send again at the next Status, or 0
-	offsets     offsets
+	decided    int64  // the aggregator's
+	requested  int64  // the newest window that it has asked for
+	revision   uint64 // the aggregator's
+	resendFrom int64  // the oldest window to send again at the next Status, or 0
+	offsets    offsets
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.
@@ -75,7 +76,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if r.link == l {
-			l.send(pingFrame)
+			l.ping.Reset(u.keepAlive(l))
 		}
 	})
 	defer l.ping.Stop()
@@ -117,7 +118,7 @@ func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
 
 // send queues a frame that calls for an answer. The caller holds the lock.
 func (l *link) send(frame []byte) {
-	if l.asked = time.Now(); !l.awaiting {
+	if !l.awaiting {
 		l.await(true)
 	}
 	l.post(frame)
@@ -126,7 +127,7 @@ func (l *link) send(frame []byte) {
 // post queues a frame. The caller holds the lock.
 func (l *link) post(frame []byte) {
 	l.queue = append(l.queue, frame)
-	l.ping.Reset(wire.PingInterval)
+	l.written = time.Now()
 	if !l.writing {
 		l.writing = true
 		go l.flush()

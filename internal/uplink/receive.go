@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -32,6 +33,11 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		return err
 	case wire.KindHandover:
 		return u.onHandover(l, body)
+	case wire.KindRequest:
+		window, _ := binary.Varint(body)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.onRequest(l, window)
 	case wire.KindRefusal:
 		refusal, err := wire.DecodeRefusal(body)
 		if err != nil {
@@ -44,7 +50,7 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 
 // onStatus reports whether this Status opened the link.
 func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool {
-	offset := u.clock.offsetOf(status.NowMS)
+	offset := u.clock.offsetOf(status.NowMS) + oneWayDelay(l.conn.NetConn())
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if ctx.Err() != nil { // Hung up on meanwhile.
@@ -55,7 +61,8 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		if !u.hasLink() {
 			u.stagger()
 		}
-		l.route.link, l.resendFrom = l, u.decided+1
+		l.route.link, l.resendFrom = l, 1
+		l.ping.Reset(wire.PingInterval)
 		u.nudge()
 	} else {
 		l.route.failures, l.route.rebuffs = 0, 0 // Not at the opening: a link that always fails then must back off too.
@@ -66,14 +73,18 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	l.await(u.fetching == l)
 
 	l.offsets.add(offset)
-	u.setClock()
-	u.decided = max(u.decided, status.Decided)
+	u.setClock(l)
+	// Only open links count, since a restore can set the mark back.
+	l.decided, u.decided = status.Decided, status.Decided
+	for other := range u.links {
+		u.decided = max(u.decided, other.decided)
+	}
 	if age := status.Decided - u.troubleAt; age >= 0 && status.Trouble != nil || age > troubleLife {
 		u.trouble, u.troubleAt = status.Trouble, status.Decided
 	}
 	u.forget(u.decided)
 	u.resend(l)
-	l.revision, l.takesCopies = status.Revision, status.TakesCopies
+	l.revision = status.Revision
 	l.answers++
 	u.fetchIfStale(l)
 	if opened {

@@ -126,11 +126,13 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	defer u.nudge()
-	cut := r.link != nil && !errors.Is(why, os.ErrDeadlineExceeded)
+	_, refused := errors.AsType[*wire.Refusal](why)
+	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
 	if cut { // After a silence there is no time to lose: the other links may be silent too.
 		u.stagger()
 	}
 	r.link, r.hangUp = nil, nil
+	u.promote()
 	if u.first == r {
 		u.first = nil
 	}

@@ -53,7 +53,7 @@ type Uplink struct {
 
 	mu        sync.Mutex // guards what follows, and every route and link; never held during I/O
 	routes    []*route   // in order of preference
-	pending   []pending  // undecided reports, oldest first
+	pending   []*pending // the reports on windows that are not final, oldest first
 	decided   int64
 	polling   int // windows between polls
 	trouble   wire.Trouble
@@ -71,6 +71,7 @@ type pending struct {
 	window int64
 	epoch  uint64
 	frame  []byte
+	sent   []*link
 }
 
 // New returns an Uplink that connects once it runs.
@@ -120,8 +121,7 @@ func (u *Uplink) Run(ctx context.Context) {
 func (u *Uplink) Assignment() *wire.Assignment { return u.assignment.Load() }
 
 // Now returns the cluster's time, which is known once there is an assignment.
-// It trails the aggregators by the network's delay, and does not depend on this
-// machine's wall clock.
+// It does not depend on this machine's wall clock.
 func (u *Uplink) Now() time.Time { return u.clock.now() }
 
 // Linked returns the number of open links.
@@ -138,14 +138,14 @@ func (u *Uplink) linked() (n int) {
 	return n
 }
 
-// Pending returns the number of reports whose windows are not known to be decided.
+// Pending returns the number of reports whose windows are not known to be final.
 func (u *Uplink) Pending() int {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return len(u.pending)
 }
 
-// Decided returns the last window that is known to be decided.
+// Decided returns the last window that is known to be final.
 func (u *Uplink) Decided() int64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -162,32 +162,39 @@ func (u *Uplink) Trouble() wire.Trouble {
 // Refused returns how many times an aggregator has refused a report for good.
 func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 
-// Send delivers a report on every link, and on each new one until its window is
-// decided or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
+// Send delivers a report, and keeps it for other aggregators until its window is
+// final or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
-func (u *Uplink) Send(report wire.Report) {
-	frame := wire.Frame(wire.KindReport, report.Encode())
+func (u *Uplink) Send(report wire.Report) { u.Prepare(report)() }
+
+// Prepare encodes a report now, and returns the rest of Send.
+func (u *Uplink) Prepare(report wire.Report) (send func()) {
+	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
+	return func() { u.submit(p) }
+}
+
+func (u *Uplink) submit(report *pending) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if report.Window <= u.decided {
+	if report.window <= u.decided {
 		return
 	}
-	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window == report.Window && p.epoch != report.Epoch })
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window == report.window && p.epoch != report.epoch })
 	at := len(u.pending)
-	for at > 0 && u.pending[at-1].window > report.Window {
+	for at > 0 && u.pending[at-1].window > report.window {
 		at--
 	}
-	u.pending = slices.Insert(u.pending, at, pending{report.Window, report.Epoch, frame})
+	u.pending = slices.Insert(u.pending, at, report)
 	if a := u.Assignment(); a != nil {
-		u.forget(report.Window - a.Schedule().Horizon())
+		u.forget(report.window - a.Schedule().Horizon())
 	}
 	due := u.withinAllowance()
-	if due == len(u.pending) || report.Window < u.pending[due].window {
-		u.broadcast(frame)
+	if due == len(u.pending) || report.window < u.pending[due].window {
+		u.deliver(report)
 		return
 	}
-	for l := range u.links {
-		l.owe(report.Window)
+	if l := u.preferred(); l != nil {
+		l.owe(report.window)
 		l.send(pingFrame)
 	}
 }
@@ -208,7 +215,7 @@ func (u *Uplink) SendTo(rank int, report wire.Report) {
 
 // forget drops the reports up to and including a window.
 func (u *Uplink) forget(window int64) {
-	u.pending = slices.DeleteFunc(u.pending, func(p pending) bool { return p.window <= window })
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= window })
 }
 
 // links yields the open links in order of preference.

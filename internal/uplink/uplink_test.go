@@ -18,7 +18,7 @@ func scenario(t *testing.T, prepare func(*cluster), play func(*testing.T, *clust
 	synctest.Test(t, func(t *testing.T) { play(t, start(t, prepare)) })
 }
 
-func TestReportsGoToTheFirstThree(t *testing.T) {
+func TestReportsGoToTheFirstOfThreeLinks(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		time.Sleep(time.Hour) // Pings keep idle links open.
 		c.wantLinks("abc")
@@ -26,8 +26,8 @@ func TestReportsGoToTheFirstThree(t *testing.T) {
 		c.uplink.SendTo(1, wire.Report{Window: 8})
 		synctest.Wait()
 		c.wantWindows("a", 7)
-		c.wantWindows("b", 7, 8)
-		c.wantWindows("c", 7)
+		c.wantWindows("b", 8)
+		c.wantWindows("c")
 		c.wantWindows("d")
 		c.locked(func() {
 			if c.fetches != 1 || c.nodes["a"].dials != 1 {
@@ -64,9 +64,12 @@ func TestAStuckLinkDelaysNoOtherAndIsReplaced(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.locked(func() { c.nodes["a"].frozen = true })
 		c.send(1, 2, 3)
-		synctest.Wait()
-		c.wantWindows("b", 1, 2, 3)
-		time.Sleep(wire.LinkTimeout + time.Millisecond)
+		c.tell("b", wire.RequestFrame(2))
+		c.wantWindows("b", 2)
+		time.Sleep(overdue)
+		c.locked(func() { slices.Sort(c.nodes["c"].windows) })
+		c.wantWindows("c", 1, 2, 3)
+		time.Sleep(wire.LinkTimeout - overdue)
 		c.wantLinks("bcd")
 		c.wantWindows("d", 1, 2, 3)
 	})
@@ -98,6 +101,7 @@ func TestOnlyRetryableRefusalsAreRetried(t *testing.T) {
 	scenario(t, nil, func(t *testing.T, c *cluster) {
 		c.locked(func() { c.nodes["a"].refuse, c.nodes["b"].refuse = http.StatusTooEarly, http.StatusConflict })
 		c.send(4)
+		c.tell("b", wire.RequestFrame(4))
 		time.Sleep(time.Minute)
 		c.wantWindows("a", 4)
 		c.wantWindows("b")

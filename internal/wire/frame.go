@@ -24,10 +24,16 @@ import (
 //   - A KindPing may have a body: a varint, the windows between the collector's polls.
 //     It holds until the collector says otherwise, or opens a new link.
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
+//   - KindRequest, from the aggregator, has a window as a varint. The collector sends
+//     that window's report on this link too, at once or when it has one.
+//
+// A collector keeps links to its first Owners aggregators. It sends each report on the
+// first, on any that requests it, and on all if the first does not acknowledge it.
+// One that sends every report on all links may ignore requests.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
-// that has sent nothing for PingInterval pings; the aggregator drops a
-// connection that is silent for IdleTimeout.
+// pings a link on which it has sent nothing for PingInterval, or for SparePingInterval
+// if that is not its first. The aggregator drops a connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
 
 // SpareHint follows ReportProtocol in the ALPN list of a collector that has
@@ -37,10 +43,11 @@ const SpareHint = "quorvet-spare"
 
 // The protocol's timers.
 const (
-	StatusDelay  = time.Second
-	LinkTimeout  = 5 * time.Second
-	PingInterval = 15 * time.Second
-	IdleTimeout  = time.Minute
+	StatusDelay       = time.Second
+	LinkTimeout       = 5 * time.Second
+	PingInterval      = 15 * time.Second
+	SparePingInterval = 55 * time.Second
+	IdleTimeout       = 2 * time.Minute
 )
 
 // Kind says what a frame holds.
@@ -55,12 +62,12 @@ const (
 	// scheduled. It lists the lines that have no verdict, and is answered as a ping is.
 	KindRehearsal Kind = 4
 	// KindCopy is a Report that another aggregator is asked to acknowledge.
-	// It may be sent only after a Status with TakesCopies.
 	KindCopy Kind = 5
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17
 	KindRefusal    Kind = 18
+	KindRequest    Kind = 19
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.
@@ -74,6 +81,9 @@ func Frame(kind Kind, body []byte) []byte {
 	frame := append(make([]byte, 0, HeaderSize+len(body)), byte(kind))
 	return append(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body...)
 }
+
+// RequestFrame returns a whole KindRequest frame.
+func RequestFrame(window int64) []byte { return Frame(KindRequest, binary.AppendVarint(nil, window)) }
 
 // ReadFrame reads one frame with a body of at most limit bytes. A TLS
 // connection needs no further buffering.
@@ -99,13 +109,11 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 type Status struct {
 	// NowMS is the cluster's time in Unix milliseconds.
 	NowMS int64
-	// Decided is the last decided window. Reports up to it can be forgotten.
+	// Decided is the last window whose set and late list are final. Reports up to it can be forgotten.
 	Decided int64
 	// Revision is that of the aggregator's current Assignment.
 	Revision uint64
-	// TakesCopies says that the aggregator knows KindCopy. It is the lowest bit of an optional byte.
-	TakesCopies bool
-	// Trouble follows that byte. It is nil from an older build, and for a collector with no lines.
+	// Trouble follows a byte of 1. It is nil for a collector with no lines.
 	Trouble Trouble
 }
 
@@ -114,10 +122,7 @@ func (s Status) Encode() []byte {
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25+len(s.Trouble)), uint64(s.NowMS))
 	body = binary.BigEndian.AppendUint64(body, uint64(s.Decided))
 	body = binary.BigEndian.AppendUint64(body, s.Revision)
-	if s.TakesCopies {
-		body = append(append(body, 1), s.Trouble...)
-	}
-	return body
+	return append(append(body, 1), s.Trouble...)
 }
 
 // DecodeStatus reads the body of a KindStatus frame. Later versions may append fields.
@@ -126,10 +131,7 @@ func DecodeStatus(body []byte) (Status, error) {
 		return Status{}, errors.New("short status frame")
 	}
 	field := binary.BigEndian.Uint64
-	s := Status{
-		NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:]),
-		TakesCopies: len(body) > 24 && body[24]&1 == 1,
-	}
+	s := Status{NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:])}
 	if len(body) > 25 {
 		s.Trouble = body[25:]
 	}

@@ -19,10 +19,12 @@ type Report struct {
 // MaxReportSize bounds the encoding of any report on so many lines.
 func MaxReportSize(lines int) int { return 64 + 4*lines }
 
-// Allowance is how many bytes of undecided reports an aggregator holds for one
-// collector with so many lines: sixteen of the largest, or 256 KiB. Each report
-// counts for its bytes and ReportOverhead.
-func Allowance(lines int) int { return max(256<<10, 16*MaxReportSize(lines)) }
+// Allowance is how many bytes of reports on open windows an aggregator holds for one
+// collector with so many lines: the largest for each window up to the cutoff and fifteen
+// more, or 256 KiB. Each report counts for its bytes and ReportOverhead.
+func (s Schedule) Allowance(lines int) int {
+	return max(256<<10, (15+max(1, int(Cutoff/s.Window)))*MaxReportSize(lines))
+}
 
 // ReportOverhead is what a held report costs beyond its bytes.
 const ReportOverhead = 64

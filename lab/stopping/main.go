@@ -1,6 +1,6 @@
 // Command stopping compares ways of deciding when a window has waited long
-// enough: the aggregators' own rule, which looks at what the reports say, a
-// fixed wait, and a count of reports. Time is simulated, and the network and the
+// enough: the aggregators' own rule, which waits until the reports stop coming, a
+// multiple of the time that 80% took, and a fixed wait. Time is simulated, and the network and the
 // merges take none of it.
 //
 //	go run ./lab/stopping
@@ -28,6 +28,7 @@ type options struct {
 	Windows    int       `default:"200" help:"Windows in each cell."`
 	Seed       uint64    `default:"1" help:"Seed of everything."`
 	Stragglers []float64 `default:"0.001,0.01,0.05,0.1" help:"Shares of honest reports that are over 0.8 s late."`
+	Dead       []float64 `default:"0,0.3" help:"Shares of collectors that are dead."`
 }
 
 func main() {
@@ -40,9 +41,9 @@ func main() {
 
 // A result is how one rule did in one cell.
 type result struct {
-	stragglers  float64
-	liars, rule string
-	waits       []float64 // seconds
+	stragglers, dead float64
+	liars, rule      string
+	waits            []float64 // seconds
 	// found is what waiting for the cutoff finds, and kept the part of it that the rule finds.
 	found, kept haul
 }
@@ -80,11 +81,11 @@ func compare(o options) ([]result, error) {
 
 func tabulate(out io.Writer, results []result) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "stragglers\tliars\trule\tp50 s\tp99 s\tover 1 s\tclear lost\tof\tweak kept")
+	fmt.Fprintln(table, "stragglers\tdead\tliars\trule\tp50 s\tp99 s\tover 1 s\tclear late\tof\tweak kept")
 	for _, r := range results {
 		slices.Sort(r.waits)
 		prompt, _ := slices.BinarySearch(r.waits, (time.Second + 1).Seconds())
-		fmt.Fprintf(table, "%g%%\t%s\t%s\t%.2f\t%.2f\t%.1f%%\t%d\t%d\t%.1f%%\n", 100*r.stragglers, r.liars, r.rule,
+		fmt.Fprintf(table, "%g%%\t%g%%\t%s\t%s\t%.2f\t%.2f\t%.1f%%\t%d\t%d\t%.1f%%\n", 100*r.stragglers, 100*r.dead, r.liars, r.rule,
 			score.Percentile(r.waits, 0.5), score.Percentile(r.waits, 0.99), 100*float64(len(r.waits)-prompt)/float64(len(r.waits)),
 			r.found.clear-r.kept.clear, r.found.clear, 100*float64(r.kept.weak)/float64(max(1, r.found.weak)))
 	}

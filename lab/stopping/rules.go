@@ -3,74 +3,49 @@ package main
 import (
 	"time"
 
-	"github.com/quorvet/quorvet/internal/gather"
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/window"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// A rule returns how long it waits in a scene, and the lines that it then alerts.
+// A rule returns how long it waits in a scene.
 type rule struct {
-	name   string
-	decide func(*scene) (time.Duration, []uint32)
+	name string
+	wait func(*scene) time.Duration
 }
 
 var rules = []rule{
-	{"content", byContent},
-	{"content, whole grace", func(s *scene) (time.Duration, []uint32) { return s.tally(nil) }},
-	{"wait the grace", fixedWait(gather.Grace)},
-	{"wait 3 s", fixedWait(3 * time.Second)},
-	{"count 80%", byCount(0.8)},
-	{"count 90%", byCount(0.9)},
+	{"quiet", untilQuiet},
+	{"2 x 80%", byCount(0.8, 2)},
+	{"3 x 80%", byCount(0.8, 3)},
+	{"count 80%", byCount(0.8, 1)},
+	{"wait 0.2 s", func(*scene) time.Duration { return 200 * time.Millisecond }},
+	{"wait 0.5 s", func(*scene) time.Duration { return 500 * time.Millisecond }},
 }
 
-func fixedWait(wait time.Duration) func(*scene) (time.Duration, []uint32) {
-	return func(s *scene) (time.Duration, []uint32) { return wait, s.alerts(wait) }
-}
-
-// byCount stops once a share of all seats have reported, or at the cutoff.
-func byCount(share float64) func(*scene) (time.Duration, []uint32) {
-	return func(s *scene) (time.Duration, []uint32) {
-		wait := wire.Cutoff
-		if enough := int(share * float64(len(s.reports)*s.term.Rule.PerLine)); enough <= len(s.arrivals) {
-			wait = min(wait, s.arrivals[enough-1].at)
+// byCount stops at a multiple of the time at which a share of all seats had reported, or at the cutoff.
+func byCount(share float64, multiple time.Duration) func(*scene) time.Duration {
+	return func(s *scene) time.Duration {
+		if enough := int(share * float64(s.seats())); enough <= len(s.arrivals) {
+			return min(wire.Cutoff, multiple*s.arrivals[enough-1].at)
 		}
-		return wait, s.alerts(wait)
+		return wire.Cutoff
 	}
 }
 
-func byContent(s *scene) (time.Duration, []uint32) { return s.tally(s.punctual) }
-
-// tally drives the leader's own Tally, with one shard that holds every report.
-// Silent liars keep their connections alive, so they are always awaited.
-func (s *scene) tally(punctual []uint64) (time.Duration, []uint32) {
-	const self, tick = 1, 20 * time.Millisecond
-	closed := time.Unix(1e9, 0)
-	head := &state.Head{Setup: state.Setup{Aggregators: []state.Aggregator{{ID: self}}}}
-	tally := gather.NewTally(head, s.term, self, gather.LimitsFor(closed, closed.Add(-time.Hour), closed.Add(-time.Hour), closed))
-	tally.Expect(punctual)
-	for wait := time.Duration(0); ; wait += tick {
-		now, held := closed.Add(wait), s.held(wait)
-		tally.Counted(self, held, now)
-		for orders := tally.Orders(now); len(orders) > 0; orders = tally.Orders(now) {
-			for _, order := range orders {
-				tally.Merged(order, s.views(order, held))
-			}
+// untilQuiet is the aggregators' own rule, on one holder of every report.
+func untilQuiet(s *scene) time.Duration {
+	const tick = 4 * time.Millisecond
+	var arrivals window.Arrivals
+	closed, came := time.Unix(1e9, 0), 0
+	for wait := time.Duration(0); wait < wire.Cutoff; wait += tick {
+		for came < len(s.arrivals) && s.arrivals[came].at <= wait {
+			came++
 		}
-		if set, done := tally.Done(now); done {
-			lines := make([]uint32, len(set.Alerts))
-			for i, alert := range set.Alerts {
-				lines[i] = alert.Line
-			}
-			return wait, lines
+		if arrivals.Observe(closed.Add(wait), came); arrivals.NearlyAll(s.seats()) || arrivals.Ripe(s.seats(), closed, closed.Add(wait)) {
+			return wait
 		}
 	}
+	return wire.Cutoff
 }
 
-func (s *scene) views(order gather.Order, held []uint64) (views []shard.View) {
-	for _, pick := range order.Picks {
-		pick.Seats &= held[pick.Committee]
-		views = append(views, shard.View{Pick: pick, View: s.merge(pick.Committee, pick.Seats)})
-	}
-	return views
-}
+func (s *scene) seats() int { return len(s.reports) * s.term.Rule.PerLine }

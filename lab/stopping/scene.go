@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/gather"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -36,6 +35,7 @@ type lab struct {
 	liars liar.Set
 	// worlds differ only in their share of stragglers.
 	worlds []*world.World
+	dead   []float64
 }
 
 func newLab(o options) (*lab, error) {
@@ -50,7 +50,7 @@ func newLab(o options) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lab{term: &state.Term{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1)}
+	l := &lab{term: &state.Term{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1), dead: o.Dead}
 	for _, share := range o.Stragglers {
 		config := world.Default(o.Seed, o.Lines)
 		config.Stragglers = share
@@ -76,8 +76,6 @@ type scene struct {
 	reports [][]*evidence.Report
 	// arrivals are in order of time.
 	arrivals []arrival
-	// punctual has each committee's seats that came within the grace in the window before.
-	punctual []uint64
 }
 
 // play returns one window's result for each cell and rule.
@@ -86,22 +84,27 @@ func (l *lab) play(number int64) (results []result) {
 	for _, timing := range timings {
 		reports := l.reports(window, timing.attack)
 		for _, w := range l.worlds {
-			s := &scene{term: l.term, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay)}
-			s.punctual = (&scene{reports: reports, arrivals: l.arrivals(w, number-1, reports, timing.delay)}).held(gather.Grace)
-			patient := s.alerts(wire.Cutoff)
-			found := l.haul(window, patient)
-			for _, rule := range rules {
-				wait, alerts := rule.decide(s)
-				alerts = slices.DeleteFunc(alerts, func(line uint32) bool {
-					_, both := slices.BinarySearch(patient, line)
-					return !both
-				})
-				results = append(results, result{
-					stragglers: w.Config().Stragglers, liars: timing.name, rule: rule.name,
-					waits: []float64{wait.Seconds()}, found: found, kept: l.haul(window, alerts),
-				})
+			for _, dead := range l.dead {
+				s := &scene{term: l.term, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay, dead)}
+				results = append(results, l.race(window, s, result{stragglers: w.Config().Stragglers, dead: dead, liars: timing.name})...)
 			}
 		}
+	}
+	return results
+}
+
+// race returns each rule's result in a scene of a cell.
+func (l *lab) race(window *world.Window, s *scene, cell result) (results []result) {
+	patient := s.alerts(wire.Cutoff)
+	cell.found = l.haul(window, patient)
+	for _, rule := range rules {
+		wait := rule.wait(s)
+		alerts := slices.DeleteFunc(s.alerts(wait), func(line uint32) bool {
+			_, both := slices.BinarySearch(patient, line)
+			return !both
+		})
+		cell.rule, cell.waits, cell.kept = rule.name, []float64{wait.Seconds()}, l.haul(window, alerts)
+		results = append(results, cell)
 	}
 	return results
 }
@@ -122,14 +125,15 @@ func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*evidence.Re
 	return reports
 }
 
-func (l *lab) arrivals(w *world.World, number int64, reports [][]*evidence.Report, liarDelay time.Duration) (arrivals []arrival) {
+func (l *lab) arrivals(w *world.World, number int64, reports [][]*evidence.Report, liarDelay time.Duration, dead float64) (arrivals []arrival) {
+	gone := liar.Random(^uint64(number), len(l.term.Collectors), dead)
 	for i, committee := range l.term.Committees {
 		for seat, id := range committee.Members {
 			at := liarDelay
 			if !l.liars.Has(id) {
 				at = w.Delay(number, id)
 			}
-			if reports[i][seat] != nil {
+			if reports[i][seat] != nil && !gone.Has(id) {
 				arrivals = append(arrivals, arrival{i, seat, at})
 			}
 		}

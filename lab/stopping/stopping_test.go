@@ -2,19 +2,22 @@ package main
 
 import "testing"
 
-func TestOnlyTheContentRuleNeverLosesAClearFault(t *testing.T) {
-	results, err := compare(options{Lines: 50_000, Collectors: 420, PerLine: 21, Windows: 40, Seed: 3, Stragglers: []float64{0.01, 0.3}})
+func TestOnlyTheQuietRuleNeitherWaitsForTheDeadNorLosesTheSlow(t *testing.T) {
+	results, err := compare(options{Lines: 50_000, Collectors: 420, PerLine: 21, Windows: 40, Seed: 3, Stragglers: []float64{0.01, 0.3}, Dead: []float64{0, 0.3}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	lost := map[string]int{}
+	longest, late := map[string]float64{}, map[string]int{}
 	for _, r := range results {
-		if r.found.clear < 500 {
+		if r.dead == 0 && r.found.clear < 500 {
 			t.Fatalf("only %d clear faults in a cell", r.found.clear)
 		}
-		lost[r.rule] += r.found.clear - r.kept.clear
+		late[r.rule] += r.found.clear - r.kept.clear
+		for _, wait := range r.waits {
+			longest[r.rule] = max(longest[r.rule], wait)
+		}
 	}
-	if lost["content"] != 0 || lost["wait the grace"] == 0 || lost["count 80%"] == 0 {
-		t.Errorf("clear faults lost, by rule: %v", lost)
+	if longest["quiet"] > 3 || longest["2 x 80%"] < 10 || 5*late["quiet"] > late["wait 0.2 s"] {
+		t.Errorf("the longest waits are %v, and the clear faults that came late %v", longest, late)
 	}
 }

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// Pick is a mask of one committee's seats.
+type Pick struct {
+	Committee int
+	Seats     uint64
+}
+
+// Reports has those of the picked seats, by seat.
+type Reports struct {
+	Pick
+	Findings []wire.Findings
+}
+
+// Held returns, for each of a window's committees, the seats whose reports are here.
+func (s *Shard) Held(key Key, term *state.Term) []uint64 {
+	held := make([]uint64, len(term.Committees))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[key]; w != nil {
+		for c := range w.slots {
+			held[c] = w.slots[c].seats
+		}
+	}
+	return held
+}
+
+// Grown yields a value when a report has been taken since it last did.
+func (s *Shard) Grown() <-chan struct{} { return s.grown }
+
+// Fetch returns those of the picked reports that are here.
+func (s *Shard) Fetch(key Key, pick Pick) Reports {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var slot slot
+	if w := s.windows[key]; w != nil {
+		slot = w.slots[pick.Committee]
+	}
+	pick.Seats &= slot.seats
+	reports := Reports{Pick: pick, Findings: make([]wire.Findings, len(slot.findings))}
+	for seat, findings := range slot.findings {
+		if pick.Seats>>seat&1 == 1 {
+			reports.Findings[seat] = findings
+		}
+	}
+	return reports
+}
+
+// Adopt holds reports that were fetched from another aggregator, in the seats that are empty here.
+func (s *Shard) Adopt(key Key, term *state.Term, fetched []Reports) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, reports := range fetched {
+		w := s.open(key, term)
+		for seat, findings := range reports.Findings {
+			if (reports.Seats&^w.slots[reports.Committee].seats)>>seat&1 == 1 {
+				s.put(w, reports.Committee, seat, findings)
+			}
+		}
+	}
+}
+
+// Decode passes the reports to use, by seat, with nil for a missing one. They are valid only during the call.
+func (r Reports) Decode(term *state.Term, use func([]*evidence.Report)) error {
+	lines := len(term.Committees[r.Committee].Lines)
+	reports := make([]*evidence.Report, term.Rule.PerLine)
+	for seat, findings := range r.Findings {
+		if r.Seats>>seat&1 == 0 {
+			continue
+		}
+		reports[seat] = scratch.Get().(*evidence.Report)
+		defer scratch.Put(reports[seat])
+		if err := findings.Decode(reports[seat], lines); err != nil {
+			return err
+		}
+	}
+	use(reports)
+	return nil
+}

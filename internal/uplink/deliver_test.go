@@ -1,0 +1,100 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.reportAtTheClose()
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() { c.nodes["a"].statuses, c.nodes["b"].statuses, c.nodes["c"].statuses = 0, 0, 0 })
+		for range 33 {
+			c.reportAtTheClose()
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() {
+			for name, want := range map[string][2]int{"a": {34, 33}, "b": {0, 6}, "c": {0, 6}} {
+				if n := c.nodes[name]; len(n.windows) != want[0] || n.statuses != want[1] {
+					t.Errorf("%s took %d reports and sent %d statuses, want %v", name, len(n.windows), n.statuses, want)
+				}
+			}
+		})
+	})
+}
+
+func TestARequestIsAnsweredOnceAndAsSoonAsThereIsAReport(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		c.tell("b", wire.RequestFrame(7))
+		c.tell("b", wire.RequestFrame(7))
+		c.tell("c", wire.RequestFrame(8))
+		c.send(8, 9)
+		time.Sleep(time.Millisecond)
+		c.wantWindows("a", 7, 8, 9)
+		c.wantWindows("b", 7)
+		c.wantWindows("c", 8)
+	})
+}
+
+func TestTheNextOwnerHasTheReportAsSoonAsTheFirstIsLost(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		time.Sleep(2 * wire.StatusDelay)
+		c.kill("a")
+		time.Sleep(time.Millisecond)
+		c.wantWindows("b", 7)
+		c.wantWindows("c")
+	})
+}
+
+func TestOwnersThatAreCutOffAreLeftAtOnce(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		for _, name := range order[:3] {
+			c.locked(func() { c.nodes[name].frozen = true }) // Its handshakes wait.
+			c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, 503, "cut off").Encode()))
+		}
+		time.Sleep(time.Second)
+		c.wantWindows("d", 7)
+	})
+}
+
+func TestReportsResumeAfterARestoreToAnEarlierWindow(t *testing.T) {
+	scenario(t, func(c *cluster) { c.decided = 9000 }, func(_ *testing.T, c *cluster) {
+		c.kill(order...)
+		c.locked(func() {
+			for _, n := range c.nodes {
+				n.down = false
+			}
+			c.decided, c.revision = 100, 1<<32
+		})
+		time.Sleep(10 * time.Second)
+		c.send(101)
+		time.Sleep(time.Second)
+		c.wantWindows("a", 101)
+	})
+}
+
+func TestAReportGetsPastOwnersThatHaveAllGoneSilent(t *testing.T) {
+	for _, size := range []struct {
+		aggregators, frozen int
+		within              time.Duration
+	}{{5, 3, wire.LinkTimeout}, {20, 3, wire.LinkTimeout}, {5, 4, 7 * time.Second}, {20, 4, 7 * time.Second}} {
+		scenario(t, func(c *cluster) { c.resize(size.aggregators) }, func(_ *testing.T, c *cluster) {
+			c.reportAtTheClose()
+			time.Sleep(wire.LinkTimeout)
+			c.locked(func() {
+				for _, name := range order[:size.frozen] {
+					c.nodes[name].frozen = true
+				}
+			})
+			window := c.reportAtTheClose()
+			time.Sleep(size.within + time.Millisecond)
+			c.wantWindows(order[size.frozen], window-1, window)
+		})
+	}
+}

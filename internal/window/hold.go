@@ -1,0 +1,146 @@
+package window
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
+)
+
+// holderTick is the least time between a holder's steps. An old window is stepped less often.
+const holderTick = 4 * time.Millisecond
+
+// viewsAtOnce is how many views go in one note, so that a storm's first are sent while the rest are merged.
+const viewsAtOnce = 32
+
+// holders drives this aggregator's holder of each unfinished window. One goroutine owns it.
+type holders struct {
+	*Node
+	windows map[shard.Key]*holder
+	// leader has been sent the deliveries of this term of the log.
+	leader, term uint64
+}
+
+func (n *Node) hold(ctx context.Context) {
+	all := holders{Node: n, windows: map[shard.Key]*holder{}}
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		head, changed := n.Store.Watch()
+		for range len(n.requests) {
+			all.take(head, <-n.requests)
+		}
+		pause := all.step(head)
+		timer.Reset(pause)
+		var grown <-chan struct{}
+		if len(all.windows) > 0 && pause > 2*holderTick {
+			grown = n.Reports.Grown()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-n.requests:
+			all.take(head, r)
+		case <-grown:
+			_ = clock.Sleep(ctx, holderTick) // Others may be right behind.
+		case <-changed:
+		case <-timer.C:
+		}
+	}
+}
+
+func (all *holders) holder(head *state.Head, key shard.Key) *holder {
+	if all.windows[key] == nil {
+		all.windows[key] = newHolder(head, head.TermFor(key.Window), all.self)
+	}
+	return all.windows[key]
+}
+
+func (all *holders) take(head *state.Head, r *request) {
+	if all.follow(); unfinished(head, r.Key) {
+		all.holder(head, r.Key).take(r, all.Clock.Now())
+	}
+}
+
+// follow notes a change of leader.
+func (all *holders) follow() {
+	if leader, term := all.Leader(); leader != all.leader || term != all.term {
+		all.leader, all.term = leader, term
+		for _, h := range all.windows {
+			h.newLeader()
+		}
+	}
+}
+
+// step steps every window, and returns how long that holds if nothing happens.
+func (all *holders) step(head *state.Head) time.Duration {
+	all.follow()
+	now, at := all.Clock.Now(), all.moments(head, all.leader != 0)
+	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
+		all.holder(head, keyOf(head, window))
+	}
+	pause := untilNextClose(head.Schedule, now)
+	for key, h := range all.windows {
+		if !unfinished(head, key) {
+			delete(all.windows, key)
+			continue
+		}
+		m := at(key.Window)
+		all.do(head, key, h, h.step(m, all.Reports.Held(key, h.term)))
+		if h.waiting() {
+			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
+		}
+	}
+	return pause
+}
+
+func (all *holders) do(head *state.Head, key shard.Key, h *holder, todo chores) {
+	var collectors []uint32
+	for _, pick := range todo.ask {
+		for seat, collector := range h.term.Committees[pick.Committee].Members {
+			if pick.Seats>>seat&1 == 1 {
+				collectors = append(collectors, collector)
+			}
+		}
+	}
+	if len(collectors) > 0 {
+		all.Ask(key.Window, collectors)
+	}
+	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() {
+		return
+	}
+	for len(todo.merge) > viewsAtOnce {
+		all.send(head, all.leader, note{Delivery: &delivery{Key: key, Views: all.merge(key, h, todo.merge[:viewsAtOnce])}})
+		todo.merge = todo.merge[viewsAtOnce:]
+	}
+	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers}
+	for _, pick := range todo.fetch {
+		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))
+	}
+	all.send(head, all.leader, note{Delivery: last})
+}
+
+func (all *holders) merge(key shard.Key, h *holder, picks []shard.Pick) []packedView {
+	views := make([]packedView, len(picks))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, pick := range picks {
+		group.Go(func() error {
+			held, counted := all.Reports.Fetch(key, pick), h.committees[pick.Committee].counted
+			lines := len(h.term.Committees[pick.Committee].Lines)
+			return held.Decode(h.term, func(reports []*evidence.Report) {
+				views[i] = pack(held.Pick, counted, h.term.Merger.MergeAwaiting(lines, reports, count(counted&^held.Seats)))
+			})
+		})
+	}
+	if err := group.Wait(); err != nil { // That view stays empty, and the leader ignores it.
+		all.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
+	}
+	return views
+}
