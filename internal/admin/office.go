@@ -20,8 +20,10 @@ import (
 const (
 	// DefaultWarmUp, in windows, is twice what the collector's test needs for a first verdict.
 	DefaultWarmUp = 40
-	// Patience is how many warm-ups a step waits in all for lines that are polled seldom.
+	// Patience is how many warm-ups a step waits in all for lines that have no samples.
 	Patience = 4
+	// learningPatience is how many it waits for metrics that are polled seldom: twenty polls, 90 windows apart.
+	learningPatience = 50
 )
 
 // Cluster is what an Office needs of the aggregator that it runs in.

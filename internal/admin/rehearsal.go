@@ -14,8 +14,8 @@ type Readiness struct {
 	// Rehearses says that it tells how its warm-up goes. One that does not, such
 	// as a program that reports in JSON, is trusted to be warm in time.
 	Rehearses bool
-	// Findings lists its lines without a verdict, or is nil if it has not yet
-	// rehearsed the epoch in question.
+	// Findings has no data for its lines without samples, and a p-value for those that
+	// it is learning. It is nil if the collector has not yet rehearsed the epoch in question.
 	Window   int64
 	Findings wire.Findings
 }

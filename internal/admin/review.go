@@ -14,6 +14,8 @@ type review struct {
 	// cold lines would be degraded in the committees that they are coming to.
 	cold   []uint32
 	coming int
+	// warming counts the cold lines that move, and only need more samples of a metric that is polled seldom.
+	warming int
 	// awaited collectors cannot yet take the seats that they are given.
 	awaited []uint32
 	// endangered lines would lose collectors whose baselines are not in the log.
@@ -22,94 +24,123 @@ type review struct {
 
 type reviewer struct {
 	review
+	head          *state.Head
 	current, next *placement.Epoch
-	faults        *state.ActiveFaults
 	heard         map[uint32]Readiness
 }
 
 func reviewStaged(head *state.Head, situation placement.Situation, answers []Readiness) review {
-	r := reviewer{current: head.Current.Epoch, next: head.Next.Epoch, faults: head.Faults, heard: latestWord(answers)}
+	r := reviewer{head: head, current: head.Current.Epoch, next: head.Next.Epoch, heard: latestWord(answers)}
 	maps.DeleteFunc(r.heard, func(id uint32, _ Readiness) bool { return situation.Excluded[id] })
 	for c, committee := range r.next.Committees {
 		if len(committee.Lines) > 0 {
-			r.committee(c, committee)
+			r.lines(c, committee)
+			r.seats(c, committee)
 		}
 	}
 	r.endangered = placement.Endangered(r.current, r.next, situation)
 	return r.review
 }
 
-func (r *reviewer) committee(c int, committee placement.Committee) {
-	kept, keptSighted := make([]bool, len(committee.Lines)), 0
-	for position, line := range committee.Lines {
-		was, _, had := r.current.Position(line)
-		if kept[position] = had && was == c; kept[position] && !r.faults.Blind(line) {
-			keptSighted++
-		}
-	}
-	missing, unready := make([]int, len(committee.Lines)), []int(nil) // by position; seats
-	absent := 0
-	for seat, id := range committee.Members {
-		if _, running := r.heard[id]; !running {
-			absent++
-		}
-		lacks := 0
-		for _, position := range r.lacking(id, len(committee.Lines)) {
-			if missing[position]++; kept[position] && !r.faults.Blind(committee.Lines[position]) {
-				lacks++
-			}
-		}
-		if 10*lacks > keptSighted && committee.Newcomers>>seat&1 == 1 {
-			unready = append(unready, seat)
-		}
-	}
-	degraded := (len(committee.Members) + 2) / 3
-	for position, line := range committee.Lines {
-		if was, _, had := r.current.Position(line); kept[position] || (had && r.next.Committees[was].Evacuated) {
-			continue
-		}
-		if r.faults.Blind(line) { // It has no samples to warm up on, so it only needs its collectors running.
-			missing[position] = absent
-		}
-		if r.coming++; missing[position] >= degraded {
-			r.cold = append(r.cold, line)
-		}
-	}
-	r.await(c, unready, degraded)
+// within reports whether the staged epoch has had fewer than so many warm-ups.
+func within(head *state.Head, warmUps int64) bool {
+	change := head.Next.Change
+	return head.Last < change.Ready+(warmUps-1)*change.WarmUp
 }
 
-// lacking returns the positions for which a collector would give no verdict.
-func (r *reviewer) lacking(id uint32, lines int) []uint32 {
+// degraded is how many of a committee's verdicts a line must lack to be degraded.
+func degraded(committee placement.Committee) int { return (len(committee.Members) + 2) / 3 }
+
+func (r *reviewer) running(id uint32) bool {
+	_, running := r.heard[id]
+	return running
+}
+
+// unready returns the positions of which a collector has no samples, and those that it is still learning.
+func (r *reviewer) unready(id uint32, lines int) (unfed, learning []uint32) {
 	heard, running := r.heard[id]
 	var report evidence.Report
 	if running && (!heard.Rehearses || heard.Findings.Decode(&report, lines) == nil) {
-		return report.NoData
+		if !within(r.head, learningPatience) {
+			return report.NoData, nil
+		}
+		return report.NoData, report.Lines
 	}
-	all := make([]uint32, lines)
-	for position := range all {
-		all[position] = uint32(position)
+	unfed = make([]uint32, lines)
+	for position := range unfed {
+		unfed[position] = uint32(position)
 	}
-	return all
+	return unfed, nil
 }
 
-// await notes the unready newcomers that would make a committee worse: one from
+// lines notes which of those that come to a committee are cold.
+func (r *reviewer) lines(c int, committee placement.Committee) {
+	unfed, learning, absent := make([]int, len(committee.Lines)), make([]int, len(committee.Lines)), 0
+	for _, id := range committee.Members {
+		if !r.running(id) {
+			absent++
+		}
+		lacks, learns := r.unready(id, len(committee.Lines))
+		for _, position := range lacks {
+			unfed[position]++
+		}
+		for _, position := range learns {
+			learning[position]++
+		}
+	}
+	for position, line := range committee.Lines {
+		was, _, moves := r.current.Position(line)
+		if moves && (was == c || r.next.Committees[was].Evacuated) {
+			continue
+		}
+		if r.coming++; r.head.Faults.Blind(line) { // It has no samples to warm up on, so it only needs its collectors running.
+			unfed[position], learning[position] = absent, 0
+		}
+		if unfed[position]+learning[position] < degraded(committee) {
+			continue
+		}
+		if r.cold = append(r.cold, line); moves && unfed[position] < degraded(committee) {
+			r.warming++
+		}
+	}
+}
+
+// seats notes the unready newcomers that would make a committee worse: one from
 // outside the table that displaces a working member, or any who would leave it degraded.
-func (r *reviewer) await(c int, unready []int, degraded int) {
-	if len(unready) == 0 {
+// A member is unready if it cannot judge a tenth of the lines that the committee can now.
+func (r *reviewer) seats(c int, committee placement.Committee) {
+	if committee.Newcomers == 0 || c >= len(r.current.Committees) {
 		return
 	}
-	before, after := r.current.Committees[c].Members, r.next.Committees[c].Members
-	silent := func(id uint32) bool { _, running := r.heard[id]; return !running }
-	lost := len(unready)
-	for _, id := range after {
-		if slices.Contains(before, id) && silent(id) {
+	before := r.current.Committees[c].Members
+	judged := make([]bool, len(committee.Lines))
+	total := 0
+	for position, line := range committee.Lines {
+		if was, _, had := r.current.Position(line); had && was == c && !r.head.Faults.Blind(line) {
+			judged[position] = true
+			total++
+		}
+	}
+	many := func(positions []uint32) bool {
+		return 10*len(slices.DeleteFunc(positions, func(position uint32) bool { return !judged[position] })) > total
+	}
+	var unready []int
+	lost := 0
+	for seat, id := range committee.Members {
+		unfed, learning := r.unready(id, len(committee.Lines))
+		switch newcomer := committee.Newcomers>>seat&1 == 1; {
+		case newcomer && many(slices.Concat(unfed, learning)):
+			unready = append(unready, seat)
+			lost++
+		case !newcomer && (!r.running(id) || many(learning)): // One from an earlier step may still be learning.
 			lost++
 		}
 	}
 	for _, seat := range unready {
-		displaces := seat >= len(before) || !silent(before[seat]) // A seat that is added raises what an alert needs.
-		if _, _, seated := r.current.Seat(after[seat]); displaces && (!seated || lost >= degraded) {
-			r.awaited = append(r.awaited, after[seat])
+		id := committee.Members[seat]
+		displaces := seat >= len(before) || r.running(before[seat]) // A seat that is added raises what an alert needs.
+		if _, _, seated := r.current.Seat(id); displaces && (!seated || lost >= degraded(committee)) {
+			r.awaited = append(r.awaited, id)
 		}
 	}
 }
@@ -119,10 +150,10 @@ func (r *reviewer) await(c int, unready []int, degraded int) {
 // collector that is not ready, nor taken from one that a fault needs, unless
 // a committee is being evacuated.
 func (r review) mustWait(head *state.Head) bool {
-	change, evacuating := head.Next.Change, false
+	evacuating := false
 	for c, committee := range head.Current.Committees {
-		evacuating = evacuating || (head.Next.Committees[c].Evacuated && len(committee.Lines) > 0)
+		evacuating = evacuating || head.Evacuating(c) && len(committee.Lines) > 0
 	}
-	patient := head.Last < change.Ready+(Patience-1)*change.WarmUp
-	return (patient || !evacuating) && len(r.awaited)+len(r.endangered) > 0 || patient && 50*len(r.cold) > r.coming
+	patient := within(head, Patience)
+	return (patient || !evacuating) && (len(r.awaited)+len(r.endangered) > 0 || 50*r.warming > r.coming) || patient && 50*len(r.cold) > r.coming
 }

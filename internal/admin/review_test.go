@@ -126,3 +126,22 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestLinesThatAreBeingLearntAreWaitedForLongerButNotForEver(t *testing.T) {
+	head, situation := newHead(t, 14)
+	stageFor(t, head, enrolling(7))
+	heard := answers(head, func(_, _ uint32) bool { return false })
+	lines := len(head.Next.Committees[2].Lines)
+	learning := evidence.Report{P: make([]evidence.P, lines)}
+	for position := range uint32(lines) {
+		learning.Lines = append(learning.Lines, position)
+	}
+	for i := 14; i < len(heard); i++ {
+		heard[i].Findings = wire.AppendFindings(nil, &learning)
+	}
+	for warmUps, want := range map[int64]bool{Patience: true, learningPatience - 2: true, learningPatience: false} {
+		if head.Last = warmUps * DefaultWarmUp; reviewStaged(head, situation, heard).mustWait(head) != want {
+			t.Errorf("after %d warm-ups, want it to wait: %v", warmUps, want)
+		}
+	}
+}

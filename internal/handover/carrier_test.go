@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +35,10 @@ type carrier struct {
 	faulty, off []string
 	faults      sync.Map // a line's name to its telemetry.Fault
 	liars       sync.Map // the names of collectors that see nothing wrong
-	stops       map[string]func()
+	// slow gives every line a second metric, polled every five minutes, and broken names the lines on which it has failed.
+	slow   atomic.Bool
+	broken sync.Map
+	stops  map[string]func()
 }
 
 // onCarrier warms a cluster up, and then breaks some lines and switches others off.
@@ -81,6 +86,7 @@ func (c *carrier) start(name string) {
 			for i, line := range lines {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
+			c.pollSlowly(d, lines, window)
 			_, lying := c.liars.Load(name)
 			c.source.Feed(d, ids, window, func(id uint32) telemetry.Fault {
 				if fault, found := c.faults.Load(fmt.Sprint("line-", id)); found && !lying {
@@ -94,6 +100,22 @@ func (c *carrier) start(name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done.Go(func() { _ = running.Run(ctx) })
 	c.stops[name] = func() { cancel(); done.Wait() }
+}
+
+func (c *carrier) pollSlowly(d *detect.Detector, lines []string, window int64) {
+	if !c.slow.Load() || window%30 != 0 {
+		return
+	}
+	metric, _ := d.Metric("slow")
+	for position, line := range lines {
+		value := 30 + 0.1*rand.NormFloat64()
+		if _, broken := c.broken.Load(line); broken {
+			value = 0
+		}
+		if fault, _ := c.faults.Load(line); fault == nil || fault.(telemetry.Fault).Kind != telemetry.Silent {
+			d.Observe(position, metric, c.Schedule.Start(window), value)
+		}
+	}
 }
 
 func (c *carrier) stopAll() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
 
@@ -33,6 +34,30 @@ func TestEveryChangeFinishesOnAnOrdinaryCarrier(t *testing.T) {
 				}
 				carrier.change(c.request(carrier), 60*c.steps)
 				carrier.finish()
+			})
+		})
+	}
+}
+
+func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
+	for name, request := range map[string]func(*carrier) client.ChangeRequest{
+		"lines": func(c *carrier) client.ChangeRequest { return client.ChangeRequest{Remove: c.members(1)[:1]} },
+		"seats": func(c *carrier) client.ChangeRequest {
+			old := c.members(1)
+			return client.ChangeRequest{Enrol: []client.Enrolment{{Name: "a", Replaces: old[0]}, {Name: "b", Replaces: old[1]}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 2, 2, func(c *carrier) {
+				c.slow.Store(true)
+				c.skip(30 * (detect.WarmUp + 2))
+				c.change(request(c), 1500)
+				broken := []string{"line-1", "line-2", "line-3", "line-4", "line-5", "line-6"}
+				for _, line := range broken {
+					c.broken.Store(line, true)
+				}
+				c.skip(4 * 30)
+				c.expect(30, broken, c.off, nil)
 			})
 		})
 	}
