@@ -89,6 +89,9 @@ func (f fixture) check(t *testing.T, data string) {
 	must.Get(log.Lead(ctx))
 	must.Do(log.Barrier(ctx))
 
+	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
+	checkFaults(t, store)
+
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
 	get := func(path, name string) string {
@@ -111,5 +114,20 @@ func (f fixture) check(t *testing.T, data string) {
 	}
 	if got := get("/v1/windows/latest", "reader"); !strings.Contains(got, "revoked") {
 		t.Errorf("%s: a revoked token got %s", data, got)
+	}
+}
+
+// checkFaults wants the line that stayed collapsed to be faulty, and no other but those that alerted lately by chance.
+func checkFaults(t *testing.T, store *state.Store) {
+	head, faulty := store.Head(), map[string]bool{"line-150": true}
+	for window := head.Last - state.RecoveryWindows + 1; window <= head.Last; window++ {
+		for _, alert := range must.Get(store.Record(window)).Alerts {
+			faulty[head.Current.Inventory.Name(alert.Line)] = true
+		}
+	}
+	for line := range uint32(head.Current.Inventory.Len()) {
+		if name := head.Current.Inventory.Name(line); head.Faults.Has(line) != faulty[name] {
+			t.Errorf("%s has an active fault: %v", name, head.Faults.Has(line))
+		}
 	}
 }

@@ -4,6 +4,7 @@ package admin_test
 
 import (
 	"archive/zip"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -57,7 +58,7 @@ func TestRecordAFixture(t *testing.T) {
 	if *newFixture == "" {
 		t.Skip("give -fixture NAME when a stored format gains a version")
 	}
-	d := newDrillOn(t, cluster.Config{Binary: binary, Aggregators: 1}, 200, 10, 5)
+	d := newDrillOn(t, cluster.Config{Binary: cmp.Or(*oldBuild, binary), Aggregators: 1}, 200, 10, 5)
 	d.collapse("line-1", "line-150")
 	d.run("apply", "--lines", d.lineFile(2, 204), "--wait")
 	d.run("admin", "evacuate", "0", "--accept-risks", "--wait")

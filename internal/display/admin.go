@@ -30,7 +30,7 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 		fmt.Fprintf(w, "%-20s 0\n", "lines moved")
 	}
 	if some(w, "alerts at risk", p.AlertsAtRisk); p.AlertsAtRisk.Count > 0 {
-		fmt.Fprintf(w, "%-20s their new collectors never saw these healthy: they will be blind until they improve or you accept them\n", "")
+		fmt.Fprintf(w, "%-20s their new collectors will not have their baselines: they will be blind until they improve or you accept them\n", "")
 	}
 	some(w, "collectors enrolled", client.Names{Count: len(p.Enrolled), First: p.Enrolled})
 	some(w, "collectors retired", p.Retired)
