@@ -130,7 +130,8 @@ func (c *Collector) resolve(line int, d *doubt, news *news, judge *levelJudge) (
 	judged := d.p > 0
 	switch d.stage {
 	case learning:
-		if !judged || news.blind.Has(uint32(line)) {
+		// A line that is still coming may have a metric that has not been polled yet.
+		if !judged || news.blind.Has(uint32(line)) || line >= len(c.roster.assignment.Lines) {
 			return false
 		}
 		if !d.inherited || d.p > c.roster.cut() {

@@ -84,7 +84,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that.
 		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
-			c.detector.Inherit(line, detect.Level{Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Alerting: b.Alerting})
+			c.detector.Inherit(line, detect.Level{Metric: b.Metric, Now: b.Usual, Usual: b.Usual, Noise: b.Noise, Alerting: b.Alerting})
 			d.inherited = true
 		}
 	}

@@ -86,7 +86,7 @@ func (c *carrier) start(name string) {
 			for i, line := range lines {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
-			c.pollSlowly(d, lines, window)
+			c.pollSlowly(d, lines, ids, window)
 			_, lying := c.liars.Load(name)
 			c.source.Feed(d, ids, window, func(id uint32) telemetry.Fault {
 				if fault, found := c.faults.Load(fmt.Sprint("line-", id)); found && !lying {
@@ -102,12 +102,15 @@ func (c *carrier) start(name string) {
 	c.stops[name] = func() { cancel(); done.Wait() }
 }
 
-func (c *carrier) pollSlowly(d *detect.Detector, lines []string, window int64) {
-	if !c.slow.Load() || window%30 != 0 {
+func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, window int64) {
+	if !c.slow.Load() {
 		return
 	}
 	metric, _ := d.Metric("slow")
 	for position, line := range lines {
+		if (window+int64(ids[position]))%30 != 0 {
+			continue
+		}
 		value := 30 + 0.1*rand.NormFloat64()
 		if _, broken := c.broken.Load(line); broken {
 			value = 0

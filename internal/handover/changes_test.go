@@ -3,7 +3,9 @@
 package handover_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
@@ -51,11 +53,18 @@ func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 2, 2, func(c *carrier) {
 				c.slow.Store(true)
 				c.skip(30 * (detect.WarmUp + 2))
-				c.change(request(c), 1500)
-				broken := []string{"line-1", "line-2", "line-3", "line-4", "line-5", "line-6"}
-				for _, line := range broken {
-					c.broken.Store(line, true)
+				var broken []string
+				breakEveryOther := func(first int) {
+					for id := first; id < 24; id += 2 {
+						c.broken.Store(fmt.Sprint("line-", id), true)
+					}
 				}
+				for id := 1; id < 24; id++ {
+					broken = append(broken, fmt.Sprint("line-", id))
+				}
+				time.AfterFunc(35*c.Schedule.Window, func() { breakEveryOther(1) }) // The new collectors have had one poll.
+				c.change(request(c), 1500)
+				breakEveryOther(2)
 				c.skip(4 * 30)
 				c.expect(30, broken, c.off, nil)
 			})

@@ -40,8 +40,12 @@ var (
 	hurried = pace{every: 8, lines: 64, faultyFor: 1, blindFor: 4, refresh: 4}
 )
 
-// answerTime is how long the members have to answer, besides half a window. They are asked with their next Status.
-const answerTime = 2 * wire.StatusDelay
+// The members have so many windows, and so much time, to answer. Each is asked
+// with its next Status from this aggregator, which not every window brings.
+const (
+	answerWindows = 6
+	answerTime    = 2 * wire.StatusDelay
+)
 
 // Config joins an Exchange to its aggregator.
 type Config struct {
@@ -119,7 +123,7 @@ func (x *Exchange) open(head *state.Head, since int64) {
 		if x.polls[c] == nil {
 			x.polls[c] = &poll{
 				question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: asked},
-				head:     head, closes: time.Now().Add(head.Schedule.Window/2 + answerTime), answers: make([]map[uint32]wire.Expected, len(committee.Members)),
+				head:     head, closes: time.Now().Add(answerWindows*head.Schedule.Window + answerTime), answers: make([]map[uint32]wire.Expected, len(committee.Members)),
 			}
 		}
 		x.mu.Unlock()
@@ -150,16 +154,13 @@ func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64) []u
 
 // close ends the polls that are answered or out of time, and returns what they settled.
 func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
-	ended := map[int]*poll{}
-	x.mu.Lock()
-	for c, p := range x.polls {
-		if bits.OnesCount64(p.heard) == len(p.answers) || !time.Now().Before(p.closes) || p.head.Revision != head.Revision {
-			ended[c] = p
-			delete(x.polls, c)
+	for c, p := range x.snapshot() {
+		if p.head.Revision == head.Revision && time.Now().Before(p.closes) && !p.answered(head, c) {
+			continue
 		}
-	}
-	x.mu.Unlock()
-	for c, p := range ended {
+		x.mu.Lock()
+		delete(x.polls, c)
+		x.mu.Unlock()
 		for _, position := range p.question.Asked {
 			expected, settled := p.result(head, c, position)
 			if !settled {
@@ -173,6 +174,26 @@ func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 		}
 	}
 	return commands
+}
+
+// snapshot copies the polls, so that links need not wait while answers are merged.
+func (x *Exchange) snapshot() map[int]*poll {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	polls := make(map[int]*poll, len(x.polls))
+	for c, p := range x.polls {
+		twin := *p
+		twin.answers, polls[c] = slices.Clone(p.answers), &twin
+	}
+	return polls
+}
+
+// answered reports whether more answers would add nothing.
+func (p *poll) answered(head *state.Head, committee int) bool {
+	return bits.OnesCount64(p.heard) == len(p.answers) || !slices.ContainsFunc(p.question.Asked, func(position uint32) bool {
+		expected, _ := p.result(head, committee, position)
+		return !expected.Complete
+	})
 }
 
 // result returns what a poll found of one line. It settles nothing while the

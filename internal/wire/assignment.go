@@ -27,7 +27,7 @@ type Duty struct {
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.
 	Accepted []Acceptance `json:"accepted,omitempty"`
-	// Faulty names the lines that have a standing fault. Frames leave it to Status.
+	// Faulty names the lines that have an active fault. Frames leave it to Status.
 	Faulty []string `json:"faulty,omitempty"`
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Trouble tells a collector how its lines stand with the cluster, so that it does
 // not vouch for one that it first met during a fault. For each duty with lines it
-// holds the epoch as a varint, the set of positions that have a standing fault,
+// holds the epoch as a varint, the set of positions that have an active fault,
 // and the set that were blind in the last window.
 type Trouble []byte
 
