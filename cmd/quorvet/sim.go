@@ -12,9 +12,11 @@ import (
 
 // scoringFlags are shared by demo and score.
 type scoringFlags struct {
-	Windows int  `default:"30" help:"Windows to score; 0 goes on until Ctrl-C."`
-	Readers int  `default:"5" help:"Readers that each fetch every window."`
-	JSON    bool `help:"Print one JSON object at the end. The line for each window goes to standard error."`
+	Windows       int        `default:"30" help:"Windows to score; 0 goes on until Ctrl-C."`
+	Readers       int        `default:"5" help:"Readers that each fetch every window."`
+	Form          watch.Form `default:"compact" enum:"compact,json,record" help:"How they fetch it: the compact set, as the Go client does; the set as json; or the labelled JSON record."`
+	RecordReaders int        `default:"1" help:"Further readers, which time the labelled JSON record."`
+	JSON          bool       `help:"Print one JSON object at the end. The line for each window goes to standard error."`
 }
 
 // narration returns where the text for people goes.

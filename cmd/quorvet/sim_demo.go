@@ -46,7 +46,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	result, err := demo.Run(ctx, demo.Config{
 		Scenario: c.Scenario, Lines: c.Lines, Collectors: c.Collectors, Aggregators: c.Aggregators, PerLine: c.PerLine,
-		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers,
+		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
 		AggregatorCores: c.AggregatorCores, Pin: c.Pin, PerProcess: c.Fleet.PerProcess,

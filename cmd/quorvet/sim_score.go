@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 
-	"github.com/quorvet/quorvet/internal/folder"
 	"github.com/quorvet/quorvet/internal/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -32,10 +31,6 @@ func (c *scoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	description, err := folder.LoadCluster(c.Dir)
-	if err != nil {
-		return err
-	}
 	access, err := cluster.Access(c.Dir, identity.Reader)
 	if err != nil {
 		return err
@@ -43,24 +38,18 @@ func (c *scoreCommand) Run(ctx context.Context) error {
 	if len(c.Aggregators) > 0 {
 		access.Addresses = c.Aggregators
 	}
-	if c.From == 0 {
-		if c.From, err = watch.FirstWindow(ctx, access, description.Schedule); err != nil {
-			return err
-		}
-	}
-	watcher, err := watch.New(watch.Config{
-		Client: access, Schedule: description.Schedule, Stage: stage, Readers: c.Scoring.Readers,
+	watcher, err := watch.New(ctx, watch.Config{
+		Client: access, Schedule: stage.Schedule, Stage: stage, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		From: c.From, Windows: c.Scoring.Windows, OnWindow: c.Scoring.table(),
 	})
 	if err != nil {
 		return err
 	}
+	defer watcher.Close()
 	if err := watcher.Follow(ctx); err != nil {
 		return err
 	}
-	if err := watcher.Compare(ctx); err != nil {
-		return err
-	}
+	watcher.Compare(ctx)
 	result := watcher.Result()
 	return c.Scoring.conclude(result, result.Conflicts)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/sim/watch"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -36,8 +37,9 @@ type Config struct {
 	Hang      bool
 
 	// The scoring. OnWindow is called with each window's score, and may be nil.
-	Windows, Readers int
-	OnWindow         func(score.Row)
+	Windows, Readers, RecordReaders int
+	Form                            watch.Form
+	OnWindow                        func(score.Row)
 
 	// Progress is told what is starting, and where the console is.
 	Progress io.Writer

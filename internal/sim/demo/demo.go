@@ -19,7 +19,6 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
-	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/watch"
 )
 
@@ -145,30 +144,21 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	schedule := r.cluster.Schedule
-	first, err := watch.FirstWindow(ctx, access, schedule)
-	if err != nil {
-		return nil, err
-	}
 	killer := newKiller(r.cluster, r.Config)
-	watcher, err := watch.New(watch.Config{
-		Client: access, Schedule: schedule, Stage: r.stage, Readers: r.Readers, From: first, Windows: r.Windows,
-		OnWindow: func(row score.Row) {
-			killer.observe(row)
-			if r.OnWindow != nil {
-				r.OnWindow(row)
-			}
-		},
+	watcher, err := watch.New(ctx, watch.Config{
+		Client: access, Schedule: r.cluster.Schedule, Stage: r.stage, Windows: r.Windows,
+		Readers: r.Readers, RecordReaders: r.RecordReaders, Form: r.Form, OnRead: killer.observe, OnWindow: r.OnWindow,
 	})
 	if err != nil {
 		return nil, err
 	}
+	defer watcher.Close()
 
 	before := r.sample()
 	following, done := context.WithCancel(ctx)
 	defer done()
 	group, following := errgroup.WithContext(following)
-	group.Go(func() error { return killer.run(following, first) })
+	group.Go(func() error { return killer.run(following, watcher.From(), r.Windows) })
 	group.Go(func() error {
 		defer done()
 		return watcher.Follow(following)
@@ -177,8 +167,7 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	after := r.sample()
-	if err := watcher.Compare(ctx); err != nil {
-		return nil, err
-	}
-	return r.result(watcher.Result(), killer.failovers(), before, after), nil
+	watcher.Compare(ctx)
+	scored := watcher.Result()
+	return r.result(scored, killer.failovers(scored.Rows), before, after), nil
 }

@@ -3,7 +3,7 @@ package demo
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/sim/chance"
@@ -45,31 +45,27 @@ type killer struct {
 	kills int
 	hit   []int64 // the windows with a kill before the commit
 
-	mu   sync.Mutex
-	rows map[int64]score.Row
+	// read is the last window that every reader has.
+	read atomic.Int64
 }
 
 func newKiller(c *cluster.Cluster, config Config) *killer {
 	return &killer{
 		cluster: c, kill: config.Kill, hang: config.Hang, every: int64(config.KillEvery),
-		key: chance.Key(config.Scenario.Seed).Named("kill"), rows: map[int64]score.Row{},
+		key: chance.Key(config.Scenario.Seed).Named("kill"),
 	}
 }
 
-func (k *killer) observe(row score.Row) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.rows[row.Window] = row
-}
+func (k *killer) observe(window int64) { k.read.Store(window) }
 
 // run strikes in every Nth window, or as soon after as all aggregators serve again.
-func (k *killer) run(ctx context.Context, first int64) error {
+func (k *killer) run(ctx context.Context, first int64, windows int) error {
 	if k.kill != KillLeader && k.kill != KillTwo {
 		return nil
 	}
 	schedule := k.cluster.Schedule
 	commit := time.Duration(0) // the shortest time from a close to a commit so far
-	for window := first + max(1, k.every-1); ; {
+	for window := first + max(1, k.every-1); windows == 0 || window < first+int64(windows); {
 		if !pace.Sleep(ctx, time.Until(schedule.Close(window))-min(schedule.Window/2, time.Second)) {
 			return nil
 		}
@@ -87,6 +83,7 @@ func (k *killer) run(ctx context.Context, first int64) error {
 		}
 		window += k.every
 	}
+	return nil
 }
 
 // commitLatency returns the latency in a window's record, or 0 if it is not decided.
@@ -128,8 +125,8 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 		}
 	}
 
-	_ = pace.Until(ctx, func() bool { return k.scored(window) }) // They are started again either way.
-	if k.scored(window) {
+	_ = pace.Until(ctx, func() bool { return k.isRead(window) }) // They are started again either way.
+	if k.isRead(window) {
 		k.kills++
 		if latency := k.commitLatency(context.WithoutCancel(ctx), window); latency == 0 || latency > struck {
 			k.hit = append(k.hit, window)
@@ -143,18 +140,15 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 	return nil
 }
 
-func (k *killer) scored(window int64) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	_, ok := k.rows[window]
-	return ok
-}
+func (k *killer) isRead(window int64) bool { return k.read.Load() >= window }
 
 // failovers must be called after run has returned.
-func (k *killer) failovers() Failovers {
-	latencies := make([]float64, len(k.hit))
-	for i, window := range k.hit {
-		latencies[i] = k.rows[window].LatencyMS
+func (k *killer) failovers(rows []score.Row) Failovers {
+	var latencies []float64
+	for _, row := range rows {
+		if slices.Contains(k.hit, row.Window) {
+			latencies = append(latencies, row.LatencyMS)
+		}
 	}
 	slices.Sort(latencies)
 	return Failovers{Kills: k.kills, BeforeCommit: len(k.hit), LatencyP99: score.Percentile(latencies, 0.99)}

@@ -36,6 +36,7 @@ const (
 func (s Scenario) checkCollectors() error {
 	for name, share := range map[string]float64{
 		"liars": s.Liars, "lagging collectors": s.Lagging, "hung collectors": s.Hung, "bad uplinks": s.BadUplinks, "lost collectors": s.Lose,
+		"late committees": s.LateCommittees,
 	} {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("the share of %s must be from 0 to 1, not %g", name, share)
@@ -102,10 +103,18 @@ func (s *Stage) Lost(window int64, collector uint32) bool {
 func (s *Stage) Delay(window int64, collector uint32) time.Duration {
 	delay := s.World.Delay(window, collector)
 	if s.Ailment(collector) == Lagging {
-		draw := s.key("lag").At(uint64(window)).At(uint64(collector)).Uniform()
-		delay = max(delay, time.Duration(float64(leastLag)*math.Pow(float64(mostLag/leastLag), draw)))
+		delay = max(delay, lag(s.key("lag").At(uint64(window)).At(uint64(collector))))
+	}
+	if committee, _, seated := s.Epoch.Seat(collector); seated && s.LateCommittees > 0 {
+		if key := s.key("late committees").At(uint64(window)).At(uint64(committee)); key.Uniform() < s.LateCommittees {
+			delay = max(delay, lag(key.At(0)))
+		}
 	}
 	return delay
+}
+
+func lag(key chance.Key) time.Duration {
+	return time.Duration(float64(leastLag) * math.Pow(float64(mostLag/leastLag), key.Uniform()))
 }
 
 // Move returns what a collector does in a window of its committee, unless it runs the collector's test.

@@ -53,7 +53,7 @@ func TestTheRuleKeepsWhatEachGradePromises(t *testing.T) {
 		"ailing": func(s *Scenario) {
 			s.Hung, s.Lagging, s.BadUplinks, s.Vantage, s.Takeover = 0.03, 0.03, 0.03, 0.5, "minority"
 		},
-		"lost":      func(s *Scenario) { s.Lose, s.Stragglers = 0.4, 0.01 },
+		"lost":      func(s *Scenario) { s.Lose, s.Stragglers, s.LateCommittees = 0.4, 0.01, 0.1 },
 		"storm":     func(s *Scenario) { s.StormEvery, s.StormShare, s.StormVaried, s.StormScattered = 2, 0.5, true, true },
 		"storm all": func(s *Scenario) { s.StormEvery, s.StormShare, s.StormVaried, s.Off = 4, 1, true, 0.02 },
 	}

@@ -45,12 +45,13 @@ type Scenario struct {
 	StormVaried    bool        `json:"storm_varied" help:"Give a storm's lines p-values from 1e-4 to 1e-15, which differ between lines and collectors."`
 	StormScattered bool        `json:"storm_scattered" help:"Put a storm on random lines, and not on one stretch."`
 
-	Vantage     float64 `json:"vantage" default:"0.01" placeholder:"SHARE" help:"Further faults, as a share of the others, that only a random part of a line's collectors see (default: ${default})."`
-	Sensitivity float64 `json:"sensitivity" default:"0.2" help:"How much collectors differ in the size of a weak fault: 0.2 is by about 20%."`
-	Stragglers  float64 `json:"stragglers" placeholder:"SHARE" help:"Share of honest reports that are over 0.8 s late, with a heavy tail."`
-	Lagging     float64 `json:"lagging" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, and always 0.1 to 9 s late (default: ${default})."`
-	Hung        float64 `json:"hung" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, stay connected and never report (default: ${default})."`
-	BadUplinks  float64 `json:"bad_uplinks" default:"0.002" placeholder:"SHARE" help:"Share of the collectors that are honest, and see every line as faulty (default: ${default})."`
+	Vantage        float64 `json:"vantage" default:"0.01" placeholder:"SHARE" help:"Further faults, as a share of the others, that only a random part of a line's collectors see (default: ${default})."`
+	Sensitivity    float64 `json:"sensitivity" default:"0.2" help:"How much collectors differ in the size of a weak fault: 0.2 is by about 20%."`
+	Stragglers     float64 `json:"stragglers" placeholder:"SHARE" help:"Share of honest reports that are over 0.8 s late, with a heavy tail."`
+	Lagging        float64 `json:"lagging" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, and always 0.1 to 9 s late (default: ${default})."`
+	LateCommittees float64 `json:"late_committees" placeholder:"SHARE" help:"Share of the committees whose honest reports are all 0.1 to 9 s late, drawn for each window. Their clear faults need late alerts."`
+	Hung           float64 `json:"hung" default:"0.005" placeholder:"SHARE" help:"Share of the collectors that are honest, stay connected and never report (default: ${default})."`
+	BadUplinks     float64 `json:"bad_uplinks" default:"0.002" placeholder:"SHARE" help:"Share of the collectors that are honest, and see every line as faulty (default: ${default})."`
 
 	Lose         float64 `json:"lose" placeholder:"SHARE" help:"Share of the collectors that are lost at once, on random hosts."`
 	LoseSite     int     `json:"lose_site" placeholder:"N" help:"Instead, lose one of N sites. A site is what fleet --part I/N hosts."`

@@ -30,6 +30,8 @@ type Answer struct {
 	// Blind includes the lines that are undecided.
 	Blind     []uint32
 	Undecided int
+	// LateIncomplete says that the list of late alerts was deferred, missing or incomplete.
+	LateIncomplete bool
 	// Latencies holds each reader's time from the close to holding the set,
 	// RecordLatencies that to the labelled record, and LateLatencies that to each late alert.
 	Latencies, RecordLatencies, LateLatencies []time.Duration
@@ -74,12 +76,13 @@ type Row struct {
 	Term     uint64 `json:"term"`
 	Leader   int    `json:"leader"`
 	// Alerts counts the set and Late the late alerts. True and False count both.
-	Alerts    int `json:"alerts"`
-	Late      int `json:"late_alerts"`
-	True      int `json:"true"`
-	False     int `json:"false"`
-	Blind     int `json:"blind_lines"`
-	Undecided int `json:"undecided_lines"`
+	Alerts         int  `json:"alerts"`
+	Late           int  `json:"late_alerts"`
+	LateIncomplete bool `json:"late_incomplete,omitempty"`
+	True           int  `json:"true"`
+	False          int  `json:"false"`
+	Blind          int  `json:"blind_lines"`
+	Undecided      int  `json:"undecided_lines"`
 	// Faults counts all faulty lines, and Found those of them that were alerted
 	// in time. Clear and ClearFound count the clear ones, and ClearInSet those found without late alerts.
 	Faults     int `json:"faults"`
@@ -130,7 +133,7 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 	row := Row{
 		Window: answer.Window, ClosedMS: answer.Closed.UnixMilli(), Status: answer.Status, Storm: truth.Storm, Loss: truth.Loss,
 		Term: answer.Term, Leader: answer.Leader, Faults: len(truth.Faults),
-		Alerts: len(answer.Alerts), Late: len(answer.Late), Blind: len(answer.Blind), Undecided: answer.Undecided,
+		Alerts: len(answer.Alerts), Late: len(answer.Late), LateIncomplete: answer.LateIncomplete, Blind: len(answer.Blind), Undecided: answer.Undecided,
 		LatenciesMS: c.timed(answer, answer.Latencies), RecordLatenciesMS: c.timed(answer, answer.RecordLatencies),
 		LateLatenciesMS: c.timed(answer, answer.LateLatencies),
 	}

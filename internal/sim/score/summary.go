@@ -8,12 +8,13 @@ import (
 // A Summary is the score of a whole run. A recall is 1 if there was nothing to find.
 // docs/simulation.md explains each field.
 type Summary struct {
-	Windows    int `json:"windows"`
-	Deferred   int `json:"deferred"` // missing ones included
-	Missing    int `json:"missing"`
-	Alerts     int `json:"alerts"` // late ones included
-	LateAlerts int `json:"late_alerts"`
-	False      int `json:"false_alerts"`
+	Windows        int `json:"windows"`
+	Deferred       int `json:"deferred"` // missing ones included
+	Missing        int `json:"missing"`
+	Alerts         int `json:"alerts"` // late ones included
+	LateAlerts     int `json:"late_alerts"`
+	LateIncomplete int `json:"late_lists_incomplete"`
+	False          int `json:"false_alerts"`
 	// MeanFDP averages over all windows; one without alerts has an FDP of 0.
 	MeanFDP float64 `json:"mean_fdp"`
 
@@ -58,6 +59,7 @@ func Summarise(rows []Row) Summary {
 	for _, row := range rows {
 		s.Deferred += count(row.Status != Published)
 		s.Missing += count(row.Status == Missing)
+		s.LateIncomplete += count(row.LateIncomplete)
 		s.MeanFDP += row.FDP() / float64(len(rows))
 		if sum.add(row); row.WeakAtCutoff >= 0 {
 			known.add(row)

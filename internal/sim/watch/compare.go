@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,11 +20,12 @@ const partingTime = time.Second
 // A fingerprint stands for an answer, so that a long run need not keep them.
 type fingerprint [sha256.Size]byte
 
-func fingerprintOf(window *client.Window) fingerprint {
+func fingerprintOf(label client.Summary, alerts *alerts) fingerprint {
 	sum := sha256.New()
-	row := fmt.Appendf(nil, "%d %s %s\n", window.Number, window.Status, window.Digest)
+	row := fmt.Appendf(nil, "%d %s %s\n", label.Number, label.Status, label.Digest)
 	sum.Write(row)
-	for _, alert := range window.Alerts {
+	for i := range alerts.count {
+		alert := alerts.at(i)
 		row = append(append(row[:0], alert.Line...), ' ')
 		sum.Write(append(strconv.AppendUint(row, alert.E, 10), '\n'))
 	}
@@ -35,51 +37,63 @@ func fingerprintOf(window *client.Window) fingerprint {
 // comes after Follow so that it does not slow the readers. A replica that fails
 // to answer within the patience is left out from then on. If ctx has already
 // ended, as after Ctrl-C, it compares what it can in a second.
-func (w *Watcher) Compare(ctx context.Context) error {
+func (w *Watcher) Compare(ctx context.Context) {
 	if ctx.Err() != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), partingTime)
 		defer cancel()
 	}
-	reader, err := client.New(w.config.Client)
-	if err != nil {
-		return err
+	silent, others := map[string]bool{}, []string{"/set", "/late"}
+	if w.config.Form == Record {
+		others = nil
 	}
-	defer reader.Close()
-	silent := map[string]bool{}
 	for _, number := range slices.Sorted(maps.Keys(w.seen)) {
-		var first []byte
-		for _, address := range reader.Addresses() {
-			var body []byte
-			if !silent[address] {
-				body = fetch(ctx, reader.Pin(address), number, w.config.Patience)
-			}
-			if silent[address] = body == nil; body == nil {
-				w.outcome.NotCompared++
-				continue
-			}
-			w.outcome.Compared++
-			if first == nil {
-				first = body
-				if window, err := client.ParseWindow(body); err != nil || fingerprintOf(window) != w.seen[number] {
-					w.conflict("%s now gives another answer for window %d than the readers got", address, number)
-				}
-			} else if !bytes.Equal(body, first) {
-				w.conflict("%s gives other bytes for window %d than the replicas before it", address, number)
-			}
+		path := fmt.Sprint("/v1/windows/", number)
+		body, copies := w.compare(ctx, path, silent)
+		w.outcome.Compared += copies
+		w.outcome.NotCompared += len(w.clerk.Addresses()) - copies
+		if body == nil {
+			continue
+		}
+		if window, err := client.ParseWindow(body); err != nil || fingerprintOf(window.Summary, listed(window.Alerts)) != w.seen[number] {
+			w.conflict("the replicas now give another answer for window %d than the readers got", number)
+		}
+		for _, other := range others {
+			w.compare(ctx, path+other, silent)
 		}
 	}
-	return nil
 }
 
-// fetch returns one replica's body for a window, or nil.
-func fetch(ctx context.Context, replica *client.Client, number int64, patience time.Duration) (body []byte) {
+// compare fetches a path from every replica that has not been silent. It returns the first body, and how many came.
+func (w *Watcher) compare(ctx context.Context, path string, silent map[string]bool) (first []byte, copies int) {
+	for _, address := range w.clerk.Addresses() {
+		if silent[address] {
+			continue
+		}
+		body := fetch(ctx, w.clerk.Pin(address), path, w.config.Patience)
+		if silent[address] = body == nil; body == nil {
+			continue
+		}
+		if copies++; first == nil {
+			first = body
+		} else if !bytes.Equal(body, first) {
+			w.conflict("%s gives other bytes for %s than the replicas before it", address, path)
+		}
+	}
+	return first, copies
+}
+
+// fetch returns one replica's body for a path, or nil.
+func fetch(ctx context.Context, replica *client.Client, path string, patience time.Duration) (body []byte) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if pace.Until(ctx, func() bool {
 		var err error
-		body, err = replica.Raw(ctx, fmt.Sprint("/v1/windows/", number))
-		return err == nil
+		body, err = replica.Raw(ctx, path)
+		if errors.Is(err, client.ErrGone) {
+			body = []byte("gone")
+		}
+		return body != nil
 	}) != nil {
 		return nil
 	}

@@ -9,15 +9,15 @@ import (
 
 // Table returns an OnWindow function that prints a heading, then a line for each window.
 func Table(out io.Writer) func(score.Row) {
-	const layout = "%-12v  %-9v  %8v  %8v  %6v  %12v  %11v  %10v\n"
+	const layout = "%-12v  %-9v  %8v  %6v  %8v  %6v  %12v  %11v  %10v\n"
 	started := false
 	return func(r score.Row) {
 		if !started {
 			started = true
-			fmt.Fprintf(out, layout, "window", "status", "alerts", "true", "false", "missed clear", "missed weak", "latency")
+			fmt.Fprintf(out, layout, "window", "status", "alerts", "late", "true", "false", "missed clear", "missed weak", "latency")
 		}
 		missedClear := r.Clear - r.ClearFound
-		fmt.Fprintf(out, layout, r.Window, r.Status, r.Alerts, r.True, r.False,
+		fmt.Fprintf(out, layout, r.Window, r.Status, r.Alerts, r.Late, r.True, r.False,
 			missedClear, r.Weak-r.WeakFound, fmt.Sprintf("%.0f ms", r.LatencyMS))
 	}
 }
@@ -31,6 +31,7 @@ func (r Result) Print(out io.Writer) {
 	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found (they are near the noise, and not promised)\n", 100*r.WeakRecall, r.WeakFaults)
 	fmt.Fprintf(out, "Latency       p50 %.0f ms, p99 %.0f ms, worst %.0f ms, from the close to each of %d readers\n",
 		r.LatencyP50MS, r.LatencyP99MS, r.LatencyMaxMS, r.Readers)
+	fmt.Fprintf(out, "Late alerts   %d; %.1f lines a window were undecided, and %.1f blind\n", r.LateAlerts, r.UndecidedPerWindow, r.BlindPerWindow)
 	fmt.Fprintf(out, "Replicas      %d copies compared, %d unreachable, %d conflicts\n", r.Compared, r.NotCompared, len(r.Conflicts))
 	for _, conflict := range r.Conflicts {
 		fmt.Fprintf(out, "Conflict      %s\n", conflict)

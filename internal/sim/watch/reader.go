@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -21,90 +20,149 @@ const (
 	lastChance = time.Second
 )
 
-// FirstWindow returns the window from which to score a fleet that has just become
+// A Form is the way in which readers fetch a window's alerts.
+type Form string
+
+// The forms.
+const (
+	// Compact is the set as the Go client gets it.
+	Compact Form = "compact"
+	// JSON is the set as JSON.
+	JSON Form = "json"
+	// Record is the labelled JSON record. It is all that a cluster without sets and late alerts has.
+	Record Form = "record"
+)
+
+// firstWindow returns the window from which to score a fleet that has just become
 // ready. It first lets one window pass unscored, so that the cluster has begun
-// and is done with those that the fleet missed. It fails if the cluster cannot
-// be read at all.
-func FirstWindow(ctx context.Context, access client.Config, schedule wire.Schedule) (int64, error) {
-	reader, err := client.New(access)
-	if err != nil {
-		return 0, err
-	}
-	defer reader.Close()
-	var clock clock
-	if err := clock.set(ctx, reader); err != nil {
-		return 0, err
-	}
-	for number := schedule.LastClosed(clock.now()) + 1; ; number++ {
-		closed := schedule.Close(number)
-		window, err := await(ctx, reader, number, defaultPatience-clock.since(closed))
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+// and is done with those that the fleet missed.
+func (w *Watcher) firstWindow(ctx context.Context) (int64, error) {
+	schedule := w.config.Schedule
+	for number := schedule.LastClosed(w.clock.now()) + 1; ; number++ {
+		r := w.await(ctx, number, func(ctx context.Context, r *read) error { return fetchRecord(ctx, w.clerk, r) })
+		if err := cmp.Or(r.err, context.Cause(ctx)); err != nil {
 			return 0, err
 		}
-		if window != nil || clock.since(closed) >= defaultPatience {
-			const readersConnect = time.Second // They also set the clock.
-			return schedule.LastClosed(clock.now().Add(readersConnect)) + 1, nil
+		if r.label != nil || r.latency >= w.config.Patience {
+			const readersConnect = 300 * time.Millisecond
+			return schedule.LastClosed(w.clock.now().Add(readersConnect)) + 1, nil
 		}
 	}
 }
 
-// A read is what one reader got for one window. Without a window or an error, it was missing.
+// A part is one of the things that are fetched for each window.
+type part int
+
+const (
+	setPart part = iota
+	labelPart
+	latePart
+	statusPart
+	parts
+)
+
+// A read is what one reader got for one window. With nothing in it, the window was missing.
 type read struct {
 	number  int64
-	window  *client.Window
+	part    part
 	latency time.Duration
 	err     error
+
+	alerts *alerts
+	set    *client.SetSummary
+	label  *client.Summary
+	late   *client.Late
+	status *client.Status
 }
 
-// read is one reader: it asks for each window in turn, as soon as it has the one before.
-func (w *Watcher) read(ctx context.Context, reader *client.Client, reads chan<- read) {
+// alerts is a list of them, in whatever form it came.
+type alerts struct {
+	count int
+	at    func(i int) client.Alert
+}
+
+func listed(list []client.Alert) *alerts {
+	return &alerts{len(list), func(i int) client.Alert { return list[i] }}
+}
+
+func (a *alerts) equal(b *alerts) bool {
+	same := a.count == b.count
+	for i := 0; same && i < a.count; i++ {
+		same = a.at(i) == b.at(i)
+	}
+	return same
+}
+
+// A fetcher asks once for part of the window r.number, and puts it in r.
+type fetcher func(ctx context.Context, reader *client.Client, r *read) error
+
+func fetchSet(ctx context.Context, reader *client.Client, r *read) error {
+	set, err := reader.Set(ctx, r.number, longPoll)
+	if err == nil {
+		r.set, r.alerts = new(set.SetSummary), &alerts{set.AlertCount, set.Alert}
+	}
+	return err
+}
+
+func fetchRecord(ctx context.Context, reader *client.Client, r *read) error {
+	window, err := reader.Await(ctx, r.number, longPoll)
+	if err == nil {
+		r.label, r.alerts = new(window.Summary), listed(window.Alerts)
+	}
+	return err
+}
+
+func fetchLabel(ctx context.Context, reader *client.Client, r *read) error {
+	label, err := reader.Summary(ctx, r.number, longPoll)
+	if err == nil {
+		r.label = &label
+	}
+	return err
+}
+
+func fetchLate(ctx context.Context, reader *client.Client, r *read) error {
+	late, err := reader.Late(ctx, r.number, longPoll)
+	if err == nil {
+		r.late = late
+	}
+	return err
+}
+
+// read is one reader: it asks for part of each window in turn, as soon as it has the one before.
+func (w *Watcher) read(ctx context.Context, reader *client.Client, part part, fetch fetcher) {
 	defer reader.Close()
 	for number := w.config.From; w.wants(number) && ctx.Err() == nil; number++ {
-		closed := w.config.Schedule.Close(number)
-		window, err := await(ctx, reader, number, max(w.config.Patience-w.clock.since(closed), lastChance))
-		r := read{number: number, window: window, latency: w.clock.since(closed), err: err}
-		if ctx.Err() != nil {
-			return
-		}
+		r := w.await(ctx, number, func(ctx context.Context, r *read) error { return fetch(ctx, reader, r) })
+		r.part = part
+		w.deliver(ctx, r)
+	}
+}
+
+func (w *Watcher) deliver(ctx context.Context, r read) {
+	if ctx.Err() == nil {
 		select {
-		case reads <- r:
+		case w.reads <- r:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// await returns a window, or nil if it does not come within the limit.
-func await(ctx context.Context, reader *client.Client, number int64, limit time.Duration) (*client.Window, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// await fetches until there is an answer, or the patience runs out.
+func (w *Watcher) await(ctx context.Context, number int64, fetch func(context.Context, *read) error) read {
+	closed := w.config.Schedule.Close(number)
+	ctx, cancel := context.WithTimeout(ctx, max(w.config.Patience-w.clock.since(closed), lastChance))
 	defer cancel()
-	for {
-		window, err := reader.Await(ctx, number, longPoll)
+	for r := (read{number: number}); ; {
+		err := fetch(ctx, &r)
+		r.latency = w.clock.since(closed)
 		switch {
-		case err == nil:
-			return window, nil
-		case errors.Is(err, client.ErrGone):
-			return nil, nil
+		case err == nil || errors.Is(err, client.ErrGone):
+			return r
 		case ctx.Err() == nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnavailable):
-			return nil, err
+			r.err = err
+			return r
 		case !pace.Sleep(ctx, retry):
-			return nil, nil
+			return r
 		}
 	}
-}
-
-// A tally gathers the reads of one window.
-type tally struct {
-	window    *client.Window // the first to arrive
-	latencies []time.Duration
-}
-
-// add reports whether the read agrees with those before it.
-func (t *tally) add(r read) bool {
-	t.latencies = append(t.latencies, r.latency)
-	if t.window == nil {
-		t.window = r.window
-		return true
-	}
-	return r.window == nil ||
-		r.window.Digest == t.window.Digest && r.window.Status == t.window.Status && slices.Equal(r.window.Alerts, t.window.Alerts)
 }

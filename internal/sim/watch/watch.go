@@ -8,11 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -23,15 +23,20 @@ type Config struct {
 	Client   client.Config
 	Schedule wire.Schedule
 	// Stage must have been loaded with its lines.
-	Stage   *scenario.Stage
-	Readers int
-	// From is the first window: see FirstWindow. Windows is how many to score, or 0 for no end.
+	Stage *scenario.Stage
+	// Readers fetch each set in a Form, by default Compact. RecordReaders more fetch the labelled JSON record.
+	Readers, RecordReaders int
+	Form                   Form
+	// From is the first window, or 0 for the first that a fleet which has just
+	// become ready can fill. Windows is how many to score, or 0 for no end.
 	From    int64
 	Windows int
 	// Patience is how long after its close a window counts as missing. The
 	// default is three deadlines.
 	Patience time.Duration
-	// OnWindow is called with each window's score, in order. It may be nil.
+	// OnRead is called once every reader has a window, and OnWindow with its
+	// score, once its late alerts are final too. Both go in order, and may be nil.
+	OnRead   func(window int64)
 	OnWindow func(score.Row)
 }
 
@@ -40,6 +45,7 @@ type Result struct {
 	score.Summary
 	FirstWindow int64 `json:"first_window"`
 	Readers     int   `json:"readers"`
+	Form        Form  `json:"form"`
 	// Captured counts the committees in which half or more lie.
 	Captured int `json:"captured_committees"`
 	// Compared counts the copies of windows that were fetched again after the
@@ -65,71 +71,126 @@ type Watcher struct {
 	card   score.Card
 	clock  clock
 	// clerk fetches what is not timed.
-	clerk   *client.Client
+	clerk *client.Client
+	// readers counts the reads of each part that a window gets, and reads carries them.
+	readers [parts]int
+	reads   chan read
 	seen    map[int64]fingerprint
 	last    string // the digest of the window before, if it was read
 	outcome Result
 }
 
-// New checks config, and returns a Watcher that has read nothing yet.
-func New(config Config) (*Watcher, error) {
-	if config.Readers < 1 || config.Windows < 0 {
-		return nil, errors.New("scoring needs at least one reader, and a number of windows that is not negative")
+// New sets the clock, loads the lines' names and picks the first window. The caller must Close the Watcher.
+func New(ctx context.Context, config Config) (_ *Watcher, err error) {
+	if config.Readers < 1 || config.Windows < 0 || config.RecordReaders < 0 {
+		return nil, errors.New("scoring needs at least one reader, and numbers of windows and of record readers that are not negative")
 	}
-	config.Patience = cmp.Or(config.Patience, defaultPatience)
-	return &Watcher{
-		config: config, card: score.Card{Deadline: wire.Deadline}, seen: map[int64]fingerprint{},
-		outcome: Result{FirstWindow: config.From, Readers: config.Readers, Captured: config.Stage.Captured(), Conflicts: []string{}},
-	}, nil
+	config.Patience, config.Form = cmp.Or(config.Patience, defaultPatience), cmp.Or(config.Form, Compact)
+	config.Client.Names = new(client.NameCache)
+	w := &Watcher{config: config, card: score.Card{Deadline: wire.Deadline}, seen: map[int64]fingerprint{}, reads: make(chan read, 64*config.Readers)}
+	if w.clerk, err = client.New(config.Client); err != nil {
+		return nil, err
+	}
+	if err := w.prepare(ctx); err != nil {
+		w.Close()
+		return nil, err
+	}
+	w.outcome = Result{
+		FirstWindow: w.config.From, Readers: config.Readers, Form: config.Form, Captured: config.Stage.Captured(), Conflicts: []string{},
+		ClockOffsetMS: float64(time.Duration(w.clock.offset.Load()).Microseconds()) / 1000,
+	}
+	return w, nil
+}
+
+func (w *Watcher) prepare(ctx context.Context) (err error) {
+	if err := w.clock.set(ctx, w.clerk); err != nil {
+		return err
+	}
+	if w.config.Form == Compact {
+		if err := w.clerk.LoadNames(ctx); err != nil {
+			return fmt.Errorf("loading the lines' names: %w", err)
+		}
+	}
+	if w.config.From == 0 {
+		w.config.From, err = w.firstWindow(ctx)
+	}
+	return err
+}
+
+// Close ends the Watcher's connections.
+func (w *Watcher) Close() { w.clerk.Close() }
+
+// From returns the first window that is scored.
+func (w *Watcher) From() int64 { return w.config.From }
+
+// fetchers returns, for each part of a window, one fetcher for each of its readers.
+func (w *Watcher) fetchers() [parts][]fetcher {
+	if w.config.Form == Record {
+		return [parts][]fetcher{setPart: slices.Repeat([]fetcher{fetchRecord}, w.config.Readers)}
+	}
+	labels := slices.Repeat([]fetcher{fetchRecord}, w.config.RecordReaders)
+	if len(labels) == 0 {
+		labels = []fetcher{fetchLabel}
+	}
+	return [parts][]fetcher{setPart: slices.Repeat([]fetcher{fetchSet}, w.config.Readers), labelPart: labels, latePart: {fetchLate}}
 }
 
 // Follow scores windows until it has enough or ctx ends, which is no error.
 func (w *Watcher) Follow(ctx context.Context) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var err error
-	if w.clerk, err = client.New(w.config.Client); err != nil {
-		return err
-	}
-	defer w.clerk.Close()
-	if err := w.clock.set(ctx, w.clerk); err != nil {
-		return fmt.Errorf("asking for the cluster's time: %w", err)
-	}
-	w.outcome.ClockOffsetMS = float64(time.Duration(w.clock.offset.Load()).Microseconds()) / 1000
-	reads := make(chan read, 8*w.config.Readers)
-	for range w.config.Readers {
-		reader, err := client.New(w.config.Client)
-		if err != nil {
-			return err
+	for p, fetchers := range w.fetchers() {
+		for _, fetch := range fetchers {
+			reader, err := client.New(w.config.Client)
+			if err != nil {
+				return err
+			}
+			running.Go(func() { w.read(ctx, reader, part(p), fetch) })
 		}
-		readers.Go(func() { w.read(ctx, reader, reads) })
+		w.readers[p] = len(fetchers)
 	}
+	w.readers[statusPart] = 1
+	err := w.tally(ctx, func(number int64) {
+		running.Go(func() { w.askStatus(ctx, number) })
+		if w.config.OnRead != nil {
+			w.config.OnRead(number)
+		}
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
 
+// tally gathers the reads, and checks and scores the windows in order.
+func (w *Watcher) tally(ctx context.Context, onChecked func(window int64)) error {
 	open := map[int64]*tally{}
-	for next := w.config.From; w.wants(next); {
+	for unchecked, unscored := w.config.From, w.config.From; w.wants(unscored); {
 		select {
 		case <-ctx.Done():
 			return nil
-		case r := <-reads:
+		case r := <-w.reads:
 			if r.err != nil {
 				return fmt.Errorf("reading window %d: %w", r.number, r.err)
 			}
 			if open[r.number] == nil {
 				open[r.number] = &tally{}
 			}
-			if !open[r.number].add(r) {
-				w.conflict("two readers got different answers for window %d", r.number)
-			}
+			open[r.number].reads[r.part] = append(open[r.number].reads[r.part], r)
 		}
-		// Each reader goes in order, so windows are complete in order.
-		if t := open[next]; t != nil && len(t.latencies) == w.config.Readers {
-			if err := w.score(ctx, next, t); err != nil && ctx.Err() == nil {
+		for ; w.has(open[unchecked], setPart, labelPart); unchecked++ {
+			if err := w.check(ctx, unchecked, open[unchecked]); err != nil {
 				return err
 			}
-			delete(open, next)
-			next++
+			onChecked(unchecked)
+		}
+		for ; w.has(open[unscored], latePart, statusPart); unscored++ {
+			if err := w.score(open[unscored]); err != nil {
+				return err
+			}
+			delete(open, unscored)
 		}
 	}
 	return nil
@@ -169,58 +230,4 @@ func (w *Watcher) wants(window int64) bool {
 
 func (w *Watcher) conflict(format string, args ...any) {
 	w.outcome.Conflicts = append(w.outcome.Conflicts, fmt.Sprintf(format, args...))
-}
-
-func (w *Watcher) score(ctx context.Context, number int64, t *tally) error {
-	answer, previous := score.Answer{Window: number, Status: score.Missing, Latencies: t.latencies, RecordLatencies: t.latencies, Closed: w.config.Schedule.Close(number)}, w.last
-	w.last = ""
-	if window := t.window; window != nil {
-		if window.Number != number || previous != "" && window.Previous != previous {
-			w.conflict("window %d does not follow the one before it", number)
-		}
-		w.last, w.seen[number] = window.Digest, fingerprintOf(window)
-		answer.Status, answer.Alerts = score.Status(window.Status), make([]uint32, len(window.Alerts))
-		for i, alert := range window.Alerts {
-			var err error
-			if answer.Alerts[i], err = scenario.LineID(alert.Line); err != nil {
-				return err
-			}
-		}
-		if window.BlindLines > 0 {
-			var err error
-			if answer.Blind, err = w.blind(ctx, number); err != nil {
-				return err
-			}
-		}
-	}
-	if status, err := w.status(ctx); err == nil {
-		answer.Term, answer.Leader = status.Term, status.Leader
-	}
-	if row := w.card.Score(answer, w.config.Stage.Truth(number)); w.config.OnWindow != nil {
-		w.config.OnWindow(row)
-	}
-	return nil
-}
-
-func (w *Watcher) status(ctx context.Context) (client.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	return w.clerk.Status(ctx)
-}
-
-func (w *Watcher) blind(ctx context.Context, number int64) (ids []uint32, err error) {
-	var blind client.BlindLines
-	if pace.Until(ctx, func() bool {
-		blind, err = w.clerk.Blind(ctx, number)
-		return !errors.Is(err, client.ErrUnavailable)
-	}) != nil || err != nil {
-		return nil, err
-	}
-	ids = make([]uint32, len(blind.Lines))
-	for i, name := range blind.Lines {
-		if ids[i], err = scenario.LineID(name); err != nil {
-			return nil, err
-		}
-	}
-	return ids, nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -25,10 +25,13 @@ const first, windows = 100, 10
 const ahead = time.Hour
 
 // A flaw changes one replica's answer, or returns false to say that it is gone.
-type flaw func(replica int, window *client.Window) bool
+// The alerts that it puts in late are the window's late alerts.
+type flaw func(replica int, window *client.Window, late *[]client.Alert) bool
+
+func flawless(int, *client.Window, *[]client.Alert) bool { return true }
 
 // scoreReplicas scores two replicas that know the truth, and are perfect but for a flaw.
-func scoreReplicas(t *testing.T, flawed flaw) Result {
+func scoreReplicas(t *testing.T, form Form, flawed flaw) Result {
 	t.Helper()
 	dir := t.TempDir()
 	err := folder.Init(dir, folder.Options{
@@ -49,31 +52,27 @@ func scoreReplicas(t *testing.T, flawed flaw) Result {
 				_ = json.NewEncoder(w).Encode(client.Status{Time: time.Now().Add(ahead)})
 				return
 			}
-			number, _ := strconv.ParseInt(path.Base(r.URL.Path), 10, 64)
-			window := perfect(stage, number)
-			if !flawed(replica, window) {
+			name, route, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/windows/"), "/")
+			number, _ := strconv.ParseInt(name, 10, 64)
+			window, late := perfect(stage, number), client.Late{Status: client.Published, Complete: true}
+			if !flawed(replica, window, &late.Alerts) {
 				http.Error(w, `{"error": "gone"}`, http.StatusGone)
 				return
 			}
-			_ = json.NewEncoder(w).Encode(window)
+			window.AlertCount = len(window.Alerts)
+			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late}[route])
 		}))
 		t.Cleanup(server.Close)
 		access.Addresses = append(access.Addresses, server.Listener.Addr().String())
 		access.CA = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	}
-	watcher, err := New(Config{
-		Client: access, Schedule: wire.Schedule{Window: time.Second}, Stage: stage, Readers: 3, From: first, Windows: windows,
-		Patience: 100 * 365 * 24 * time.Hour,
-	})
-	if err == nil {
-		err = watcher.Follow(t.Context())
-	}
-	if err == nil {
-		err = watcher.Compare(t.Context())
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	watcher := must.Get(New(t.Context(), Config{
+		Client: access, Schedule: wire.Schedule{Window: time.Second}, Stage: stage, Readers: 3, RecordReaders: 1, Form: form,
+		From: first, Windows: windows, Patience: 100 * 365 * 24 * time.Hour,
+	}))
+	defer watcher.Close()
+	must.Do(watcher.Follow(t.Context()))
+	watcher.Compare(t.Context())
 	return watcher.Result()
 }
 
@@ -88,14 +87,33 @@ func perfect(stage *scenario.Stage, number int64) *client.Window {
 }
 
 func TestPerfectReplicasPass(t *testing.T) {
-	got := scoreReplicas(t, func(int, *client.Window) bool { return true })
-	if !got.Passed || got.Windows != windows || got.ClearFaults == 0 || got.Recall != 1 || got.Compared != 2*windows {
-		t.Errorf("%+v", got)
+	for _, form := range []Form{JSON, Record} {
+		got := scoreReplicas(t, form, flawless)
+		if !got.Passed || got.Windows != windows || got.ClearFaults == 0 || got.Recall != 1 || got.Compared != 2*windows || got.RecordLatencyP99MS == 0 {
+			t.Errorf("%+v", got)
+		}
+	}
+}
+
+func TestLateAlertsCountExceptInThePromptRecall(t *testing.T) {
+	got := scoreReplicas(t, JSON, func(_ int, window *client.Window, late *[]client.Alert) bool {
+		*late, window.Alerts = append(window.Alerts, client.Alert{Line: "line-9999"}), nil
+		return true
+	})
+	if got.LateAlerts != got.Faults+windows || got.ClearRecall != 1 || got.PromptClearRecall != 0 || got.False != windows || got.MeanFDP == 0 {
+		t.Errorf("%+v", got.Summary)
+	}
+	got = scoreReplicas(t, JSON, func(replica int, _ *client.Window, late *[]client.Alert) bool {
+		*late = []client.Alert{{Line: "line-9999", E: uint64(replica)}}
+		return true
+	})
+	if len(got.Conflicts) != windows {
+		t.Errorf("replicas with other late alerts gave %q", got.Conflicts)
 	}
 }
 
 func TestLatencyIsByTheClustersClock(t *testing.T) {
-	row := scoreReplicas(t, func(int, *client.Window) bool { return true }).Rows[0]
+	row := scoreReplicas(t, JSON, flawless).Rows[0]
 	if read := time.UnixMilli(row.ClosedMS + int64(row.LatencyMS)); time.Until(read).Round(ahead) != ahead {
 		t.Errorf("the window was read at %v", read)
 	}
@@ -116,7 +134,7 @@ func TestEachFlawFails(t *testing.T) {
 			func(r Result) bool { return r.MeanFDP == 1.0/windows },
 		},
 	} {
-		got := scoreReplicas(t, func(replica int, window *client.Window) bool {
+		got := scoreReplicas(t, JSON, func(replica int, window *client.Window, _ *[]client.Alert) bool {
 			if window.Number == first+5 {
 				c.change(replica, window)
 			}
@@ -126,7 +144,7 @@ func TestEachFlawFails(t *testing.T) {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}
-	gone := scoreReplicas(t, func(_ int, window *client.Window) bool { return window.Number != first+5 })
+	gone := scoreReplicas(t, JSON, func(_ int, window *client.Window, _ *[]client.Alert) bool { return window.Number != first+5 })
 	if gone.Passed || gone.Missing != 1 {
 		t.Errorf("a missing window: %+v", gone)
 	}

@@ -1,0 +1,131 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/score"
+)
+
+// A tally gathers the reads of one window. It is checked once every reader has the
+// set and the label, so as not to slow them, and scored once its late alerts are final.
+type tally struct {
+	reads [parts][]read
+	// answer is nil until the tally is checked.
+	answer *score.Answer
+}
+
+func (w *Watcher) has(t *tally, wanted ...part) bool {
+	return t != nil && !slices.ContainsFunc(wanted, func(p part) bool { return len(t.reads[p]) < w.readers[p] })
+}
+
+func latencies(reads []read) (all []time.Duration) {
+	for _, r := range reads {
+		all = append(all, r.latency)
+	}
+	return all
+}
+
+// agree returns what the readers got, and notes a conflict if they differ.
+func (w *Watcher) agree(number int64, reads []read) (first read) {
+	same := true
+	for _, r := range reads {
+		same = same && (first.alerts == nil || r.alerts == nil || first.alerts.equal(r.alerts))
+		if first.alerts == nil {
+			first.alerts = r.alerts
+		}
+		same = keep(&first.set, r.set) && keep(&first.label, r.label) && same
+	}
+	if !same {
+		w.conflict("two readers got different answers for window %d", number)
+	}
+	return first
+}
+
+// keep reports whether a value, if there is one, equals the first, which it notes.
+func keep[T comparable](first **T, value *T) bool {
+	if *first == nil {
+		*first = value
+	}
+	return value == nil || **first == *value
+}
+
+// check compares the readers' sets and labels, and turns them into the tally's answer.
+func (w *Watcher) check(ctx context.Context, number int64, t *tally) (err error) {
+	got, previous := w.agree(number, slices.Concat(t.reads[setPart], t.reads[labelPart])), w.last
+	t.answer = &score.Answer{Window: number, Status: score.Missing, Closed: w.config.Schedule.Close(number), Latencies: latencies(t.reads[setPart])}
+	if w.config.Form == Record {
+		t.answer.RecordLatencies = t.answer.Latencies
+	} else if w.config.RecordReaders > 0 {
+		t.answer.RecordLatencies = latencies(t.reads[labelPart])
+	}
+	t.reads[setPart], t.reads[labelPart], w.last = nil, nil, ""
+	if got.label == nil || got.alerts == nil {
+		return nil
+	}
+	if got.label.Number != number || previous != "" && got.label.Previous != previous {
+		w.conflict("window %d does not follow the one before it", number)
+	}
+	w.last, w.seen[number] = got.label.Digest, fingerprintOf(*got.label, got.alerts)
+	t.answer.Status = score.Status(got.label.Status)
+	if got.set != nil {
+		t.answer.Undecided = got.set.UndecidedLines
+	}
+	if t.answer.Alerts, err = got.alerts.ids(); err != nil || got.label.BlindLines == 0 {
+		return err
+	}
+	var blind client.BlindLines
+	r := w.await(ctx, number, func(ctx context.Context, _ *read) (err error) {
+		blind, err = w.clerk.Blind(ctx, number)
+		return err
+	})
+	t.answer.Blind, err = (&alerts{len(blind.Lines), func(i int) client.Alert { return client.Alert{Line: blind.Lines[i]} }}).ids()
+	return errors.Join(r.err, err)
+}
+
+// askStatus delivers the log's term and leader, if an aggregator tells them soon.
+func (w *Watcher) askStatus(ctx context.Context, number int64) {
+	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	r := read{number: number, part: statusPart}
+	if status, err := w.clerk.Status(asking); err == nil {
+		r.status = &status
+	}
+	w.deliver(ctx, r)
+}
+
+func (w *Watcher) score(t *tally) (err error) {
+	answer := t.answer
+	if status := t.reads[statusPart][0].status; status != nil {
+		answer.Term, answer.Leader = status.Term, status.Leader
+	}
+	for _, r := range t.reads[latePart] {
+		if answer.LateIncomplete = r.late == nil || !r.late.Complete || r.late.Status != client.Published; r.late != nil {
+			if answer.Late, err = listed(r.late.Alerts).ids(); err != nil {
+				return err
+			}
+			answer.LateLatencies = slices.Repeat([]time.Duration{r.latency}, len(answer.Late))
+		}
+	}
+	if slices.ContainsFunc(answer.Late, func(line uint32) bool { _, both := slices.BinarySearch(answer.Alerts, line); return both }) {
+		w.conflict("window %d has a line both in its set and among its late alerts", answer.Window)
+	}
+	if row := w.card.Score(*answer, w.config.Stage.Truth(answer.Window)); w.config.OnWindow != nil {
+		w.config.OnWindow(row)
+	}
+	return nil
+}
+
+func (a *alerts) ids() (ids []uint32, err error) {
+	ids = make([]uint32, a.count)
+	for i := range ids {
+		if ids[i], err = scenario.LineID(a.at(i).Line); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
