@@ -45,7 +45,7 @@ func (s *Server) listen(ctx context.Context) {
 	}
 	door.Serve(ctx, s.Listener, door.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
-		LargestReport: s.intake.LargestReport,
+		LargestReport: s.intake.LargestReport, Busy: s.intake.Gathering,
 		Routes: []door.Route{
 			{Protocol: "h2", Serve: public.Admit},
 			{Protocol: "http/1.1", Serve: public.Admit},

@@ -31,6 +31,7 @@ type meteredDoor struct {
 	socket           *Listener
 	authority        *identity.Authority
 	collectors       int
+	busy             atomic.Bool
 	frameBytes, work atomic.Int64
 }
 
@@ -52,8 +53,8 @@ func newMeteredDoor(t *testing.T) *meteredDoor {
 	})
 	go Serve(ctx, d.socket, Config{
 		Credentials: d.node(identity.Aggregator), Window: 10 * time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
-		LargestReport: func() int { return reportSize },
-		Routes:        []Route{{Protocol: "http/1.1", Serve: web.Admit}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: d.readFrames}},
+		LargestReport: func() int { return reportSize }, Busy: d.busy.Load,
+		Routes: []Route{{Protocol: "http/1.1", Serve: web.Admit}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Serve: d.readFrames}},
 	})
 	return d
 }
@@ -139,6 +140,23 @@ func TestLiarsShareOneBudgetOnEveryRouteAndWaitBehindHonestCollectors(t *testing
 			})
 		})
 	}
+}
+
+func TestHandshakesShareTheBudgetOnlyWhileAWindowNeedsTheProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakes = 30
+		d := newMeteredDoor(t)
+		for _, busy := range []bool{false, true} {
+			d.busy.Store(busy)
+			began := time.Now()
+			for range handshakes {
+				d.connect("http/1.1")
+			}
+			if took := time.Since(began); busy != (took > handshakes*handshakeCost/2) {
+				t.Errorf("busy is %v, and they took %v", busy, took)
+			}
+		}
+	})
 }
 
 func TestALargeJSONReportIsNotChargedAsHTTP(t *testing.T) {

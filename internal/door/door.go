@@ -40,6 +40,8 @@ type Config struct {
 	Window time.Duration
 	// LargestReport, if set, returns the size of the largest binary report. Taking one never waits.
 	LargestReport func() int
+	// Busy, if set, says that a window needs the processor. Handshakes then wait for the shared budget.
+	Busy func() bool
 	// Sockets, if set, is shared with what this process dials.
 	Sockets *Sockets
 	// Refused is told of each connection that is turned away, with a short fixed reason.

@@ -126,6 +126,7 @@ func (d *door) queue(c *conn, protocols []string) error {
 	for entered && closed() {
 		entered = pause(timeout)
 	}
+	entered = entered && d.affordHandshake(route)
 	switch {
 	case closed():
 		return refusal("closed")
@@ -135,6 +136,16 @@ func (d *door) queue(c *conn, protocols []string) error {
 		return refusal("abandoned")
 	}
 	return nil
+}
+
+// affordHandshake waits for the shared budget while a window needs the processor. Nobody
+// is known before a handshake, so it has no allowance. Those on peers' routes go first.
+func (d *door) affordHandshake(route Route) bool {
+	used := handshakeCost
+	if route.Role == identity.Aggregator {
+		used = 0
+	}
+	return d.Busy == nil || !d.Busy() || d.budget.wait(used, handshakeCost)
 }
 
 func isPlainHTTP(err error) bool {

@@ -11,7 +11,8 @@ import (
 
 // The prices of traffic, in processor time.
 const (
-	syscallCost = 5 * time.Microsecond
+	syscallCost   = 5 * time.Microsecond
+	handshakeCost = time.Millisecond
 	// recordCost is for each TLS record, which may be as dear as a change of keys.
 	recordCost = 2 * time.Microsecond
 	// frameReadCost is for each read of a frame's header or body.

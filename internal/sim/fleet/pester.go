@@ -31,6 +31,8 @@ var volleys = map[liar.Attack]volley{
 	liar.Fetch:     {count: 3, every: 1},
 }
 
+const smallRequest = 16 << 10
+
 // A pest is one liar's attack on one aggregator's processor.
 type pest struct {
 	*fleet
@@ -94,18 +96,18 @@ func (p *pest) hangUp() {
 	}
 }
 
-// send writes a request so many times without waiting, and reads the answers.
+// send writes a request so many times, and reads the answers. It keeps a second small request on its way, so that
+// the aggregator always has work. More would only fill buffers, and delay this process's honest collectors.
 func (p *pest) send(ctx context.Context, request []byte, count int) error {
 	conn := p.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	go func() {
-		for range count {
+	answers, ahead := bufio.NewReader(conn), min(2, 1+smallRequest/len(request))
+	for sent, answered := 0, 0; answered < count; answered++ {
+		for ; sent < min(count, answered+ahead); sent++ {
 			if _, err := conn.Write(request); err != nil {
-				return
+				return err
 			}
 		}
-	}()
-	for answers := bufio.NewReader(conn); count > 0; count-- {
 		answer, err := http.ReadResponse(answers, nil)
 		if err != nil {
 			return err

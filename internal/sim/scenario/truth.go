@@ -36,10 +36,31 @@ func (s *Stage) Truth(number int64) score.Truth {
 		}
 		return score.Weak
 	}
+	truth.ClearAt = func(line uint32) time.Duration { return s.clearAt(window, line) }
 	if s.Source == PValues && !truth.Storm {
 		truth.AtCutoff = s.decideAtCutoff(window)
 	}
 	return truth
+}
+
+// clearAt returns how long after the close a majority of a line's committee had sent
+// strong reports on it. If they never did, it returns 0. With metrics it goes by the world's p-values.
+func (s *Stage) clearAt(window *world.Window, line uint32) time.Duration {
+	home, _, known := s.Epoch.Position(line)
+	if !known {
+		return 0
+	}
+	members, committee := s.Epoch.Committees[home].Members, window.Committee([]uint32{line})
+	var delays []time.Duration
+	for _, id := range members {
+		if move := s.Move(committee, id); move.Report != nil && len(move.Report.P) > 0 && move.Report.P[0] >= evidence.Strong {
+			delays = append(delays, move.Delay)
+		}
+	}
+	if slices.Sort(delays); 2*len(delays) <= len(members) {
+		return 0
+	}
+	return delays[len(members)/2]
 }
 
 // gradeOfClear returns the grade of a committee's clear faults, by when its honest reports were sent.

@@ -33,7 +33,7 @@ type Answer struct {
 	// LateIncomplete says that the list of late alerts was deferred, missing or incomplete.
 	LateIncomplete bool
 	// Latencies holds each reader's time from the close to holding the set,
-	// RecordLatencies that to the labelled record, and LateLatencies that to each late alert.
+	// RecordLatencies that to the labelled record, and LateLatencies that to each of Late.
 	Latencies, RecordLatencies, LateLatencies []time.Duration
 	// Closed is when the window closed. Term and Leader are the log's, once it was read.
 	Closed time.Time
@@ -62,6 +62,8 @@ type Truth struct {
 	Grade  func(world.Fault) Grade
 	// AtCutoff holds the alerts of a cluster that waits until the cutoff, or is nil if they are unknown.
 	AtCutoff []uint32
+	// ClearAt, if set, returns how long after the close a majority of a line's committee had sent strong reports on it.
+	ClearAt func(line uint32) time.Duration
 	// Storm and Loss say that the window has a storm, and lost collectors.
 	Storm, Loss bool
 }
@@ -105,6 +107,8 @@ type Row struct {
 	LatenciesMS       []float64 `json:"latencies_ms"`
 	RecordLatenciesMS []float64 `json:"record_latencies_ms"`
 	LateLatenciesMS   []float64 `json:"-"`
+	// LateDelaysMS has the time to each late alert from Truth.ClearAt.
+	LateDelaysMS []float64 `json:"-"`
 }
 
 // FDP returns the share of the window's alerts that are false.
@@ -136,6 +140,11 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 		Alerts: len(answer.Alerts), Late: len(answer.Late), LateIncomplete: answer.LateIncomplete, Blind: len(answer.Blind), Undecided: answer.Undecided,
 		LatenciesMS: c.timed(answer, answer.Latencies), RecordLatenciesMS: c.timed(answer, answer.RecordLatencies),
 		LateLatenciesMS: c.timed(answer, answer.LateLatencies),
+	}
+	for i, latency := range answer.LateLatencies {
+		if truth.ClearAt != nil {
+			row.LateDelaysMS = append(row.LateDelaysMS, milliseconds(max(0, latency-truth.ClearAt(answer.Late[i]))))
+		}
 	}
 	set, late, blind, atCutoff := setOf(answer.Alerts), setOf(answer.Late), setOf(answer.Blind), setOf(truth.AtCutoff)
 	for _, fault := range truth.Faults {
@@ -174,7 +183,7 @@ func (c *Card) timed(answer Answer, latencies []time.Duration) (ms []float64) {
 		if answer.Status != Published {
 			latency = max(latency, c.Deadline)
 		}
-		ms = append(ms, float64(latency.Microseconds())/1000)
+		ms = append(ms, milliseconds(latency))
 	}
 	slices.Sort(ms)
 	return ms
@@ -191,6 +200,8 @@ func setOf(lines []uint32) lineset.Bitmap {
 	set.Add(lines...)
 	return set
 }
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func count(condition bool) int {
 	if condition {

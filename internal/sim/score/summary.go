@@ -46,6 +46,8 @@ type Summary struct {
 	RecordLatencyP99MS float64 `json:"record_latency_p99_ms"`
 	LateLatencyP50MS   float64 `json:"late_latency_p50_ms"`
 	LateLatencyP99MS   float64 `json:"late_latency_p99_ms"`
+	LateDelayP50MS     float64 `json:"late_delay_p50_ms"`
+	LateDelayP99MS     float64 `json:"late_delay_p99_ms"`
 }
 
 // Summary adds up the windows so far.
@@ -77,12 +79,13 @@ func Summarise(rows []Row) Summary {
 	s.BlindPerWindow, s.UndecidedPerWindow = float64(sum.Blind)/windows, float64(sum.Undecided)/windows
 
 	sets, records, late := sum.LatenciesMS, sum.RecordLatenciesMS, sum.LateLatenciesMS
-	for _, latencies := range [][]float64{sets, records, late} {
+	for _, latencies := range [][]float64{sets, records, late, sum.LateDelaysMS} {
 		slices.Sort(latencies)
 	}
 	s.LatencyP50MS, s.LatencyP90MS, s.LatencyP99MS, s.LatencyMaxMS = Percentile(sets, 0.5), Percentile(sets, 0.9), Percentile(sets, 0.99), Percentile(sets, 1)
 	s.RecordLatencyP50MS, s.RecordLatencyP99MS = Percentile(records, 0.5), Percentile(records, 0.99)
 	s.LateLatencyP50MS, s.LateLatencyP99MS = Percentile(late, 0.5), Percentile(late, 0.99)
+	s.LateDelayP50MS, s.LateDelayP99MS = Percentile(sum.LateDelaysMS, 0.5), Percentile(sum.LateDelaysMS, 0.99)
 	return s
 }
 
@@ -102,6 +105,7 @@ func (r *Row) add(other Row) {
 	r.LatenciesMS = append(r.LatenciesMS, other.LatenciesMS...)
 	r.RecordLatenciesMS = append(r.RecordLatenciesMS, other.RecordLatenciesMS...)
 	r.LateLatenciesMS = append(r.LateLatenciesMS, other.LateLatenciesMS...)
+	r.LateDelaysMS = append(r.LateDelaysMS, other.LateDelaysMS...)
 }
 
 // The limits within which a run counts.

@@ -72,6 +72,8 @@ type read struct {
 	set    *client.SetSummary
 	label  *client.Summary
 	late   *client.Late
+	// lateAt has, by line, how long after the close each late alert was first read.
+	lateAt map[string]time.Duration
 	status *client.Status
 }
 
@@ -120,7 +122,22 @@ func fetchLabel(ctx context.Context, reader *client.Client, r *read) error {
 	return err
 }
 
-func fetchLate(ctx context.Context, reader *client.Client, r *read) error {
+// fetchLate notes when each late alert comes, until the list is final.
+func (w *Watcher) fetchLate(ctx context.Context, reader *client.Client, r *read) error {
+	if r.lateAt == nil {
+		r.lateAt = map[string]time.Duration{}
+	}
+	for final := false; !final; {
+		var soFar []client.Alert
+		var err error
+		if soFar, final, err = reader.LateSoFar(ctx, r.number, len(r.lateAt), longPoll); err != nil {
+			return err
+		}
+		at := w.clock.since(w.config.Schedule.Close(r.number))
+		for _, alert := range soFar {
+			r.lateAt[alert.Line] = cmp.Or(r.lateAt[alert.Line], at)
+		}
+	}
 	late, err := reader.Late(ctx, r.number, longPoll)
 	if err == nil {
 		r.late = late

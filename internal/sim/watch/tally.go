@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -108,7 +109,9 @@ func (w *Watcher) score(t *tally) (err error) {
 			if answer.Late, err = listed(r.late.Alerts).ids(); err != nil {
 				return err
 			}
-			answer.LateLatencies = slices.Repeat([]time.Duration{r.latency}, len(answer.Late))
+			for _, alert := range r.late.Alerts {
+				answer.LateLatencies = append(answer.LateLatencies, cmp.Or(r.lateAt[alert.Line], r.latency))
+			}
 		}
 	}
 	if slices.ContainsFunc(answer.Late, func(line uint32) bool { _, both := slices.BinarySearch(answer.Alerts, line); return both }) {

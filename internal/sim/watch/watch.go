@@ -132,7 +132,7 @@ func (w *Watcher) fetchers() [parts][]fetcher {
 	if len(labels) == 0 {
 		labels = []fetcher{fetchLabel}
 	}
-	return [parts][]fetcher{setPart: slices.Repeat([]fetcher{fetchSet}, w.config.Readers), labelPart: labels, latePart: {fetchLate}}
+	return [parts][]fetcher{setPart: slices.Repeat([]fetcher{fetchSet}, w.config.Readers), labelPart: labels, latePart: {w.fetchLate}}
 }
 
 // Follow scores windows until it has enough or ctx ends, which is no error.

@@ -60,7 +60,7 @@ func scoreReplicas(t *testing.T, form Form, flawed flaw) Result {
 				return
 			}
 			window.AlertCount = len(window.Alerts)
-			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late}[route])
+			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late, "late/so-far": map[string]any{"final": true, "alerts": late.Alerts}}[route])
 		}))
 		t.Cleanup(server.Close)
 		access.Addresses = append(access.Addresses, server.Listener.Addr().String())
