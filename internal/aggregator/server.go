@@ -69,7 +69,7 @@ type Server struct {
 	// epoch. A duty that returns an error is run again.
 	chores []func(context.Context)
 	duties []duty
-	// reviews are told, in order, of each window whose reports the shard holds, once it is final.
+	// reviews are told, in order, of each window whose reports the shard holds, once it takes no more.
 	reviews []func(shard.Key)
 }
 

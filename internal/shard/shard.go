@@ -18,11 +18,11 @@ import (
 const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
-	// keptBytes bounds the reports of final windows, which are kept as evidence.
+	// keptBytes bounds the reports of windows that are over, which are kept as evidence.
 	keptBytes = 64 << 20
-	// keptAtLeast is how long after it became final a window is kept regardless.
+	// keptAtLeast is how long after it is over a window is kept regardless.
 	keptAtLeast = 5 * time.Second
-	// keptWindows bounds the number of final windows that are kept.
+	// keptWindows bounds the number of such windows.
 	keptWindows = 360
 )
 
@@ -46,7 +46,7 @@ type Key struct {
 
 type account struct {
 	heardMS int64 // when it last reported, however late, or connected
-	held    int   // bytes of its reports on windows that are not final
+	held    int   // bytes of its reports on windows that are not over
 	taken   uint64
 }
 
@@ -54,8 +54,8 @@ type window struct {
 	term  *state.Term
 	slots []slot // by committee
 	bytes int
-	// final is when Sweep first saw that the window was.
-	final time.Time
+	// ended is when Sweep first saw that the window was over.
+	ended time.Time
 	// released says that its reports no longer count against their collectors' allowances.
 	released bool
 }
@@ -71,6 +71,12 @@ func New(head func() *state.Head, now func() time.Time) *Shard {
 	return &Shard{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}}
 }
 
+// over returns the last window that takes no more reports. One that is final takes them until its
+// cutoff all the same, so that evidence and suspects can tell a slow collector from a silent one.
+func over(head *state.Head, now time.Time) int64 {
+	return max(head.First-1, min(head.Final, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
+}
+
 // Admit returns the epoch and committee in which a collector may report on a window.
 func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, seat int, refusal *wire.Refusal) {
 	head, now := s.head(), s.now()
@@ -82,7 +88,7 @@ func (s *Shard) Admit(collector uint32, key Key) (term *state.Term, committee, s
 	switch current := head.Schedule.At(now.Add(lead)); {
 	case key.Window > current:
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
-	case key.Window <= head.Final:
+	case key.Window <= over(head, now):
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
 	case key.Window < head.Schedule.LastClosed(now)-head.Schedule.Horizon():
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
@@ -139,38 +145,38 @@ func (s *Shard) Taken(collector uint32) uint64 {
 	return s.account(collector).taken
 }
 
-// Sweep frees the allowance of final windows, forgets what is no longer
-// needed, and returns the windows that became final since the last call, in order.
-func (s *Shard) Sweep() (final []Key) {
+// Sweep frees the allowance of windows that are over, forgets what is no longer
+// needed, and returns the windows that have ended since the last call, in order.
+func (s *Shard) Sweep() (ended []Key) {
 	head, now := s.head(), s.now()
 	if head.Current == nil {
 		return nil
 	}
-	horizon := head.Schedule.LastClosed(now) - head.Schedule.Horizon()
+	last, horizon := over(head, now), head.Schedule.LastClosed(now)-head.Schedule.Horizon()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	keys := slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
 	kept := 0
 	for _, key := range slices.Backward(keys) {
 		w := s.windows[key]
-		if key.Window > head.Final && key.Window >= horizon {
+		if key.Window > last && key.Window >= horizon {
 			continue
 		}
-		if w.final.IsZero() {
-			w.final = now
+		if w.ended.IsZero() {
+			w.ended = now
 			s.release(w)
-			if key.Window <= head.Final {
-				final = append(final, key)
+			if key.Window <= last {
+				ended = append(ended, key)
 			}
 		}
 		kept += w.bytes
-		old := now.Sub(w.final) > keptAtLeast && (kept > keptBytes || key.Window <= head.Final-keptWindows)
-		if old || key.Window > head.Final {
+		old := now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window <= last-keptWindows)
+		if old || key.Window > last {
 			delete(s.windows, key)
 		}
 	}
-	slices.Reverse(final)
-	return final
+	slices.Reverse(ended)
+	return ended
 }
 
 // The rest needs s.mu.
@@ -212,7 +218,7 @@ func (s *Shard) put(w *window, committee, seat int, findings wire.Findings) {
 // bytes. It does not wait for Sweep: a Status may have told of a decision already.
 func (s *Shard) hasRoom(collector uint32, most int) bool {
 	if s.account(collector).held > most {
-		last := s.head().Final
+		last := over(s.head(), s.now())
 		for key, w := range s.windows {
 			if key.Window <= last {
 				s.release(w)
