@@ -28,10 +28,11 @@ func (c *Collector) rehearse() {
 	values := last.values()
 	var unready evidence.Report
 	for position, name := range next.Lines {
-		switch line := c.roster.index[name]; {
+		switch line, d := c.roster.index[name], c.doubts[name]; {
+		case d != nil && d.stage != learning && d.p > 0: // It is faulty and has samples. Waiting would not show it healthy.
 		case c.detector.Learning(line, longestPoll):
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
-		case math.IsNaN(values[line]) && c.doubts[name].vouches(): // Waiting would not end a doubt.
+		case math.IsNaN(values[line]):
 			unready.NoData = append(unready.NoData, uint32(position))
 		}
 	}

@@ -23,25 +23,34 @@ const (
 // an honest member needs no baseline for. The result is complete only if each
 // metric is settled in one of those ways.
 func agree(answers []wire.Expected, majority int) wire.Expected {
-	byMetric := map[string][]wire.Baseline{}
-	for _, answer := range answers {
-		named := map[string]bool{} // A member has one say in each metric.
+	baselines, worked := map[string][]wire.Baseline{}, map[string]int{}
+	for _, answer := range answers { // A member has one say in each metric.
+		named := map[string]bool{}
 		for _, b := range answer.Baselines {
 			if !named[b.Metric] {
-				named[b.Metric], byMetric[b.Metric] = true, append(byMetric[b.Metric], b)
+				named[b.Metric], baselines[b.Metric] = true, append(baselines[b.Metric], b)
 			}
+		}
+		for _, metric := range slices.Compact(slices.Sorted(slices.Values(answer.Worked))) {
+			worked[metric]++
 		}
 	}
 	result := wire.Expected{Complete: len(answers) >= majority}
-	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
-		switch offered := byMetric[metric]; {
-		case len(offered) >= majority:
-			baseline, agreed := middle(offered, majority)
+	carried := func(votes int) bool {
+		result.Complete = result.Complete && max(votes, len(answers)-votes) >= majority
+		return votes >= majority
+	}
+	for _, metric := range slices.Sorted(maps.Keys(worked)) {
+		if carried(worked[metric]) {
+			result.Worked = append(result.Worked, metric)
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(baselines)) {
+		if carried(len(baselines[metric])) {
+			baseline, agreed := middle(baselines[metric], majority)
 			if result.Complete = result.Complete && agreed; baseline.Valid() {
 				result.Baselines = append(result.Baselines, baseline)
 			}
-		case len(answers)-len(offered) < majority:
-			result.Complete = false
 		}
 	}
 	return result
@@ -70,6 +79,7 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 			alerting++
 		}
 	}
-	return wire.Baseline{Metric: offered[0].Metric, Usual: usual, Noise: max(most, spread), Alerting: 2*alerting > len(offered)},
+	now := sorted(func(b wire.Baseline) float64 { return b.Now })[len(offered)/2]
+	return wire.Baseline{Metric: offered[0].Metric, Usual: usual, Now: now, Noise: max(most, spread), Alerting: 2*alerting > len(offered)},
 		spread <= slack && most <= noiseRatio*slack
 }

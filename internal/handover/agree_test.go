@@ -53,3 +53,13 @@ func TestLevelsThatDependOnThePollerAreCoveredButNotComplete(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestAProbeHasWorkedIfAMajoritySaysSo(t *testing.T) {
+	honest, liar := wire.Expected{Complete: true, Worked: []string{"ping"}}, wire.Expected{Complete: true, Worked: []string{"link", "link", "link"}}
+	if got := agree([]wire.Expected{honest, liar, honest, liar, honest}, 3); !got.Complete || !slices.Equal(got.Worked, honest.Worked) {
+		t.Errorf("%+v", got)
+	}
+	if got := agree([]wire.Expected{honest, liar, honest, liar}, 3); got.Complete || got.Worked != nil {
+		t.Errorf("with one honest member away: %+v", got)
+	}
+}

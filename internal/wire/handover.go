@@ -34,6 +34,8 @@ type Handover struct {
 type Expected struct {
 	// Baselines has none for a metric that needs none, or that can be learnt afresh.
 	Baselines []Baseline `json:"baselines,omitempty"`
+	// Worked names the probes and links that have been up. One that never was is not faulty when it is down.
+	Worked []string `json:"worked,omitempty"`
 	// Complete says that a line which meets these baselines is healthy. A collector
 	// that cannot tell the line's fault from its health answers without it.
 	Complete bool `json:"complete,omitempty"`
@@ -44,12 +46,13 @@ type Baseline struct {
 	Metric string  `json:"metric"`
 	Usual  float64 `json:"usual"`
 	Noise  float64 `json:"noise"`
-	// Alerting says that the line is away from this level.
-	Alerting bool `json:"alerting,omitempty"`
+	// Alerting says that the line is away from this level, and Now where it is.
+	Alerting bool    `json:"alerting,omitempty"`
+	Now      float64 `json:"now"`
 }
 
 // Valid reports whether the numbers are small enough to calculate with.
-func (b Baseline) Valid() bool { return b.Noise >= 0 && math.Abs(b.Usual)+b.Noise <= math.MaxFloat32 }
+func (b Baseline) Valid() bool { return b.Noise >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise <= math.MaxFloat32 }
 
 // Reply returns an answer to h that has no lines yet.
 func (h Handover) Reply() *Handover {
