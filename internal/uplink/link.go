@@ -65,7 +65,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
-	conn, err := u.handshake(raw, spare)
+	conn, err := u.handshake(r, raw, spare)
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
 	} else if err != nil {
@@ -92,12 +92,12 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 }
 
 // handshake leaves a read deadline in place for the first Status.
-func (u *Uplink) handshake(raw net.Conn, spare bool) (*tls.Conn, error) {
+func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error) {
 	config := u.config.Credentials.ClientTLS(wire.ReportProtocol)
 	if spare {
 		config.NextProtos = append(config.NextProtos, wire.SpareHint)
 	}
-	slot := u.offerTicket(config)
+	slot := r.offerTicket(config)
 	conn := tls.Client(raw, config)
 	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/wire"
@@ -23,6 +24,7 @@ const (
 
 // A route is the way to one aggregator: idle, being dialled, or linked.
 type route struct {
+	ticket   atomic.Pointer[ticket]
 	address  string
 	link     *link              // set while linked
 	hangUp   context.CancelFunc // set while dialled or linked

@@ -11,7 +11,7 @@ import (
 // Aggregators take one for seven days, and links can last for months.
 const ticketAge = 2 * 24 * time.Hour
 
-// A ticket lets a handshake with any aggregator skip the signatures.
+// A ticket lets a handshake with the aggregator that issued it skip the signatures.
 //
 // One ticket serves many connections. RFC 8446, appendix C.4, advises against that
 // so that an observer cannot link them, but a collector's address already does,
@@ -25,14 +25,14 @@ type ticket struct {
 
 // A ticketSlot is the session cache of one connection.
 type ticketSlot struct {
-	uplink      *Uplink
+	route       *route
 	certificate *tls.Certificate
 	resumed     bool
 }
 
-// offerTicket has a handshake use the Uplink's ticket. The caller sets resumed when it is over.
-func (u *Uplink) offerTicket(config *tls.Config) *ticketSlot {
-	slot := &ticketSlot{uplink: u}
+// offerTicket has a handshake use the route's ticket. The caller sets resumed when it is over.
+func (r *route) offerTicket(config *tls.Config) *ticketSlot {
+	slot := &ticketSlot{route: r}
 	if config.GetClientCertificate != nil {
 		slot.certificate, _ = config.GetClientCertificate(&tls.CertificateRequestInfo{}) // The handshake reports a failure.
 	}
@@ -42,7 +42,7 @@ func (u *Uplink) offerTicket(config *tls.Config) *ticketSlot {
 
 // Get implements tls.ClientSessionCache.
 func (s *ticketSlot) Get(string) (*tls.ClientSessionState, bool) {
-	held := s.uplink.ticket.Load()
+	held := s.route.ticket.Load()
 	if held == nil || held.certificate != s.certificate {
 		return nil, false
 	}
@@ -53,16 +53,16 @@ func (s *ticketSlot) Get(string) (*tls.ClientSessionState, bool) {
 // after a failed handshake, which here is nearly always an aggregator that is starting or busy.
 func (s *ticketSlot) Put(_ string, session *tls.ClientSessionState) {
 	if session != nil && !s.resumed {
-		s.uplink.ticket.Store(&ticket{session: session, certificate: s.certificate, earned: time.Now()})
+		s.route.ticket.Store(&ticket{session: session, certificate: s.certificate, earned: time.Now()})
 	}
 }
 
 // renewTicket drops a ticket that is getting old and, with it, one of a full
 // set of links, whose next handshake earns another. The caller holds the lock.
 func (u *Uplink) renewTicket(l *link) {
-	held := u.ticket.Load()
+	held := l.route.ticket.Load()
 	if held != nil && time.Since(held.earned) > time.Duration((1+u.luck)*float64(ticketAge)) && u.linked() >= wire.Owners {
-		u.ticket.Store(nil)
+		l.route.ticket.Store(nil)
 		l.route.close()
 	}
 }

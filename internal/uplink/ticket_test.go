@@ -19,7 +19,7 @@ func (c *cluster) issueTickets(full *int) {
 	}
 }
 
-func TestOneTicketServesEveryAggregatorAndIsKeptFresh(t *testing.T) {
+func TestEachAggregatorsTicketIsKeptAndKeptFresh(t *testing.T) {
 	full := 0
 	scenario(t, func(c *cluster) { c.issueTickets(&full) }, func(t *testing.T, c *cluster) {
 		want := func(least, most int) {
@@ -31,18 +31,18 @@ func TestOneTicketServesEveryAggregatorAndIsKeptFresh(t *testing.T) {
 				full = 0
 			})
 		}
-		want(1, 1)
+		want(3, 3)
 		c.locked(func() { c.nodes["d"].starting = true })
 		c.kill("a")
 		time.Sleep(time.Minute)
 		c.wantLinks("bce")
 		c.locked(func() { c.nodes["a"].down = false })
 		time.Sleep(time.Minute)
-		want(0, 0)
+		want(1, 1) // Only e is new.
 
 		time.Sleep(2*ticketAge + time.Minute)
 		c.wantLinks("abc")
-		want(1, 2)
+		want(3, 6)
 
 		c.certificate.Store(&tls.Certificate{}) // A renewal.
 		c.kill("a")

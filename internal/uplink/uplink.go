@@ -46,7 +46,6 @@ type Uplink struct {
 	config     Config
 	clock      clock
 	assignment atomic.Pointer[wire.Assignment]
-	ticket     atomic.Pointer[ticket]
 	refused    atomic.Uint64
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed

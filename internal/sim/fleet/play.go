@@ -101,24 +101,25 @@ func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
 				return err
 			}
 			due := f.schedule.Close(number).Add(move.Delay)
-			time.AfterFunc(due.Sub(m.uplink.Now()), func() { m.send(report, move) })
+			time.AfterFunc(due.Sub(m.uplink.Now()), m.prepare(report, move))
 		}
 		return nil
 	})
 }
 
-func (m *member) send(report wire.Report, move liar.Move) {
-	switch {
-	case move.Other != nil:
-		for rank := range wire.Owners {
-			m.uplink.SendTo(rank, report)
-			report.Report = *move.Other
-		}
-	case move.Ranks != nil:
+// prepare returns the function that sends a move's report. An ordinary one is encoded now, since
+// real collectors would each do that on a machine of their own.
+func (m *member) prepare(report wire.Report, move liar.Move) (send func()) {
+	if move.Other == nil && move.Ranks == nil {
+		return m.uplink.Prepare(report)
+	}
+	return func() {
 		for _, rank := range move.Ranks {
 			m.uplink.SendTo(rank, report)
 		}
-	default:
-		m.uplink.Send(report)
+		for rank := 0; move.Other != nil && rank < wire.Owners; rank++ {
+			m.uplink.SendTo(rank, report)
+			report.Report = *move.Other
+		}
 	}
 }
