@@ -82,7 +82,7 @@ func (b *budget) wait(used, cost time.Duration) bool {
 	return false
 }
 
-// release returns a refund to the shared budget, and admits as many waiters as it then covers.
+// release adds a refund, which may be negative, to the shared budget, and admits as many waiters as it then covers.
 func (b *budget) release(refund time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

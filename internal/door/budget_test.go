@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -164,6 +165,23 @@ func TestALargeJSONReportIsNotChargedAsHTTP(t *testing.T) {
 		const size = 1 << 20
 		if took := roundTrip(newMeteredDoor(t).connect("http/1.1"), post(size)); took > size*httpByteCost/5 {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestWorkThatOverrunsItsPriceIsChargedForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(conn)
+		b := newBudget(time.Second)
+		b.cores = 0.5
+		c.tariff.Store(&tariff{budget: b, account: new(account), allowance: func() time.Duration { return 0 }})
+		request, began := context.WithValue(t.Context(), connKey{}, c), time.Now()
+		var callers sync.WaitGroup
+		for range 200 {
+			callers.Go(func() { must.Do(Compute(request, time.Millisecond, func() { time.Sleep(5 * time.Millisecond) })) })
+		}
+		if callers.Wait(); time.Since(began) < 1900*time.Millisecond {
+			t.Errorf("a second of work was done in %v, on half a core", time.Since(began))
 		}
 	})
 }

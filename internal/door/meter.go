@@ -28,6 +28,9 @@ const (
 	baseAllowance       = 150 * time.Microsecond
 	reportByteAllowance = 6 * time.Nanosecond
 
+	// mostOverrun is how many times its price work can be charged again. The time may have gone to others.
+	mostOverrun = 8
+
 	// largestRead keeps the price of any one read small.
 	largestRead = 17 << 10
 )
@@ -62,6 +65,13 @@ func (m *meter) spend(cost time.Duration) error {
 		return ErrOverBudget
 	}
 	return nil
+}
+
+// adjust corrects the price of work that is done, up or down.
+func (m *meter) adjust(by time.Duration) {
+	if t := m.tariff.Load(); t != nil && t.budget.charge(t.account, by)-by > t.allowance() {
+		t.budget.release(-by)
+	}
 }
 
 // read reads from a socket, and then waits until what came may be worked on.
@@ -130,6 +140,19 @@ func Spend(request context.Context, cost time.Duration) error {
 	return meterOf(request).spend(cost)
 }
 
+// Compute is Spend for work that it then does and times. If that takes longer than its
+// price, the rest is charged too, so a slow or busy machine admits less and not more.
+func Compute(request context.Context, price time.Duration, work func()) error {
+	m := meterOf(request)
+	if err := m.spend(price); err != nil {
+		return err
+	}
+	began := time.Now()
+	work()
+	m.adjust(min(max(0, time.Since(began)-price), mostOverrun*price))
+	return nil
+}
+
 func meterOf(request context.Context) *meter {
 	if c, ok := request.Value(connKey{}).(*conn); ok {
 		return &c.meter
@@ -149,11 +172,6 @@ type bulk struct {
 
 func (r bulk) Read(b []byte) (int, error) {
 	n, err := r.Reader.Read(b)
-	if t := r.meter.tariff.Load(); t != nil {
-		refund := time.Duration(n) * (httpByteCost - bulkByteCost)
-		if before := t.budget.charge(t.account, -refund) + refund; before > t.allowance() {
-			t.budget.release(refund)
-		}
-	}
+	r.meter.adjust(-time.Duration(n) * (httpByteCost - bulkByteCost))
 	return n, err
 }

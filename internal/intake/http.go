@@ -23,22 +23,26 @@ const (
 	maxInFlight = 16
 )
 
-// The prices of HTTPS requests in processor time, for door.Spend.
+// The prices of HTTPS requests in processor time, for door.Spend and door.Compute.
 const (
 	requestCost = 40 * time.Microsecond
 	// parsedByteCost is for each byte of a JSON report, and reportedLineCost for each line of its sender.
-	parsedByteCost   = 30 * time.Nanosecond
+	parsedByteCost   = 50 * time.Nanosecond
 	reportedLineCost = 2 * time.Nanosecond
 	// namedLineCost is for each line whose name is looked at.
 	namedLineCost = 150 * time.Nanosecond
 )
 
-// spend waits until the processor has time for some of a request's work.
-func spend(r *http.Request, cost time.Duration) *wire.Refusal {
-	if err := door.Spend(r.Context(), cost); err != nil {
-		return wire.Refuse(0, http.StatusTooManyRequests, "%v", err)
+// compute does some of a request's work, once the processor has time for it.
+func compute(r *http.Request, price time.Duration, work func()) *wire.Refusal {
+	return tooBusy(door.Compute(r.Context(), price, work))
+}
+
+func tooBusy(err error) *wire.Refusal {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return wire.Refuse(0, http.StatusTooManyRequests, "%v", err)
 }
 
 // Routes adds the collectors' HTTPS routes. Their server must use door.WithConn.
@@ -51,7 +55,7 @@ func (in *Intake) Routes(mux *http.ServeMux) {
 
 func (in *Intake) route(handle func(http.ResponseWriter, *http.Request, caller) *wire.Refusal) http.HandlerFunc {
 	serve := func(w http.ResponseWriter, r *http.Request) *wire.Refusal {
-		if refusal := spend(r, requestCost); refusal != nil {
+		if refusal := tooBusy(door.Spend(r.Context(), requestCost)); refusal != nil {
 			return refusal
 		}
 		who, certified := identity.Peer(*r.TLS)
@@ -115,11 +119,11 @@ func (in *Intake) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 	if refusal := c.pay(largest); refusal != nil {
 		return refusal
 	}
-	if refusal := spend(r, time.Duration(c.mostLines())*namedLineCost); refusal != nil {
+	var assignment *wire.Assignment
+	if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { assignment = c.assignment() }); refusal != nil {
 		return refusal
 	}
 	in.seen(c)
-	assignment := c.assignment()
 	assignment.Decided = c.head.Final
 	in.nameFaulty(c, assignment)
 	reply(w, http.StatusOK, assignment)
@@ -143,12 +147,12 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := spend(r, time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost); refusal != nil {
-		return refusal
+	var window int64
+	taken, price := in.Shard.Taken(c.id), time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost
+	if busy := compute(r, price, func() { window, refusal = in.takeJSON(c, body) }); busy != nil {
+		return busy
 	}
 	// Parsing that brings no new report is charged by its size, up to the price of the largest.
-	taken := in.Shard.Taken(c.id)
-	window, refusal := in.takeJSON(c, body)
 	if in.Shard.Taken(c.id) == taken {
 		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
 	}
@@ -163,10 +167,9 @@ func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wir
 	// The exact limit takes a walk through every name, which a short report does not need.
 	limit := jsonOverhead + jsonPerLine*c.mostLines()
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
-		if refusal := spend(r, time.Duration(c.mostLines())*namedLineCost); refusal != nil {
+		if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit = c.jsonLimit() }); refusal != nil {
 			return nil, refusal
 		}
-		limit = c.jsonLimit()
 	}
 	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
 	if r.ContentLength > int64(limit) {
