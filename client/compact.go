@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +29,7 @@ const (
 	// maxParts is the most replicas that are asked at once.
 	maxParts = 7
 	// minLag is the least time for which a part may lag behind the others.
-	minLag = 100 * time.Millisecond
+	minLag = 80 * time.Millisecond
 )
 
 func (c *Client) compactSet(ctx context.Context, number int64, wait time.Duration) (*Set, error) {
@@ -95,127 +95,154 @@ func (c *Client) readPart(answer *response) (part setPart, err error) {
 	return part, json.Unmarshal(heading, &part)
 }
 
-// partResult ends one request for a part.
-type partResult struct {
+// partNews is what became of one request for a part. It comes when the answer begins, and again when the request is over.
+type partNews struct {
 	index, replica int
+	over           bool
 	setPart
 	err error
+}
+
+// wanted is the state of one part.
+type wanted struct {
+	// packed is nil until the part has come.
+	packed []byte
+	// asked lists the replicas that were asked for it, and running counts those still at it.
+	asked   []int
+	running int
+	// begun says that an answer has begun, and overdue that the next idle replica should be asked too.
+	begun, overdue bool
 }
 
 // gathering is the state of one set's parts.
 type gathering struct {
 	client *Client
-	ask    func(index, replica int)
-	// parts holds nil for those that have not come, and first the part that came first.
-	parts [][]byte
+	send   func(index, replica int)
+	parts  []wanted
+	// first is the part that came first.
 	first *setPart
-	// asked lists the replicas that were asked for each part, and running counts those still at it.
-	asked   [][]int
-	running []int
-	// ready lists the replicas that have sent a part, the next to be asked first.
-	ready  []int
+	// idle lists the replicas that have sent a part, and have not been asked for another.
+	idle   []int
 	broken map[int]bool
 	failed failures
 }
 
 func (c *Client) gatherParts(ctx context.Context, number int64, wait time.Duration) (setPart, error) {
 	count, start := min(len(c.addresses), maxParts), int(c.quickest.Load())
-	results := make(chan partResult, count*len(c.addresses))
+	news := make(chan partNews, 2*count*len(c.addresses))
 	asking, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()
 
-	g := &gathering{client: c, parts: make([][]byte, count), asked: make([][]int, count), running: make([]int, count), broken: map[int]bool{}}
-	g.ask = func(index, replica int) {
-		g.asked[index], g.running[index] = append(g.asked[index], replica), g.running[index]+1
-		query := url.Values{"part": {fmt.Sprint(index)}, "parts": {fmt.Sprint(count)}, "wait": {wait.String()}}
-		r := request{method: http.MethodGet, path: windowPath(number, "/set?"+query.Encode(), 0), wait: wait, accept: CompactSetType}
+	g := &gathering{client: c, parts: make([]wanted, count), broken: map[int]bool{}}
+	g.send = func(index, replica int) {
+		path := fmt.Sprintf("/v1/windows/%d/set?part=%d&parts=%d&wait=%dms", number, index, count, wait.Milliseconds())
 		requests.Go(func() {
-			result := partResult{index: index, replica: replica}
-			var answer *response
-			if answer, result.err = c.open(asking, c.addresses[replica], r); result.err == nil {
-				result.setPart, result.err = c.readPart(answer)
+			n := partNews{index: index, replica: replica}
+			answer, err := c.open(asking, c.addresses[replica], request{method: http.MethodGet, path: path, wait: wait, accept: CompactSetType})
+			if err == nil {
+				news <- n
+				n.setPart, err = c.readPart(answer)
 			}
-			results <- result
+			n.over, n.err = true, err
+			news <- n
 		})
 	}
 	for index := range count {
 		g.ask(index, (start+index)%len(c.addresses))
 	}
-	return g.run(ctx, results)
+	return g.run(ctx, news)
 }
 
-func (g *gathering) run(ctx context.Context, results <-chan partResult) (setPart, error) {
-	var lag <-chan time.Time
-	for slices.Max(g.running) > 0 {
+func (g *gathering) ask(index, replica int) {
+	part := &g.parts[index]
+	part.asked, part.running, part.overdue = append(part.asked, replica), part.running+1, false
+	g.send(index, replica)
+}
+
+func (g *gathering) run(ctx context.Context, news <-chan partNews) (setPart, error) {
+	// silence runs from the first answer's beginning, and lag from its end.
+	var silence, lag <-chan time.Time
+	for slices.ContainsFunc(g.parts, func(part wanted) bool { return part.running > 0 }) {
 		select {
+		case <-silence:
+			for i := range g.parts {
+				g.parts[i].overdue = !g.parts[i].begun
+			}
 		case <-lag:
-			for index := range g.parts {
-				g.askAgain(index)
+			for i := range g.parts {
+				g.parts[i].overdue = true
 			}
-			lag = time.After(2 * max(minLag, g.first.took))
-		case result := <-results:
-			if g.running[result.index]--; refused(result.err) && g.first == nil {
-				return setPart{}, result.err
+			lag = time.After(2*minLag + g.first.took)
+		case n := <-news:
+			if !n.over {
+				if g.parts[n.index].begun = true; silence == nil {
+					silence = time.After(minLag)
+				}
+				continue
 			}
-			if whole, done := g.take(result); done {
+			if refused(n.err) && silence == nil {
+				return setPart{}, n.err
+			}
+			if whole, done := g.take(n); done {
 				return whole, nil
 			}
 			if lag == nil && g.first != nil {
-				lag = time.After(max(minLag, g.first.took))
+				lag = time.After(minLag + g.first.took)
 			}
-			for index, running := range g.running {
-				if running == 0 {
-					g.askAgain(index)
-				}
-			}
+		}
+		for index := range g.parts {
+			g.askAgain(index)
 		}
 	}
 	return setPart{}, g.failed.err(ctx)
 }
 
-// take notes a result, and returns the whole set once there is one.
-func (g *gathering) take(r partResult) (whole setPart, done bool) {
-	if r.err == nil && g.first != nil && (r.CRC32 != g.first.CRC32 || r.names != g.first.names) {
-		r.err = errors.New("its set differs from another replica's")
+// take notes the end of a request, and returns the whole set once there is one.
+func (g *gathering) take(n partNews) (whole setPart, done bool) {
+	g.parts[n.index].running--
+	if n.err == nil && g.first != nil && (n.CRC32 != g.first.CRC32 || n.names != g.first.names) {
+		n.err = errors.New("its set differs from another replica's")
 	}
-	if r.err != nil {
-		g.broken[r.replica] = true
-		g.failed.add(g.client.addresses[r.replica], r.err)
+	if n.err != nil {
+		g.broken[n.replica] = true
+		g.failed.add(g.client.addresses[n.replica], n.err)
 		return whole, false
 	}
 	if g.first == nil {
-		g.first = &r.setPart
-		g.client.quickest.Store(int32(r.replica))
+		g.first = &n.setPart
+		g.client.quickest.Store(int32(n.replica))
 	}
-	if len(r.packed) == r.Bytes {
-		return r.setPart, true
+	if len(n.packed) == n.Bytes {
+		return n.setPart, true
 	}
-	g.parts[r.index], g.ready = r.packed, append(g.ready, r.replica)
-	if slices.ContainsFunc(g.parts, func(part []byte) bool { return part == nil }) {
-		return whole, false
+	g.parts[n.index].packed, g.idle = n.packed, append(g.idle, n.replica)
+	pieces := make([][]byte, len(g.parts))
+	for i, part := range g.parts {
+		if pieces[i] = part.packed; part.packed == nil {
+			return whole, false
+		}
 	}
-	r.packed = slices.Concat(g.parts...)
-	return r.setPart, true
+	n.packed = slices.Concat(pieces...)
+	return n.setPart, true
 }
 
-// askAgain asks for a missing part of a replica that has not been asked for it, by preference one that has the set.
+// askAgain gives an overdue part to an idle replica, so that a hedge never loads a busy one.
+// A part that nobody is sending goes to any replica, chosen at random to spread the readers.
 func (g *gathering) askAgain(index int) {
-	if g.parts[index] != nil {
+	part := &g.parts[index]
+	if part.packed != nil || part.running > 0 && !part.overdue {
 		return
 	}
-	usable := func(replica int) bool { return !g.broken[replica] && !slices.Contains(g.asked[index], replica) }
-	if at := slices.IndexFunc(g.ready, usable); at >= 0 {
-		replica := g.ready[at]
-		g.ready = slices.Delete(g.ready, at, at+1)
-		g.ask(index, replica)
-		return
-	}
-	for step := range g.client.addresses {
-		if replica := (g.asked[index][0] + step) % len(g.client.addresses); usable(replica) {
-			g.ask(index, replica)
-			return
+	usable := func(replica int) bool { return !g.broken[replica] && !slices.Contains(part.asked, replica) }
+	if at := slices.IndexFunc(g.idle, usable); at >= 0 {
+		g.ask(index, g.idle[at])
+		g.idle = slices.Delete(g.idle, at, at+1)
+	} else if part.running == 0 {
+		others := rand.Perm(len(g.client.addresses))
+		if at := slices.IndexFunc(others, usable); at >= 0 {
+			g.ask(index, others[at])
 		}
 	}
 }

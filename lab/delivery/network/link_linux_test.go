@@ -57,13 +57,13 @@ func reflect(fd int) {
 		free[port] = sent.Add(time.Duration(len(data)) * byteTime)
 		if queues[port] == nil {
 			queues[port] = make(chan packet, 1<<14)
-			go deliver(fd, queues[port])
+			go release(fd, queues[port])
 		}
 		queues[port] <- packet{data, free[port].Add(oneWay)}
 	}
 }
 
-func deliver(fd int, queue <-chan packet) {
+func release(fd int, queue <-chan packet) {
 	for p := range queue {
 		time.Sleep(time.Until(p.due))
 		must.Get(unix.Write(fd, p.data))
