@@ -47,23 +47,6 @@ func timed(f func()) time.Duration {
 	return time.Since(began)
 }
 
-func BenchmarkPropose(b *testing.B) {
-	for name, size := range map[string]int{"1KB": 1 << 10, "5MB": 5 << 20} {
-		b.Run(name, func(b *testing.B) {
-			c, command := onDisk(b, 5), noise(size, 1)
-			c.startAll()
-			c.agree()
-			var times []time.Duration
-			term := c.leader().status().Term
-			for b.Loop() {
-				times = append(times, timed(func() { c.propose(command) }))
-			}
-			reportTimes(b, "commit", times)
-			b.ReportMetric(float64(c.leader().status().Term-term), "elections")
-		})
-	}
-}
-
 // BenchmarkFailover times a command from the moment at which the leader fails.
 func BenchmarkFailover(b *testing.B) {
 	var slow atomic.Uint64

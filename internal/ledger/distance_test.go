@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // path is a network between any two replicas.
@@ -81,39 +82,49 @@ func onEachPath(b *testing.B, run func(*testing.B, *cluster)) {
 	}
 }
 
-// BenchmarkWindow times a set and then its label, until each follower has applied both.
+// BenchmarkWindow times a window's set from its proposal until each replica has applied it.
 func BenchmarkWindow(b *testing.B) {
-	onEachPath(b, func(b *testing.B, c *cluster) {
-		c.startAll()
-		c.agree()
-		var mu sync.Mutex
-		var times []time.Duration
-		for b.Loop() {
-			began, label := time.Now(), fmt.Append(nil, rand.Uint64())
-			var readers sync.WaitGroup
-			for _, n := range slices.DeleteFunc(c.running(), func(n *node) bool { return n == c.leader() }) {
-				readers.Add(1)
-				read := sync.OnceFunc(func() {
-					mu.Lock()
-					defer mu.Unlock()
-					times = append(times, time.Since(began))
-					readers.Done()
-				})
-				n.machine.hook.Store(new(func(_ Tx, command []byte) error {
-					if bytes.Equal(command, label) {
-						read()
-					}
-					return nil
-				}))
+	b.Run("1KB", func(b *testing.B) { onEachPath(b, func(b *testing.B, c *cluster) { timeReads(b, c, 1<<10, nil) }) })
+	b.Run("4MB", func(b *testing.B) { onEachPath(b, func(b *testing.B, c *cluster) { timeReads(b, c, 4<<20, nil) }) })
+	for name, slow := range map[string]func(*cluster) *node{"slowLeader": (*cluster).leader, "slowFollower": (*cluster).follower} {
+		b.Run(name, func(b *testing.B) { onEachPath(b, func(b *testing.B, c *cluster) { timeReads(b, c, 1<<10, slow) }) })
+	}
+}
+
+// timeReads adds 150 ms to the syncs of the replica that pickSlow picks, unless that is nil.
+func timeReads(b *testing.B, c *cluster, size int, pickSlow func(*cluster) *node) {
+	var slow atomic.Uint64
+	applied := make(chan time.Time, len(c.nodes))
+	for _, n := range c.nodes {
+		n.wrap = injecting(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && slow.Load() == n.id {
+				time.Sleep(150 * time.Millisecond)
 			}
-			c.propose(noise(1<<10, 1))
-			c.propose(label)
-			readers.Wait()
-			time.Sleep(rand.N(100 * time.Millisecond))
+			return nil
+		})
+	}
+	c.startAll()
+	c.agree()
+	for _, n := range c.nodes {
+		n.machine.hook.Store(new(func(Tx, []byte) error { applied <- time.Now(); return nil }))
+	}
+	if pickSlow != nil {
+		slow.Store(pickSlow(c).id)
+	}
+	var times []time.Duration
+	term, set := c.leader().status().Term, noise(size, 1)
+	for b.Loop() {
+		began := time.Now()
+		c.propose(set)
+		for range c.nodes {
+			times = append(times, (<-applied).Sub(began))
 		}
-		reportTimes(b, "read", times)
-		b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "read-p99-ms")
-	})
+		time.Sleep(150*time.Millisecond + rand.N(50*time.Millisecond))
+	}
+	reportTimes(b, "read", times)
+	b.ReportMetric(times[len(times)*9/10].Seconds()*1000, "read-p90-ms")
+	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "read-p99-ms")
+	b.ReportMetric(float64(c.leader().status().Term-term), "elections")
 }
 
 // BenchmarkBusyFailover fails the leader while it replicates a command, and times the next commit.

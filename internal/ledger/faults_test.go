@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -273,5 +275,34 @@ func TestStoreWithAHoleIsRefused(t *testing.T) {
 		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "writes are missing") {
 			t.Fatalf("a store without item 2 opened with %v", err)
 		}
+	}
+}
+
+func TestASlowDiskDelaysNoReadAndCountsForNoCommit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	var stuck [4]atomic.Bool
+	for _, n := range c.nodes {
+		n.wrap = injecting(func(op errorfs.Op) error {
+			for op.Kind == errorfs.OpFileSyncData && stuck[n.id].Load() && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+	}
+	c.startAll()
+	c.agree()
+	slow := c.follower()
+	stuck[slow.id].Store(true)
+	c.propose([]byte("two have synced it"))
+	applied := c.leader().status().Applied
+	c.eventually("the slow replica applies it", func() bool { return slow.status().Applied >= applied })
+
+	leader := c.leader()
+	stuck[leader.id].Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := leader.ledger.Load().Propose(ctx, []byte("one has synced it")); err == nil {
+		t.Error("a command was applied that only a minority had synced")
 	}
 }

@@ -73,7 +73,7 @@ func checkManifest(files vfs.FS, dir string) error {
 		if err == nil {
 			_, err = io.Copy(io.Discard, r)
 		}
-		if errors.Is(err, io.EOF) || err != nil && cutShort(manifest[offset:]) {
+		if errors.Is(err, io.EOF) || err != nil && cutShort(manifest, int(offset)) {
 			return nil
 		}
 		if err != nil {
@@ -82,10 +82,28 @@ func checkManifest(files vfs.FS, dir string) error {
 	}
 }
 
-// cutShort says that a record is all zeros, or longer than what is left. A
-// record begins with a checksum (4 bytes), a length (2) and a type (1).
-func cutShort(rest []byte) bool {
-	const header = 7
-	return len(rest) < header || len(bytes.Trim(rest, "\x00")) == 0 ||
-		header+int(binary.LittleEndian.Uint16(rest[4:])) > len(rest)
+// cutShort says that the record at an offset runs into the end of the file, or into zeros
+// that fill the rest. A record has a chunk in each 32 KiB block that it touches. A chunk
+// begins with a checksum (4 bytes), a length (2) and a type (1).
+func cutShort(file []byte, offset int) bool {
+	const block, header, whole, last = 32 << 10, 7, 1, 4
+	written := len(bytes.TrimRight(file, "\x00"))
+	for {
+		if room := block - offset%block; room < header {
+			offset += room
+		}
+		if offset+header > written {
+			return true
+		}
+		end, kind := offset+header+int(binary.LittleEndian.Uint16(file[offset+4:])), file[offset+header-1]
+		switch {
+		case end > offset-offset%block+block:
+			return false
+		case end > written:
+			return true
+		case kind == whole || kind == last:
+			return false
+		}
+		offset = end
+	}
 }

@@ -33,11 +33,9 @@ func (s *store) loadLog() (core.Stored, error) {
 	return stored, errors.Join(err, s.classify(decodeErr))
 }
 
-// writeLog adds writes to a batch, and stores it with at most one sync.
-func (s *store) writeLog(b *pebble.Batch, writes []core.Write) error {
-	sync := false
+// writeLog adds writes to a batch, and commits it.
+func (s *store) writeLog(b *pebble.Batch, writes []core.Write, durably bool) error {
 	for _, w := range writes {
-		sync = sync || w.Sync
 		if w.Install != nil {
 			clearSpace(b, spaceLog)
 			setJSON(b, headKey, w.Install)
@@ -56,7 +54,7 @@ func (s *store) writeLog(b *pebble.Batch, writes []core.Write) error {
 	if b.Empty() {
 		return b.Close()
 	}
-	return s.commit(b, sync) // Votes and acknowledgements wait for this sync.
+	return s.commit(b, durably)
 }
 
 func (s *store) appendEntries(b *pebble.Batch, entries []*pb.Entry) {
@@ -79,8 +77,7 @@ func (s *store) found(b *pebble.Batch, lineage uint64, members []Member) error {
 	return s.writeLog(b, []core.Write{{
 		Install: &core.Head{Lineage: lineage, Applied: first, Roster: core.Roster{Index: first.Index, Members: members}},
 		Hard:    &pb.HardState{Term: new(first.Term), Commit: new(first.Index)},
-		Sync:    true,
-	}})
+	}}, true)
 }
 
 // setJSON and setProto take only types whose encoding cannot fail.

@@ -15,8 +15,8 @@ import (
 )
 
 // replica drives a core.Node on one store. One goroutine owns the node, and
-// never waits for a disk, a peer or the machine. Two more write the log and
-// apply it. All that they have to tell the node is posted to the first.
+// never waits for a disk, a peer or the machine. Three more write, sync and
+// apply the log. All that they have to tell the node is posted to the first.
 type replica struct {
 	ledger *Ledger
 	store  *store
@@ -32,6 +32,7 @@ type replica struct {
 
 	events chan func()
 	writes *queue[core.Write]
+	syncs  *queue[core.Write]
 	steps  *queue[core.Step]
 	// staged installs the state that was last fetched.
 	staged atomic.Pointer[pebble.Batch]
@@ -59,7 +60,7 @@ func newReplica(l *Ledger, s *store) (*replica, error) {
 	}
 	r := &replica{
 		ledger: l, store: s, log: l.cfg.Logger, head: stored.Head,
-		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), steps: newQueue[core.Step](),
+		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
 		proposals: map[uint64]proposal{},
 	}
 	cfg := core.Config{ID: l.cfg.ID, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
@@ -95,6 +96,7 @@ func (r *replica) loadMachine() error {
 func (r *replica) run(ctx context.Context) error {
 	defer context.AfterFunc(r.store.fs.failed, func() { r.stop(context.Cause(r.store.fs.failed)) })()
 	r.work(func() error { return r.writes.consume(r.life, r.write) })
+	r.work(func() error { return r.syncs.consume(r.life, r.sync) })
 	r.work(func() error { return r.steps.consume(r.life, r.apply) })
 	r.work(r.scrub)
 	r.workers.Go(r.echo.listen)

@@ -142,16 +142,19 @@ func (s *store) commit(b *pebble.Batch, durably bool) error {
 	defer b.Close()
 	s.order <- struct{}{}
 	s.link(b)
-	if !durably {
-		defer func() { <-s.order }()
-		return b.Commit(pebble.NoSync)
-	}
-	err := s.db.ApplyNoSyncWait(b, pebble.Sync)
+	err := b.Commit(pebble.NoSync)
 	<-s.order
-	if err != nil {
+	if err != nil || !durably {
 		return err
 	}
-	return b.SyncWait()
+	return s.sync()
+}
+
+// sync makes every batch so far durable, by syncing an empty record behind them. Others can be committed meanwhile.
+func (s *store) sync() error {
+	s.order <- struct{}{} // Wait here, and not inside Pebble, for a batch that is starting a new write-ahead log.
+	<-s.order
+	return s.db.LogData(nil, pebble.Sync)
 }
 
 func (s *store) close() error { return s.fs.await(s.db.Close) }

@@ -113,7 +113,7 @@ func TestImageSendsWhatIsLackingAndShowsNothingUntilInstalled(t *testing.T) {
 	if dump(t, behind, false) != before || dump(t, crashed, false) != before {
 		t.Fatal("a state that is only staged can be read")
 	}
-	check(t, behind.writeLog(install, []core.Write{{Install: &reader.header.Head, Sync: true}}))
+	check(t, behind.writeLog(install, []core.Write{{Install: &reader.header.Head}}, true))
 	crashed = openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	if got := dump(t, crashed, false); got != "new=2 0/2=shared 0/7=later 255/0=other" {
 		t.Fatal(got)

@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/ledger/core"
 )
 
-// write stores all the writes that have queued up, with as few syncs as it can.
+// write hands the store all the writes that have queued up, and leaves them to sync.
 func (r *replica) write(writes []core.Write) error {
 	for len(writes) > 0 {
 		n := slices.IndexFunc(writes, func(w core.Write) bool { return w.Install != nil })
@@ -23,26 +23,41 @@ func (r *replica) write(writes []core.Write) error {
 			n = len(writes)
 			fallthrough
 		default:
-			err = r.store.writeLog(r.store.db.NewBatch(), writes[:n])
+			err = r.store.writeLog(r.store.db.NewBatch(), writes[:n], false)
 		}
 		if err != nil {
 			return err
 		}
-		stored := writes[:n]
+		r.tell(r.node.Buffered, writes[:n])
+		r.syncs.push(writes[:n])
 		writes = writes[n:]
-		r.post(func() {
-			for _, w := range stored {
-				r.node.Written(w)
-			}
-		})
 	}
 	return nil
+}
+
+// sync makes writes durable, with one sync at most. Votes and acknowledgements wait for it.
+func (r *replica) sync(writes []core.Write) error {
+	if slices.ContainsFunc(writes, func(w core.Write) bool { return w.Sync }) {
+		if err := r.store.sync(); err != nil {
+			return err
+		}
+	}
+	r.tell(r.node.Written, writes)
+	return nil
+}
+
+func (r *replica) tell(news func(core.Write), writes []core.Write) {
+	r.post(func() {
+		for _, w := range writes {
+			news(w)
+		}
+	})
 }
 
 func (r *replica) install(w core.Write) error {
 	r.machineMu.Lock()
 	defer r.machineMu.Unlock()
-	if err := r.store.writeLog(r.staged.Swap(nil), []core.Write{w}); err != nil {
+	if err := r.store.writeLog(r.staged.Swap(nil), []core.Write{w}, true); err != nil {
 		return err
 	}
 	r.head = *w.Install
@@ -63,7 +78,7 @@ func (r *replica) apply(steps []core.Step) error {
 	return nil
 }
 
-// applyStep does not sync: the entry is durable, and can be applied again.
+// applyStep does not sync. Its batch follows its entry's, which a majority holds, so it can be applied again.
 func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 	r.machineMu.Lock()
 	defer r.machineMu.Unlock()

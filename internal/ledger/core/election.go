@@ -199,10 +199,10 @@ func (n *Node) Disconnected(peer uint64) {
 func (n *Node) Unreachable(peer uint64) { n.raft.ReportUnreachable(peer) }
 
 // watchDisk hands over when a majority commits without the leader's own disk,
-// for a leader applies nothing that it has not stored.
+// for a disk that is stuck soon takes no more writes.
 func (n *Node) watchDisk() {
 	e := &n.election
-	late := n.log.last().Index < e.owed
+	late := n.synced < e.owed
 	if late && n.now < e.owedBy {
 		return
 	}

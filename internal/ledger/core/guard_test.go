@@ -45,6 +45,7 @@ func (s *scripted) settle() {
 			}
 		}
 		for _, w := range out.Writes {
+			s.Buffered(w)
 			s.Written(w)
 		}
 		more = len(out.Writes) > 0

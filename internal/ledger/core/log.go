@@ -10,7 +10,7 @@ import (
 )
 
 // storedLog mirrors what the disk holds, so that Raft never waits for a read.
-// It changes only once a write has been reported.
+// It changes only once a write has been reported: see Node.Buffered.
 //
 // It is compacted by generations: when enough has been applied since the mark,
 // all up to the mark is dropped and the mark moves to the end.
@@ -85,7 +85,7 @@ func (l *storedLog) changes(through uint64) []*pb.Entry {
 	}
 	entries, err := l.Entries(l.head.Applied.Index+1, through+1, math.MaxUint64)
 	must(err)
-	return slices.DeleteFunc(slices.Clone(entries), func(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChange })
+	return slices.DeleteFunc(slices.Clone(entries), func(e *pb.Entry) bool { return !isChange(e) })
 }
 
 // committedRoster returns the latest roster that the disk knows to be committed.
@@ -96,6 +96,15 @@ func (l *storedLog) committedRoster() Roster {
 	}
 	return roster
 }
+
+// isExtendedBy says that a write does no more than add commands and move the commit index.
+func (l *storedLog) isExtendedBy(w Write) bool {
+	return w.Install == nil && w.Compact.Index == 0 && w.polls == nil && !w.endsStretch &&
+		(w.Hard == nil || w.Hard.GetTerm() == l.hard.GetTerm() && w.Hard.GetVote() == l.hard.GetVote()) &&
+		(len(w.Entries) == 0 || w.Entries[0].GetIndex() == l.last().Index+1) && !slices.ContainsFunc(w.Entries, isChange)
+}
+
+func isChange(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
 
 func (l *storedLog) record(w Write) {
 	if w.Install != nil {

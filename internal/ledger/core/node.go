@@ -53,8 +53,10 @@ type Node struct {
 	// unwritten counts the bytes of entries that wait for the disk, and
 	// writeTicks is how long the latest sync took.
 	unwritten, writeTicks int
-	// appended is the last entry that Raft has asked to store.
+	// appended is the last entry that Raft has asked to store, and synced the index of the last that is durable.
 	appended Point
+	synced   uint64
+	unsynced unsynced
 	// receipts holds each voter's latest, and this node's own.
 	receipts map[uint64]Receipt
 	// busy is the driver's word that an election would come at a bad time.
@@ -102,7 +104,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
 	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}}
-	n.appended = log.last()
+	n.appended, n.synced = log.last(), log.last().Index
 	n.start = n.nonce()
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
 	n.Barrier()
@@ -142,7 +144,7 @@ func (n *Node) Idle() int {
 	switch {
 	case n.guard != nil || n.survey != nil || n.fetched != nil || n.barriers.done < n.barriers.issued:
 		return 1
-	case n.leads() && n.log.last().Index < e.owed:
+	case n.leads() && n.synced < e.owed:
 		return 1
 	case n.leads():
 		return heartbeatTicks - (n.now-e.heardAt)%heartbeatTicks

@@ -12,7 +12,7 @@ import (
 // knows of a commit as soon as the leader does, and not one trip later.
 //
 // A reader may then see an entry that the leader does not know to be committed,
-// so a leader that sends receipts makes barriers wait for all of its log.
+// so a leader makes barriers wait for all of its log.
 type Receipt struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
@@ -41,19 +41,23 @@ func (n *Node) countReceipt(from uint64, r Receipt) bool {
 		return false
 	}
 	n.receipts[from] = r
+	n.commitByReceipts()
+	return true
+}
+
+func (n *Node) commitByReceipts() {
 	status := n.raft.BasicStatus()
-	if status.RaftState != raft.StateFollower || status.Lead == raft.None || n.receipts[status.Lead].Term != status.GetTerm() {
-		return true
+	if status.RaftState != raft.StateFollower || status.Lead == raft.None {
+		return
 	}
 	if index := n.provenCommit(status.GetTerm()); index > status.GetCommit() {
 		n.step(&pb.Message{
 			Type: pb.MsgHeartbeat.Enum(), From: new(status.Lead), To: new(n.cfg.ID), Term: new(status.GetTerm()), Commit: new(index),
 		})
 	}
-	return true
 }
 
-// provenCommit returns the last entry of a term that this node and a majority have
+// provenCommit returns the last entry of a term that this node holds and a majority has
 // stored, or 0. Past a change of members, only the leader knows what a majority is.
 func (n *Node) provenCommit(term uint64) uint64 {
 	stored := func(id uint64) uint64 {
@@ -71,7 +75,7 @@ func (n *Node) provenCommit(term uint64) uint64 {
 		indexes[i] = stored(id)
 	}
 	slices.Sort(indexes)
-	index := min(indexes[len(indexes)-roster.majority()], stored(n.cfg.ID))
+	index := min(indexes[len(indexes)-roster.majority()], n.log.last().Index)
 	if entryTerm, err := n.log.Term(index); err != nil || entryTerm != term || len(n.log.changes(index)) > 0 {
 		return 0
 	}

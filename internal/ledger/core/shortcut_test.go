@@ -36,13 +36,13 @@ func TestReceiptsCommitOnlyWhatTheLeaderCould(t *testing.T) {
 		from    []uint64
 		commits bool
 	}{
-		"a majority":                   {entry(10), []uint64{2, 3}, true},
-		"a minority":                   {entry(10), []uint64{2}, false},
-		"a stranger":                   {entry(10), []uint64{2, 6}, false},
-		"a leader that sends none":     {entry(10), []uint64{3, 4, 5}, false},
-		"an entry of an earlier term":  {entry(7), []uint64{2, 3, 4, 5}, false},
-		"an entry that it has not got": {func(*scripted) {}, []uint64{2, 3, 4, 5}, false},
-		"a change of members":          {change, []uint64{2, 3, 4, 5}, false},
+		"a majority":                    {entry(10), []uint64{2, 3}, true},
+		"a minority":                    {entry(10), []uint64{2}, false},
+		"a stranger":                    {entry(10), []uint64{2, 6}, false},
+		"a majority without the leader": {entry(10), []uint64{3, 4}, true},
+		"an entry of an earlier term":   {entry(7), []uint64{2, 3, 4, 5}, false},
+		"an entry that it has not got":  {func(*scripted) {}, []uint64{2, 3, 4, 5}, false},
+		"a change of members":           {change, []uint64{2, 3, 4, 5}, false},
 	} {
 		s := following(t)
 		c.store(s)

@@ -19,8 +19,9 @@ type host struct {
 	// forgetful says that the disk has lost something, and has not caught up yet.
 	forgetful bool
 
-	writes []Write
-	steps  []Step
+	// writes wait for the disk, and buffered for their sync.
+	writes, buffered []Write
+	steps            []Step
 	// fetch is the peer being fetched from, and staged what it gave.
 	fetch      uint64
 	staged     *image
@@ -61,7 +62,7 @@ func (h *host) start() {
 
 func (h *host) crash(downFor int) {
 	h.w.tracef("host %d is down for %d", h.id, downFor)
-	h.node, h.writes, h.steps, h.fetch, h.staged = nil, nil, nil, 0, nil
+	h.node, h.writes, h.buffered, h.steps, h.fetch, h.staged = nil, nil, nil, nil, 0, nil
 	h.wakeAt, h.diskAt = h.w.now+downFor, 0
 	if h.w.chance(0.7) {
 		h.disk.cutPower(h.w.rand)
@@ -100,8 +101,11 @@ func (h *host) tick() {
 	}
 	h.drain()
 	// Each kind of work goes at its own pace, so that they meet in every order.
-	for h.node != nil && h.w.now >= h.diskAt && len(h.writes) > 0 && h.w.chance(0.85) {
+	for h.node != nil && len(h.writes) > 0 && (h.w.now >= h.diskAt || h.writes[0].Install == nil) && h.w.chance(0.92) {
 		h.write()
+	}
+	for h.node != nil && h.w.now >= h.diskAt && len(h.buffered) > 0 && h.w.chance(0.92) {
+		h.sync()
 	}
 	for h.node != nil && len(h.steps) > 0 && h.w.chance(h.w.applyRate) {
 		h.apply()
@@ -113,14 +117,24 @@ func (h *host) tick() {
 
 func (h *host) write() {
 	w := h.writes[0]
-	h.writes = h.writes[1:]
-	h.disk.put(h.disk.current().write(w, h.ready), w.Sync && h.w.flaw != noSync)
-	h.highestTerm = max(h.highestTerm, w.Hard.GetTerm())
-	h.w.fenceOwed = max(h.w.fenceOwed, h.highestTerm)
+	h.writes, h.buffered = h.writes[1:], append(h.buffered, w)
+	h.disk.put(h.disk.current().write(w, h.ready), w.Install != nil && h.w.flaw != noSync)
 	if w.Install != nil {
 		h.w.seen.installs++
 		h.w.checkState(h)
 	}
+	h.node.Buffered(w)
+	h.drain()
+}
+
+func (h *host) sync() {
+	w := h.buffered[0]
+	h.buffered = h.buffered[1:]
+	if w.Sync && h.w.flaw != noSync {
+		h.disk.put(h.disk.current(), true)
+	}
+	h.highestTerm = max(h.highestTerm, w.Hard.GetTerm())
+	h.w.fenceOwed = max(h.w.fenceOwed, h.highestTerm)
 	h.node.Written(w)
 	h.drain()
 }

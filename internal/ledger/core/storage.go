@@ -35,17 +35,58 @@ func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
 	n.out.Writes = append(n.out.Writes, w)
 }
 
+// Buffered reports that the store has taken a Write, which may not be durable yet.
+//
+// Entries that only extend the log join it now. So a replica applies what a majority
+// has synced, without waiting for its own disk. It still acknowledges nothing before
+// Written. Any other write waits its turn, and so do all behind it: when a vote is
+// cast or a poll is answered, the log is just what the disk holds.
+func (n *Node) Buffered(w Write) {
+	if n.unsynced.waiting > 0 || n.guard != nil || !n.log.isExtendedBy(w) {
+		n.unsynced.waiting++
+		return
+	}
+	n.unsynced.joined++
+	n.join(w)
+}
+
+// unsynced counts the writes between Buffered and Written. Those that have joined the log come first.
+type unsynced struct{ joined, waiting int }
+
+// join adds a write to the log, and tells Raft that it may be read from there.
+func (n *Node) join(w Write) {
+	n.log.record(w)
+	for _, m := range w.responses {
+		if m.GetType() == pb.MsgStorageAppendResp {
+			n.step(m)
+		}
+	}
+	if len(w.Entries) > 0 {
+		n.commitByReceipts()
+	}
+}
+
 // Written reports that a Write is stored.
 func (n *Node) Written(w Write) {
-	n.log.record(w)
+	if n.unsynced.joined > 0 {
+		n.unsynced.joined--
+	} else {
+		n.unsynced.waiting--
+		n.join(w)
+	}
+	if len(w.Entries) > 0 {
+		n.synced = w.Entries[len(w.Entries)-1].GetIndex()
+	}
 	if n.unwritten -= w.bytes; w.Sync && w.Install == nil && w.bytes < slowDiskBytes {
 		n.writeTicks = min(n.now-w.queuedAt, maxWriteTicks)
 	}
 	if w.Install != nil {
-		n.reached, n.fetching = w.Install.Applied, false
+		n.reached, n.synced, n.fetching = w.Install.Applied, w.Install.Applied.Index, false
 	}
 	for _, m := range w.responses {
-		n.sendRaft(m)
+		if m.GetType() != pb.MsgStorageAppendResp {
+			n.sendRaft(m)
+		}
 	}
 	if n.guard != nil {
 		if w.endsStretch || w.Install != nil {

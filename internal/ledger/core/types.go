@@ -64,7 +64,8 @@ func (m Message) Bulk() bool {
 }
 
 // Write is one change to the stored log. Writes are stored atomically and in
-// order, and each is then passed to Node.Written.
+// order. Each is passed to Node.Buffered once no later Step can outlive it in a crash,
+// and then to Node.Written.
 type Write struct {
 	// Install, if set, replaces the applied state with the one that was last
 	// fetched, and empties the log.
@@ -74,7 +75,7 @@ type Write struct {
 	Hard    *pb.HardState
 	// Compact, if not zero, is the last entry to drop.
 	Compact Point
-	// Sync says that the write must survive a power cut before it is reported.
+	// Sync says that the write must survive a power cut before it is Written.
 	Sync bool
 
 	responses       []*pb.Message
