@@ -35,8 +35,6 @@ type Config struct {
 	// Busy, if set, says that an election would delay urgent work. A replica that starts
 	// causes one, and waits up to 2 s for the leader not to be busy. It must not block.
 	Busy func() bool
-	// Standing, if set, is called when a replica that serves begins to stand for election. It must not block.
-	Standing func()
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
 	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.

@@ -106,10 +106,6 @@ func (r *replica) flush() core.Status {
 			r.node.Unreachable(m.To)
 		}
 	}
-	if standing := r.ledger.cfg.Standing; standing != nil && status.Candidate && !r.candidate && r.serving.Load() {
-		standing()
-	}
-	r.candidate = status.Candidate
 	if out.FetchFrom != 0 {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
 	}

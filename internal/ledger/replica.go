@@ -48,7 +48,6 @@ type replica struct {
 	barriers  []barrier
 	// meshRoster is the index of the roster that the mesh was last given.
 	meshRoster uint64
-	candidate  bool
 }
 
 const eventBacklog = 256

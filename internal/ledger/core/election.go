@@ -11,9 +11,11 @@ import (
 const (
 	heartbeatTicks = 10
 	// electionTicks of silence from the leader start an election.
-	electionTicks = 50
+	electionTicks = 35
 	// leaseTicks of silence let a follower support another's election.
-	leaseTicks = 45
+	leaseTicks = 30
+	// quorumTicks without word from a majority make a leader step down.
+	quorumTicks = 50
 	// staggerTicks separate the voters' campaigns, so that votes seldom split.
 	staggerTicks = 3
 	// retryTicks separate pre-votes, which cost nothing and disturb nobody.

@@ -36,7 +36,7 @@ func TestADeafFollowerDoesNotStand(t *testing.T) {
 	if s.wait(s.TickDeaf, 10*electionTicks, pb.MsgPreVote) > 0 || s.Status().Leader != 2 {
 		t.Fatal("it gave up on a leader that it could not have heard")
 	}
-	if s.wait(s.Tick, electionTicks, pb.MsgPreVote) != 1 || !s.Status().Candidate {
+	if s.wait(s.Tick, electionTicks, pb.MsgPreVote) != 1 {
 		t.Fatal("it did not stand after a real silence")
 	}
 }
@@ -52,7 +52,7 @@ func TestADeafLeaderKeepsItsPlaceAndItsHeartbeats(t *testing.T) {
 	if beats := s.wait(s.TickDeaf, 50*heartbeatTicks, pb.MsgHeartbeat); beats != 50 || !s.leads() {
 		t.Fatalf("%d heartbeats, and leading is %v", beats, s.leads())
 	}
-	if s.wait(s.Tick, 2*electionTicks, pb.MsgHeartbeat); s.leads() {
+	if s.wait(s.Tick, 2*quorumTicks, pb.MsgHeartbeat); s.leads() {
 		t.Fatal("it leads on after a real silence")
 	}
 }

@@ -85,7 +85,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:                        cfg.ID,
-		ElectionTick:              electionTicks,
+		ElectionTick:              quorumTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   log,
 		Applied:                   stored.Applied.Index,
@@ -282,12 +282,11 @@ func (n *Node) sendRaft(m *pb.Message) {
 func (n *Node) Status() Status {
 	basic := n.raft.BasicStatus()
 	status := Status{
-		Leader:    basic.Lead,
-		Term:      basic.GetTerm(),
-		Leading:   n.established(),
-		Candidate: basic.RaftState == raft.StatePreCandidate || basic.RaftState == raft.StateCandidate,
-		Applied:   n.log.head.Applied.Index,
-		Roster:    n.log.head.Roster,
+		Leader:  basic.Lead,
+		Term:    basic.GetTerm(),
+		Leading: n.established(),
+		Applied: n.log.head.Applied.Index,
+		Roster:  n.log.head.Roster,
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()

@@ -118,8 +118,6 @@ type Status struct {
 	Leader, Term uint64
 	// Leading says that the node leads and has applied an entry of its term.
 	Leading bool
-	// Candidate says that the node is asking for votes, or for pre-votes.
-	Candidate bool
 	// Polling says that the recovery guard still keeps the node out of Raft.
 	Polling bool
 	// Superseded says that the cluster has been restored without this disk.
