@@ -33,7 +33,7 @@ var SkewedCollectors = []Patch{
 
 // Mutants are broken builds, which the checker must catch.
 var Mutants = map[string][]Patch{
-	"no-fsync": {{"internal/ledger/raftlog.go", "return s.commit(b, sync)", "return s.commit(b, sync && false)"}},
+	"no-fsync": {{"internal/ledger/store.go", "s.db.LogData(nil, pebble.Sync)", "s.db.LogData(nil, pebble.NoSync)"}},
 	"no-guard": {{"internal/ledger/core/node.go", "n.guard = newGuard(n)", ""}},
 	// The leader applies each entry as it appends it, and tells Raft nothing of that.
 	"early-serve": {
