@@ -48,7 +48,7 @@ func (c *checker) checkChanges() {
 	c.result.Looks = len(c.Looks)
 }
 
-// excluded returns the collectors that were surely quarantined or revoked from a window's close to its commit.
+// excluded returns the collectors that were surely quarantined or revoked from a window's close until it was final.
 func (c *checker) excluded(w *window) map[string]bool {
 	// lingers is how long a release that got no answer may still be on its way.
 	const lingers = time.Minute
@@ -57,23 +57,34 @@ func (c *checker) excluded(w *window) map[string]bool {
 		if ban.Kind != record.Quarantine && ban.Kind != record.Revoke || !ban.Confirmed() || ban.Ended > c.Close(w.Number).Add(-c.slack) {
 			continue
 		}
+		if c.undone(ban.Began, ban.Ended, w.final) {
+			continue
+		}
 		released := ban.Kind == record.Quarantine && slices.ContainsFunc(c.Changes, func(release record.Change) bool {
 			if !release.Confirmed() {
 				release.Ended = release.Ended.Add(lingers)
 			}
 			return release.Key == record.Key{Kind: record.Release, Subject: ban.Subject} && !release.Refused() &&
-				release.Ended > ban.Began && release.Began < w.committed.Add(c.slack)
+				release.Ended > ban.Began && release.Began < w.final.Add(c.slack)
 		})
 		excluded[ban.Subject] = excluded[ban.Subject] || !released
 	}
 	return excluded
 }
 
-// banPending reports whether a collector's ban fell between a window's close and its commit, or may have, so that
-// nobody can say whether its report counts.
-func (c *checker) banPending(collector string, w *window) bool {
-	return slices.ContainsFunc(c.Changes, func(ban record.Change) bool {
-		return (ban.Kind == record.Quarantine || ban.Kind == record.Revoke) && ban.Subject == collector && !ban.Refused() &&
-			ban.Began < w.committed.Add(c.slack) && (!ban.Confirmed() || ban.Ended > c.Close(w.Number).Add(-c.slack))
-	})
+// mayBeBanned reports whether a collector's reports may not count, at any time from a window's close until it was final.
+func (c *checker) mayBeBanned(collector string, w *window) bool {
+	var banned, released record.Time // the end of the last ban, and the start of the last release that was confirmed in time
+	for _, a := range c.Changes {
+		switch {
+		case a.Subject != collector || a.Refused() || a.Began > w.final.Add(c.slack):
+		case a.Kind == record.Revoke:
+			return true
+		case a.Kind == record.Quarantine:
+			banned = max(banned, a.Ended)
+		case a.Kind == record.Release && a.Confirmed() && a.Ended < c.Close(w.Number).Add(-c.slack) && !c.undone(a.Began, a.Ended, w.final):
+			released = max(released, a.Began)
+		}
+	}
+	return banned > released
 }

@@ -103,8 +103,8 @@ func TestOnlyABanThatMayPrecedeTheCommitExcusesAHiddenFault(t *testing.T) {
 		want []Rule
 	}{
 		"at the close":     {attempt(record.Quarantine, "a", last+1, 200), nil},
-		"refused":          {attempt(record.Quarantine, "a", last+1, 409), []Rule{NotHidden}},
-		"after the commit": {attempt(record.Quarantine, "a", last+2, 200), []Rule{NotHidden}},
+		"refused":          {attempt(record.Quarantine, "a", last+1, 409), []Rule{NotHidden, BlindNamed}},
+		"after the commit": {attempt(record.Quarantine, "a", last+2, 200), []Rule{NotHidden, BlindNamed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := story(func(window int64, t *told) {
@@ -120,7 +120,7 @@ func TestOnlyABanThatMayPrecedeTheCommitExcusesAHiddenFault(t *testing.T) {
 
 func TestAReportSentAgainUnderALateEpochMustCount(t *testing.T) {
 	for firstSent, want := range map[record.Time][]Rule{0: nil, second(victim + 1): {NotHidden}} {
-		r := tellOfVictim(t, func(t *told) { t.alerts, t.blind, t.degraded = nil, []string{"bad", "off", "ok"}, 3 })
+		r := tellOfVictim(t, func(t *told) { inDoubt(t); t.blind, t.degraded = []string{"bad", "off", "ok"}, 3 })
 		for i := range r.Reports {
 			if report := &r.Reports[i]; report.Window == victim {
 				report.First, report.Sent = firstSent, second(victim+20)
@@ -145,7 +145,7 @@ func TestTheMajorityFollowsTheMembers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := tellOfVictim(t, c.tell, c.faults...)
 			r.Aggregators = 4
-			r.Reads = append(r.Reads, record.Read{Replica: 3, Ask: record.AskWindow, Window: last, Ended: second(last + 2), Code: 200, Sum: fmt.Sprint("window", last), Final: true})
+			r.Reads = append(r.Reads, record.Read{Replica: 3, Ask: record.AskLate, Window: last, Ended: second(last + 2), Code: 200, Sum: fmt.Sprint("late", last), Final: true})
 			expect(t, r, c.want...)
 		})
 	}

@@ -30,6 +30,7 @@ const (
 	NotDeferred  Rule = "4 not-deferred"
 	NotInvented  Rule = "4 not-invented"
 	NotHidden    Rule = "5 not-hidden"
+	LateClear    Rule = "5 late-clear"
 	BlindNamed   Rule = "6 blind-named"
 	NotBlinded   Rule = "6 not-blinded"
 	NotHeld      Rule = "7 not-held"
@@ -57,6 +58,8 @@ const (
 	clearP     = 1e-12
 	alpha      = 0.05
 	fdpWindows = 200
+	// labelling is the time allowed between the commit of a set and that of its label.
+	labelling = time.Second
 	// patience is how long an aggregator may take to serve.
 	patience = 20 * time.Second
 )
@@ -71,19 +74,18 @@ type Violation struct {
 type checker struct {
 	*record.Record
 	// slack is how far the clocks of the record and the cluster may differ.
-	slack    time.Duration
-	timeline timeline
-	windows  map[int64]*window
-	// lost has the windows that a restore took, and when each was first found gone.
-	lost   map[int64]record.Time
-	result Result
+	slack     time.Duration
+	timeline  timeline
+	windows   map[int64]*window
+	sightings map[int64]*[stages]sighting
+	result    Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
 // the list of faults and the cluster may be.
 func Check(r *record.Record, slack time.Duration) Result {
-	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}, lost: map[int64]record.Time{}}
-	c.collectWindows()
+	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}}
+	c.collectWindows(c.checkBytes())
 	c.checkRestores()
 	c.checkOrder()
 	c.checkSweep()
@@ -101,13 +103,18 @@ func Check(r *record.Record, slack time.Duration) Result {
 	}
 	for number := c.First; number <= c.Last; number++ {
 		w := c.windows[number]
-		if c.lost[number] != 0 && (w == nil || w.blind == nil) {
+		if c.lost(number, recordStage) {
+			c.result.Lost++
+		}
+		if c.lost(number, recordStage) && (w == nil || w.blind == nil) {
 			continue
 		} else if w == nil {
 			c.fail(Decided, number, "no replica ever showed it")
 			continue
 		}
 		c.checkChain(w)
+		c.checkSet(w)
+		c.checkLate(w)
 		c.checkTiming(w)
 		c.checkHeld(w, epochs[w.Epoch], reports[number])
 		c.checkEvidence(w, epochs[w.Epoch], reports[number])
@@ -144,7 +151,7 @@ func (c *checker) count(epochs int) {
 // inFlight reports whether the last window to close before t was not yet committed then.
 func (c *checker) inFlight(t record.Time) bool {
 	w := c.windows[c.LastClosed(t)]
-	return w != nil && w.committed > t
+	return w != nil && w.decided() > t
 }
 
 // checkRecovery wants every aggregator to serve soon after the last fault is

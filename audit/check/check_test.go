@@ -21,6 +21,8 @@ type told struct {
 	status          string
 	latency         int64
 	alerts, blind   []string
+	undecided, late []string
+	lateStatus      string
 	degraded        int
 	seenAfter       time.Duration
 	silent, missing bool // collector b sends nothing; no replica shows the window
@@ -35,39 +37,60 @@ func story(change func(window int64, t *told)) *record.Record {
 	for _, name := range []string{"a", "b", "c"} {
 		r.Duties = append(r.Duties, record.Duty{Collector: name, Lies: name == "c", Epoch: 1, Cut: 1e-3, Lines: []string{"bad", "off", "ok"}})
 	}
-	previous := ""
+	var previous digests
 	for window := int64(first); window <= last; window++ {
-		t := told{status: "published", latency: 10, alerts: []string{"bad"}, blind: []string{"off"}, degraded: 1, seenAfter: 20 * time.Millisecond}
+		t := told{status: "published", lateStatus: "published", latency: 10, alerts: []string{"bad"}, blind: []string{"off"}, degraded: 1, seenAfter: 20 * time.Millisecond}
 		change(window, &t)
 		honest := record.Report{Collector: "a", Epoch: 1, Window: window, Sent: r.Close(window), Lines: []uint32{0}, P: []float64{1e-12}, NoData: []uint32{1}, Faulty: []uint32{0}}
 		r.Reports = append(r.Reports, honest, record.Report{Collector: "c", Epoch: 1, Window: window, Sent: r.Close(window), Lines: []uint32{2}, P: []float64{0}})
 		if honest.Collector = "b"; !t.silent {
 			r.Reports = append(r.Reports, honest)
 		}
-		if digest := show(r, window, previous, t); !t.lost {
-			previous = digest
+		if next := show(r, window, previous, t); !t.lost {
+			previous = next
 		}
 	}
 	return r
 }
 
-func show(r *record.Record, window int64, previous string, t told) (digest string) {
-	text := fmt.Sprintf("quorvet-window/1 test %s\n%d 1 %s %d %d %d %d\n", previous, window, t.status, t.latency, len(t.alerts), len(t.blind), t.degraded)
-	var alerts []any
-	for _, line := range t.alerts {
+// digests are those of the last record and the last late list.
+type digests struct{ record, late string }
+
+// spellOut returns the text that a digest covers after its heading, and the alerts as JSON has them.
+func spellOut(alerting, lines []string) (text string, alerts []any) {
+	for _, line := range alerting {
 		text += fmt.Sprintf("%d %s 4096\n", len(line), line)
 		alerts = append(alerts, map[string]any{"line": line, "e": 4096})
 	}
-	for _, line := range t.blind {
+	for _, line := range lines {
 		text += fmt.Sprintf("%d %s\n", len(line), line)
 	}
-	digest = fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
+	return text, alerts
+}
+
+func show(r *record.Record, window int64, previous digests, t told) digests {
+	text, alerts := spellOut(t.alerts, t.blind)
+	text = fmt.Sprintf("quorvet-window/1 test %s\n%d 1 %s %d %d %d %d\n", previous.record, window, t.status, t.latency, len(t.alerts), len(t.blind), t.degraded) + text
+	next := digests{fmt.Sprintf("%x", sha256.Sum256([]byte(text))), previous.late}
+	text, late := spellOut(t.late, t.undecided)
+	if t.undecided != nil {
+		text = fmt.Sprintf("quorvet-late/1 test %s\n%d %s true %d %d\n", previous.late, window, t.lateStatus, len(t.late), len(t.undecided)) + text
+		next.late = fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
+	}
 	for ask, body := range map[record.Ask]map[string]any{
-		record.AskBlind: {"window": window, "lines": t.blind},
+		record.AskBlind:     {"window": window, "lines": t.blind},
+		record.AskUndecided: {"window": window, "lines": t.undecided},
+		record.AskSet: {
+			"window": window, "epoch": 1, "alert_count": len(alerts), "blind_lines": len(t.blind), "undecided_lines": len(t.undecided),
+			"degraded_lines": t.degraded, "alerts": alerts,
+		},
 		record.AskWindow: {
 			"window": window, "start": time.Unix(window, 0), "end": time.Unix(window+1, 0), "status": t.status, "epoch": 1,
 			"alert_count": len(alerts), "blind_lines": len(t.blind), "degraded_lines": t.degraded, "latency_ms": t.latency,
-			"previous": previous, "digest": digest, "alerts": alerts,
+			"previous": previous.record, "digest": next.record, "alerts": alerts,
+		},
+		record.AskLate: {
+			"window": window, "status": t.lateStatus, "complete": true, "alert_count": len(late), "previous": previous.late, "digest": next.late, "alerts": late,
 		},
 	} {
 		sum, seen := fmt.Sprint(ask, window), r.Close(window).Add(t.seenAfter)
@@ -78,7 +101,12 @@ func show(r *record.Record, window int64, previous string, t told) (digest strin
 			}
 		}
 	}
-	return digest
+	return next
+}
+
+// inDoubt leaves the clear fault undecided.
+func inDoubt(t *told) {
+	t.alerts, t.blind, t.undecided, t.degraded = nil, []string{"bad", "off"}, []string{"bad"}, 2
 }
 
 func deferred(t *told) { t.status, t.latency, t.seenAfter = "deferred", 16_000, 16*time.Second }
@@ -98,10 +126,13 @@ func readLater(read record.Read) func(*record.Record) {
 	}
 }
 
-func replace(old, text string) func(*record.Record) {
+// replace edits the victim's answers to some asks.
+func replace(old, text string, asks ...record.Ask) func(*record.Record) {
 	return func(r *record.Record) {
-		sum := fmt.Sprint("window", victim)
-		r.Bodies[sum] = []byte(strings.Replace(string(r.Bodies[sum]), old, text, 1))
+		for _, ask := range asks {
+			sum := fmt.Sprint(ask, victim)
+			r.Bodies[sum] = []byte(strings.Replace(string(r.Bodies[sum]), old, text, 1))
+		}
 	}
 }
 
@@ -125,34 +156,49 @@ func TestEachBreachIsNamed(t *testing.T) {
 			r.Bodies["other"] = fmt.Appendf(nil, `{"window":%d}`, victim)
 			readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 200, Sum: "other"})(r)
 		}, want: []Rule{SameBytes}},
-		"a wrong digest":      {after: replace(`"e":4096`, `"e":4095`), want: []Rule{Chain}},
-		"too much evidence":   {after: replace(`"e":4096`, `"e":600000000000`), want: []Rule{Chain, NotInvented}},
+		"a wrong digest":      {after: replace(`"e":4096`, `"e":4095`, record.AskWindow, record.AskSet), want: []Rule{Chain}},
+		"too much evidence":   {after: replace(`"e":4096`, `"e":600000000000`, record.AskWindow, record.AskSet), want: []Rule{Chain, NotInvented}},
 		"a window gone":       {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 410}), want: []Rule{Kept}},
 		"a window forgotten":  {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 404}), want: []Rule{InOrder}},
 		"latest goes back":    {after: readLater(record.Read{Ask: record.AskLatest, Code: 200, Sum: fmt.Sprint("window", victim)}), want: []Rule{Latest}},
 		"shown by a minority": {after: around(2, "down 0,1"), want: []Rule{Majority}},
 		"a missing window":    {tell: func(t *told) { t.missing = true }, want: []Rule{Decided}},
-		"early":               {tell: func(t *told) { t.seenAfter = -time.Second }, want: []Rule{NotEarly, TrueLabel}},
+		"early":               {tell: func(t *told) { t.seenAfter = -time.Second }, want: []Rule{NotEarly, NotInvented, TrueLabel, BlindNamed}},
 		"published late":      {tell: func(t *told) { deferred(t); t.status = "published" }, want: []Rule{TrueLabel, NotHeld}},
 		"read late":           {tell: func(t *told) { t.seenAfter = 20 * time.Second }, want: []Rule{Readable, NotHeld}},
 		"a false latency": {tell: func(t *told) { t.seenAfter = 20 * time.Second }, after: func(r *record.Record) {
-			r.Reads = append(r.Reads, record.Read{Ask: record.AskWindow, Window: victim, Began: r.Close(victim + 17), Ended: r.Close(victim + 18), Code: 404})
+			r.Reads = append(r.Reads, record.Read{Ask: record.AskSet, Window: victim, Began: r.Close(victim + 17), Ended: r.Close(victim + 18), Code: 404})
 		}, want: []Rule{InOrder, TrueLabel, NotHeld}},
 		"deferred for nothing": {tell: deferred, after: around(20, "cut 0/1,2"), want: []Rule{NotDeferred}},
 		"deferred in an outage": {tell: deferred, after: func(r *record.Record) {
 			r.Probes = []record.Probe{{Replica: 0, At: r.Close(victim)}, {Replica: 0, At: r.Close(victim + 9), Recovered: true}}
 			around(9, "down 1")(r)
 		}},
-		"one liar's alert":     {tell: func(t *told) { t.alerts = []string{"bad", "ok"} }, want: []Rule{NotInvented}},
-		"a report never sent":  {tell: func(t *told) { t.silent, t.degraded = true, 3 }, want: []Rule{NotInvented}},
-		"a hidden fault":       {tell: func(t *told) { t.alerts = nil }, want: []Rule{NotHidden}},
-		"blind read as clear":  {tell: func(t *told) { t.blind = nil }, want: []Rule{BlindNamed}},
-		"degraded not counted": {tell: func(t *told) { t.silent, t.alerts = true, nil }, want: []Rule{BlindNamed}},
-		"blind for nothing":    {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
-		"no recovery":          {after: func(r *record.Record) { r.Probes = []record.Probe{{At: r.Close(victim)}}; around(2, "down 0")(r) }, want: []Rule{Recovers}},
-		"events that differ":   {after: events(`{"seq":1,"type":"opened"}`, `{"seq":1,"type":"merged"}`), want: []Rule{SameEvents}},
-		"events with a gap":    {after: events(`{"seq":1},{"seq":3}`), want: []Rule{SameEvents}},
-		"events lost":          {after: events(`{"seq":1},{"seq":2}`, `{"seq":1}`), want: []Rule{SameEvents}},
+		"one liar's alert":         {tell: func(t *told) { t.alerts = []string{"bad", "ok"} }, want: []Rule{NotInvented}},
+		"a report never sent":      {tell: func(t *told) { t.silent, t.degraded = true, 3 }, want: []Rule{NotInvented}},
+		"a hidden fault":           {tell: func(t *told) { t.alerts = nil }, want: []Rule{NotHidden, BlindNamed}},
+		"blind read as clear":      {tell: func(t *told) { t.blind = nil }, want: []Rule{BlindNamed}},
+		"degraded not counted":     {tell: func(t *told) { t.silent, t.alerts = true, nil }, want: []Rule{BlindNamed}},
+		"a set that differs":       {after: replace(`"e":4096`, `"e":4095`, record.AskSet), want: []Rule{SameBytes}},
+		"a set forgotten":          {after: readLater(record.Read{Ask: record.AskSet, Window: victim, Code: 404}), want: []Rule{InOrder}},
+		"a late list forgotten":    {after: readLater(record.Read{Ask: record.AskLate, Window: victim, Code: 404}), want: []Rule{InOrder}},
+		"a late alert":             {tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }},
+		"left undecided":           {tell: inDoubt, want: []Rule{NotHidden}},
+		"late, and never in doubt": {tell: func(t *told) { inDoubt(t); t.late, t.undecided = []string{"bad"}, []string{"off"} }, want: []Rule{LateClear, BlindNamed}},
+		"undecided, and not blind": {tell: func(t *told) { t.undecided = []string{"ok"} }, want: []Rule{BlindNamed}},
+		"a weak late alert": {
+			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, LateClear},
+		},
+		"a late list deferred":       {tell: func(t *told) { t.lateStatus = "deferred" }, want: []Rule{NotDeferred}},
+		"a late list incomplete":     {after: replace(`"complete":true`, `"complete":false`, record.AskLate), want: []Rule{NotHidden}},
+		"held up":                    {tell: func(t *told) { t.latency, t.seenAfter = 9800, 9800*time.Millisecond }, want: []Rule{NotHeld}},
+		"published, with slow disks": {tell: func(t *told) { t.seenAfter = 18 * time.Second }, after: around(30, "slow 0,1"), want: []Rule{Readable}},
+		"deferred, with slow disks":  {tell: deferred, after: around(30, "slow 0,1")},
+		"blind for nothing":          {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
+		"no recovery":                {after: func(r *record.Record) { r.Probes = []record.Probe{{At: r.Close(victim)}}; around(2, "down 0")(r) }, want: []Rule{Recovers}},
+		"events that differ":         {after: events(`{"seq":1,"type":"opened"}`, `{"seq":1,"type":"merged"}`), want: []Rule{SameEvents}},
+		"events with a gap":          {after: events(`{"seq":1},{"seq":3}`), want: []Rule{SameEvents}},
+		"events lost":                {after: events(`{"seq":1},{"seq":2}`, `{"seq":1}`), want: []Rule{SameEvents}},
 		"false alerts": {after: func(r *record.Record) {
 			for i := range r.Reports[:3*13] { // 13 windows of 250
 				r.Reports[i].Faulty = nil

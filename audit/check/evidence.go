@@ -12,80 +12,100 @@ import (
 const (
 	// transit is the time allowed for a report to arrive. One sent later than this before the cutoff need not count.
 	transit = time.Second
-	// prompt is how soon after the close a report must be sent for the grace to cover it.
-	prompt = 200 * time.Millisecond
+	// settling is how long collectors may take to find working owners.
+	settling = 30 * time.Second
+	// prompt is how soon after the close a report must be sent for the set to wait for it.
+	prompt = 50 * time.Millisecond
 )
 
 // testimony is all that one line's collectors sent about it in one window.
 type testimony struct {
-	// p has each collector's least p-value among those sent before the commit, if it is under the cut.
-	p []float64
-	// verdicts counts the collectors that sent one before the commit.
+	// p has each collector's least p-value among those sent before the set was decided, if it is under
+	// the cut. laterP has the same of those sent before the window was final.
+	p, laterP []float64
+	// verdicts counts the collectors that sent one before the set was decided.
 	verdicts int
 	// honestClear counts the honest that sent p <= 1e-12 in time for the cutoff,
-	// and honestPrompt those that sent any verdict promptly.
-	honestClear, honestPrompt int
-	faulty                    bool
+	// and prompt all that sent a verdict promptly.
+	honestClear, prompt int
+	// couldBeClear counts the honest that sent p <= 1e-12 at any time, and all that sent no report.
+	couldBeClear int
+	faulty       bool
 }
 
 // hear gathers what a panel sent about each of its lines.
 func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) []testimony {
 	lines := make([]testimony, len(p.lines))
-	closed := c.Close(w.Number)
-	said := make([]float64, len(p.lines))
 	for _, member := range p.members {
-		strongest := slices.Repeat([]float64{math.Inf(1)}, len(p.lines)) // no verdict
-		owed := !member.Lies && !c.banPending(member.Collector, w)
-		for _, report := range reports[member.Collector] {
-			spell(said, report)
-			for i, value := range said {
-				if report.Sent <= w.committed.Add(c.slack) {
-					strongest[i] = min(strongest[i], value)
-				}
-				if owed && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit) {
-					lines[i].honestClear++
-				}
-				if owed && value <= 1 && report.Sent <= closed.Add(prompt) {
-					lines[i].honestPrompt++
-				}
-			}
-			for _, i := range report.Faulty {
-				lines[i].faulty = true
-			}
-		}
-		for i, value := range strongest {
-			if value <= 1 {
-				lines[i].verdicts++
-			}
-			if value <= member.Cut {
-				lines[i].p = append(lines[i].p, value)
-			}
-		}
+		c.hearMember(w, member, reports[member.Collector], !c.mayBeBanned(member.Collector, w), lines)
 	}
 	return lines
 }
 
-// spell writes out a sparse report, with infinity for no data.
-func spell(values []float64, report record.Report) {
-	for i := range values {
-		values[i] = 1
+// hearMember adds one collector's reports to the lines' testimony. counts says that it surely was not banned.
+func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Report, counts bool, lines []testimony) {
+	closed, owed := c.Close(w.Number), counts && !member.Lies
+	said := make([][]float64, len(reports))
+	for r, report := range reports {
+		said[r] = spell(len(lines), report)
+		for _, i := range report.Faulty {
+			lines[i].faulty = true
+		}
 	}
+	for i := range lines {
+		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
+		swift := false
+		for r, report := range reports {
+			value := said[r][i]
+			if report.Sent <= w.decided().Add(c.slack) {
+				early = min(early, value)
+			}
+			if report.Sent <= w.final.Add(c.slack) {
+				later = min(later, value)
+			}
+			t.couldBeClear += one(owed && value <= clearP)
+			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit))
+			swift = swift || value <= 1 && report.Sent <= closed.Add(prompt)
+		}
+		t.couldBeClear += one(counts && len(reports) == 0)
+		t.prompt += one(counts && swift)
+		t.verdicts += one(early <= 1)
+		if early <= member.Cut {
+			t.p = append(t.p, early)
+		}
+		if later <= member.Cut {
+			t.laterP = append(t.laterP, later)
+		}
+	}
+}
+
+func one(counted bool) int {
+	if counted {
+		return 1
+	}
+	return 0
+}
+
+// spell writes out a sparse report, with infinity for no data.
+func spell(lines int, report record.Report) []float64 {
+	values := slices.Repeat([]float64{1}, lines)
 	for i, position := range report.Lines {
 		values[position] = report.P[i]
 	}
 	for _, position := range report.NoData {
 		values[position] = math.Inf(1)
 	}
+	return values
 }
 
 // hearing is the judging of one window's lines.
 type hearing struct {
 	*checker
 	window *window
-	// perLine is the size of the committees in its epoch.
-	perLine int
-	alerts  map[string]uint64
-	blind   map[string]bool
+	// perLine is the size of the committees in its epoch, and lines that of its inventory.
+	perLine, lines   int
+	alerts, late     map[string]uint64
+	blind, undecided map[string]bool
 	// abandoned says that the window is beyond the time for which reports are kept,
 	// and undisturbed that nothing excuses a blind line.
 	abandoned, undisturbed bool
@@ -134,23 +154,32 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	if w.Degraded < max(h.degraded, w.Blind) {
 		h.fail(BlindNamed, "it counts %d degraded lines and %d blind, and %d lacked a third of their verdicts", w.Degraded, w.Blind, h.degraded)
 	}
-	c.result.Alerts += len(w.Alerts)
-	c.result.SumFDP += float64(h.falseAlerts) / float64(max(1, len(w.Alerts)))
+	c.result.Alerts += len(w.Alerts) + len(h.late)
+	c.result.LateAlerts += len(h.late)
+	c.result.SumFDP += float64(h.falseAlerts) / float64(max(1, len(w.Alerts)+len(h.late)))
 }
 
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	closed := c.Close(w.Number)
 	horizon := max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
 	h := &hearing{
-		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, blind: map[string]bool{}, failed: map[Rule]bool{},
+		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, late: map[string]uint64{}, blind: setOf(w.blind.Lines), failed: map[Rule]bool{},
 		abandoned:   w.blind.All && w.committed.Sub(closed) > horizon,
-		undisturbed: c.timeline.healthy(closed.Add(-deadline), w.committed) && !c.timeline.split(closed.Add(-deadline), w.committed),
+		undisturbed: c.timeline.steady(closed.Add(-settling), w.committed),
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E
 	}
-	for _, line := range w.blind.Lines {
-		h.blind[line] = true
+	if w.undecided != nil {
+		h.undecided = setOf(w.undecided.Lines)
+	}
+	if w.late != nil {
+		for _, alert := range w.late.Alerts {
+			h.late[alert.Line] = alert.E
+		}
+	}
+	for _, p := range e.panels {
+		h.lines += len(p.lines)
 	}
 	return h
 }
@@ -167,32 +196,52 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	need := h.perLine/2 + 1
 	e, alerts := h.alerts[line]
 	delete(h.alerts, line)
-	switch {
-	case !alerts:
-	case len(t.p) < need:
-		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(t.p))
-	case float64(e) > mostEvidence(t.p, need, h.perLine):
-		h.fail(NotInvented, "%s has e=%d, more than any calibrator makes of %v", line, e, t.p)
-	case h.blind[line]:
+	if alerts {
+		h.judgeAlert(line, e, t.p, t.faulty)
+	}
+	if alerts && h.blind[line] {
 		h.fail(BlindNamed, "%s both alerts and is blind", line)
-	case !t.faulty:
-		h.falseAlerts++
+	}
+	e, late := h.late[line]
+	if late {
+		h.judgeAlert(line, e, t.laterP, t.faulty)
+	}
+	// A clear fault passes the ranking by itself. E-values are rounded down by up to an eighth.
+	if late && float64(e) < float64(h.lines)/alpha*7/8 {
+		h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
 	}
 	if honest >= need && t.honestClear == honest && !h.abandoned {
-		if h.result.ClearFaults++; !alerts {
+		if h.result.ClearFaults++; !alerts && !late && (h.window.late != nil || !h.blind[line]) {
 			h.fail(NotHidden, "%s is a clear fault and no alert (%s after %d ms, blind %v)", line, h.window.Status, h.window.LatencyMS, h.blind[line])
 		}
+	}
+	if t.couldBeClear >= need && !alerts && !h.undecided[line] && h.undecided != nil && !h.window.blind.All {
+		h.fail(BlindNamed, "absent reports could have made %s a clear fault, and it is not named undecided", line)
 	}
 	if t.verdicts < need {
 		if h.result.BlindLines++; !h.blind[line] {
 			h.fail(BlindNamed, "%s had %d verdicts, and is not named blind", line, t.verdicts)
 		}
 	}
-	if h.blind[line] && t.honestPrompt >= need && !t.faulty && h.undisturbed {
-		h.fail(NotBlinded, "%s is blind, though %d honest verdicts were sent promptly (%d ms)", line, t.honestPrompt, h.window.LatencyMS)
+	// One report may be slow on its way. A faulty line that its collectors disagree on is held blind.
+	inDoubt := h.undecided[line] && len(t.p)+h.perLine-t.prompt+1 >= need
+	if h.blind[line] && t.prompt > need && !inDoubt && !t.faulty && h.undisturbed {
+		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
 	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
+	}
+}
+
+// judgeAlert holds an alert's e-value against the p-values under the cut that had been sent.
+func (h *hearing) judgeAlert(line string, e uint64, p []float64, faulty bool) {
+	switch need := h.perLine/2 + 1; {
+	case len(p) < need:
+		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(p))
+	case float64(e) > mostEvidence(p, need, h.perLine):
+		h.fail(NotInvented, "%s has e=%d, more than any calibrator makes of %v", line, e, p)
+	case !faulty:
+		h.falseAlerts++
 	}
 }
 

@@ -60,10 +60,10 @@ func (c *checker) checkHistory(read record.Read) {
 	for _, spell := range history.Items {
 		for number := max(spell.From, c.First); number <= min(spell.Through, c.Last); number++ {
 			w := c.windows[number]
-			if w == nil || w.blind == nil || c.lost[number] != 0 {
+			if w == nil || w.blind == nil || c.lost(number, recordStage) {
 				continue
 			}
-			if spell.State == "alert" && !w.alerts(read.Line) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
+			if spell.State == "alert" && !w.alerts(read.Line) && !w.late.alerts(read.Line) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
 				c.fail(Explained, number, "the history of %s says %q, and the window does not", read.Line, spell.State)
 				return
 			}

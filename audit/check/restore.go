@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -14,24 +15,24 @@ func (c *checker) undone(from, to, at record.Time) bool {
 	})
 }
 
-// mayLose reports whether a restore allows a read to find its window gone:
-// nobody had read it before the backup, and it closed before the cluster was back.
+// mayLose reports whether a restore allows a read to find what it asked for gone:
+// nobody had read that before the backup, and the window closed before the cluster was back.
 func (c *checker) mayLose(read record.Read) bool {
-	seen := record.Never
-	if w := c.windows[read.Window]; w != nil {
-		seen = w.seen
-	}
+	seen := cmp.Or(c.sighting(read.Window, stageOf(read.Ask)).seen, record.Never)
 	return c.undone(c.Close(read.Window).Add(-patience), seen, read.Ended)
 }
 
-// checkRestores finds the windows that were lost, and wants none to be shown or decided afterwards.
+// lost reports whether a restore took one stage of a window.
+func (c *checker) lost(window int64, s stage) bool { return c.sighting(window, s).gone != 0 }
+
+// checkRestores finds what was lost, and wants none of it to be shown or decided afterwards.
 func (c *checker) checkRestores() {
 	for _, read := range c.Reads {
-		switch gone, lost := c.lost[read.Window]; {
-		case read.Code == http.StatusGone && !lost && c.mayLose(read):
-			c.lost[read.Window] = read.Ended
-		case read.Code == http.StatusOK && lost && gone < read.Began:
-			c.fail(StaysLost, read.Window, "it was gone at %v, and aggregator %d showed it at %v", gone, read.Replica, read.Ended)
+		switch s := c.sighting(read.Window, stageOf(read.Ask)); {
+		case read.Code == http.StatusGone && s.gone == 0 && c.mayLose(read):
+			s.gone = read.Ended
+		case read.Code == http.StatusOK && s.gone != 0 && s.gone < read.Began:
+			c.fail(StaysLost, read.Window, "its %s was gone at %v, and aggregator %d showed it at %v", read.Ask, s.gone, read.Replica, read.Ended)
 		}
 	}
 	for _, f := range c.Faults {
@@ -41,13 +42,12 @@ func (c *checker) checkRestores() {
 			}
 		}
 	}
-	c.result.Lost = len(c.lost)
 }
 
 // predecessor returns the window whose digest w must carry, if it was read. Those that survive a restore skip the lost ones.
 func (c *checker) predecessor(w *window) *window {
 	number := w.Number - 1
-	for c.lost[w.Number] == 0 && c.lost[number] != 0 {
+	for !c.lost(w.Number, recordStage) && c.lost(number, recordStage) {
 		number--
 	}
 	return c.windows[number]

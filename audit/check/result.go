@@ -28,7 +28,9 @@ type Result struct {
 	Looks, Excluded int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
-	SumFDP                          float64
+	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
+	Undecided, LateAlerts int
+	SumFDP                float64
 	// Faults counts them by name. LeaderInFlight counts those that took the
 	// leader between a window's close and its commit.
 	Faults         map[string]int
@@ -78,6 +80,8 @@ func (r *Result) Add(name string, other Result) {
 	r.Alerts += other.Alerts
 	r.ClearFaults += other.ClearFaults
 	r.BlindLines += other.BlindLines
+	r.Undecided += other.Undecided
+	r.LateAlerts += other.LateAlerts
 	r.SumFDP += other.SumFDP
 	r.LeaderInFlight += other.LeaderInFlight
 	r.Latencies = append(r.Latencies, other.Latencies...)
@@ -113,7 +117,7 @@ func (r Result) Print(w io.Writer, most int) {
 	if len(r.Confirmed) > 0 {
 		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
 	}
-	fmt.Fprintf(w, "lines     %d alerts, %d clear faults, %d blind; mean FDP %.3f%%\n", r.Alerts, r.ClearFaults, r.BlindLines, 100*r.MeanFDP())
+	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
 	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {
 		fmt.Fprintf(w, "latency   median %v, longest %v, over %d windows that had a majority throughout\n",
 			sorted[len(sorted)/2].Round(time.Millisecond), sorted[len(sorted)-1].Round(time.Millisecond), len(sorted))

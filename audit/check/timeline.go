@@ -36,7 +36,12 @@ func (t timeline) ever(from, to record.Time, holds func(record.Time) bool) bool 
 // healthy reports whether a majority of recovered voters, each connected to all
 // the others, existed throughout. It need not be the same majority.
 func (t timeline) healthy(from, to record.Time) bool {
-	return !t.ever(from, to, func(at record.Time) bool { return !t.clique(at) })
+	return !t.ever(from, to, func(at record.Time) bool { return !t.clique(at, t.slow) })
+}
+
+// connected is healthy, but for voters that are slow.
+func (t timeline) connected(from, to record.Time) bool {
+	return !t.ever(from, to, func(at record.Time) bool { return !t.clique(at, t.down) })
 }
 
 // possible reports whether, at some moment, some voter could reach a majority.
@@ -79,10 +84,10 @@ func (t timeline) electorates(at record.Time) []uint {
 	return sets
 }
 
-func (t timeline) clique(at record.Time) bool {
+func (t timeline) clique(at record.Time, unfit func(replica int, at record.Time) bool) bool {
 	reach := t.reach(at)
 	for voter := range reach {
-		if !t.recovered(voter, at) || t.slow(voter, at) {
+		if !t.recovered(voter, at) || unfit(voter, at) {
 			reach[voter] = 0
 		}
 	}
@@ -141,8 +146,12 @@ func (t timeline) calm(from, to record.Time) bool {
 	})
 }
 
-func (t timeline) split(from, to record.Time) bool {
-	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Effect == record.Split && f.Start <= to && f.End >= from })
+// steady reports whether, from one time to another, a majority was connected, no collector was
+// kept from the aggregators, and no fault began or ended.
+func (t timeline) steady(from, to record.Time) bool {
+	return t.healthy(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Start <= to && f.End >= from && (f.Effect == record.Split || f.Start >= from || f.End <= to)
+	})
 }
 
 // recovered is what the replica last said. Before the first probe, it is taken as true.

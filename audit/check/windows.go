@@ -3,34 +3,28 @@ package check
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// window is a window as readers first saw it.
-type window struct {
+// document is a set, a labelled record or a late list. Each has only some of the members.
+type document struct {
 	Number     int64 `json:"window"`
 	Start, End time.Time
 	Status     string
+	Complete   bool
 	Epoch      uint64
 	AlertCount int   `json:"alert_count"`
 	Blind      int   `json:"blind_lines"`
+	Undecided  int   `json:"undecided_lines"`
 	Degraded   int   `json:"degraded_lines"`
 	LatencyMS  int64 `json:"latency_ms"`
 	Previous   string
 	Digest     string
 	Alerts     []alert
-
-	blind *blindList
-	// committed is when it says its set was committed, and seen when the first reader had it.
-	committed, seen record.Time
-	// undecided is the start of the last read that was told it is not decided.
-	undecided record.Time
 }
 
 type alert struct {
@@ -38,110 +32,64 @@ type alert struct {
 	E    uint64
 }
 
-func (w *window) alerts(line string) bool {
-	return slices.ContainsFunc(w.Alerts, func(a alert) bool { return a.Line == line })
+func (d *document) alerts(line string) bool {
+	return d != nil && slices.ContainsFunc(d.Alerts, func(a alert) bool { return a.Line == line })
 }
 
-type blindList struct {
-	Window int64
-	All    bool
-	Lines  []string
+type lineList struct {
+	All   bool
+	Lines []string
 }
 
-// collectWindows parses the answers, and checks that all those for one window are the same.
-func (c *checker) collectWindows() {
-	slices.SortFunc(c.Reads, func(a, b record.Read) int { return cmp.Compare(a.Ended, b.Ended) })
-	type key struct {
-		window int64
-		blind  bool
-	}
-	first, numbers, reported := map[key]record.Read{}, map[string]int64{}, map[string]bool{}
-	for i := range c.Reads {
-		read := &c.Reads[i]
-		if read.Code != http.StatusOK {
+// window is a labelled record as readers first saw it, with its other parts. One that nobody read is nil.
+type window struct {
+	document
+	set, late        *document
+	blind, undecided *lineList
+	// committed is when its label says that its set was committed, and seen when the first reader had the set.
+	committed, seen record.Time
+	// final is when nothing more could be added to it, at the latest.
+	final record.Time
+}
+
+// decided is when its set was fixed, at the latest.
+func (w *window) decided() record.Time { return min(w.committed, w.seen) }
+
+// collectWindows parses the first answers.
+func (c *checker) collectWindows(first map[resource]record.Read) {
+	for key, read := range first {
+		if key.ask != record.AskWindow {
 			continue
 		}
-		if _, known := numbers[read.Sum]; !known {
-			var named struct{ Window int64 }
-			c.parse(*read, &named)
-			numbers[read.Sum] = named.Window
+		w := &window{seen: min(read.Ended, cmp.Or(c.sighting(key.window, setStage).seen, record.Never))}
+		for ask, into := range map[record.Ask]any{
+			record.AskWindow: &w.document, record.AskBlind: &w.blind, record.AskSet: &w.set, record.AskUndecided: &w.undecided, record.AskLate: &w.late,
+		} {
+			if read, ok := first[resource{key.window, ask}]; ok {
+				c.parse(read, into)
+			}
 		}
-		if read.Ask == record.AskLatest {
-			read.Window = numbers[read.Sum]
-		} else if numbers[read.Sum] != read.Window {
-			c.fail(SameBytes, read.Window, "aggregator %d answered with window %d", read.Replica, numbers[read.Sum])
+		w.committed = c.Close(key.window).Add(time.Duration(w.LatencyMS) * time.Millisecond)
+		if w.final = w.committed; w.undecided != nil && len(w.undecided.Lines) > 0 {
+			w.final = max(w.final, cmp.Or(c.sighting(key.window, lateStage).seen, c.Close(key.window).Add(deadline)))
 		}
-		k := key{read.Window, read.Ask == record.AskBlind}
-		if before, ok := first[k]; !ok {
-			first[k] = *read
-		} else if before.Sum != read.Sum && !reported[read.Sum] {
-			reported[read.Sum] = true
-			c.fail(SameBytes, read.Window, "aggregator %d showed %s at %v, and aggregator %d showed %s at %v",
-				before.Replica, before.Sum, before.Ended, read.Replica, read.Sum, read.Ended)
-		}
-	}
-	for k, read := range first {
-		if k.blind {
-			continue
-		}
-		w := &window{seen: read.Ended}
-		c.parse(read, w)
-		w.committed = c.Close(k.window).Add(time.Duration(w.LatencyMS) * time.Millisecond)
-		if read, ok := first[key{k.window, true}]; ok {
-			c.parse(read, &w.blind)
-		}
-		c.windows[k.window] = w
+		c.windows[key.window] = w
 	}
 }
 
-func (c *checker) parse(read record.Read, into any) {
-	if err := json.Unmarshal(c.Bodies[read.Sum], into); err != nil {
-		c.fail(SameBytes, read.Window, "aggregator %d sent a body that does not parse: %v", read.Replica, err)
+// digest hashes a heading, alerts and lines, as docs/api.md defines it.
+func digest(heading string, alerts []alert, lines []string) string {
+	text := []byte(heading)
+	for _, a := range alerts {
+		text = fmt.Appendf(text, "%d %s %d\n", len(a.Line), a.Line, a.E)
 	}
+	for _, line := range lines {
+		text = fmt.Appendf(text, "%d %s\n", len(line), line)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
-// checkOrder holds each read against all that had ended before it began. The
-// reads are in order of their ends, and all are timed by one clock.
-func (c *checker) checkOrder() {
-	highest := make([]int64, len(c.Reads)+1) // of the windows that the first i reads showed
-	for i, read := range c.Reads {
-		if highest[i+1] = highest[i]; read.Code == http.StatusOK {
-			highest[i+1] = max(highest[i], read.Window)
-		}
-	}
-	for _, read := range c.Reads {
-		earlier, _ := slices.BinarySearchFunc(c.Reads, read.Began, func(r record.Read, t record.Time) int { return cmp.Compare(r.Ended, t) })
-		switch shown := highest[earlier]; {
-		case read.Code == http.StatusServiceUnavailable, read.Code == http.StatusGone && c.mayLose(read):
-		case read.Code != http.StatusOK && read.Code != http.StatusNotFound:
-			c.fail(Kept, read.Window, "aggregator %d answered %d at %v", read.Replica, read.Code, read.Ended)
-		case read.Ask == record.AskLatest && read.Window < shown:
-			c.fail(Latest, shown, "it had been read, and then aggregator %d said at %v that the latest is %d", read.Replica, read.Ended, read.Window)
-		case read.Ask != record.AskLatest && read.Code == http.StatusNotFound && read.Window <= shown:
-			c.fail(InOrder, read.Window, "aggregator %d said at %v that it is undecided, after window %d was read", read.Replica, read.Ended, shown)
-		}
-		if w := c.windows[read.Window]; w != nil && read.Code == http.StatusNotFound {
-			w.undecided = max(w.undecided, read.Began)
-		}
-	}
-}
-
-// checkSweep wants every replica that is up to hold every window at the end.
-func (c *checker) checkSweep() {
-	reached := make([]int64, c.Aggregators)
-	for _, read := range c.Reads {
-		if read.Final && (read.Code == http.StatusOK || read.Code == http.StatusGone && c.mayLose(read)) {
-			reached[read.Replica] = max(reached[read.Replica], read.Window)
-		}
-	}
-	for replica, last := range reached {
-		if last < c.Last && !c.timeline.down(replica, c.Close(c.Last)) {
-			c.fail(Kept, max(last+1, c.First), "aggregator %d did not serve it at the end", replica)
-		}
-	}
-}
-
-// checkChain recomputes a window's digest as docs/api.md defines it.
+// checkChain recomputes a window's digest.
 func (c *checker) checkChain(w *window) {
 	if before := c.predecessor(w); before != nil && before.Digest != w.Previous {
 		c.fail(Chain, w.Number, "its previous digest is not that of the window before")
@@ -156,34 +104,53 @@ func (c *checker) checkChain(w *window) {
 	if w.AlertCount != len(w.Alerts) || w.Blind != len(w.blind.Lines) {
 		c.fail(Chain, w.Number, "it counts %d alerts and %d blind lines, and lists %d and %d", w.AlertCount, w.Blind, len(w.Alerts), len(w.blind.Lines))
 	}
-	text := fmt.Appendf(nil, "quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n",
+	heading := fmt.Sprintf("quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n",
 		c.Cluster, w.Previous, w.Number, w.Epoch, w.Status, w.LatencyMS, w.AlertCount, w.Blind, w.Degraded)
-	for _, alert := range w.Alerts {
-		text = fmt.Appendf(text, "%d %s %d\n", len(alert.Line), alert.Line, alert.E)
+	listed := w.blind.Lines
+	if w.blind.All {
+		listed = nil
 	}
-	for _, line := range w.blind.Lines {
-		if !w.blind.All {
-			text = fmt.Appendf(text, "%d %s\n", len(line), line)
-		}
-	}
-	if fmt.Sprintf("%x", sha256.Sum256(text)) != w.Digest {
+	if digest(heading, w.Alerts, listed) != w.Digest {
 		c.fail(Chain, w.Number, "its digest is not that of its content")
 	}
 }
 
+// checkSet wants a window's set to be what its record has, and its undecided lines to be among its blind ones.
+func (c *checker) checkSet(w *window) {
+	if w.set == nil || w.undecided == nil || w.blind == nil {
+		if !c.lost(w.Number, recordStage) {
+			c.fail(Decided, w.Number, "no replica ever showed its set, or its undecided lines")
+		}
+		return
+	}
+	if s := w.set; !slices.Equal(s.Alerts, w.Alerts) || s.Epoch != w.Epoch || s.AlertCount != w.AlertCount || s.Blind != w.Blind || s.Degraded != w.Degraded {
+		c.fail(SameBytes, w.Number, "its set is not that of its record")
+	}
+	blind := setOf(w.blind.Lines)
+	if w.set.Undecided != len(w.undecided.Lines) || slices.ContainsFunc(w.undecided.Lines, func(line string) bool { return !blind[line] }) {
+		c.fail(BlindNamed, w.Number, "it counts %d undecided lines and lists %d, or one of them is not blind", w.set.Undecided, len(w.undecided.Lines))
+	}
+}
+
+func setOf(lines []string) map[string]bool {
+	set := make(map[string]bool, len(lines))
+	for _, line := range lines {
+		set[line] = true
+	}
+	return set
+}
+
 // checkTiming holds a window's label and latency against when it was read, and when a majority existed.
 func (c *checker) checkTiming(w *window) {
-	// labelling is the time allowed between the commit of a set and that of its label.
-	const labelling = time.Second
-	closed := c.Close(w.Number)
+	closed, labelled := c.Close(w.Number), c.sighting(w.Number, recordStage)
 	due := closed.Add(deadline)
 	healthy := c.timeline.healthy(closed.Add(-c.slack), due.Add(c.slack))
 	c.result.Windows++
 	if w.seen < closed.Add(-c.slack) {
 		c.fail(NotEarly, w.Number, "it was read at %v", w.seen)
 	}
-	if w.seen < w.committed.Add(-c.slack) {
-		c.fail(TrueLabel, w.Number, "it was read at %v, and says that it was committed at %v", w.seen, w.committed)
+	if labelled.seen < w.committed.Add(-c.slack) {
+		c.fail(TrueLabel, w.Number, "it was read at %v, and says that it was committed at %v", labelled.seen, w.committed)
 	}
 	if !c.timeline.possible(closed.Add(-c.slack), w.seen.Add(c.slack)) {
 		c.fail(Majority, w.Number, "it was read at %v, and no majority had been connected since its close", w.seen)
@@ -191,24 +158,33 @@ func (c *checker) checkTiming(w *window) {
 	if healthy {
 		c.result.Latencies = append(c.result.Latencies, w.seen.Sub(closed))
 	}
-	if w.Status != "published" {
+	switch {
+	case w.Status == "published":
+		c.checkPublished(w)
+	case w.Status != "deferred":
+		c.fail(TrueLabel, w.Number, "it is %q", w.Status)
+	case healthy:
+		c.fail(NotDeferred, w.Number, "it was deferred (%d ms), though a majority of recovered voters was connected throughout", w.LatencyMS)
+		fallthrough
+	default:
 		c.result.Deferred++
-		if w.Status != "deferred" || w.committed <= due {
-			c.fail(TrueLabel, w.Number, "it is %q, with a latency of %d ms", w.Status, w.LatencyMS)
-		} else if healthy {
-			c.fail(NotDeferred, w.Number, "it was deferred (%d ms), though a majority of recovered voters was connected throughout", w.LatencyMS)
-		}
-		return
 	}
-	switch late := due.Add(labelling + c.slack); {
-	case w.committed > due:
+}
+
+// checkPublished wants the label to be true for a reader, of the set and of the record.
+func (c *checker) checkPublished(w *window) {
+	closed, set, labelled := c.Close(w.Number).Add(-c.slack), c.sighting(w.Number, setStage), c.sighting(w.Number, recordStage)
+	switch due := c.Close(w.Number).Add(deadline + c.slack); {
+	case w.LatencyMS > deadline.Milliseconds():
 		c.fail(TrueLabel, w.Number, "it is published, with a latency of %d ms", w.LatencyMS)
-	case !c.timeline.possible(closed.Add(-c.slack), due.Add(c.slack)):
+	case !c.timeline.possible(closed, due):
 		c.fail(TrueLabel, w.Number, "it is published, and no majority was connected in the 15 s after its close")
-	case w.undecided > late:
-		c.fail(TrueLabel, w.Number, "it is published, and was still undecided at %v", w.undecided)
-	case w.seen > late && c.timeline.healthy(closed.Add(-c.slack), late):
-		c.fail(Readable, w.Number, "it is published, and with a majority connected nobody had read it before %v", w.seen)
+	case set.absent > due:
+		c.fail(TrueLabel, w.Number, "it is published, and its set was still to come at %v", set.absent)
+	case labelled.absent > due.Add(labelling) && c.timeline.healthy(closed, due.Add(labelling)):
+		c.fail(TrueLabel, w.Number, "it is published, and its record was still to come at %v", labelled.absent)
+	case w.seen > due && c.timeline.connected(closed, due):
+		c.fail(Readable, w.Number, "it is published, and with a majority connected nobody had read its set before %v", w.seen)
 	}
 }
 

@@ -104,9 +104,12 @@ type Ask string
 
 // The reads.
 const (
-	AskWindow Ask = "window"
-	AskBlind  Ask = "blind"
-	AskLatest Ask = "latest"
+	AskWindow    Ask = "window"
+	AskBlind     Ask = "blind"
+	AskLatest    Ask = "latest"
+	AskSet       Ask = "set"
+	AskUndecided Ask = "undecided"
+	AskLate      Ask = "late"
 	// AskEvents is a page of the incidents' events. Its Read has no window.
 	AskEvents Ask = "events"
 	// These explain the windows. AskEvidence is of a line in a window, and AskHistory of a line.

@@ -34,6 +34,9 @@ const (
 	hoppers = 3
 )
 
+// parts are what can be read of a window, in the order in which they become final.
+var parts = []record.Ask{record.AskSet, record.AskUndecided, record.AskWindow, record.AskBlind, record.AskLate}
+
 // readers read with plain HTTPS, one replica a request, so that no client
 // library hides an answer or a change of replica.
 type readers struct {
@@ -43,7 +46,7 @@ type readers struct {
 	http   *http.Client
 	out    *record.Writer
 	first  int64
-	// seen has the windows that some replica has shown.
+	// seen has what some replica has shown, as a record.Read with only Ask and Window.
 	seen sync.Map
 }
 
@@ -70,12 +73,15 @@ func (r *readers) beat() time.Duration {
 func (r *readers) run(ctx context.Context) {
 	var group sync.WaitGroup
 	for replica := range r.access.Addresses {
-		group.Go(func() { r.follow(ctx, replica) })
+		group.Go(func() { r.follow(ctx, func() int { return replica }, record.AskSet) })
 		group.Go(func() { r.probe(ctx, replica) })
 	}
 	for range hoppers {
 		group.Go(func() { r.hop(ctx) })
 	}
+	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskSet, record.AskUndecided) })
+	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskWindow, record.AskBlind) })
+	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskLate) })
 	group.Go(func() { r.followEvents(ctx) })
 	group.Go(func() { r.followTables(ctx) })
 	group.Go(func() { r.explain(ctx) })
@@ -98,17 +104,19 @@ func (r *readers) followEvents(ctx context.Context) {
 	}
 }
 
-// follow reads each window from one replica as soon as that shows it.
-func (r *readers) follow(ctx context.Context, replica int) {
-	for window := r.first; ctx.Err() == nil; {
-		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, "?wait=2s"); code {
+// follow reads one part of each window as soon as it is shown, and then any list that comes with it.
+func (r *readers) follow(ctx context.Context, choose func() (replica int), ask record.Ask, with ...record.Ask) {
+	for window := r.first; pace.Sleep(ctx, r.header.Close(window).Sub(now())-pause); {
+		replica := choose()
+		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=2s"); code {
 		case http.StatusOK:
-			r.read(ctx, record.Read{Replica: replica, Ask: record.AskBlind, Window: window}, "")
+			for _, list := range with {
+				r.read(ctx, record.Read{Replica: replica, Ask: list, Window: window}, "")
+			}
 			window++
 		case http.StatusGone:
 			window++
 		case http.StatusNotFound:
-			pace.Sleep(ctx, max(pause, r.header.Close(window).Sub(now())-pause))
 		default:
 			pace.Sleep(ctx, max(pause, r.beat()/4))
 		}
@@ -120,7 +128,7 @@ func (r *readers) follow(ctx context.Context, replica int) {
 func (r *readers) keepUp(ctx context.Context) {
 	for window := r.first; ctx.Err() == nil; {
 		window = max(window, r.header.LastClosed(now().Add(-deadline)))
-		if code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskWindow, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
+		if code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskSet, Window: window}, "?wait=1s"); code == http.StatusOK || code == http.StatusGone {
 			window++
 		} else {
 			pace.Sleep(ctx, pause)
@@ -136,9 +144,9 @@ func (r *readers) watchDeadlines(ctx context.Context) {
 	for window := r.first; pace.Sleep(ctx, r.header.Close(window).Add(deadline-time.Second/2).Sub(now())); window++ {
 		for replica := range r.access.Addresses {
 			asking.Go(func() {
-				for _, query := range []string{"?wait=2s", ""} {
-					if _, seen := r.seen.Load(window); !seen {
-						r.read(ctx, record.Read{Replica: replica, Ask: record.AskWindow, Window: window}, query)
+				for _, ask := range []record.Ask{record.AskSet, record.AskSet, record.AskWindow, record.AskWindow, record.AskLate} {
+					if _, seen := r.seen.Load(record.Read{Ask: ask, Window: window}); !seen {
+						r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=800ms")
 					}
 				}
 			})
@@ -149,7 +157,7 @@ func (r *readers) watchDeadlines(ctx context.Context) {
 // hop asks any replica for the latest window, for a recent one, or for any.
 func (r *readers) hop(ctx context.Context) {
 	for pace.Sleep(ctx, rand.N(2*r.beat())) {
-		read := record.Read{Replica: r.anyReplica(), Ask: record.AskWindow}
+		read := record.Read{Replica: r.anyReplica(), Ask: parts[rand.N(len(parts))]}
 		switch last := max(r.first, r.header.LastClosed(now())+1); rand.N(4) {
 		case 0:
 			read.Window = max(r.first, last-rand.Int64N(8))
@@ -187,7 +195,7 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 		group.Go(func() {
 			for window := r.first; window <= last; window++ {
 				asking, cancel := context.WithTimeout(ctx, patience)
-				err := pace.Until(asking, func() bool { return r.readBoth(asking, replica, window) })
+				err := pace.Until(asking, func() bool { return r.readParts(asking, replica, window) })
 				if cancel(); err != nil {
 					return
 				}
@@ -198,8 +206,8 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 	group.Wait()
 }
 
-func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool {
-	for _, ask := range []record.Ask{record.AskWindow, record.AskBlind} {
+func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {
+	for _, ask := range parts {
 		if code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, ""); code != http.StatusOK && code != http.StatusGone {
 			return false
 		}
@@ -207,25 +215,16 @@ func (r *readers) readBoth(ctx context.Context, replica int, window int64) bool 
 	return true
 }
 
-// await returns once some replica shows a window, or ctx ends.
+// await returns once some replica shows all of a window, or ctx ends.
 func (r *readers) await(ctx context.Context, window int64) {
 	_ = pace.Until(ctx, func() bool { // The checker reports a window that never came.
-		code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskWindow, Window: window}, "?wait=1s")
+		code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskLate, Window: window}, "?wait=1s")
 		return code == http.StatusOK
 	})
 }
 
 // read makes a request, and records its answer. The code is 0 if there was none.
 func (r *readers) read(ctx context.Context, read record.Read, query string) (code int, body []byte) {
-	path := map[record.Ask]string{
-		record.AskLatest:   "/v1/windows/latest",
-		record.AskWindow:   fmt.Sprintf("/v1/windows/%d", read.Window),
-		record.AskBlind:    fmt.Sprintf("/v1/windows/%d/blind", read.Window),
-		record.AskEvents:   fmt.Sprintf("/v1/events?limit=10000&after=%d", read.After),
-		record.AskEvidence: fmt.Sprintf("/v1/evidence?line=%s&window=%d", url.QueryEscape(read.Line), read.Window),
-		record.AskHistory:  "/v1/history?line=" + url.QueryEscape(read.Line),
-		record.AskSuspects: "/v1/suspects",
-	}[read.Ask]
 	role := identity.Reader
 	if read.Ask == record.AskEvidence || read.Ask == record.AskSuspects {
 		role = identity.Operator // Only operators are told collectors' names.
@@ -233,18 +232,34 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) (cod
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Began = now()
-	code, body = call(ctx, r.http, r.access.Addresses[read.Replica]+path+query, r.token(string(role)), nil)
+	code, body = call(ctx, r.http, r.access.Addresses[read.Replica]+pathOf(read)+query, r.token(string(role)), nil)
 	read.Ended, read.Code = now(), code
 	if code == http.StatusOK {
 		read.Sum = r.out.Keep(body)
-	}
-	if code == http.StatusOK && read.Ask == record.AskWindow {
-		r.seen.Store(read.Window, true)
+		r.seen.Store(record.Read{Ask: read.Ask, Window: read.Window}, true)
 	}
 	if code != 0 {
 		r.out.Write(record.Event{Read: &read})
 	}
 	return code, body
+}
+
+func pathOf(read record.Read) string {
+	switch read.Ask {
+	case record.AskLatest:
+		return "/v1/windows/latest"
+	case record.AskWindow:
+		return fmt.Sprint("/v1/windows/", read.Window)
+	case record.AskEvents:
+		return fmt.Sprint("/v1/events?limit=10000&after=", read.After)
+	case record.AskEvidence:
+		return fmt.Sprintf("/v1/evidence?line=%s&window=%d", url.QueryEscape(read.Line), read.Window)
+	case record.AskHistory:
+		return "/v1/history?line=" + url.QueryEscape(read.Line)
+	case record.AskSuspects:
+		return "/v1/suspects"
+	}
+	return fmt.Sprintf("/v1/windows/%d/%s", read.Window, read.Ask)
 }
 
 func (r *readers) get(ctx context.Context, replica int, path string) (code int, body []byte) {

@@ -38,4 +38,4 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
 }
 
 // Environment is this process's, with the settings under which a cluster runs fastest.
-func Environment() []string { return append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") }
+func Environment() []string { return append(os.Environ(), "GOMAXPROCS=1", "GOGC=1000") }

@@ -38,7 +38,7 @@ type Config struct {
 	Seed uint64
 	// Duration is for how much simulated time acts begin.
 	Duration time.Duration
-	// Acts, if named, are the only ones, and are played in turn.
+	// Acts, if named, are the only ones, and are played in turn, each at least once.
 	Acts []string
 	// Work, if named, is what the operators do. The default is drawn.
 	Work string
@@ -77,7 +77,7 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 	defer log.Close()
 	r.logger = slog.New(slog.NewTextHandler(log, nil))
 	cluster := simcluster.Config{
-		Aggregators: draw(r, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Seed: config.Seed, Log: log,
+		Aggregators: draw(r, 5, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Seed: config.Seed, Log: log,
 		Network: draw(r, simnet.Conditions{RoundTrip: time.Millisecond}, simnet.Conditions{RoundTrip: 30 * time.Millisecond, Loss: 0.001}),
 	}
 	if r.work = draw(r, works...); config.Work != "" {
@@ -113,14 +113,14 @@ func (r *run) perform() {
 	}
 	stop := r.startRecorder()
 	time.Sleep(30 * time.Second)
-	for end, turn := time.Now().Add(r.Duration), 0; r.settle() && time.Now().Before(end); turn++ {
+	for end, turn := time.Now().Add(r.Duration), 0; r.settle() && (turn < len(r.Acts) || time.Now().Before(end)); turn++ {
 		next := deck[turn%len(deck)]
 		if r.Acts == nil {
 			next = draw(r, deck...)
 		}
 		r.logger.Info("act", "name", next.name, "leader", r.leader)
 		next.play(r)
-		time.Sleep(draw(r, 0, r.between(0, 20*time.Second), r.between(time.Minute, 3*time.Minute)))
+		time.Sleep(draw(r, 0, r.between(0, 20*time.Second), r.between(0, min(r.Duration/5, 4*time.Minute))))
 	}
 	time.Sleep(time.Minute)
 	stop()

@@ -1,0 +1,49 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+)
+
+// checkLate wants a window's late list to be chained, to be final in time or say so, and to hold only undecided lines.
+func (c *checker) checkLate(w *window) {
+	late := w.late
+	if late == nil || w.undecided == nil {
+		if !c.lost(w.Number, lateStage) {
+			c.fail(Decided, w.Number, "no replica ever showed its late list")
+		}
+		return
+	}
+	c.result.Undecided += len(w.undecided.Lines)
+	if before := c.windows[w.Number-1]; before != nil && before.late != nil && before.late.Digest != late.Previous && !c.lost(before.Number, lateStage) {
+		c.fail(Chain, w.Number, "the previous digest of its late list is not that of the list before")
+	}
+	want := late.Previous
+	if len(w.undecided.Lines) > 0 {
+		heading := fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", c.Cluster, late.Previous, w.Number, late.Status, late.Complete, late.AlertCount, len(w.undecided.Lines))
+		want = digest(heading, late.Alerts, w.undecided.Lines)
+	}
+	if late.Digest != want || late.AlertCount != len(late.Alerts) {
+		c.fail(Chain, w.Number, "the digest of its late list is not that of its content")
+	}
+	undecided := setOf(w.undecided.Lines)
+	if at := slices.IndexFunc(late.Alerts, func(a alert) bool { return !undecided[a.Line] }); at >= 0 {
+		c.fail(LateClear, w.Number, "%s is a late alert, and was not undecided", late.Alerts[at].Line)
+	}
+	c.checkLateLabel(w)
+}
+
+func (c *checker) checkLateLabel(w *window) {
+	closed, due := c.Close(w.Number).Add(-c.slack), c.Close(w.Number).Add(deadline+c.slack)
+	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
+	healthy := c.timeline.healthy(closed.Add(-deadline), due.Add(labelling))
+	switch absent := c.sighting(w.Number, lateStage).absent; {
+	case !healthy:
+	case w.late.Status != "published":
+		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
+	case absent > due.Add(labelling):
+		c.fail(TrueLabel, w.Number, "its late list is published, and was still to come at %v", absent)
+	case !w.late.Complete && w.blind != nil && !w.blind.All && c.timeline.calm(closed.Add(-deadline), due):
+		c.fail(NotHidden, w.Number, "its late list is incomplete, though nothing failed")
+	}
+}

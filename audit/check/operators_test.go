@@ -1,0 +1,98 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+func TestALateAttemptMayNotUndoANewerOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		newer  int
+		read   string
+		faults []string
+		want   []Rule
+	}{
+		"the newer stands":        {200, "new", nil, nil},
+		"the older came back":     {200, "old", nil, []Rule{NotUndone}},
+		"the newer got no answer": {0, "old", nil, nil},
+		"a restore took it":       {200, "old", []string{"1100.5 1105 restore undone"}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil, c.faults...)
+			r.Settings = []record.Setting{
+				{Change: attempt(record.Retain, "", victim, 0), Value: "old"},
+				{Change: attempt(record.Retain, "", victim+1, c.newer), Value: "new"},
+				{Change: attempt(record.Retain, "", victim+9, 200), Value: c.read, Read: true},
+			}
+			expect(t, r, c.want...)
+		})
+	}
+}
+
+func TestAnAcknowledgementMayNotCoverALaterEscalation(t *testing.T) {
+	for sent, want := range map[int64][]Rule{victim - 5: {NotUndone}, victim + 5: nil} {
+		r := tellOfVictim(t, nil)
+		r.Changes = []record.Change{attempt(record.Acknowledge, "incident 1", sent, 0)}
+		events(`{"seq":1,"incident":1,"type":"escalated","window":1100},{"seq":2,"incident":1,"type":"acknowledged"}`)(r)
+		expect(t, r, want...)
+	}
+}
+
+func TestAChangeMustFinishWhileThereIsAMajority(t *testing.T) {
+	for fault, want := range map[string][]Rule{"2000 3000 kill down 0": {Finishes}, "2000 3000 kill down 0,1": nil} {
+		r := tellOfVictim(t, nil, fault)
+		r.Tasks = []record.Task{{What: "rotate", Began: second(2000), Ended: second(3500)}}
+		expect(t, r, want...)
+	}
+}
+
+func TestAlertmanagerMustShowTheIncidents(t *testing.T) {
+	page, quiet := []record.Page{{Incident: 1}}, []record.Page{{Incident: 1, Acknowledged: true}}
+	for name, c := range map[string]struct {
+		pager  record.Pager
+		faults []string
+		want   []Rule
+	}{
+		"alike":            {pager: record.Pager{Live: page, Firing: page}},
+		"not firing":       {pager: record.Pager{Live: page}, want: []Rule{Paged}},
+		"wrongly silenced": {pager: record.Pager{Live: page, Firing: quiet}, want: []Rule{Paged}},
+		"never ended":      {pager: record.Pager{Firing: page}, want: []Rule{Paged}},
+		"no incident":      {pager: record.Pager{Unattended: []string{"bad"}}, want: []Rule{Paged}},
+		"out of reach":     {pager: record.Pager{Live: page}, faults: []string{"1090 1140 no-alertmanager none"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil, c.faults...)
+			for _, at := range []int64{victim, victim + 60} {
+				c.pager.At = second(at)
+				r.Pagers = append(r.Pagers, c.pager)
+			}
+			expect(t, r, c.want...)
+		})
+	}
+}
+
+func TestExplanationsMustHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		ask    record.Ask
+		bodies []string
+		want   []Rule
+	}{
+		"a true history":  {record.AskHistory, []string{`{"items":[{"state":"alert","from_window":1100,"through_window":1105}]}`}, nil},
+		"a false history": {record.AskHistory, []string{`{"items":[{"state":"blind","from_window":1100,"through_window":1105}]}`}, []Rule{Explained}},
+		"evidence that changes": {record.AskEvidence, []string{
+			`{"testimonies":[{"collector":"c","verdict":"quarantined"}]}`, `{"testimonies":[{"collector":"c","verdict":"normal"}]}`,
+		}, []Rule{Explained}},
+		"a liar named":            {record.AskSuspects, []string{`{"items":[{"collector":"c","behaviour":"hiding"}]}`}, nil},
+		"an honest one is framed": {record.AskSuspects, []string{`{"items":[{"collector":"a","behaviour":"hiding"}]}`}, []Rule{NotFramed}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil)
+			for _, body := range c.bodies {
+				r.Bodies[body] = []byte(body)
+				r.Explanations = append(r.Explanations, record.Read{Ask: c.ask, Line: "bad", Code: 200, Sum: body})
+			}
+			expect(t, r, c.want...)
+		})
+	}
+}

@@ -1,0 +1,30 @@
+package simulate
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/simcluster"
+)
+
+func TestShortRunsKeepThePromises(t *testing.T) {
+	for name, config := range map[string]Config{
+		"failures":   {Seed: 1, Duration: 3 * time.Minute, Work: "both", Acts: []string{"minority", "chase", "majority"}},
+		"a restore":  {Seed: 2, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"restore", "clocks", "slow-disks"}},
+		"a rotation": {Seed: 3, Duration: 3 * time.Minute, Work: "rotate", Acts: []string{"inventory", "two"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config.Dir = t.TempDir()
+			Run(t, simcluster.Run, config, func(t *testing.T, result check.Result) {
+				var report strings.Builder
+				result.Print(&report, 3)
+				if t.Log("\n" + report.String()); len(result.Violations) > 0 || result.ClearFaults == 0 || result.TotalFaults() == 0 {
+					t.Error("a promise was broken, or was not put to the test")
+				}
+			})
+		})
+	}
+}
