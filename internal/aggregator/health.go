@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/bits"
 	"time"
@@ -36,6 +37,13 @@ type health struct {
 	// Uptime is how long the cluster has had a majority, or 0 while there is no leader.
 	Uptime time.Duration
 }
+
+// MarshalBinary sends it as JSON. Every aggregator asks every other each second, and
+// gob would describe and compile the type anew each time.
+func (h health) MarshalBinary() ([]byte, error) { return json.Marshal(h) }
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (h *health) UnmarshalBinary(text []byte) error { return json.Unmarshal(text, h) }
 
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()
