@@ -6,19 +6,11 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/notify"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/suspect"
 	"github.com/quorvet/quorvet/internal/triage"
 	"github.com/quorvet/quorvet/internal/wire"
 )
-
-// opinionsCall takes the caller's last decided window.
-const opinionsCall peer.Method[int64, []suspect.Opinion] = "suspects"
 
 func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
@@ -63,30 +55,4 @@ func (s *Server) latestAnywhere(ctx context.Context) int64 {
 		latest = max(latest, answer.Reply.LastWindow)
 	}
 	return latest
-}
-
-func (s *Server) wireSuspects() {
-	s.reviews = append(s.reviews, func(key shard.Key) {
-		err := s.shard.Review(key, func(term *state.Term, committee int, reports []*evidence.Report) {
-			s.docket.Observe(key.Window, term.Epoch, committee, reports, term.Merger)
-		})
-		if err != nil {
-			s.Logger.Warn("cannot review a window for suspects", "window", key.Window, "error", err)
-		}
-	})
-	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspect.Opinion, error) {
-		return s.docket.Opinions(last), nil
-	})
-}
-
-// Suspects implements api.Cluster. Each committee has several owners, so an
-// aggregator that does not answer is left out.
-func (s *Server) Suspects(ctx context.Context) ([]suspect.Finding, error) {
-	ctx, cancel := context.WithTimeout(ctx, pulse)
-	defer cancel()
-	var opinions []suspect.Opinion
-	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), s.store.Head().Last) {
-		opinions = append(opinions, answer.Reply...)
-	}
-	return suspect.Combine(opinions), nil
 }

@@ -69,8 +69,6 @@ type Server struct {
 	// epoch. A duty that returns an error is run again.
 	chores []func(context.Context)
 	duties []duty
-	// reviews are told, in order, of each window whose reports the shard holds, once it takes no more.
-	reviews []func(shard.Key)
 }
 
 type duty struct {
@@ -159,9 +157,7 @@ func (s *Server) sweep(ctx context.Context) {
 			return
 		}
 		for _, key := range decided {
-			for _, review := range s.reviews {
-				review(key)
-			}
+			s.review(ctx, key)
 		}
 	}
 }

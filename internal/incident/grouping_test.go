@@ -213,7 +213,7 @@ func BenchmarkStorm(b *testing.B) {
 	b.Run("next", func(b *testing.B) {
 		step(s.tracker, first)
 		for b.Loop() {
-			first.Record.Window++
+			first.Window++
 			step(s.tracker, first)
 		}
 	})

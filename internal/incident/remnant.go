@@ -70,11 +70,10 @@ func (t *Tracker) release(from func(*tracked) bool, which func(*trace) bool) (li
 
 // darkCommittees returns those of some lines that make up a quarter of their committee's.
 func (t *Tracker) darkCommittees(lines []uint32) lineset.Bitmap {
-	dark := lineset.NewBitmap(t.topology.Len())
 	if len(lines) == 0 {
-		return dark
+		return nil
 	}
-	all := lineset.NewBitmap(t.topology.Len())
+	all, dark := lineset.NewBitmap(t.topology.Len()), lineset.NewBitmap(t.topology.Len())
 	all.Add(lines...)
 	for _, committee := range t.epoch.Committees {
 		own := slices.DeleteFunc(slices.Clone(committee.Lines), func(line uint32) bool { return !all.Has(line) })
