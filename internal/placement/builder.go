@@ -32,7 +32,7 @@ func NewBuilder(previous *Inventory) *Builder {
 		previous = &Inventory{}
 	}
 	next := &Inventory{
-		names:   nameList{slices.Clip(previous.names.text), slices.Clip(previous.names.ends)},
+		names:   previous.names.clip(),
 		active:  make([]bool, previous.Len()),
 		placeOf: slices.Clone(previous.placeOf),
 		places:  slices.Clip(previous.places),

@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -93,20 +96,22 @@ func UnmarshalEpoch(data []byte) (*Epoch, error) {
 }
 
 func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
-	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4<<30))
+	var frame zstd.Header
+	if err := frame.Decode(packed); err != nil {
+		return nil, err
+	}
+	// It is read as a stream, since the whole body is as large as the epoch itself.
+	unpacker, err := zstd.NewReader(bytes.NewReader(packed), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
 	defer unpacker.Close()
-	body, err := unpacker.DecodeAll(packed, nil)
-	if err != nil {
-		return nil, err
-	}
-	d, e := &decoder{rest: body}, &Epoch{}
+	const unstated = 256 // A frame need not state a size under this.
+	d, e := &decoder{body: bufio.NewReaderSize(unpacker, 64<<10), size: int(min(max(frame.FrameContentSize, unstated), math.MaxUint32))}, &Epoch{}
 	if err := json.Unmarshal(d.take(d.count()), e); err != nil {
 		return nil, err
 	}
-	copy(e.key[:], d.take(len(e.key)))
+	d.fill(e.key[:])
 	v := &Inventory{places: make([]Place, d.count())}
 	for i := range v.places {
 		v.places[i] = Place{Region: d.text(), Node: d.text(), Port: d.text()}
@@ -115,23 +120,24 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	v.placeOf = d.steps(v.Len(), len(v.places))
 	v.active = make([]bool, v.Len())
 	homes := make([]uint32, v.Len())
+	homeOf := make([]uint16, v.Len())
 	for id := range homes {
 		homes[id] = uint32(d.number(len(e.Committees))) - 1
-		v.active[id] = homes[id] != nowhere
+		v.active[id], homeOf[id] = homes[id] != nowhere, uint16(homes[id])
 	}
 	if version == addressVersion {
 		v.addresses = make([]address, d.number(v.Len()))
 		for id := range v.addresses {
-			copy(v.addresses[id][:], d.take(len(address{})))
+			d.fill(v.addresses[id][:])
 		}
 	}
-	if d.failed || len(d.rest) > 0 {
+	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {
 		return nil, errors.New("the inventory is malformed")
 	}
 	v.summarise()
 	e.Inventory = v
 	e.setLines(homes)
-	e.linesOnce.Do(func() { e.homeOf = homes }) // Finding them again would outlast the first question for evidence.
+	e.linesOnce.Do(func() { e.homeOf = homeOf }) // Finding them again would outlast the first question for evidence.
 	return e, e.check()
 }
 
@@ -164,33 +170,35 @@ func (e *Epoch) check() error {
 
 // decoder reads a body. After a failure it returns zeros.
 type decoder struct {
-	rest   []byte
+	body *bufio.Reader
+	// size is at least the body's.
+	size   int
 	failed bool
 }
 
-func (d *decoder) fail() { d.rest, d.failed = nil, true }
-
 // number reads a value from 0 to limit.
 func (d *decoder) number(limit int) int {
-	value, n := binary.Uvarint(d.rest)
-	if n <= 0 || value > uint64(limit) {
-		d.fail()
+	value, err := binary.ReadUvarint(d.body)
+	if d.failed = d.failed || err != nil || value > uint64(limit); d.failed {
 		return 0
 	}
-	d.rest = d.rest[n:]
 	return int(value)
 }
 
 // count reads a number of items, each of which takes at least a byte.
-func (d *decoder) count() int { return d.number(len(d.rest)) }
+func (d *decoder) count() int { return d.number(d.size) }
+
+func (d *decoder) fill(into []byte) {
+	_, err := io.ReadFull(d.body, into)
+	d.failed = d.failed || err != nil
+}
 
 func (d *decoder) take(n int) []byte {
-	if n > len(d.rest) {
-		d.fail()
+	if d.failed = d.failed || n > d.size; d.failed {
 		return nil
 	}
-	taken := d.rest[:n]
-	d.rest = d.rest[n:]
+	taken := make([]byte, n)
+	d.fill(taken)
 	return taken
 }
 
@@ -198,12 +206,13 @@ func (d *decoder) text() string { return string(d.take(d.count())) }
 
 func (d *decoder) names() nameList {
 	lengths := d.take(d.count())
-	ends, end := make([]uint32, len(lengths)), 0
-	for id, length := range lengths {
+	list, end := nameList{ends: make([]uint16, 0, len(lengths))}, 0
+	for _, length := range lengths {
+		list.mark(end, end+int(length))
 		end += int(length)
-		ends[id] = uint32(end)
 	}
-	return nameList{text: bytes.Clone(d.take(end)), ends: ends}
+	list.text = d.take(end)
+	return list
 }
 
 // steps reads n values below limit, each stored as a step from the last.
@@ -211,12 +220,12 @@ func (d *decoder) steps(n, limit int) []uint32 {
 	values := make([]uint32, n)
 	var value int64
 	for i := range values {
-		step, size := binary.Varint(d.rest)
-		if value += step; size <= 0 || value < 0 || value >= int64(limit) {
-			d.fail()
+		step, err := binary.ReadVarint(d.body)
+		if value += step; err != nil || value < 0 || value >= int64(limit) {
+			d.failed = true
 			break
 		}
-		values[i], d.rest = uint32(value), d.rest[size:]
+		values[i] = uint32(value)
 	}
 	return values
 }

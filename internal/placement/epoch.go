@@ -93,7 +93,7 @@ type Epoch struct {
 	ids       map[string]uint32
 
 	linesOnce sync.Once
-	homeOf    []uint32 // the result of homes
+	homeOf    []uint16 // the low bits of each line's committee
 }
 
 // slot is a seat in a committee.
@@ -137,11 +137,23 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 // Position returns the committee that watches a line, and the line's place in
 // its list. A retired line has none.
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
-	e.linesOnce.Do(func() { e.homeOf = e.homes() })
-	if int(line) >= len(e.homeOf) || e.homeOf[line] == nowhere {
+	e.linesOnce.Do(e.indexLines)
+	if int(line) >= len(e.homeOf) {
 		return 0, 0, false
 	}
-	committee = int(e.homeOf[line])
-	at, _ := slices.BinarySearch(e.Committees[committee].Lines, line)
-	return committee, uint32(at), true
+	for committee = int(e.homeOf[line]); committee < len(e.Committees); committee += 1 << 16 {
+		if at, found := slices.BinarySearch(e.Committees[committee].Lines, line); found {
+			return committee, uint32(at), true
+		}
+	}
+	return 0, 0, false
+}
+
+func (e *Epoch) indexLines() {
+	e.homeOf = make([]uint16, e.Inventory.Len())
+	for c, committee := range e.Committees {
+		for _, line := range committee.Lines {
+			e.homeOf[line] = uint16(c)
+		}
+	}
 }

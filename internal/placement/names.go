@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -29,27 +30,46 @@ func checkName(name string) error {
 	return nil
 }
 
-// nameList holds millions of names in two allocations that the garbage
+// nameList holds millions of names in three allocations that the garbage
 // collector need not scan. Bytes are only ever appended to text.
 type nameList struct {
 	text []byte
-	ends []uint32
+	// blocks has where each block of names starts in text, and ends where each name ends within its block.
+	blocks []uint32
+	ends   []uint16
 }
+
+// namesPerBlock names of the greatest length still end within 16 bits.
+const namesPerBlock = 256
 
 func (l *nameList) len() int { return len(l.ends) }
 
 func (l *nameList) add(name string) uint32 {
 	l.text = append(l.text, name...)
-	l.ends = append(l.ends, uint32(len(l.text)))
-	return uint32(len(l.ends) - 1)
+	return l.mark(len(l.text)-len(name), len(l.text))
+}
+
+// mark adds the name that lies between two positions of the text.
+func (l *nameList) mark(start, end int) uint32 {
+	id := len(l.ends)
+	if id%namesPerBlock == 0 {
+		l.blocks = append(l.blocks, uint32(start))
+	}
+	l.ends = append(l.ends, uint16(uint32(end)-l.blocks[id/namesPerBlock]))
+	return uint32(id)
+}
+
+// clip returns the list, such that adding to it leaves l alone.
+func (l *nameList) clip() nameList {
+	return nameList{slices.Clip(l.text), slices.Clip(l.blocks), slices.Clip(l.ends)}
 }
 
 func (l *nameList) at(id uint32) string {
-	var start uint32
-	if id > 0 {
+	var start uint16
+	if id%namesPerBlock > 0 {
 		start = l.ends[id-1]
 	}
-	name := l.text[start:l.ends[id]]
+	name := l.text[l.blocks[id/namesPerBlock]:][start:l.ends[id]]
 	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 

@@ -60,7 +60,7 @@ func (p *pagedNames) len() int { return int(p.count) }
 func (p *pagedNames) add(name string) uint32 {
 	id := p.count
 	if id%namesPerPage == 0 {
-		p.pages = append(p.pages, nameList{ends: make([]uint32, 0, namesPerPage)})
+		p.pages = append(p.pages, nameList{ends: make([]uint16, 0, namesPerPage)})
 	}
 	page := &p.pages[id/namesPerPage]
 	if page.add(name); page.len() == namesPerPage {

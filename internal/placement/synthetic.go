@@ -22,7 +22,7 @@ const DefaultAlpha = 0.05
 func SyntheticInventory(lines int) *Inventory {
 	v := &Inventory{active: slices.Repeat([]bool{true}, lines), placeOf: make([]uint32, lines)}
 	name := []byte("line-")
-	v.names = nameList{make([]byte, 0, lines*(len(name)+len(strconv.Itoa(lines)))), make([]uint32, 0, lines)}
+	v.names = nameList{text: make([]byte, 0, lines*(len(name)+len(strconv.Itoa(lines)))), ends: make([]uint16, 0, lines)}
 	name = slices.Grow(name, 20)
 	for id := range lines {
 		v.names.add(string(strconv.AppendInt(name, int64(id), 10)))
