@@ -83,7 +83,7 @@ func TestCachedNamesFollowNewLinesAndRestores(t *testing.T) {
 		return must.Get(reader.Set(t.Context(), c.Decide([]uint32{line}, nil), 0)).Alert(0).Line
 	}
 	// The second cluster stands for the first, restored from before its new line.
-	for _, added := range []string{"new", `o"ther`} {
+	for _, added := range []string{"new", `6" duct`} {
 		c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(2)})
 		if added == "new" && read(c, 1) != "line-1" {
 			t.Error("an old line has another name")
