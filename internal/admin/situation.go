@@ -46,7 +46,7 @@ func (o *Office) situation(head *state.Head, readiness []Readiness) (placement.S
 			}
 		}
 	}
-	if head.Absent(head.Last) != nil {
+	if head.Latest != head.Last {
 		return s, nil
 	}
 	record, err := o.store.Record(head.Last)

@@ -31,7 +31,8 @@ func (k *KeepExpected) apply(c *change) ([]byte, error) {
 	var kept []uint32
 	for _, line := range slices.Sorted(maps.Keys(k.Lines)) {
 		expected := k.Lines[line]
-		if int64(h.Faults.Owed(line)) <= age && !(expected.Complete && h.Faults.Kept(line) && h.Faults.Has(line)) {
+		owed, refreshed := int64(h.Faults.Owed(line)) > age, expected.Complete && h.Faults.Kept(line) && h.Faults.Has(line)
+		if !owed && !refreshed {
 			continue
 		}
 		if err := c.save(numberedKey(prefixExpected, line), expected); err != nil {

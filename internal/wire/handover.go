@@ -52,7 +52,9 @@ type Baseline struct {
 }
 
 // Valid reports whether the numbers are small enough to calculate with.
-func (b Baseline) Valid() bool { return b.Noise >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise <= math.MaxFloat32 }
+func (b Baseline) Valid() bool {
+	return b.Noise >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise <= math.MaxFloat32
+}
 
 // Reply returns an answer to h that has no lines yet.
 func (h Handover) Reply() *Handover {
