@@ -79,11 +79,9 @@ func (in *Intake) LargestReport() int {
 		return known.size
 	}
 	lines := 0
-	for _, term := range []*state.Term{head.Current, head.Next} {
-		if term != nil {
-			for _, committee := range term.Committees {
-				lines = max(lines, len(committee.Lines))
-			}
+	for term := range head.Terms {
+		for _, committee := range term.Committees {
+			lines = max(lines, len(committee.Lines))
 		}
 	}
 	in.largest.Store(&largestReport{head.Revision, wire.MaxReportSize(lines)})
@@ -107,6 +105,8 @@ type caller struct {
 	id    uint32
 	head  *state.Head
 	meter *meter
+	// retired says that it is heard only until its last windows are final.
+	retired bool
 }
 
 func (in *Intake) recognise(who identity.Identity) (caller, *wire.Refusal) {
@@ -114,9 +114,11 @@ func (in *Intake) recognise(who identity.Identity) (caller, *wire.Refusal) {
 		return caller{}, notServing()
 	}
 	head := in.Head()
-	id, enrolled := head.Current.CollectorID(who.Name)
-	if !enrolled && head.Next != nil {
-		id, enrolled = head.Next.CollectorID(who.Name)
+	c, enrolled := caller{head: head}, false
+	for term := range head.Terms {
+		if id, ok := term.CollectorID(who.Name); ok {
+			c.id, c.retired, enrolled = id, term.Number < head.Current.Number, true
+		}
 	}
 	if !enrolled || head.IsRevoked(who) {
 		return caller{}, wire.Refuse(0, http.StatusForbidden, "collector %q is not enrolled, or is revoked", who.Name)
@@ -126,7 +128,8 @@ func (in *Intake) recognise(who identity.Identity) (caller, *wire.Refusal) {
 		refill := rate.Every(min(head.Schedule.Window, 10*time.Second) / perWindow)
 		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst)})
 	}
-	return caller{id: id, head: head, meter: m.(*meter)}, nil
+	c.meter = m.(*meter)
+	return c, nil
 }
 
 // committee returns the caller's committee in an epoch, or -1.
@@ -139,9 +142,9 @@ func (c caller) committee(term *state.Term) int {
 	return -1
 }
 
-// mostLines returns the longer of the caller's lists of lines, in this epoch and the next.
+// mostLines returns the longest of the caller's lists of lines, in the epochs that take reports.
 func (c caller) mostLines() (lines int) {
-	for _, term := range []*state.Term{c.head.Current, c.head.Next} {
+	for term := range c.head.Terms {
 		if committee := c.committee(term); committee >= 0 {
 			lines = max(lines, len(term.Committees[committee].Lines))
 		}

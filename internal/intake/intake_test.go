@@ -265,3 +265,21 @@ func FuzzJSONReport(f *testing.F) {
 		}
 	})
 }
+
+func TestARetiredCollectorCanReportLateUntilItsLastWindowIsFinal(t *testing.T) {
+	r := newRig(t)
+	const last = window - 80
+	next := must.Get(placement.Synthetic(8000, 6, 3, placement.Key{}))
+	next.Number, next.Collectors[next.Committees[0].Members[0]].Retired = 2, true
+	r.replica.Must(t, &state.Stage{Epoch: must.Get(next.MarshalBinary()), After: 1}, &state.Activate{Epoch: 2, First: last + 1},
+		state.NewDecide(last, 1, nil, nil, []uint32{next.Committees[0].Lines[0]}, 0), &state.Settle{Window: last},
+		state.NewDecide(last+1, 2, nil, nil, nil, 0), &state.Settle{Window: last + 1})
+	late := fmt.Sprintf(`{"epoch":1,"window":%d,"p":{"OWN":0}%s}`, last, strings.Repeat(" ", 2*jsonOverhead))
+	if code, answer := r.post(late); code != http.StatusAccepted || r.replica.Head().Current.Number != 2 {
+		t.Errorf("in epoch %d, a late report got %d %s", r.replica.Head().Current.Number, code, answer)
+	}
+	r.replica.Must(t, state.NewLate(last, nil, true, true))
+	if code, answer := r.post(late); code != http.StatusForbidden {
+		t.Errorf("once the window is final, it got %d %s", code, answer)
+	}
+}

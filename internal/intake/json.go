@@ -13,7 +13,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -38,7 +37,7 @@ const (
 // jsonLimit is the largest JSON report of the caller: the overhead, and for each
 // line its share and its name. A byte that encoders may escape counts as six.
 func (c caller) jsonLimit() (limit int) {
-	for _, term := range []*state.Term{c.head.Current, c.head.Next} {
+	for term := range c.head.Terms {
 		committee, size := c.committee(term), 0
 		if committee < 0 {
 			continue

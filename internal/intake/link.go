@@ -68,7 +68,9 @@ func (l *link) caller() (caller, *wire.Refusal) {
 	c, refusal := l.recognise(l.who)
 	if refusal == nil {
 		l.id.Store(c.id)
-		l.meter, l.revision = c.meter, c.head.Revision
+		if l.meter, l.revision = c.meter, c.head.Revision; c.retired {
+			l.meter = nil // Its leave ends with no new revision.
+		}
 	}
 	return c, refusal
 }

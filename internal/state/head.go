@@ -150,6 +150,18 @@ func (h *Head) TermFor(window int64) *Term {
 	return term
 }
 
+// Terms yields every epoch that may still take reports, oldest first: those of the windows after Final.
+func (h *Head) Terms(yield func(*Term) bool) {
+	for _, term := range h.earlier {
+		if !yield(term) {
+			return
+		}
+	}
+	if h.Current != nil && yield(h.Current) && h.Next != nil {
+		yield(h.Next)
+	}
+}
+
 // Owners returns all aggregators, in a committee's order of preference.
 func (h *Head) Owners(committee int) []uint64 {
 	ids := make([]uint64, len(h.Aggregators))
