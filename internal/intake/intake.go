@@ -49,6 +49,7 @@ type Intake struct {
 	links       atomic.Int64
 	meters      sync.Map // collector name to *meter
 	assignments assignments
+	statuses    statuses
 	directory   directory
 	largest     atomic.Pointer[largestReport]
 }

@@ -23,9 +23,8 @@ type link struct {
 	id       atomic.Uint32
 	meter    *meter
 	revision uint64
-	// owed says that a Status is due, and timer sends it.
-	owed  atomic.Bool
-	timer *time.Timer
+	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
+	owed, spare atomic.Bool
 	// sending guards the write deadline.
 	sending sync.Mutex
 	asked   questions
@@ -37,8 +36,6 @@ func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
 	defer in.links.Add(-1)
 	defer conn.Close()
 	l := &link{Intake: in, conn: conn, who: who}
-	l.timer = time.AfterFunc(wire.IdleTimeout, l.sendStatus)
-	defer l.timer.Stop()
 
 	c, refusal := l.caller()
 	if refusal != nil {
@@ -102,6 +99,7 @@ func (l *link) serveFrame(limit int) (int, error) {
 	}
 
 	acknowledge := kind != wire.KindFetch
+	l.spare.Store(kind == wire.KindSparePing)
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
 		taken := l.Shard.Taken(c.id)
@@ -113,6 +111,7 @@ func (l *link) serveFrame(limit int) (int, error) {
 		err = l.rehearse(c, body)
 	case wire.KindHandover:
 		acknowledge, price, err = false, max(price, largest/4), l.handOver(c, body)
+	case wire.KindSparePing:
 	case wire.KindPing:
 		l.Shard.Hear(c.id)
 		l.seen(c)
@@ -128,8 +127,8 @@ func (l *link) serveFrame(limit int) (int, error) {
 	default:
 		err = wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
 	}
-	if acknowledge && l.owed.CompareAndSwap(false, true) {
-		l.timer.Reset(wire.StatusDelay)
+	if acknowledge {
+		l.statuses.owe(l)
 	}
 	if err == nil && price > 0 {
 		// A collector over its rate is read more slowly, which loses nothing.
@@ -148,15 +147,6 @@ func (l *link) take(c caller, body []byte) error {
 		l.refuse(refusal)
 	}
 	return nil
-}
-
-func (l *link) sendStatus() {
-	l.owed.Store(false)
-	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.Revision}
-	status.Trouble = notice(head, l.id.Load())
-	l.send(wire.Frame(wire.KindStatus, status.Encode()))
-	l.ask(head)
 }
 
 func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }

@@ -90,13 +90,23 @@ func (u *Uplink) promote() {
 
 // keepAlive pings a link that has been idle for long enough, and returns when to look again.
 func (u *Uplink) keepAlive(l *link) time.Duration {
-	interval := wire.SparePingInterval
+	interval, ping := wire.SparePingInterval, sparePingFrame
 	if l == u.preferred() {
-		interval = wire.PingInterval
+		interval, ping = wire.PingInterval, pingFrame
 	}
 	if left := interval - time.Since(l.written); left > 0 {
 		return min(left, wire.PingInterval)
 	}
-	l.send(pingFrame)
+	l.send(ping)
 	return wire.PingInterval
+}
+
+// pingSpares pings the spare links that would soon be due. It is called when the first link answers.
+// The whole fleet's are answered together, so an aggregator is woken once and not for each ping.
+func (u *Uplink) pingSpares(first *link) {
+	for l := range u.links {
+		if l != first && time.Since(l.written) > wire.SparePingInterval-wire.PingInterval {
+			l.send(sparePingFrame)
+		}
+	}
 }

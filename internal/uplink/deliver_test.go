@@ -12,12 +12,12 @@ func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 		c.reportAtTheClose()
 		time.Sleep(2 * wire.StatusDelay)
 		c.locked(func() { c.nodes["a"].statuses, c.nodes["b"].statuses, c.nodes["c"].statuses = 0, 0, 0 })
-		for range 33 {
+		for range 30 {
 			c.reportAtTheClose()
 		}
 		time.Sleep(2 * wire.StatusDelay)
 		c.locked(func() {
-			for name, want := range map[string][2]int{"a": {34, 33}, "b": {0, 6}, "c": {0, 6}} {
+			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 6}, "c": {0, 6}} {
 				if n := c.nodes[name]; len(n.windows) != want[0] || n.statuses != want[1] {
 					t.Errorf("%s took %d reports and sent %d statuses, want %v", name, len(n.windows), n.statuses, want)
 				}

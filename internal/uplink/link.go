@@ -26,8 +26,9 @@ const (
 var errHandshake = errors.New("handshake")
 
 var (
-	pingFrame  = wire.Frame(wire.KindPing, nil)
-	fetchFrame = wire.Frame(wire.KindFetch, nil)
+	pingFrame      = wire.Frame(wire.KindPing, nil)
+	sparePingFrame = wire.Frame(wire.KindSparePing, nil)
+	fetchFrame     = wire.Frame(wire.KindFetch, nil)
 )
 
 // A link is one connection. Its route's goroutine reads it, and a goroutine

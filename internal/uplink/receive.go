@@ -13,9 +13,6 @@ import (
 // revision before it is believed: the cluster was restored from a backup.
 const restoreAfter = 2 * wire.PingInterval
 
-// troubleLife is for how many windows a wire.Trouble stands while only aggregators of an older build answer.
-const troubleLife = 30
-
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
 	switch kind {
@@ -79,11 +76,14 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	for other := range u.links {
 		u.decided = max(u.decided, other.decided)
 	}
-	if age := status.Decided - u.troubleAt; age >= 0 && status.Trouble != nil || age > troubleLife {
-		u.trouble, u.troubleAt = status.Trouble, status.Decided
+	if status.Trouble != nil && status.Decided == u.decided {
+		u.trouble = status.Trouble
 	}
 	u.forget(u.decided)
 	u.resend(l)
+	if l == u.preferred() {
+		u.pingSpares(l)
+	}
 	l.revision = status.Revision
 	l.answers++
 	u.fetchIfStale(l)

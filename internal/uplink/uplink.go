@@ -56,7 +56,6 @@ type Uplink struct {
 	decided   int64
 	polling   int // windows between polls
 	trouble   wire.Trouble
-	troubleAt int64     // the last window that was decided when trouble was told
 	stranded  time.Time // since when there has been no link
 	first     *route    // the one that is being dialled for a first link
 	round     time.Time // when a collector with no link tries again

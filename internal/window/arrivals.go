@@ -16,6 +16,8 @@ const (
 // Arrivals records how a number of reports has grown. The zero value is ready.
 type Arrivals struct {
 	samples []sample
+	// last and previous are the times of the last two observations.
+	last, previous time.Time
 }
 
 type sample struct {
@@ -25,24 +27,36 @@ type sample struct {
 
 // Observe takes the number of reports that have come by now.
 func (a *Arrivals) Observe(now time.Time, reports int) {
+	a.previous, a.last = a.last, now
 	if len(a.samples) == 0 {
-		now = time.Time{} // Nobody saw these come.
-	}
-	if len(a.samples) == 0 || reports != a.total() {
+		a.samples, a.previous = []sample{{reports: reports}}, now // Nobody saw these come.
+	} else if reports != a.total() {
 		a.samples = append(a.samples, sample{now, reports})
 	}
 }
 
 func (a *Arrivals) total() int { return a.samples[len(a.samples)-1].reports }
 
-// quiet reports whether the rush that began at start is over: the latter part of
-// the time since then has brought at most a fifth of the reports. Liars are too few
-// to keep a rush going, and collectors that are dead never were part of it.
-func (a *Arrivals) quiet(start, now time.Time) bool {
-	age := now.Sub(start)
-	lately := now.Add(-min(age*3/5, age/4+120*time.Millisecond))
-	after, _ := slices.BinarySearchFunc(a.samples, lately.Add(1), func(s sample, t time.Time) int { return s.at.Compare(t) })
-	return 5*(a.total()-a.samples[after-1].reports) <= a.total()
+// since returns how many reports have come after a time.
+func (a *Arrivals) since(t time.Time) int {
+	after, _ := slices.BinarySearchFunc(a.samples, t.Add(1), func(s sample, t time.Time) int { return s.at.Compare(t) })
+	return a.total() - a.samples[after-1].reports
+}
+
+// reached returns when a share of the reports so far had come, or the zero time if that was before the first observation.
+func (a *Arrivals) reached(share float64) time.Time {
+	return a.samples[slices.IndexFunc(a.samples, func(s sample) bool { return float64(s.reports) >= share*float64(a.total()) })].at
+}
+
+// quiet reports whether the rush that began at start is over. Either the last quarter of
+// the time since then has brought next to nothing, or its latter part has brought at most a fifth
+// of the reports. Liars are too few to keep that from happening, and the dead never were part of the rush.
+//
+// It goes by the observation before the last, since a process that has stalled sees the time before it sees the reports.
+func (a *Arrivals) quiet(start time.Time) bool {
+	age := a.previous.Sub(start)
+	return 100*a.since(a.previous.Add(-age/4)) <= a.total() ||
+		5*a.since(a.previous.Add(-min(age*3/5, age/4+120*time.Millisecond))) <= a.total()
 }
 
 // NearlyAll reports whether at most one in a hundred of the expected reports is missing.
@@ -50,7 +64,7 @@ func (a *Arrivals) NearlyAll(expected int) bool { return 100*a.total() >= 99*exp
 
 // Ripe reports whether it is time to go on without the reports that are missing.
 // They were due at start. A quiet moment may be only a pause, so the fewer have come, the longer the wait.
-func (a *Arrivals) Ripe(expected int, start, now time.Time) bool {
+func (a *Arrivals) Ripe(expected int, start time.Time) bool {
 	least := earliest
 	switch got := a.total(); {
 	case 5*got < 2*expected:
@@ -58,5 +72,5 @@ func (a *Arrivals) Ripe(expected int, start, now time.Time) bool {
 	case 5*got < 4*expected:
 		least = patience
 	}
-	return now.Sub(start) >= least && a.quiet(start, now)
+	return a.previous.Sub(start) >= least && a.quiet(start)
 }

@@ -91,8 +91,13 @@ func (all *holders) step(head *state.Head) time.Duration {
 			delete(all.windows, key)
 			continue
 		}
-		m := at(key.Window)
+		m, before := at(key.Window), h.phase
 		all.do(head, key, h, h.step(m, all.Reports.Held(key, h.term)))
+		if before == collecting && h.phase != collecting {
+			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
+			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
+				"half_ms", ms(h.arrivals.reached(0.5)), "most_ms", ms(h.arrivals.reached(0.9)), "stopped_ms", ms(now), "merged_ms", ms(all.Clock.Now()))
+		}
 		if h.waiting() {
 			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
 		}

@@ -117,7 +117,7 @@ func (h *holder) waiting() bool { return h.phase != setDecided || !h.request.IsZ
 // step takes the seats whose reports are here, for each committee.
 func (h *holder) step(m moment, held []uint64) (todo chores) {
 	h.advance(m, held)
-	if !h.request.IsZero() && m.now.Sub(h.requested) >= answerTime && h.replies.quiet(h.requested, m.now) {
+	if !h.request.IsZero() && m.now.Sub(h.requested) >= answerTime && h.replies.quiet(h.requested) {
 		todo.answers, h.request = h.request, time.Time{}
 	}
 	add := func(picks *[]shard.Pick, committee int, seats uint64) {
@@ -175,7 +175,7 @@ func (h *holder) advance(m moment, held []uint64) {
 	switch {
 	case m.decided:
 		h.phase = setDecided
-	case h.arrivals.Ripe(expected, m.start, m.now):
+	case h.arrivals.Ripe(expected, m.start):
 		h.phase = max(h.phase, ripe)
 	case expected > 0 && h.arrivals.NearlyAll(expected):
 		h.phase = max(h.phase, nearlyAllIn)

@@ -18,7 +18,7 @@ import (
 //   - KindFetch is answered at once with KindAssignment.
 //   - A KindReport that is not taken is answered at once with KindRefusal. One
 //     for a window that is already decided, or already reported, is dropped quietly.
-//   - KindReport and KindPing are answered with a Status after StatusDelay, one
+//   - KindReport and KindPing are answered with a Status after about StatusDelay, one
 //     for all that came meanwhile. The delay keeps acknowledgements off the path
 //     to the decision, and lets the Status say that the window is decided.
 //   - A KindPing may have a body: a varint, the windows between the collector's polls.
@@ -46,7 +46,7 @@ const (
 	StatusDelay       = time.Second
 	LinkTimeout       = 5 * time.Second
 	PingInterval      = 15 * time.Second
-	SparePingInterval = 55 * time.Second
+	SparePingInterval = time.Minute
 	IdleTimeout       = 2 * time.Minute
 )
 
@@ -63,6 +63,8 @@ const (
 	KindRehearsal Kind = 4
 	// KindCopy is a Report that another aggregator is asked to acknowledge.
 	KindCopy Kind = 5
+	// KindSparePing is a ping on a link that is not the first. Its Status has no Trouble.
+	KindSparePing Kind = 6
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17

@@ -41,7 +41,7 @@ func untilQuiet(s *scene) time.Duration {
 		for came < len(s.arrivals) && s.arrivals[came].at <= wait {
 			came++
 		}
-		if arrivals.Observe(closed.Add(wait), came); arrivals.NearlyAll(s.seats()) || arrivals.Ripe(s.seats(), closed, closed.Add(wait)) {
+		if arrivals.Observe(closed.Add(wait), came); arrivals.NearlyAll(s.seats()) || arrivals.Ripe(s.seats(), closed) {
 			return wait
 		}
 	}

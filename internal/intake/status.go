@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// statusBatch is for how long links join one batch. Waking costs a process more than a Status does.
+const statusBatch = wire.StatusDelay / 5
+
+// statuses has the links that are owed a Status, and whose batch is still open.
+type statuses struct {
+	mu    sync.Mutex
+	batch *[]*link
+	until time.Time
+}
+
+// owe has a Status sent within wire.StatusDelay, unless one is due already.
+func (s *statuses) owe(l *link) {
+	if !l.owed.CompareAndSwap(false, true) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := time.Now(); !now.Before(s.until) {
+		batch := new([]*link)
+		s.batch, s.until = batch, now.Add(statusBatch)
+		time.AfterFunc(wire.StatusDelay, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, l := range *batch {
+				go l.sendStatus() // A collector that does not read must hold up no other.
+			}
+			*batch = nil
+		})
+	}
+	*s.batch = append(*s.batch, l)
+}
+
+func (l *link) sendStatus() {
+	l.owed.Store(false)
+	head := l.Head()
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.Revision}
+	if !l.spare.Load() {
+		status.Trouble = notice(head, l.id.Load())
+	}
+	l.send(wire.Frame(wire.KindStatus, status.Encode()))
+	l.ask(head)
+}
