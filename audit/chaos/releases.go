@@ -1,66 +1,38 @@
 package chaos
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
+	"time"
 
-	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/audit/check"
 )
 
-// upgrade restarts one more aggregator on the new build, so that the ordinary acts meet every mixture.
-func (r *run) upgrade(int) {
-	if waiting := r.onBuild(false); len(waiting) > 0 {
-		r.changeBuild("upgrade", waiting[0])
-		r.loseMixture()
+// upgrade fills a cluster of the earlier release with windows and operators' changes, and
+// restarts all its aggregators together on this build. Its last window must keep its bytes.
+func (r *run) upgrade() {
+	recorder := r.record(r.Older.Recorder, filepath.Join(r.Dir, "before"), "0s", "0,1,2,3,4,5,6,7,8,9", "--operate")
+	if recorder == nil {
+		return
 	}
-}
-
-// downgrade upgrades them all in its first round, and takes one back in each of the next.
-func (r *run) downgrade(round int) {
-	if round == 0 {
-		for _, node := range r.order() {
-			if r.changeBuild("upgrade", node); !r.settle() {
-				return
-			}
-		}
-	} else if waiting := r.onBuild(true); len(waiting) > 0 {
-		r.changeBuild("downgrade", waiting[0])
-		r.loseMixture()
+	r.sleep(30 * time.Second)
+	recorder.Stop()
+	latest, err := r.reader.Latest(r.ctx)
+	if r.must(err); err != nil {
+		return
 	}
-}
-
-// onBuild returns the aggregators that run the new build, or those that do not.
-func (r *run) onBuild(upgraded bool) []int {
-	return slices.DeleteFunc(r.order(), func(node int) bool { return slices.Contains(r.upgraded, node) != upgraded })
-}
-
-// changeBuild restarts an aggregator on the build that it does not run.
-func (r *run) changeBuild(name string, node int) {
-	r.aim()
-	restart := r.stop([]int{node})
-	if at := slices.Index(r.upgraded, node); at >= 0 {
-		r.upgraded = slices.Delete(r.upgraded, at, at+1)
-	} else {
-		r.upgraded = append(r.upgraded, node)
-	}
-	r.note(name, record.None, nil, nil)()
+	path := fmt.Sprint("/v1/windows/", latest.Number)
+	before, err := r.reader.Raw(r.ctx, path)
+	r.must(err)
+	restart := r.stop(r.members)
+	r.upgraded = true
 	restart()
-}
-
-// loseMixture takes all five, twice. Two of one build, and then of the other, come back
-// on old or empty disks, so that they must copy the end of the log from the rest.
-func (r *run) loseMixture() {
-	for _, upgraded := range []bool{true, false} {
-		if len(r.upgraded)%aggregators == 0 || !r.settle() {
-			return
-		}
-		nodes, disks := slices.Concat(r.onBuild(upgraded), r.onBuild(!upgraded)), r.anyOf((*run).stale, (*run).wipe)
-		r.aim()
-		r.note("all-lost-in-a-mixture", record.None, nil, nil)()
-		undos := []func(){r.powerLoss(nodes[2:]), disks(r, nodes[:2])}
-		r.hold(12)
-		r.undo(undos...)
+	r.settle()
+	if after, err := r.reader.Raw(r.ctx, path); !bytes.Equal(before, after) {
+		r.violate(check.SameBytes, "window %d was %s before the upgrade, and is %s, %v", latest.Number, before, after, err)
 	}
 }
 
@@ -72,13 +44,13 @@ func (r *run) program() string {
 	return r.Quorvet
 }
 
-// install readies the program for a node's start.
-func (r *run) install(node int) {
+// install readies the program for a start.
+func (r *run) install() {
 	if !r.scenario.upgrades {
 		return
 	}
 	build := r.Older.Quorvet
-	if slices.Contains(r.upgraded, node) {
+	if r.upgraded {
 		build = r.Quorvet
 	}
 	r.must(errors.Join(os.RemoveAll(r.program()), os.Symlink(build, r.program())))

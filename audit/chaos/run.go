@@ -76,7 +76,7 @@ type run struct {
 	public []string
 
 	members    []int
-	upgraded   []int
+	upgraded   bool
 	leader     int
 	oldTokens  []string
 	skewed     bool
@@ -148,6 +148,9 @@ func (r *run) perform() error {
 	}
 	if r.start(all); !r.settle() {
 		return errors.Join(errors.New("the cluster did not start"), context.Cause(r.ctx))
+	}
+	if r.scenario.upgrades {
+		r.upgrade()
 	}
 	restart := r.stop(all)
 	for _, node := range all {
@@ -223,8 +226,8 @@ func (r *run) verify() {
 }
 
 func (r *run) start(nodes []int) {
+	r.install()
 	for _, node := range nodes {
-		r.install(node)
 		r.must(r.cluster.Start(node))
 	}
 }

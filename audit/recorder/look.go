@@ -22,6 +22,7 @@ type sight func(ctx context.Context, c change, look *record.Look) bool
 // shown is what matters of an incident, or of a list of incidents, events, silences or committees.
 type shown struct {
 	ID, Committee            uint64
+	Window                   int64
 	Type, Text, Reason, Name string
 	Acknowledged, Lifted     any
 	Notes, Members, Items    []shown

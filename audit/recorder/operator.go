@@ -130,7 +130,7 @@ func (o *operator) silence(ctx context.Context, name string) {
 	}
 }
 
-// annotate acknowledges one of the latest incidents, or writes a note on it if that has been tried.
+// annotate acknowledges one of the latest incidents, or writes a note on it if that may have been tried.
 func (o *operator) annotate(ctx context.Context, name string) {
 	asking, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -138,9 +138,10 @@ func (o *operator) annotate(ctx context.Context, name string) {
 	if _, body := o.get(asking, o.anyReplica(), "/v1/incidents?limit=20"); json.Unmarshal(body, &incidents) != nil || len(incidents.Items) == 0 {
 		return
 	}
-	id := incidents.Items[rand.N(len(incidents.Items))].ID
+	incident := incidents.Items[rand.N(len(incidents.Items))]
+	id := incident.ID
 	path := fmt.Sprint("/v1/incidents/", id)
-	if _, tried := o.acknowledged.LoadOrStore(id, true); tried {
+	if _, tried := o.acknowledged.LoadOrStore(id, true); tried || incident.Window < o.first {
 		o.make(ctx, change{
 			Key: record.Key{Kind: record.Note, Subject: fmt.Sprint(name, " on incident ", id)}, path: path + "/notes", body: map[string]any{"text": name},
 			see: o.countAt(path, func(s shown) int { return count(s.Notes, func(s shown) bool { return s.Text == name }) }),
