@@ -7,12 +7,17 @@ scrape_configs:
       - url: http://127.0.0.1:9480/targets
         refresh_interval: 20s
     metrics_path: /probe
-    params: {module: [icmp]} # for the blackbox exporter, where a line is named by its address
+    params: {module: [icmp]} # for the blackbox exporter, which is given each line's address
     relabel_configs:
       - source_labels: [__address__]
         target_label: __param_target
       - target_label: __address__
         replacement: 127.0.0.1:9115 # the exporter
+    metric_relabel_configs:
+      - source_labels: [__name__]
+        regex: probe_(dns|icmp|ip)_.* # These describe the probe, and not the line.
+        action: drop
 
 remote_write:
   - url: http://127.0.0.1:9480/api/v1/write
+    queue_config: {batch_send_deadline: 1s} # The default of 5s would delay alerts.

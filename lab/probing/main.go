@@ -1,0 +1,65 @@
+// Command probing runs real collectors against targets in a network namespace,
+// with their own probes or behind Prometheus and the blackbox exporter.
+//
+//	go run ./lab/probing onset probes dead
+//	go run ./lab/probing cost icmp
+//
+// It runs in namespaces of its own, so it needs no privilege and sends nothing
+// to any real network. It needs Debian's iproute2, nftables, prometheus,
+// prometheus-blackbox-exporter and prometheus-alertmanager.
+package main
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
+)
+
+// workVariable names the folder to work in, once inside the namespaces.
+const workVariable = "QUORVET_PROBING_WORK"
+
+type options struct {
+	Onset   onset  `cmd:"" help:"Time faults from their onset to Alertmanager."`
+	Cost    cost   `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
+	Floor   floor  `cmd:"" hidden:""`
+	Program string `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
+	Keep    bool   `help:"Keep the folder with the logs."`
+}
+
+func main() {
+	var o options
+	parsed := kong.Parse(&o, kong.Name("probing"))
+	if work := os.Getenv(workVariable); work != "" {
+		parsed.FatalIfErrorf(parsed.Run(&rig{work: work, program: cmp.Or(o.Program, filepath.Join(work, "quorvet"))}))
+		return
+	}
+	parsed.FatalIfErrorf(isolate(o))
+}
+
+// isolate runs the same command in new namespaces. All that it starts ends with it.
+func isolate(o options) error {
+	work, err := os.MkdirTemp("", "probing")
+	if err != nil {
+		return err
+	}
+	if o.Keep {
+		println("working in", work)
+	} else {
+		defer os.RemoveAll(work)
+	}
+	run := func(name string, args ...string) error {
+		command := exec.Command(name, args...)
+		command.Env = append(os.Environ(), workVariable+"="+work, "CGO_ENABLED=0")
+		command.Stdout, command.Stderr = os.Stdout, os.Stderr
+		return command.Run()
+	}
+	if o.Program == "" {
+		if err := run("go", "build", "-o", work, "github.com/quorvet/quorvet/cmd/quorvet"); err != nil {
+			return err
+		}
+	}
+	return run("unshare", append([]string{"--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"}, os.Args...)...)
+}
