@@ -167,7 +167,7 @@ func (s *site) feedInflux(poll time.Duration, options *influx.Options) {
 	}
 }
 
-// feedPrometheus runs a Prometheus for each collector, with the shipped configuration and more after it.
+// feedPrometheus runs a Prometheus for each collector, with the shipped configuration but the default batching, and more after it.
 func (s *site) feedPrometheus(program string, poll time.Duration, more string) {
 	exporter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "dsl_snr %v\ndsl_errors_total 12\n", s.snr(r.FormValue("target")))
@@ -176,7 +176,7 @@ func (s *site) feedPrometheus(program string, poll time.Duration, more string) {
 	shipped := string(must.Get(os.ReadFile(deploy + "prometheus/feed.yml")))
 	for _, address := range s.addresses {
 		config := strings.NewReplacer("127.0.0.1:9480", address, "127.0.0.1:9115", exporter.Listener.Addr().String(),
-			"interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
+			"{batch_send_deadline: 1s}", "{}", "interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
 		s.launch(config+more, program, "--config.file=config", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=warn")
 	}
 }

@@ -207,7 +207,7 @@ func (p *Prober) answered(a answer, now time.Time) {
 }
 
 // judge gives the samples of the probes whose time is up. Each is stamped with
-// that time, so that answers and losses are evenly spaced, and none is late.
+// a round after that, so that answers and losses are evenly spaced, and none misses its window.
 func (p *Prober) judge(ctx context.Context, now time.Time) {
 	p.hearCheck(now)
 	done := 0
@@ -224,7 +224,7 @@ func (p *Prober) judge(ctx context.Context, now time.Time) {
 		p.transport.forget(p.first + uint64(done))
 		done++
 		if !void {
-			p.samples = f.appendSamples(p.samples, at, p.wait)
+			p.samples = f.appendSamples(p.samples, at.Add(p.round()), p.wait)
 		}
 	}
 	p.flights, p.first = p.flights[:copy(p.flights, p.flights[done:])], p.first+uint64(done)
