@@ -2,7 +2,7 @@
 
 **Problem.** A collector of 3,500 lines and 5 metrics should stay under 40 MiB.
 The first real process held 56 MiB, over a live heap of 11 MB. Figures are resident
-MiB from `scripts/measure-collector` with `GOMAXPROCS=2`, one run each, and include
+MiB from the script that `lab/probing` has replaced, with `GOMAXPROCS=2`, one run each, and include
 about 19 MiB of the program's own pages.
 
 | step | after a run | peak | CPU |

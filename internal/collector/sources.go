@@ -13,7 +13,7 @@ import (
 // different one, such as the other direction, whose label names no metric.
 //
 // The newest sample of another series is held. If the series in use becomes
-// overdue, that sample and its series take over, so no poll is lost. But where
+// overdue, that sample and its series take over, so no verdict lapses. But where
 // unlike series have run side by side, the metric is contested, and only a
 // series that reads like the one in use is held. Contests outlive a restart.
 type sources struct {

@@ -14,7 +14,7 @@ import (
 
 func TestAnAddressIsAssignedAsSoonAsItIsStaged(t *testing.T) {
 	r := newRig(t)
-	head, rows := r.replica.Store.Head(), "line,address\n"
+	head, rows := r.replica.Head(), "line,address\n"
 	for _, id := range head.Current.Inventory.ActiveIDs() {
 		name := head.Current.Inventory.Name(id)
 		rows += fmt.Sprintln(name+",", map[string]string{r.own: "192.0.2.7:80"}[name])

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,10 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An echo is a header and then three numbers: the pinger's own, the probe's, and when it was sent.
+// An echo's header ends with its sequence number. Three numbers follow: the
+// pinger's own, the probe's, and when it was sent. Then all four come again,
+// inverted, so that every echo has the same checksum and one packet serves for all.
 const (
-	headerSize = 8
-	echoSize   = headerSize + 3*8
+	sequenceAt, tokenAt, numberAt, timeAt, invertedAt = 6, 8, 16, 24, 32
+
+	echoSize = 2*invertedAt - sequenceAt
 	// bufferBytes holds a second of probes that wait for a dead neighbour's address, if the system allows so much.
 	bufferBytes = 4 << 20
 )
@@ -27,24 +31,21 @@ type pinger struct {
 	interfaces
 	token   uint64 // tells its echoes from those of other collectors on the host
 	sockets [2]echoSocket
-	packet  [60 + echoSize]byte // with room for an IP header
-	control [64]byte
+	inbox   inbox
 }
 
 type echoSocket struct {
-	fd             int
-	raw            bool
-	request, reply icmp.Type
-	err            error // why it is not open
+	fd      int
+	raw     bool
+	request []byte
+	reply   byte  // its type
+	err     error // why it is not open
 }
 
 func openPinger() (*pinger, error) {
-	p := &pinger{token: rand.Uint64(), sockets: [...]echoSocket{
-		{request: ipv4.ICMPTypeEcho, reply: ipv4.ICMPTypeEchoReply}, {request: ipv6.ICMPTypeEchoRequest, reply: ipv6.ICMPTypeEchoReply},
-	}}
-	for i, family := range []int{unix.AF_INET, unix.AF_INET6} {
-		p.sockets[i].err = p.sockets[i].open(family, uint32(p.token>>32))
-	}
+	p := &pinger{token: rand.Uint64(), sockets: [...]echoSocket{{reply: byte(ipv4.ICMPTypeEchoReply)}, {reply: byte(ipv6.ICMPTypeEchoReply)}}}
+	p.sockets[0].err = p.sockets[0].open(unix.AF_INET, ipv4.ICMPTypeEcho, p.token)
+	p.sockets[1].err = p.sockets[1].open(unix.AF_INET6, ipv6.ICMPTypeEchoRequest, p.token)
 	if err := p.sockets[0].err; err != nil && p.sockets[1].err != nil {
 		return nil, fmt.Errorf("cannot ping: %w (put this user's group in the sysctl net.ipv4.ping_group_range, or give the program CAP_NET_RAW)", err)
 	}
@@ -52,14 +53,17 @@ func openPinger() (*pinger, error) {
 }
 
 // open prefers a socket that needs no privilege.
-func (s *echoSocket) open(family int, token uint32) (err error) {
-	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|socketFlags, s.request.Protocol()); err != nil {
-		if s.fd, err = unix.Socket(family, unix.SOCK_RAW|socketFlags, s.request.Protocol()); err != nil {
+func (s *echoSocket) open(family int, request icmp.Type, token uint64) (err error) {
+	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|socketFlags, request.Protocol()); err != nil {
+		if s.fd, err = unix.Socket(family, unix.SOCK_RAW|socketFlags, request.Protocol()); err != nil {
 			return err
 		}
-		s.raw, err = true, keepOnly(s.fd, family, token)
+		s.raw, err = true, keepOnly(s.fd, family, uint32(token>>32))
 	}
-	return errors.Join(err,
+	data := append(make([]byte, invertedAt-tokenAt), bytes.Repeat([]byte{0xff}, echoSize-invertedAt)...)
+	packet, badPacket := (&icmp.Message{Type: request, Body: &icmp.Echo{ID: int(uint16(token)), Data: data}}).Marshal(nil)
+	s.request = packet
+	return errors.Join(err, badPacket,
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes))
@@ -73,7 +77,7 @@ func keepOnly(fd, family int, token uint32) error {
 	}
 	program := []unix.SockFilter{
 		skipHeader,
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_IND, K: headerSize},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_IND, K: tokenAt},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: token, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
 		{Code: unix.BPF_RET | unix.BPF_K},
@@ -82,54 +86,38 @@ func keepOnly(fd, family int, token uint32) error {
 }
 
 func (p *pinger) send(number uint64, to netip.AddrPort) (time.Time, error) {
-	family, address := socketAddress(netip.AddrPortFrom(to.Addr(), 0))
-	s := &p.sockets[0]
-	if family == unix.AF_INET6 {
+	s, sent := &p.sockets[0], time.Now()
+	if to.Addr().Is6() {
 		s = &p.sockets[1]
 	}
-	sent, data := time.Now(), p.packet[:0]
 	if s.err != nil {
 		return sent, s.err
 	}
-	for _, n := range [...]uint64{p.token, number, uint64(sent.UnixNano())} {
-		data = binary.BigEndian.AppendUint64(data, n)
+	binary.BigEndian.PutUint16(s.request[sequenceAt:], uint16(number))
+	binary.BigEndian.PutUint64(s.request[tokenAt:], p.token)
+	binary.BigEndian.PutUint64(s.request[numberAt:], number)
+	binary.BigEndian.PutUint64(s.request[timeAt:], uint64(sent.UnixNano()))
+	for i, b := range s.request[sequenceAt:invertedAt] {
+		s.request[invertedAt+i] = ^b
 	}
-	packet, err := (&icmp.Message{Type: s.request, Body: &icmp.Echo{ID: int(uint16(p.token)), Seq: int(uint16(number)), Data: data}}).Marshal(nil)
-	if err != nil {
-		return sent, err
-	}
-	return sent, unix.Sendto(s.fd, packet, 0, address)
+	return sent, sendTo(s.fd, s.request, to.Addr())
 }
 
 func (p *pinger) collect(visit func(answer)) {
 	for i, s := range p.sockets {
-		for s.err == nil {
-			size, controlSize, _, _, err := unix.Recvmsg(s.fd, p.packet[:], p.control[:], 0)
-			if err != nil {
-				break
-			}
-			packet := p.packet[:size]
-			if s.raw && i == 0 {
-				packet = packet[min(size, 4*int(packet[0]&0xf)):]
-			}
-			if a, ok := p.read(s, packet, p.control[:controlSize]); ok {
-				visit(a)
-			}
+		if s.err != nil {
+			continue
 		}
+		p.inbox.drain(s.fd, func(packet []byte, came time.Time) {
+			if s.raw && i == 0 { // It has its IP header.
+				packet = packet[min(len(packet), 4*int(packet[0]&0xf)):]
+			}
+			if len(packet) == echoSize && packet[0] == s.reply && binary.BigEndian.Uint64(packet[tokenAt:]) == p.token {
+				sent := time.Unix(0, int64(binary.BigEndian.Uint64(packet[timeAt:])))
+				visit(answer{number: binary.BigEndian.Uint64(packet[numberAt:]), took: came.Sub(sent)})
+			}
+		})
 	}
-}
-
-func (p *pinger) read(s echoSocket, packet, control []byte) (answer, bool) {
-	message, err := icmp.ParseMessage(s.reply.Protocol(), packet)
-	if err != nil || message.Type != s.reply || len(packet) != echoSize || binary.BigEndian.Uint64(packet[headerSize:]) != p.token {
-		return answer{}, false
-	}
-	a := answer{number: binary.BigEndian.Uint64(packet[headerSize+8:])}
-	if _, stamp, _, err := unix.ParseOneSocketControlMessage(control); err == nil && len(stamp) == 16 {
-		came := time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
-		a.took = came.Sub(time.Unix(0, int64(binary.BigEndian.Uint64(packet[headerSize+16:]))))
-	}
-	return a, true
 }
 
 func (*pinger) forget(uint64) {}

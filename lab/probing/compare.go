@@ -17,8 +17,8 @@ import (
 
 // A spot is a line in a window.
 type spot struct {
-	line   string
-	window int64
+	Line   string
+	Window int64
 }
 
 // watchEvidence returns the first collector's p-values on the faulty lines over so long. One that it did not report is 1.
@@ -26,11 +26,14 @@ func (r *rig) watchEvidence(d time.Duration) map[spot]float64 {
 	seen := map[spot]float64{}
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(window * 3 / 4) {
 		for line := range faults {
-			var e client.Evidence
-			must.Do(json.Unmarshal(r.output(r.program, "evidence", fmt.Sprint("L", line), "fleet", "--json"), &e))
-			for _, t := range e.Testimonies {
-				if t.Collector == "collector-0" && (t.Verdict == "outlier" || t.Verdict == "normal") {
-					seen[spot{e.Line, e.Window}] = map[string]float64{"outlier": t.P, "normal": 1}[t.Verdict]
+			var rows []struct {
+				client.Testimony
+				spot
+			}
+			must.Do(json.Unmarshal(r.output(r.program, "evidence", fmt.Sprint("L", line), "fleet", "--json"), &rows))
+			for _, row := range rows {
+				if p, tested := map[string]float64{"outlier": row.P, "normal": 1}[row.Verdict]; tested && row.Collector == "collector-0" {
+					seen[row.spot] = p
 				}
 			}
 		}
@@ -70,7 +73,7 @@ func storedSamples() string {
 			}
 		}
 	}
-	getJSON("http://"+local(prometheusPort)+"/api/v1/query?query="+url.QueryEscape(`{__name__=~"probe_.*"}[1d]`), &stored)
+	must.Do(json.Unmarshal(get("http://"+local(prometheusPort)+"/api/v1/query?query="+url.QueryEscape(`{__name__=~"probe_.*"}[1d]`)), &stored))
 	var rows strings.Builder
 	rows.WriteString("time,line,metric,value\n")
 	for _, series := range stored.Data.Result {

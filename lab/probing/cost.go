@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -62,10 +61,8 @@ func (c *cost) Run(r *rig) error {
 		fmt.Printf("%s, %s: %.2f%% of a core, %.1f MiB resident and %.1f at its peak\n", c.Source, name,
 			100*(cpuSeconds(pid)-before[name])/c.Measure.Seconds(), float64(status.VmRSS)/(1<<20), float64(status.VmHWM)/(1<<20))
 	}
-	response := must.Get(http.Get("http://" + local(collectorPort) + "/metrics"))
-	defer response.Body.Close()
 	counts := regexp.MustCompile(`(?m)^quorvet_collector_(samples_total\S* [^0].*|(no_data|outlier)_lines .*)`)
-	fmt.Printf("%s\n", bytes.Join(counts.FindAll(must.Get(io.ReadAll(response.Body)), -1), []byte("\n")))
+	fmt.Printf("%s\n", bytes.Join(counts.FindAll(get("http://"+local(collectorPort)+"/metrics"), -1), []byte("\n")))
 	return nil
 }
 
@@ -75,9 +72,8 @@ var metrics = [...]string{"snr", "loss_db", "rtt", "errors", "bytes"}
 
 // send plays a poller.
 func (c *cost) send(port int) {
-	post := func(path, contentType string, body []byte) {
-		response := must.Get(http.Post("http://"+local(port)+path, contentType, bytes.NewReader(body)))
-		must.Do(response.Body.Close())
+	post := func(path, contentType string, content []byte) {
+		body(http.Post("http://"+local(port)+path, contentType, bytes.NewReader(content))) //nolint:bodyclose // body closes it.
 	}
 	for now := range time.Tick(c.Every) {
 		var rows []byte

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -44,21 +45,22 @@ func (f *floor) Run(*rig) error {
 	})}).ListenAndServe()
 }
 
+// ping only sends. On a virtual link the kernel also does the target's work, and delivers the answer, within that call.
 func (f *floor) ping() {
 	const rounds = 50
 	fd := must.Get(syscall.Socket(syscall.AF_INET, syscall.SOCK_DGRAM, syscall.IPPROTO_ICMP))
-	targets := make([]syscall.SockaddrInet4, f.Lines)
+	targets := make([]syscall.RawSockaddrInet4, f.Lines)
 	for line := range targets {
-		targets[line].Addr = netip.MustParseAddr(address(line)).As4()
+		targets[line] = syscall.RawSockaddrInet4{Family: syscall.AF_INET, Addr: netip.MustParseAddr(address(line)).As4()}
 	}
-	request, reply, next := [32]byte{8}, [32]byte{}, 0
+	request, next := [32]byte{8}, 0
 	for range time.Tick(f.Every / rounds) {
 		for range f.Lines / rounds {
-			must.Do(syscall.Sendto(fd, request[:], 0, &targets[next]))
+			if _, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&request)), uintptr(len(request)), 0,
+				uintptr(unsafe.Pointer(&targets[next])), syscall.SizeofSockaddrInet4); errno != 0 {
+				panic(errno)
+			}
 			next = (next + 1) % f.Lines
-		}
-		for range f.Lines / rounds {
-			must.Get(syscall.Read(fd, reply[:]))
 		}
 	}
 }

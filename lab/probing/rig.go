@@ -1,8 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -110,8 +110,11 @@ func (r *rig) poller(i int, every time.Duration, more string) (prometheus, expor
 		"--storage.tsdb.path", name, "--config.file", r.write(name+".yml", config+more)), exporter
 }
 
-func getJSON(url string, into any) {
-	response := must.Get(http.Get(url))
+// body reads the answer to a request.
+func body(response *http.Response, err error) []byte {
+	must.Do(err)
 	defer response.Body.Close()
-	must.Do(json.NewDecoder(response.Body).Decode(into))
+	return must.Get(io.ReadAll(response.Body))
 }
+
+func get(url string) []byte { return body(http.Get(url)) } //nolint:bodyclose // body closes it.

@@ -1,0 +1,36 @@
+# How a collector probes
+
+**Problem.** Each collector needed a poller, and Prometheus with the blackbox exporter cost many times what the collector did.
+The aim was 3,500 lines at a probe a second in 5% of a core and 40 MiB.
+
+All figures are from `go run ./lab/probing cost`, one run each, on a 32-core shared virtual machine with a load of 35 to 60.
+The targets are behind a veth pair, so the kernel does the target's work inside the sender's system call, and the sender is charged for it.
+[docs/collectors.md](../docs/collectors.md#cost) has the current figures.
+
+| design | CPU, of one core | memory |
+| --- | --- | --- |
+| `prometheus-community/pro-bing` 0.9.1, one pinger for each line, and no collector at all | 96% | 103 MiB |
+| One socket read in rounds, through the wrappers of `x/sys/unix` and `x/net/icmp` | 9.3 and 10.5% | 33 MiB |
+| The same with direct `sendto` and `recvmmsg`, and one packet reused (chosen) | 6.7% | 33 MiB |
+
+pro-bing has a socket and its own goroutines for each target. It was tried in a short program, which is not kept, so as not to depend on it.
+In the second design's profile, receiving took 1.4 points, since `unix.Recvmsg` makes a second system call for each address that it
+decodes. It takes 0.5 now. The rest of the gain is garbage and scheduling. What is left is mostly `sendto`: 4.4 points, or 12 µs a probe.
+
+`sendmmsg` was not built. A batch has one time of sending, so the last probe of 64 would read 0.8 ms slow.
+
+**A wrong guess.** The first "floor" was a plain Go loop of `Sendto` and `Read`. It took 7.2%, more than the finished collector.
+The floor now only sends.
+
+## Whose outage is it?
+
+A collector that is cut off loses every probe, and so does one whose lines have all failed. A rule on the share of lost probes cannot
+tell them apart: it either raises 3,500 faults or hides the worst outage. So a loss counts only with other evidence that the network worked:
+an answer from any line or, failing that, a link on the interface and an answer from an aggregator's machine. That check runs only while nothing answers.
+
+If probes and reports use different networks, and the first fails beyond the interface, the collector does report faults. Its committee outvotes it.
+
+## Not probing faster after a loss
+
+The stated null says how long a healthy burst lasts, in seconds. Probes that are closer together then tell little more: after a loss, a second
+of further silence has a chance of 2.8% at one probe a second, and 2.1% at two. So the rate is fixed, which also keeps it easy to state.
