@@ -78,13 +78,18 @@ type checker struct {
 	timeline  timeline
 	windows   map[int64]*window
 	sightings map[int64]*[stages]sighting
+	// lastAlert has the last window so far in which each line alerted.
+	lastAlert map[string]int64
 	result    Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
 // the list of faults and the cluster may be.
 func Check(r *record.Record, slack time.Duration) Result {
-	c := &checker{Record: r, slack: slack, timeline: newTimeline(r), windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}}
+	c := &checker{
+		Record: r, slack: slack, timeline: newTimeline(r),
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, lastAlert: map[string]int64{},
+	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
 	c.checkOrder()

@@ -48,13 +48,19 @@ type collector struct {
 	script Script
 	uplink link
 	out    *record.Writer
-	// leave ends its playing.
-	leave context.CancelFunc
+	// stop ends its playing, and unlink its links.
+	stop, unlink context.CancelFunc
 	// noted holds the epochs whose duties are in the record.
 	noted map[uint64]bool
 	// revises makes it keep its honest reports, by window, in case their epoch proves to be over.
 	revises bool
 	kept    sync.Map
+}
+
+// leave ends its playing, and its links once its last window is final.
+func (c *collector) leave() {
+	c.stop()
+	time.AfterFunc(settleTimeout, c.unlink)
 }
 
 // play reports each window from first on, until ctx ends, and waits for its late reports.

@@ -66,14 +66,16 @@ func (f *fleet) link() (*collector, error) {
 	} else {
 		c.uplink = frames{uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: f.addresses, Dial: dial})}
 	}
-	go c.uplink.Run(f.linked)
+	linked, unlink := context.WithCancel(f.linked)
+	c.unlink = unlink
+	go c.uplink.Run(linked)
 	f.collectors = append(f.collectors, c)
 	return c, nil
 }
 
 // play has a collector report each window from first on, once it has an assignment, until it leaves or ctx ends.
 func (f *fleet) play(ctx context.Context, c *collector, first int64) {
-	ctx, c.leave = context.WithCancel(ctx)
+	ctx, c.stop = context.WithCancel(ctx)
 	f.playing.Go(func() {
 		if pace.Until(ctx, func() bool { return c.uplink.Assignment() != nil }) == nil {
 			c.play(ctx, first)
