@@ -132,11 +132,11 @@ func (r *run) unreachable(nodes []int) func() {
 	return r.cut("one-way-dial", nodes, func(f simnet.Flow, hosts []string) bool { return !slices.Contains(hosts, f.Dialer) })
 }
 
-// isolateFromAll leaves the nodes only their readers and operators.
+// isolateFromAll leaves each of the nodes only its readers and operators.
 func (r *run) isolateFromAll(nodes []int) func() {
-	touching := simnet.Touching(simcluster.Hosts(nodes...)...)
-	return r.partition("partition-with-collectors", record.Cut, nodes, without(r.members, nodes), func(f simnet.Flow) bool {
-		return touching(f) && f.Dialer != recorder.ClientsHost
+	hosts := simcluster.Hosts(nodes...)
+	return r.partition("partition-with-collectors", record.Down, nodes, nil, func(f simnet.Flow) bool {
+		return (slices.Contains(hosts, f.From) || slices.Contains(hosts, f.To)) && f.Dialer != recorder.ClientsHost
 	})
 }
 
