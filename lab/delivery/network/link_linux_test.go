@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	loss     = 0.001
 	byteTime = 8 * time.Nanosecond // at 1 Gbit/s
 )
+
+// carried counts the bytes sent from each port.
+var carried [1 << 16]atomic.Int64
 
 type packet struct {
 	data []byte
@@ -51,6 +55,7 @@ func reflect(fd int) {
 		}
 		data[15], data[19] = data[19], data[15] // The checksums stay right.
 		port, sent := binary.BigEndian.Uint16(data[20:]), time.Now()
+		carried[port].Add(int64(len(data)))
 		if free[port].After(sent) {
 			sent = free[port]
 		}

@@ -38,6 +38,7 @@ func BenchmarkSets(b *testing.B) {
 		for _, alerts := range []int{6000, lines / 2, lines} {
 			b.Run(fmt.Sprintf("%s/alerts=%d", way, alerts), func(b *testing.B) {
 				var all []time.Duration
+				var busiest int64
 				for b.Loop() {
 					readers := make([]*client.Client, 40)
 					for i := range readers {
@@ -54,7 +55,9 @@ func BenchmarkSets(b *testing.B) {
 					if way == "parts-one-frozen" {
 						c.Replicas[2].Set(apitest.Paused)
 					}
+					mostSent()
 					all = append(all, deliver(b, c, readers, alerts)...)
+					busiest += mostSent()
 					c.Replicas[2].Set(apitest.Healthy)
 					for _, reader := range readers {
 						reader.Close()
@@ -62,11 +65,20 @@ func BenchmarkSets(b *testing.B) {
 				}
 				slices.Sort(all)
 				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(busiest)/1e6/float64(b.N), "busiest-MB")
 				b.ReportMetric(float64(all[len(all)/2].Milliseconds()), "p50-ms")
 				b.ReportMetric(float64(all[len(all)*99/100].Milliseconds()), "p99-ms")
 			})
 		}
 	}
+}
+
+// mostSent returns the bytes that the busiest replica has sent since the last call.
+func mostSent() (most int64) {
+	for port := range carried {
+		most = max(most, carried[port].Swap(0))
+	}
+	return most
 }
 
 // deliver commits a window for which the readers wait, and returns how long each took to have it.
