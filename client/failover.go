@@ -16,6 +16,8 @@ const (
 	hedgeAfter = 250 * time.Millisecond
 	// maxHedged replicas include a healthy one while a majority of five is.
 	maxHedged = 3
+	// largeBody is the size from which it matters which replica sends an answer.
+	largeBody = 1 << 20
 	// retryAfter is the pause after every replica has failed.
 	retryAfter = 100 * time.Millisecond
 )
@@ -80,10 +82,15 @@ type attempt struct {
 	replica int
 	answer  *response
 	err     error
+	took    time.Duration
 }
 
 // race asks the preferred replica, then others as it fails or dawdles, and
 // returns the first answer that settles the matter.
+//
+// The same replica tends to be first for every reader. So one that only wins a long poll does not
+// become the preferred one, and its answer is dropped if it is large and the preferred one may yet
+// send it. That one gets hedgeAfter more. The readers then stay spread over the replicas in a storm.
 func (c *Client) race(ctx context.Context, r request) (*response, error) {
 	attempts := make(chan attempt, len(c.addresses))
 	running := map[int]context.CancelFunc{}
@@ -93,8 +100,12 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 	defer hedge.Stop()
 
 	first, asked := int(c.preferred.Load()), 0
+	var dropped []int
+	patient := r.wait > 0
 	for {
-		if asked < len(c.addresses) && len(running) < maxHedged {
+		if len(dropped) > 0 && !patient {
+			running[dropped[0]], dropped = c.launch(ctx, dropped[0], r, attempts), dropped[1:]
+		} else if asked < len(c.addresses) && len(running) < maxHedged && len(dropped) == 0 {
 			replica := (first + asked) % len(c.addresses)
 			asked++
 			running[replica] = c.launch(ctx, replica, r, attempts)
@@ -104,10 +115,21 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 		}
 		select {
 		case <-hedge.C:
+			patient = patient && dropped == nil
 		case a := <-attempts:
 			delete(running, a.replica)
+			patient = patient && a.replica != first
+			if a.err == nil && patient && a.answer.length("Content-Length") >= largeBody {
+				if a.answer.Close(); dropped == nil {
+					hedge.Reset(hedgeAfter)
+				}
+				dropped = append(dropped, a.replica)
+				continue
+			}
 			if a.err == nil || refused(a.err) {
-				c.preferred.Store(int32(a.replica))
+				if !patient || a.took < hedgeAfter {
+					c.preferred.Store(int32(a.replica))
+				}
 				return a.answer, a.err
 			}
 			failed.add(c.addresses[a.replica], a.err)
@@ -119,13 +141,14 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 func (c *Client) launch(ctx context.Context, replica int, r request, attempts chan<- attempt) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
+		began := time.Now()
 		answer, err := c.open(ctx, c.addresses[replica], r)
 		if err != nil {
 			cancel()
 		} else {
 			context.AfterFunc(answer.ctx, cancel)
 		}
-		attempts <- attempt{replica, answer, err}
+		attempts <- attempt{replica, answer, err, time.Since(began)}
 	}()
 	return cancel
 }

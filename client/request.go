@@ -144,6 +144,11 @@ func (r *response) bytes() ([]byte, error) {
 
 // room returns an empty buffer for as many bytes as a header announces.
 func (r *response) room(header string) []byte {
+	return make([]byte, 0, min(r.length(header), maxPreallocation)+bytes.MinRead)
+}
+
+// length returns the number of bytes that a header announces, or 0.
+func (r *response) length(header string) int {
 	size, _ := strconv.Atoi(r.header.Get(header))
-	return make([]byte, 0, min(max(size, 0), maxPreallocation)+bytes.MinRead)
+	return max(size, 0)
 }

@@ -126,3 +126,30 @@ func TestFollowersGetSetsThenLabelsThenLateAlerts(t *testing.T) {
 		t.Errorf("got %+v and %+v", lists[0], lists[1])
 	}
 }
+
+func TestALargeRecordComesFromAnotherReplicaIfThePreferredOneIsFrozen(t *testing.T) {
+	const lines = 600_000
+	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines)})
+	number := c.DecideAfter(0, apitest.Scatter(lines, lines), nil)
+	reader := c.Client(identity.Reader)
+	c.Replicas[reader.Preferred()].Set(apitest.Paused)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // Less than a replica's own timeout.
+	defer cancel()
+	if window, err := reader.Await(ctx, number, time.Minute); err != nil || len(window.Alerts) != lines {
+		t.Fatal(err)
+	}
+	if c.Replicas[reader.Preferred()].Condition() == apitest.Paused {
+		t.Error("it still prefers the frozen replica")
+	}
+}
+
+func TestReadersKeepTheirReplicasThroughALongPoll(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	reader := c.Client(identity.Reader)
+	before := reader.Preferred()
+	c.Replicas[before].Set(apitest.Paused) // So it loses the race, as a follower does to the leader.
+	time.AfterFunc(1500*time.Millisecond, func() { c.Decide(nil, nil) })
+	if must.Get(reader.Await(t.Context(), apitest.First, time.Minute)); reader.Preferred() != before {
+		t.Error("it moved to the replica that every reader hears from first")
+	}
+}
