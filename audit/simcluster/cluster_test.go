@@ -54,14 +54,7 @@ func TestARestoreKeepsTheBackupsWindowsAndNoLaterOnes(t *testing.T) {
 		must.Get(c.Operator().Backup(t.Context(), backup, false))
 		time.Sleep(20 * time.Second)
 		lost := expectAlert(t, c)
-		for _, a := range c.Aggregators {
-			a.PowerOff()
-			a.Disk = simcluster.NewDisk()
-		}
-		must.Do(c.Aggregators[1].Restore(backup.Bytes()))
-		for _, a := range c.Aggregators {
-			a.Start()
-		}
+		restore(c, backup.Bytes())
 		c.Await("the cluster to be whole", c.Whole)
 		if w, err := c.Operator().Window(t.Context(), kept.Number); err != nil || w.Digest != kept.Digest {
 			t.Errorf("a window of the backup is %+v, %v", w, err)

@@ -21,6 +21,18 @@ func setClocks(c *simcluster.Cluster, off time.Duration) {
 	}
 }
 
+// restore replaces every disk, and starts the cluster from a backup on aggregator 1.
+func restore(c *simcluster.Cluster, backup []byte) {
+	for _, a := range c.Aggregators {
+		a.PowerOff()
+		a.Disk = simcluster.NewDisk()
+	}
+	must.Do(c.Aggregators[1].Restore(backup))
+	for _, a := range c.Aggregators {
+		a.Start()
+	}
+}
+
 func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
@@ -42,7 +54,7 @@ func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
 	})
 }
 
-func TestDecisionsGoOnAfterAWrongTimeWasBelieved(t *testing.T) {
+func TestDecisionsGoOnAfterAWrongTimeWasBelievedAndARestoreEndsIt(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		restart := func() {
@@ -53,6 +65,8 @@ func TestDecisionsGoOnAfterAWrongTimeWasBelieved(t *testing.T) {
 				a.Start()
 			}
 		}
+		var backup bytes.Buffer
+		must.Get(c.Operator().Backup(t.Context(), &backup, false))
 		setClocks(c, time.Hour)
 		restart()
 		time.Sleep(time.Minute)
@@ -66,6 +80,9 @@ func TestDecisionsGoOnAfterAWrongTimeWasBelieved(t *testing.T) {
 			}
 			restart()
 		}
+		restore(c, backup.Bytes())
+		time.Sleep(time.Minute)
+		expectAlert(t, c)
 	})
 }
 
@@ -79,17 +96,10 @@ func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
 				reader := must.Get(c.Client(identity.Reader).Me(t.Context()))
 				must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: reader.Name}))
 				time.Sleep(20 * time.Second)
-				for _, a := range c.Aggregators {
-					a.PowerOff()
-					a.Disk = simcluster.NewDisk()
-				}
 				if folderLost {
 					must.Do(os.Remove(filepath.Join(folder.AggregatorDir(c.Dir, 1), "revoked.json")))
 				}
-				must.Do(c.Aggregators[1].Restore(backup.Bytes()))
-				for _, a := range c.Aggregators {
-					a.Start()
-				}
+				restore(c, backup.Bytes())
 				time.Sleep(40 * time.Second)
 				expectAlert(t, c)
 				if _, err := c.Client(identity.Reader).Latest(t.Context()); !errors.Is(err, client.ErrDenied) {

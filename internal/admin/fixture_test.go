@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -32,6 +31,8 @@ type fixture struct {
 	// Bodies are by path.
 	Bodies    map[string]string
 	Incidents []client.Incident
+	// Log, if present, holds every command that led to the data.
+	Log [][]byte
 }
 
 func TestEveryFixtureStillOpens(t *testing.T) {
@@ -46,20 +47,17 @@ func TestEveryFixtureStillOpens(t *testing.T) {
 			must.Do(os.CopyFS(dir, archive))
 			var f fixture
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
-			f.check(t, filepath.Join(dir, "data"))
+			f.check(t, filepath.Join(dir, "data"), nil)
 
 			backup := must.Get(archive.Open("backup"))
 			defer backup.Close()
 			must.Do(ledger.Restore(filepath.Join(dir, "restored"), backup, ledger.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
-			f.check(t, filepath.Join(dir, "restored"))
+			f.check(t, filepath.Join(dir, "restored"), nil)
+			if f.Log != nil {
+				f.check(t, filepath.Join(dir, "replayed"), f.Log)
+			}
 		})
 	}
-}
-
-// reworded gives a fixture's title in today's words. Titles are made when an
-// incident is read, and the first fixture has an older form for a single line.
-func reworded(title string) string {
-	return regexp.MustCompile(`^line (\S+) faulty$`).ReplaceAllString(title, "1 line faulty: $1")
 }
 
 // archived is an aggregator that decides nothing more.
@@ -72,11 +70,14 @@ func (archived) Serving() bool                 { return true }
 func (archived) Barrier(context.Context) error { return nil }
 func (a archived) Now() time.Time              { return a.now }
 
-func (f fixture) check(t *testing.T, data string) {
+// check opens a data folder, which may be new, and applies some commands first.
+func (f fixture) check(t *testing.T, data string, commands [][]byte) {
+	token := filepath.Join(t.TempDir(), "token")
+	must.Do(os.WriteFile(token, nil, 0o600))
 	var log *ledger.Ledger
 	store := state.NewStore(func(read func(ledger.Reader) error) error { return log.Read(read) })
 	log = must.Get(ledger.Open(ledger.Config{
-		Dir: data, Cluster: f.Cluster, ID: 1, Machine: store,
+		Dir: data, Cluster: f.Cluster, ID: 1, Machine: store, Members: []ledger.Member{{ID: 1, Voter: true}}, TokenPath: token,
 		Dial: func(context.Context, ledger.Member) (net.Conn, error) {
 			return nil, errors.New("it is the only member")
 		},
@@ -88,31 +89,34 @@ func (f fixture) check(t *testing.T, data string) {
 	defer stop()
 	must.Get(log.Lead(ctx))
 	must.Do(log.Barrier(ctx))
+	if commands != nil {
+		must.Get(log.Propose(ctx, commands[0], commands[1:]...))
+	}
 
 	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
 	checkFaults(t, store)
 
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
-	get := func(path, name string) string {
+	get := func(path string, role identity.Role) string {
 		request, answer := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: identity.Reader, Name: name}))
+		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: role, Name: string(role)}))
 		handler.ServeHTTP(answer, request)
 		return answer.Body.String()
 	}
 	for path, want := range f.Bodies {
-		if got := get(path, "ana"); got != want {
+		if got := get(path, identity.Operator); got != want {
 			t.Fatalf("%s: %s is\n%s\nand was\n%s", data, path, got, want)
 		}
 	}
 	for _, want := range f.Incidents {
 		var got client.Incident
-		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), "ana")), &got))
-		if got.ID != want.ID || got.Kind != want.Kind || got.Title != reworded(want.Title) {
+		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), identity.Operator)), &got))
+		if got.ID != want.ID || got.Kind != want.Kind || got.Title != want.Title {
 			t.Errorf("%s: the incident %+v was %+v", data, got, want)
 		}
 	}
-	if got := get("/v1/windows/latest", "reader"); !strings.Contains(got, "revoked") {
+	if got := get("/v1/windows/latest", identity.Reader); !strings.Contains(got, "revoked") {
 		t.Errorf("%s: a revoked token got %s", data, got)
 	}
 }

@@ -151,7 +151,9 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		}
 		commands := []state.Command{&state.Restore{Lineage: lineage}, &state.Renumber{Through: home.Schedule.At(clock.Wall())}}
 		for _, revoke := range forgotten(revoked, store.Head()) {
-			commands = append(commands, revoke)
+			if revoke.Role != identity.Aggregator { // The cluster may need that one to start.
+				commands = append(commands, revoke)
+			}
 		}
 		return encodeAll(commands)
 	}}

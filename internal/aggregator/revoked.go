@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,7 +47,12 @@ func (s *Server) mergeRevocations(ctx context.Context, head *state.Head) error {
 	if err != nil {
 		return err
 	}
+	members := memberIDs(s.ledger.Status())
 	for _, revoke := range forgotten(kept, head) {
+		if index, err := strconv.ParseUint(revoke.Name, 10, 32); err == nil && revoke.Role == identity.Aggregator && slices.Contains(members, index+1) {
+			s.Logger.Warn("a restore has brought back an aggregator that was removed: remove it again", "index", index)
+			continue
+		}
 		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)
 		if _, err := s.Submit(ctx, revoke); err != nil {
 			return err
@@ -79,13 +85,11 @@ func readRevocations(path string) (map[string]state.Mark, error) {
 	return kept, nil
 }
 
-// forgotten returns the revocations that a state lacks. It leaves out its own members, without whom it could not start.
+// forgotten returns the revocations that a state lacks.
 func forgotten(kept map[string]state.Mark, head *state.Head) (missing []*state.Revoke) {
 	for key, mark := range kept {
 		role, name, _ := strings.Cut(key, "/")
-		who := identity.Identity{Role: identity.Role(role), Name: name}
-		index, _ := strconv.ParseUint(name, 10, 32)
-		if member := who.Role == identity.Aggregator && head.Address(index+1) != ""; !member && !head.IsRevoked(who) {
+		if who := (identity.Identity{Role: identity.Role(role), Name: name}); !head.IsRevoked(who) {
 			missing = append(missing, &state.Revoke{Role: who.Role, Name: name, Mark: mark})
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	staggerTicks = 3
 	// retryTicks separate pre-votes, which cost nothing and disturb nobody.
 	retryTicks = 15
+	// deferTicks let a better candidate finish its pre-vote.
+	deferTicks = 5
 	// ballotTicks are allowed for a vote, besides the time of a few writes. They
 	// double after each one that fails, since others' disks may be slower.
 	ballotTicks  = 30
@@ -104,7 +106,7 @@ func (n *Node) weighCandidate(m *pb.Message, status raft.BasicStatus) {
 		e.unheard = m
 	case e.deference == mayDefer && (own.Before(theirs) || own == theirs && ahead):
 		e.deference = deferring
-		e.campaignAt = max(e.campaignAt, n.now+retryTicks+n.cfg.Rand.IntN(retryTicks))
+		e.campaignAt = max(e.campaignAt, n.now+deferTicks+n.cfg.Rand.IntN(deferTicks))
 	}
 }
 
