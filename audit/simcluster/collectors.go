@@ -3,6 +3,7 @@ package simcluster
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/folder"
@@ -64,7 +65,11 @@ func (c *Cluster) report(ctx context.Context, name string, link *uplink.Uplink, 
 	if pace.Until(ctx, func() bool { return link.Assignment() != nil }) != nil {
 		return
 	}
-	for window := c.Schedule.LastClosed(link.Now()); pace.Sleep(ctx, c.Schedule.Close(window).Sub(link.Now())); window++ {
+	for window := c.Schedule.LastClosed(link.Now()); pace.Sleep(ctx, min(c.Schedule.Close(window).Sub(link.Now()), time.Minute)); window++ {
+		if c.Schedule.Close(window).Sub(link.Now()) > time.Minute { // The cluster's time was set back.
+			window = c.Schedule.LastClosed(link.Now())
+			continue
+		}
 		assignment := link.Assignment()
 		if next := assignment.Next; next != nil && next.FirstWindow == 0 {
 			link.Rehearse(wire.Report{Epoch: next.Epoch, Window: window})

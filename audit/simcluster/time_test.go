@@ -81,7 +81,7 @@ func TestDecisionsGoOnAfterAWrongTimeWasBelievedAndARestoreEndsIt(t *testing.T) 
 			restart()
 		}
 		restore(c, backup.Bytes())
-		time.Sleep(time.Minute)
+		time.Sleep(90 * time.Second)
 		expectAlert(t, c)
 	})
 }
