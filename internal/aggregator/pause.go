@@ -14,7 +14,7 @@ const leastPause = time.Second
 // pauses notices when this process has been stopped or starved.
 type pauses struct{ running, woke atomic.Pointer[time.Time] }
 
-func (p *pauses) watch(ctx context.Context) {
+func (p *pauses) watchPauses(ctx context.Context) {
 	for clock.Sleep(ctx, leastPause/2) == nil {
 		now := time.Now()
 		if last := p.running.Load(); last != nil && now.Sub(*last) > leastPause {

@@ -16,13 +16,13 @@ func TestAPauseIsKnownFromItsEndUntilWhatWaitedIsRead(t *testing.T) {
 			}
 		}
 		running, stop := context.WithCancel(t.Context())
-		go p.watch(running)
+		go p.watchPauses(running)
 		time.Sleep(time.Minute)
 		expect("running", false)
 		stop()
 		time.Sleep(2 * leastPause)
 		expect("before the watch runs again", true)
-		go p.watch(t.Context())
+		go p.watchPauses(t.Context())
 		time.Sleep(leastPause)
 		expect("just after", true)
 		time.Sleep(leastPause)

@@ -123,7 +123,7 @@ func open(config Config) (*Server, error) {
 	s.duties = []duty{{"publishing", s.windows.Lead}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
-	s.chores = append(s.chores, s.pauses.watch, s.keepRevocations)
+	s.chores = append(s.chores, s.watchPauses, s.keepRevocations)
 	s.clock.Logged = s.logged
 	s.wireIncidents()
 	s.wireAdmin()

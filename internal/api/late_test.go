@@ -133,9 +133,7 @@ func TestAChangeWithNoPositionDatesFromItsArrival(t *testing.T) {
 	operator.expect(http.StatusOK, http.MethodPost, "/v1/retention", `{"windows": 500}`)
 	time.Sleep(time.Second)
 	must.Get(io.WriteString(conn, body))
-	answer := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
-	defer answer.Body.Close()
-	same(t, "status", answer.StatusCode, http.StatusServiceUnavailable)
+	same(t, "status", must.Get(bufio.NewReader(conn).ReadString('\n')), "HTTP/1.1 503 Service Unavailable\r\n")
 
 	c.Replicas[0].Woke.Store(true)
 	operator.expect(http.StatusServiceUnavailable, http.MethodPost, "/v1/retention", body)

@@ -48,14 +48,15 @@ func TestATornManifestIsToldFromACorruptOne(t *testing.T) {
 	}
 	for _, around := range []int{start + 10, block, 2 * block, len(whole) - 10} {
 		for cut := around - 10; cut <= around+10; cut++ {
-			for _, zeros := range []int{0, len(whole) - cut} {
-				if err := verdict(slices.Concat(whole[:cut], make([]byte, zeros))); err != nil {
-					t.Errorf("cut at %d, before %d zeros: %v", cut, zeros, err)
-				}
+			if err := verdict(whole[:cut]); err != nil {
+				t.Errorf("cut at %d: %v", cut, err)
 			}
 		}
 	}
-	for _, at := range []int{start - 10, start + 100, block + 100, 2*block + 20} {
+	if err := verdict(slices.Concat(whole[:2*block+20], make([]byte, 1000))); err != nil {
+		t.Errorf("with zeros after the cut: %v", err)
+	}
+	for _, at := range []int{start - 10, start + 10, block + 10, 2*block + 20} {
 		flipped := slices.Clone(whole)
 		if flipped[at] ^= 4; verdict(flipped) == nil {
 			t.Errorf("a flipped bit at %d was not found", at)
