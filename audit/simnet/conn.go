@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"io"
+	"math/bits"
 	"net"
 	"os"
 	"slices"
@@ -137,7 +138,8 @@ func (c *conn) resetIn(d time.Duration) {
 	c.deliver(segment{err: syscall.ECONNRESET}, d)
 }
 
-// hold starts or ends a cut of the flow to this end. What was held back arrives one trip after the end.
+// hold starts or ends a cut of the flow to this end. What was held back then comes
+// as in TCP's slow start: one write after a trip, and twice as many with each round trip.
 func (c *conn) hold(held bool) {
 	if c.held == held {
 		return
@@ -146,9 +148,14 @@ func (c *conn) hold(held bool) {
 		c.heldSince = time.Now()
 		return
 	}
-	resent := time.Now().Add(c.process.network.trip())
+	n, count := c.process.network, uint(0)
+	first := time.Now().Add(n.trip())
 	for i, s := range c.queue {
-		if !s.arrives.Before(c.heldSince) && s.arrives.Before(resent) {
+		if s.arrives.Before(c.heldSince) {
+			continue
+		}
+		count++
+		if resent := first.Add(time.Duration(bits.Len(count)-1) * n.conditions.RoundTrip); resent.After(s.arrives) {
 			c.queue[i].arrives = resent
 		}
 	}
