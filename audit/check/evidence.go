@@ -111,6 +111,8 @@ type hearing struct {
 	// abandoned says that the window is beyond the time for which reports are kept,
 	// and undisturbed that nothing excuses a blind line.
 	abandoned, undisturbed bool
+	// newEpoch says that it is the first of its epoch, so collectors that changed committees may report to their old owners.
+	newEpoch bool
 
 	falseAlerts, degraded int
 	// failed keeps it to one violation of each rule.
@@ -164,8 +166,11 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	closed := c.Close(w.Number)
 	horizon := max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
+	before := c.windows[w.Number-1]
+	newEpoch := before != nil && before.Epoch != w.Epoch
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, late: map[string]uint64{}, blind: setOf(w.blind.Lines), failed: map[Rule]bool{},
+		newEpoch:    newEpoch,
 		abandoned:   w.blind.All && w.committed.Sub(closed) > horizon,
 		undisturbed: c.timeline.steady(closed.Add(-settling), w.committed),
 	}
@@ -228,7 +233,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	// One report may be slow on its way. A line that is faulty, or was lately, is held blind while its collectors disagree.
 	disputed := t.faulty || h.window.Number-h.lastAlert[line] <= activeFor
 	inDoubt := h.undecided[line] && len(t.p)+h.perLine-t.prompt+1 >= need
-	if h.blind[line] && t.prompt > need && !inDoubt && !disputed && h.undisturbed {
+	if h.blind[line] && t.prompt > need && !inDoubt && !disputed && h.undisturbed && !h.newEpoch {
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
 	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
