@@ -73,7 +73,7 @@ func simulateApart(ctx context.Context, config simulate.Config) (result check.Re
 		return result, err
 	}
 	argument, _ := json.Marshal(config) // It has only numbers and strings.
-	running, cancel := context.WithTimeout(ctx, time.Minute+config.Duration/10)
+	running, cancel := context.WithTimeout(ctx, time.Minute+config.Duration/3)
 	defer cancel()
 	cmd := exec.CommandContext(running, self, "simulate-one", string(argument))
 	cmd.Env, cmd.Cancel = simcluster.Environment(), func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
