@@ -180,6 +180,11 @@ func (c *carrier) change(request client.ChangeRequest, most int) {
 			c.t.Fatalf("after %d windows: %+v", took, progress)
 		}
 		c.expect(5, c.faulty, c.off, nil)
+		for _, enrolment := range request.Enrol { // One that is retired would keep dialling.
+			if progress.Leaving.Count > 0 && !slices.Contains(progress.Leaving.First, enrolment.Replaces) {
+				c.stops[enrolment.Replaces]()
+			}
+		}
 	}
 }
 
