@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/clock"
@@ -55,12 +56,15 @@ type door struct {
 	servers []*tls.Config // by route
 	slow    *lane
 	guests  *guests
-	budget  *budget
+	// poller starts it when the first real socket needs it.
+	poller func() *poller
+	budget *budget
 }
 
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
 	d := &door{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), guests: newGuests(config.Window, cmp.Or(config.Sockets, NewSockets()))}
+	d.poller = sync.OnceValue(func() *poller { return startPoller(ctx) })
 	var protocols []string
 	for _, route := range config.Routes {
 		protocols = append(protocols, route.Protocol)

@@ -70,7 +70,7 @@ func (d *door) greet(c *conn) {
 	_ = c.SetDeadline(time.Time{})
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
-		served = frames{secure, &c.meter}
+		served = d.frames(c, secure)
 	}
 	c.owed.Store(0)
 	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))

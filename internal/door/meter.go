@@ -121,19 +121,6 @@ func (r *recordCounter) count(b []byte) (records int) {
 	return records
 }
 
-// frames charges for each frame of a collector's link, since one TLS record can hold thousands.
-type frames struct {
-	net.Conn
-	meter *meter
-}
-
-func (f frames) Read(b []byte) (int, error) {
-	if err := f.meter.spend(frameReadCost); err != nil {
-		return 0, err
-	}
-	return f.Conn.Read(b)
-}
-
 // Spend waits until a request, given by its context, may do work that takes
 // about so much processor time. The server must use WithConn.
 func Spend(request context.Context, cost time.Duration) error {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -23,6 +24,9 @@ type link struct {
 	id       atomic.Uint32
 	meter    *meter
 	revision uint64
+	// limit is the size of the largest frame that it may send.
+	limit  int
+	unlist func()
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
 	// sending guards the write deadline.
@@ -30,31 +34,50 @@ type link struct {
 	asked   questions
 }
 
-// ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it.
-func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
-	in.links.Add(1)
-	defer in.links.Add(-1)
-	defer conn.Close()
-	l := &link{Intake: in, conn: conn, who: who}
+// idler is a connection that needs no goroutine while it waits. See door's frames.
+type idler interface {
+	Idle(resume func()) bool
+}
 
+// ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it. It may return sooner.
+func (in *Intake) ServeLink(conn net.Conn, who identity.Identity) {
+	l := &link{Intake: in, conn: conn, who: who}
 	c, refusal := l.caller()
 	if refusal != nil {
 		l.refuse(refusal)
+		conn.Close()
 		return
 	}
+	in.links.Add(1)
 	in.Shard.Hear(c.id)
 	in.polling(c, 0)
 	l.sendStatus()
-	defer in.directory.add(c.id, l)()
-	for limit := wire.MaxReportSize(c.mostLines()); ; {
-		var err error
-		if limit, err = l.serveFrame(limit); err != nil {
-			if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
-				l.refuse(in.answered(refusal))
-			}
+	l.limit, l.unlist = wire.MaxReportSize(c.mostLines()), in.directory.add(c.id, l)
+	_ = l.expect() // If it fails, so will the read.
+	l.serve()
+}
+
+// expect sets the deadline for the next frame.
+func (l *link) expect() error { return l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout)) }
+
+// serve answers frames until the link ends or is idle.
+func (l *link) serve() {
+	for idler, parks := l.conn.(idler); !parks || !idler.Idle(l.serve); {
+		// A connection that is closed takes no deadline, although its buffer may still hold frames.
+		if err := cmp.Or(l.serveFrame(), l.expect()); err != nil {
+			l.end(err)
 			return
 		}
 	}
+}
+
+func (l *link) end(why error) {
+	if refusal, ok := errors.AsType[*wire.Refusal](why); ok {
+		l.refuse(l.answered(refusal))
+	}
+	l.unlist()
+	l.conn.Close()
+	l.links.Add(-1)
 }
 
 // caller is recognise, less the look-ups by name while their answers cannot have changed.
@@ -72,30 +95,25 @@ func (l *link) caller() (caller, *wire.Refusal) {
 	return c, refusal
 }
 
-// serveFrame reads and answers a frame of at most limit bytes, and returns the
-// limit for the next. An error ends the link.
-func (l *link) serveFrame(limit int) (int, error) {
-	// This fails on a connection that is closed, whose buffer may still hold frames.
-	if err := l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout)); err != nil {
-		return 0, err
-	}
-	kind, body, err := wire.ReadFrame(l.conn, limit)
+// serveFrame reads and answers a frame. An error ends the link.
+func (l *link) serveFrame() error {
+	kind, body, err := wire.ReadFrame(l.conn, l.limit)
 	if errors.Is(err, wire.ErrTooLarge) {
-		return 0, wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
+		return wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	c, refusal := l.caller()
 	if refusal != nil {
-		return 0, refusal
+		return refusal
 	}
-	price := cost(len(body), limit)
+	price := cost(len(body), l.limit)
 	if kind == wire.KindFetch {
 		price = largest
 	}
 	// One link cannot run up a window's debt, but a stream of new ones could.
 	if c.meter.Tokens() < -perWindow {
-		return 0, tooManyRequests()
+		return tooManyRequests()
 	}
 
 	acknowledge := kind != wire.KindFetch
@@ -134,7 +152,8 @@ func (l *link) serveFrame(limit int) (int, error) {
 		// A collector over its rate is read more slowly, which loses nothing.
 		time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
 	}
-	return wire.MaxReportSize(c.mostLines()), err
+	l.limit = wire.MaxReportSize(c.mostLines())
+	return err
 }
 
 func (l *link) take(c caller, body []byte) error {
