@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/folder"
@@ -34,15 +33,12 @@ func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50) // Most of the heap is connections, which live long.
-	}
 	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.ListenAddress(net.LookupIP)))
 	if err != nil {
 		return err
 	}
 	return aggregator.Run(ctx, aggregator.Config{
 		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), Listener: listener,
-		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), Version: version(), Logger: logger,
+		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
 	})
 }

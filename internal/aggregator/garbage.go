@@ -2,39 +2,26 @@ package aggregator
 
 import (
 	"context"
-	"runtime"
-	gauges "runtime/metrics"
+	"runtime/debug"
+	"time"
 )
 
-// collectGarbage runs the garbage collector in the middle of a window, if it
-// might otherwise start during the next gathering and take half of the cores from it.
-func (s *Server) collectGarbage(ctx context.Context) {
+// The garbage collector's headroom, as a percentage of the live heap. Most of
+// that is links and names, which live long, so little is needed between windows.
+const restingGarbage, workingGarbage = 15, 150
+
+// paceGarbage keeps the garbage collector from taking half of the cores between a close and its readers.
+func (s *Server) paceGarbage(ctx context.Context) {
 	schedule := s.Folder.Schedule
-	before := readHeap()
 	for {
-		window := schedule.LastClosed(s.Now().Add(-schedule.Window/2)) + 1
-		if s.clock.SleepUntil(ctx, schedule.Close(window).Add(schedule.Window/2)) != nil {
+		debug.SetGCPercent(restingGarbage)
+		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
+		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/20)) != nil {
 			return
 		}
-		now := readHeap()
-		if now.due(now.allocated - before.allocated) {
-			runtime.GC()
+		debug.SetGCPercent(workingGarbage)
+		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
+			return
 		}
-		before = now
 	}
 }
-
-// heap is in bytes. allocated only grows, and live is as of the last collection.
-type heap struct{ allocated, used, live, goal uint64 }
-
-func readHeap() heap {
-	samples := []gauges.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
-	}
-	gauges.Read(samples)
-	return heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
-}
-
-// due reports whether so many more bytes could start a collection. The runtime
-// starts none before 70% of the way from the live heap to its goal.
-func (h heap) due(more uint64) bool { return 10*(h.used+more) >= 3*h.live+7*h.goal }

@@ -36,6 +36,8 @@ type Config struct {
 	Alertmanagers []notify.Target
 	// PageLines is the size at which an incident is critical, or 0 for the default.
 	PageLines int
+	// PaceGarbage lets the aggregator set the garbage collector, for the whole process.
+	PaceGarbage bool
 	// Version names this build in the cluster's status.
 	Version string
 	Logger  *slog.Logger
@@ -119,7 +121,10 @@ func open(config Config) (*Server, error) {
 	shard.TestifyCall.Serve(s.mesh, s.shard.Testify)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead, s.collectGarbage}
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead}
+	if s.PaceGarbage {
+		s.chores = append(s.chores, s.paceGarbage)
+	}
 	s.duties = []duty{{"publishing", s.windows.Lead}, {"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })

@@ -19,7 +19,7 @@ const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
 	// keptBytes bounds the reports of windows that are over, which are kept as evidence.
-	keptBytes = 64 << 20
+	keptBytes = 24 << 20
 	// keptAtLeast is how long after it is over a window is kept regardless.
 	keptAtLeast = 5 * time.Second
 	// keptWindows bounds the number of such windows.

@@ -25,7 +25,12 @@ type Decide struct {
 // NewDecide returns the command for a set. All lists ascend by line id. Blind lines have too few
 // verdicts. Undecided lines do not alert, may be blind too, and are shown to readers as blind either way.
 func NewDecide(window int64, epoch uint64, alerts []wire.Alert, blind, undecided []uint32, degraded int) *Decide {
-	lists, only := wire.AppendAlerts(nil, alerts), lineset.Without(undecided, blind)
+	return NewPackedDecide(window, epoch, wire.AppendAlerts(nil, alerts), blind, undecided, degraded)
+}
+
+// NewPackedDecide is NewDecide, for alerts that are encoded. It appends to them.
+func NewPackedDecide(window int64, epoch uint64, alerts []byte, blind, undecided []uint32, degraded int) *Decide {
+	lists, only := alerts, lineset.Without(undecided, blind)
 	for _, lines := range [][]uint32{lineset.Xor(blind, only), undecided, only} {
 		lists = lineset.AppendPacked(lists, lines)
 	}

@@ -90,10 +90,10 @@ func (all *tallies) proposeSets(head *state.Head) {
 			break
 		}
 		set, closed := t.set, head.Schedule.Close(next)
-		commands = append(commands, state.NewDecide(next, t.key.Epoch, set.Alerts, set.Blind, set.Undecided, set.Degraded))
-		lines += len(set.Alerts) + len(set.Blind)
+		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded))
+		lines += set.Alerts + len(set.Blind)
 		all.outcomes[next] = &Outcome{
-			Window: next, Reports: set.Reports, Alerts: len(set.Alerts), Undecided: len(set.Undecided),
+			Window: next, Reports: set.Reports, Alerts: set.Alerts, Undecided: len(set.Undecided),
 			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed),
 		}
 		if now.Sub(closed) <= wire.Deadline {

@@ -8,9 +8,11 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
-// Set is a window's outcome. Its lists ascend by line id.
-type Set struct {
-	Alerts []wire.Alert
+// rankedSet is a window's outcome. Its lists ascend by line id.
+type rankedSet struct {
+	// Packed encodes the alerts, of which there are so many.
+	Packed []byte
+	Alerts int
 	// Blind lines have too few verdicts, and Undecided ones could be made clear faults by absent reports. A line can be both.
 	Blind, Undecided []uint32
 	Degraded         int
@@ -28,7 +30,7 @@ var strengths = sync.OnceValue(func() (table *[evidence.Levels]wire.Strength) {
 })
 
 // rank takes the global step over the best views.
-func (t *tally) rank(faulty func(line uint32) bool) *Set {
+func (t *tally) rank(faulty func(line uint32) bool) *rankedSet {
 	var counts evidence.Histogram
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
@@ -41,10 +43,9 @@ func (t *tally) rank(faulty func(line uint32) bool) *Set {
 	alerted := lineset.NewBitmap(t.term.Inventory.Len())
 	t.eachAlert(least, func(line uint32, _ evidence.Level) { alerted.Add(line) })
 	places, strength := alerted.Positions(), strengths()
-	set := &Set{Alerts: make([]wire.Alert, places.Len())}
-	t.eachAlert(least, func(line uint32, level evidence.Level) {
-		set.Alerts[places.Of(line)] = wire.Alert{Line: line, E: strength[level]}
-	})
+	values := make([]byte, places.Len())
+	t.eachAlert(least, func(line uint32, level evidence.Level) { values[places.Of(line)] = byte(strength[level]) })
+	set := &rankedSet{Alerts: len(values), Packed: wire.PackAlerts(make([]byte, 0, 4096+len(values)*9/8), alerted.IDs(), values)}
 	t.nameTheRest(set, alerted, faulty)
 	return set
 }
@@ -63,7 +64,7 @@ func (t *tally) eachAlert(least evidence.Level, visit func(line uint32, level ev
 }
 
 // nameTheRest lists the lines that do not alert, and must not pass for healthy.
-func (t *tally) nameTheRest(set *Set, alerted lineset.Bitmap, faulty func(line uint32) bool) {
+func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap, faulty func(line uint32) bool) {
 	blind, undecided := lineset.NewBitmap(t.term.Inventory.Len()), lineset.NewBitmap(t.term.Inventory.Len())
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.term.Committees[i].Lines

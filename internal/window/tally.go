@@ -55,7 +55,7 @@ type tally struct {
 	requestedAt, calledAt time.Time
 
 	// set is there while the window is ranked.
-	set *Set
+	set *rankedSet
 	// late has the late alerts that are not yet proposed.
 	late []wire.Alert
 }
