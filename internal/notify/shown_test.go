@@ -165,7 +165,6 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 	})
 }
 
-// Until every aggregator is upgraded, an acknowledgement outlives an escalation.
 func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
 	delivering(t, func(t *testing.T, c *triagetest.Cluster, m *manager) {
 		c.Play(1, port[0])
