@@ -20,4 +20,4 @@ Tests for the whole kind found four more cases:
 A node's incident hands nothing over, since a partial repair is still the same job.
 
 **Cost.** I expected more incidents from weak faults with slow polls. There were none: `lab/incidents` gave the same incidents and pages as before,
-for seeds 7101 and 7106 at full size, and for 7107 at 400,000 lines (116 and 53). The worst window after a blindness on 2,000,000 lines went from 41 to 90 ms, in one run each on a busy machine.
+on six full-size days (seeds 7101, 7103 and 7105 to 7107). The worst window after a blindness on 2,000,000 lines went from 41 to 90 ms, in one run each on a busy machine.

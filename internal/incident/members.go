@@ -1,5 +1,7 @@
 package incident
 
+import "github.com/quorvet/quorvet/internal/lineset"
+
 // Apply updates a saved incident. What people added to it is kept.
 func (s *Saved) Apply(change Change) {
 	acknowledged, notes := s.Acknowledged, s.Notes
@@ -36,14 +38,5 @@ func without(a, b []uint32) []uint32 {
 	if len(b) == 0 {
 		return a
 	}
-	out := make([]uint32, 0, max(0, len(a)-len(b)))
-	for _, line := range a {
-		for len(b) > 0 && b[0] < line {
-			b = b[1:]
-		}
-		if len(b) == 0 || b[0] != line {
-			out = append(out, line)
-		}
-	}
-	return out
+	return lineset.Without(a, b)
 }
