@@ -29,6 +29,7 @@ type cluster struct {
 	mu       sync.Mutex
 	nodes    map[string]*node
 	revision uint64
+	next     *wire.Duty
 	decided  int64
 	fetches  int
 	seen     []uint64 // the revisions passed to OnAssignment
@@ -183,7 +184,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		}
 	case wire.KindFetch:
 		c.fetches++
-		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision})
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)

@@ -51,6 +51,23 @@ func TestTheNextOwnerHasTheReportAsSoonAsTheFirstIsLost(t *testing.T) {
 	})
 }
 
+func TestTheFirstReportOfANewDutyGoesToItsOwnOwner(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		first := c.reportAtTheClose() + 3
+		c.locked(func() {
+			c.revision, c.next = 2, &wire.Duty{Epoch: 2, FirstWindow: first, Aggregators: []string{"e", "d", "a", "b", "c"}}
+			c.decided = first - 3
+		})
+		for range 3 {
+			window := c.reportAtTheClose()
+			time.Sleep(time.Millisecond)
+			c.locked(func() { c.decided = min(window, first-1) })
+		}
+		c.wantWindows("a", first-3, first-2, first-1)
+		c.wantWindows("e", first)
+	})
+}
+
 func TestOwnersThatAreCutOffAreLeftAtOnce(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.send(7)

@@ -125,7 +125,7 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 	if u.outdatedBy(a.Revision) {
 		u.behind = time.Time{}
 		u.assignment.Store(a)
-		u.reorder(a.Aggregators)
+		u.followDuty()
 		u.nudge()
 	}
 }

@@ -50,10 +50,10 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	if u.crowding() > 1 && (u.queuesSingly() || u.hasLink()) {
 		patience = longestQueue
 	}
-	now, wait := time.Now(), time.Hour
+	now, wait := time.Now(), u.followDuty()
 	reach := wanted + spares + u.strandedFor(now)
 	if !u.stranded.IsZero() {
-		wait = wire.LinkTimeout
+		wait = min(wait, wire.LinkTimeout)
 	}
 	linked, expected := 0, 0
 	for rank, r := range u.routes {
@@ -155,6 +155,28 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	}
 	r.failures++
 	return r.failures == 1
+}
+
+// followDuty orders the routes for the duty of the next report, and returns how long that holds.
+// A new duty may have other owners, so it begins when the lull after the old one's last window ends.
+func (u *Uplink) followDuty() time.Duration {
+	a, holds := u.Assignment(), time.Hour
+	if a == nil {
+		return holds
+	}
+	duty, schedule := &a.Duty, a.Schedule()
+	if a.Next != nil && a.Next.FirstWindow != 0 {
+		if left := schedule.Close(a.Next.FirstWindow - 1).Add(schedule.Lull()).Sub(u.clock.now()); left > 0 {
+			holds = left
+		} else {
+			duty = a.Next
+		}
+	}
+	if duty != u.duty {
+		u.duty = duty
+		u.reorder(duty.Aggregators)
+	}
+	return holds
 }
 
 // reorder adopts an assignment's list of aggregators, keeping the links that it still names.

@@ -52,6 +52,7 @@ type Uplink struct {
 
 	mu        sync.Mutex // guards what follows, and every route and link; never held during I/O
 	routes    []*route   // in order of preference
+	duty      *wire.Duty // that gave the order
 	pending   []*pending // the reports on windows that are not final, oldest first
 	decided   int64
 	polling   int // windows between polls
