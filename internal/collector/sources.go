@@ -150,6 +150,21 @@ func (all *sources) replace(d *detect.Detector, uptime time.Duration) {
 	}
 }
 
+// mostlyWithin reports whether most series are heard at least once in so long.
+func (all *sources) mostlyWithin(gap time.Duration) bool {
+	within, beyond, limit := 0, 0, float32(gap.Seconds())
+	for _, m := range all.byMetric {
+		for i := range m.inUse {
+			if own := m.inUse[i].Gap; own > limit {
+				beyond++
+			} else if own > 0 {
+				within++
+			}
+		}
+	}
+	return within > beyond
+}
+
 // move carries the series in use from one list of lines to a new roster.
 func (all *sources) move(from []string, to roster) {
 	all.lines = len(to.lines)

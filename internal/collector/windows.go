@@ -23,7 +23,7 @@ type chore struct {
 var chores = []chore{
 	{0.9, 0.75, (*Collector).settle},
 	{0.75, 0.25, (*Collector).poll},
-	{0.2, 0.05, (*Collector).foresee},
+	{0.2, 0.05, (*Collector).foreseeEarly},
 	{0.04, 0.02, (*Collector).foresee},
 	{0.006, 0.003, (*Collector).foresee},
 	{0, 0, (*Collector).report},
@@ -94,6 +94,16 @@ func (c *Collector) poll(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.config.Poll(window, c.roster.lines, c.detector)
+}
+
+// foreseeEarly leaves it to the next forecast if lines are fed four times a window or more, since most would be tested again.
+func (c *Collector) foreseeEarly(window int64) {
+	c.mu.Lock()
+	often := c.sources.mostlyWithin(c.config.Window / 4)
+	c.mu.Unlock()
+	if !often {
+		c.foresee(window)
+	}
 }
 
 func (c *Collector) foresee(window int64) {

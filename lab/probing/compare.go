@@ -42,10 +42,10 @@ func (r *rig) watchEvidence(d time.Duration) map[spot]float64 {
 }
 
 // compareWithDetect gives quorvet detect the samples that the first collector's Prometheus has stored.
-func (r *rig) compareWithDetect(seen map[spot]float64) {
+func (r *rig) compareWithDetect(seen map[spot]float64, config string) {
 	const cut = 1e-3 // A collector reports nothing above it.
 	same, outliers := 0, 0
-	for _, row := range must.Get(csv.NewReader(bytes.NewReader(r.output(r.program, "detect", r.write("samples.csv", storedSamples())))).ReadAll())[1:] {
+	for _, row := range must.Get(csv.NewReader(bytes.NewReader(r.output(r.program, "detect", "--config", config, r.write("samples.csv", storedSamples())))).ReadAll())[1:] {
 		at := spot{row[1], must.Get(time.Parse(time.RFC3339, row[0])).UnixMilli() / window.Milliseconds()}
 		live, ok := seen[at]
 		if !ok {

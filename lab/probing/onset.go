@@ -18,6 +18,8 @@ type onset struct {
 	Source    string        `arg:"" enum:"probes,prometheus" help:"What measures the lines: probes or prometheus."`
 	Fault     string        `arg:"" enum:"dead,loss,flapping" help:"dead, loss (of 30%) or flapping (down for 15 s in every 30)."`
 	Lines     int           `default:"64"`
+	Every     time.Duration `default:"1s" help:"The time between probes of a line."`
+	Config    string        `type:"existingfile" placeholder:"FILE" help:"The collectors' config."`
 	Lag       time.Duration `default:"0s" help:"The cluster's lag. With prometheus and 2s or more, quorvet detect must give the same p-values."`
 	Healthy   time.Duration `default:"5m" help:"How long all lines are well at first."`
 	Faulty    time.Duration `default:"3m" help:"How long the faults last."`
@@ -56,10 +58,10 @@ func (o *onset) Run(r *rig) error {
 	r.write("rules.yml", rules)
 	for i := range collectors {
 		if o.Source == "probes" {
-			r.collector(i, "--probe", "icmp")
+			r.collector(i, "--config", o.Config, "--probe", "icmp", "--probe-every", o.Every.String())
 		} else {
-			r.collector(i)
-			r.poller(i, time.Second, map[int]string{0: alerting}[i])
+			r.collector(i, "--config", o.Config)
+			r.poller(i, o.Every, map[int]string{0: alerting}[i])
 		}
 	}
 	r.nft("table ip faults { chain input { type filter hook input priority 0; }; }")
@@ -75,7 +77,7 @@ func (o *onset) Run(r *rig) error {
 	seen := r.watchEvidence(o.Faulty)
 	pages.report(o.Source+" "+o.Fault, onsets)
 	if o.Source == "prometheus" {
-		r.compareWithDetect(seen)
+		r.compareWithDetect(seen, o.Config)
 	}
 	return nil
 }
