@@ -1062,6 +1062,7 @@ components:
           properties:
             window_ms: {type: integer, format: int64}
             lag_ms: {type: integer, format: int64}
+            senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}
             next: {$ref: '#/components/schemas/Duty'}

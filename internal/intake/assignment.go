@@ -14,6 +14,7 @@ func (c caller) assignment() *wire.Assignment {
 	a := &wire.Assignment{
 		Duty: *c.duty(h.Current), Revision: h.Revision,
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
+		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
 	}
 	if h.Next != nil {
 		a.Next = c.duty(h.Next)

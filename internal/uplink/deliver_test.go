@@ -68,6 +68,15 @@ func TestTheFirstReportOfANewDutyGoesToItsOwnOwner(t *testing.T) {
 	})
 }
 
+func TestOnlyAStormsReportsAreSpread(t *testing.T) {
+	a := wire.Assignment{Senders: 2400}
+	for size, want := range map[int]time.Duration{50: 0, 1700: 0, 7000: 100 * time.Millisecond, 1 << 20: wire.Cutoff / 4} {
+		if got := a.Spread(size).Truncate(10 * time.Millisecond); got != want {
+			t.Errorf("%d bytes are spread over %v, want %v", size, got, want)
+		}
+	}
+}
+
 func TestOwnersThatAreCutOffAreLeftAtOnce(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.send(7)

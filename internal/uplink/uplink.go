@@ -164,12 +164,21 @@ func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 // Send delivers a report, and keeps it for other aggregators until its window is
 // final or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
-func (u *Uplink) Send(report wire.Report) { u.Prepare(report)() }
+func (u *Uplink) Send(report wire.Report) {
+	if send, wait := u.Prepare(report); wait > 0 {
+		time.AfterFunc(wait, send)
+	} else {
+		send()
+	}
+}
 
-// Prepare encodes a report now, and returns the rest of Send.
-func (u *Uplink) Prepare(report wire.Report) (send func()) {
+// Prepare encodes a report now, and returns the rest of Send. A large report should wait for this collector's turn.
+func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
 	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
-	return func() { u.submit(p) }
+	if a := u.Assignment(); a != nil {
+		wait = time.Duration(u.luck * float64(a.Spread(len(p.frame))))
+	}
+	return func() { u.submit(p) }, wait
 }
 
 func (u *Uplink) submit(report *pending) {

@@ -10,7 +10,7 @@ const (
 	// earliest is when a report that was sent within 50 ms of the close has come.
 	earliest = 80 * time.Millisecond
 	// patience is the least wait while a fifth or more of the reports are missing, and longPatience while most are.
-	patience, longPatience = 400 * time.Millisecond, 2 * time.Second
+	patience, longPatience = 350 * time.Millisecond, 2 * time.Second
 )
 
 // Arrivals records how a number of reports has grown. The zero value is ready.

@@ -12,7 +12,7 @@ const (
 	// settle, and an eighth of the window's age, is how long the rest of a committee's reports have after most have come.
 	settle = 25 * time.Millisecond
 	// answerTime is the least that collectors have to answer a request.
-	answerTime = 150 * time.Millisecond
+	answerTime = 120 * time.Millisecond
 )
 
 // holderPhase says which committees a holder delivers to the leader. Each phase adds to the one before, but for the last.

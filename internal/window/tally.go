@@ -191,8 +191,9 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants []wa
 		if t.phase == open {
 			w.Ask &^= all
 		} else if c.merged != 0 {
-			// A set waits only for a large part, which liars seldom have, and not for long.
-			if split = split && 3*(count(all)-most) > count(c.counted) && m.now.Sub(lastCall) < splitPatience; !split {
+			// A set waits only for more than liars are likely to have, and not for long.
+			thin := 3*(count(all)-most) > count(c.counted) || 2*len(c.view.undecided) > len(t.term.Committees[i].Lines)
+			if split = split && thin && m.now.Sub(lastCall) < splitPatience; !split {
 				continue
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// Owners is how many aggregators a collector sends each report to.
+// Owners is how many aggregators a collector keeps links to.
 const Owners = 3
 
 // Duty is what one collector does during one epoch. A spare has no lines and sends no reports.
@@ -36,7 +36,9 @@ type Assignment struct {
 	Duty
 	WindowMS int64 `json:"window_ms"`
 	LagMS    int64 `json:"lag_ms"`
-	// Decided is the last decided window. Frames leave it to Status.
+	// Senders is about how many collectors report to each aggregator.
+	Senders int `json:"senders,omitempty"`
+	// Decided is the last window whose set and late list are final. Frames leave it to Status.
 	Decided int64 `json:"decided"`
 	// Revision grows whenever any assignment may have changed.
 	Revision uint64 `json:"revision"`
@@ -46,6 +48,13 @@ type Assignment struct {
 // Schedule returns the cluster's schedule.
 func (a *Assignment) Schedule() Schedule {
 	return Schedule{Window: time.Duration(a.WindowMS) * time.Millisecond, Lag: time.Duration(a.LagMS) * time.Millisecond}
+}
+
+// Spread returns the time over which collectors should spread reports of some size. In a storm all
+// are large, and a burst that overflows the aggregator's link loses packets, which TCP takes
+// 200 ms or more to send again. It allows for 1 Gbit/s, behind a queue of 4 MiB.
+func (a *Assignment) Spread(size int) time.Duration {
+	return min(max(0, time.Duration(size*a.Senders-4<<20)*8*time.Nanosecond), Cutoff/4)
 }
 
 // Duties returns the current duty, and then any coming one.

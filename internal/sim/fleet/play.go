@@ -100,16 +100,19 @@ func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
 			if err := f.sent.add(m.name, b.duty.Lines, report); err != nil {
 				return err
 			}
-			due := f.schedule.Close(number).Add(move.Delay)
-			time.AfterFunc(due.Sub(m.uplink.Now()), m.prepare(report, move))
+			send, turn := m.prepare(report, move)
+			if f.stage.Lying.Has(m.id) {
+				turn = 0
+			}
+			time.AfterFunc(f.schedule.Close(number).Add(move.Delay+turn).Sub(m.uplink.Now()), send)
 		}
 		return nil
 	})
 }
 
-// prepare returns the function that sends a move's report. An ordinary one is encoded now, since
+// prepare returns the function that sends a move's report, and how long an honest collector would wait for its turn. An ordinary one is encoded now, since
 // real collectors would each do that on a machine of their own.
-func (m *member) prepare(report wire.Report, move liar.Move) (send func()) {
+func (m *member) prepare(report wire.Report, move liar.Move) (send func(), turn time.Duration) {
 	if move.Other == nil && move.Ranks == nil {
 		return m.uplink.Prepare(report)
 	}
@@ -121,5 +124,5 @@ func (m *member) prepare(report wire.Report, move liar.Move) (send func()) {
 			m.uplink.SendTo(rank, report)
 			report.Report = *move.Other
 		}
-	}
+	}, 0
 }
