@@ -69,11 +69,18 @@ func (c chaosCommand) run(ctx context.Context, p place) (check.Result, error) {
 }
 
 type mutantsCommand struct {
-	Place place `embed:""`
+	Place     place `embed:""`
+	Simulated bool  `help:"Hunt only those that are hunted in simulated time."`
 }
 
 func (c mutantsCommand) Run(ctx context.Context) error {
-	return c.Place.within(func(p place) error { return hunt(ctx, p, slices.Concat(chaos.Mutants(false), chaos.Mutants(true))) })
+	return c.Place.within(func(p place) error {
+		err := huntSimulated(ctx, p)
+		if c.Simulated {
+			return err
+		}
+		return errors.Join(err, hunt(ctx, p, slices.Concat(chaos.Mutants(false), chaos.Mutants(true))))
+	})
 }
 
 // hunt fails unless the checker catches every mutant.
@@ -85,15 +92,18 @@ func hunt(ctx context.Context, p place, mutants []string) error {
 		config, err := chaos.Build(filepath.Join(p.Dir, mutant), mutant)
 		config.Dir, config.Seed = filepath.Join(p.Dir, mutant, "run"), p.Seed
 		if errs[i] = err; err == nil {
-			hunts.Go(func() { errs[i] = huntOne(ctx, config, mutant) })
+			hunts.Go(func() {
+				found, err := chaos.Hunt(ctx, config, mutant)
+				errs[i] = caught(mutant, found, err)
+			})
 		}
 	}
 	hunts.Wait()
 	return errors.Join(errs...)
 }
 
-func huntOne(ctx context.Context, config chaos.Config, mutant string) error {
-	found, err := chaos.Hunt(ctx, config, mutant)
+// caught reports the outcome of one hunt.
+func caught(mutant string, found []check.Violation, err error) error {
 	if err != nil || len(found) == 0 {
 		return errors.Join(fmt.Errorf("the mutant %s was not caught", mutant), err)
 	}
@@ -117,6 +127,6 @@ func (c allCommand) Run(ctx context.Context) error {
 		err = errors.Join(err, <-hunted)
 		go func() { hunted <- hunt(ctx, p, chaos.Mutants(true)) }()
 		scenarios := scenariosCommand{Older: c.Older, Duration: c.Duration}
-		return errors.Join(err, scenarios.run(ctx, p), <-hunted)
+		return errors.Join(err, scenarios.run(ctx, p), <-hunted, huntSimulated(ctx, p))
 	})
 }

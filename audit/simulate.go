@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +22,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simulate"
+	"github.com/quorvet/quorvet/audit/variant"
 )
 
 const resultFile = "result.json"
@@ -34,48 +37,79 @@ type simulateCommand struct {
 }
 
 func (c simulateCommand) Run(ctx context.Context) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	return c.Place.within(func(p place) error {
-		var (
-			mu    sync.Mutex
-			total check.Result
-			runs  errgroup.Group
-		)
-		runs.SetLimit(c.Jobs)
-		began, seeds := time.Now(), 0
-		for ; seeds < int(math.Ceil(c.Hours/c.Each.Hours())) && ctx.Err() == nil; seeds++ {
-			config := simulate.Config{Seed: p.Seed + uint64(seeds), Duration: c.Each, Acts: c.Acts, Work: c.Work}
-			name := fmt.Sprint("seed-", config.Seed)
-			config.Dir = filepath.Join(p.Dir, name)
-			runs.Go(func() error {
-				result, err := simulateApart(ctx, config)
-				mu.Lock()
-				defer mu.Unlock()
-				if total.Add(name, result); err != nil || len(result.Violations) > 0 {
-					fmt.Fprintf(os.Stderr, "%s failed: %s\n", name, result.Broken())
-					return err
-				}
-				return os.RemoveAll(config.Dir)
-			})
-		}
-		err := runs.Wait()
-		fmt.Printf("simulated %.1f hours with %d seeds, in %v\n", (time.Duration(total.Windows+total.Lost) * 10 * time.Second).Hours(), seeds, time.Since(began).Round(time.Second))
+		began := time.Now()
+		total, err := c.run(ctx, self, p)
+		fmt.Printf("simulated %.1f hours in %v\n", (time.Duration(total.Windows) * simulate.Window).Hours(), time.Since(began).Round(time.Second))
 		return errors.Join(err, verdict(total, 3))
 	})
 }
 
-// simulateApart makes one run in a process of its own. One that crashes or hangs leaves its goroutines in the file "output".
-func simulateApart(ctx context.Context, config simulate.Config) (result check.Result, err error) {
-	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
-		return result, err
+// run has a build of this program play one seed after another. It keeps the folders of those that fail.
+func (c simulateCommand) run(ctx context.Context, program string, p place) (total check.Result, _ error) {
+	var (
+		mu   sync.Mutex
+		runs errgroup.Group
+	)
+	runs.SetLimit(c.Jobs)
+	for seed := p.Seed; seed < p.Seed+uint64(math.Ceil(c.Hours/c.Each.Hours())) && ctx.Err() == nil; seed++ {
+		name := fmt.Sprint("seed-", seed)
+		config := simulate.Config{Seed: seed, Duration: c.Each, Acts: c.Acts, Work: c.Work, Dir: filepath.Join(p.Dir, name)}
+		runs.Go(func() error {
+			result, err := simulateApart(ctx, program, config)
+			mu.Lock()
+			defer mu.Unlock()
+			if total.Add(name, result); err != nil || len(result.Violations) > 0 {
+				fmt.Fprintf(os.Stderr, "%s: %s\n", config.Dir, result.Broken())
+				return err
+			}
+			return os.RemoveAll(config.Dir)
+		})
 	}
-	self, err := os.Executable()
-	if err != nil {
+	err := runs.Wait()
+	return total, err
+}
+
+// simulatedTraps say where mutants should be exposed, and by which rule.
+var simulatedTraps = map[string]struct {
+	simulateCommand
+	rule check.Rule
+}{
+	"no-undecided":   {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.BlindNamed},
+	"no-late-alerts": {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.NotHidden},
+	"waits-for-all":  {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
+	"unguarded":      {simulateCommand{Hours: 2, Acts: []string{"ambush"}, Work: "settings"}, check.NotUndone},
+}
+
+// huntSimulated fails unless the checker catches every mutant that has a trap in simulated time.
+func huntSimulated(ctx context.Context, p place) (failures error) {
+	for _, mutant := range slices.Sorted(maps.Keys(simulatedTraps)) {
+		trap, own := simulatedTraps[mutant], place{Dir: filepath.Join(p.Dir, mutant), Seed: p.Seed}
+		program := filepath.Join(own.Dir, "audit")
+		if err := variant.Build(program, "audit", variant.Mutants[mutant]); err != nil {
+			return err
+		}
+		trap.Each, trap.Jobs = 15*time.Minute, 4
+		result, err := trap.run(ctx, program, own)
+		found := slices.DeleteFunc(result.Violations, func(v check.Violation) bool { return v.Rule != trap.rule })
+		failures = errors.Join(failures, caught(mutant, found, err))
+	}
+	return failures
+}
+
+// simulateApart makes one run in a process of its own. One that crashes or hangs leaves its goroutines in the file "output".
+func simulateApart(ctx context.Context, program string, config simulate.Config) (result check.Result, err error) {
+	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return result, err
 	}
 	argument, _ := json.Marshal(config) // It has only numbers and strings.
 	running, cancel := context.WithTimeout(ctx, time.Minute+config.Duration/3)
 	defer cancel()
-	cmd := exec.CommandContext(running, self, "simulate-one", string(argument))
+	cmd := exec.CommandContext(running, program, "simulate-one", string(argument))
 	cmd.Env, cmd.Cancel = simcluster.Environment(), func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	output, failure := cmd.CombinedOutput()
 	if text, err := os.ReadFile(filepath.Join(config.Dir, resultFile)); err == nil {

@@ -38,8 +38,8 @@ func (o *operator) adjust(ctx context.Context, seats []seat) error {
 	for _, s := range settings {
 		group.Go(func() {
 			for number := 0; pace.Sleep(ctx, rand.N(5*o.beat())); number++ {
-				o.use(ctx, cluster, record.Setting{Change: record.Change{Key: s.Key}, Read: true}, s.read)
-				o.use(ctx, cluster, record.Setting{Change: record.Change{Key: s.Key}}, func(ctx context.Context, replica *client.Client) (string, error) {
+				o.use(ctx, cluster.Pin(o.access.Addresses[o.anyReplica()]), record.Setting{Change: record.Change{Key: s.Key}, Read: true}, s.read)
+				o.use(ctx, cluster.Pin(o.target()), record.Setting{Change: record.Change{Key: s.Key}}, func(ctx context.Context, replica *client.Client) (string, error) {
 					return s.set(ctx, replica, number)
 				})
 			}
@@ -49,12 +49,12 @@ func (o *operator) adjust(ctx context.Context, seats []seat) error {
 	return nil
 }
 
-// use sets or reads a value on any replica, and records that.
-func (o *operator) use(ctx context.Context, cluster *client.Client, s record.Setting, do func(context.Context, *client.Client) (string, error)) {
+// use sets or reads a value on a replica, and records that.
+func (o *operator) use(ctx context.Context, replica *client.Client, s record.Setting, do func(context.Context, *client.Client) (string, error)) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	s.Began = now()
-	value, err := do(ctx, cluster.Pin(o.access.Addresses[o.anyReplica()]))
+	value, err := do(ctx, replica)
 	if s.Value, s.Ended, s.Code = value, now(), statusOf(err); err == nil || !s.Read {
 		o.out.Write(record.Event{Setting: &s})
 	}

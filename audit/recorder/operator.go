@@ -178,12 +178,22 @@ func (o *operator) watch(ctx context.Context, c change) {
 	o.look(ctx, c, o.anyReplica())
 }
 
+// target returns the address of any replica, for a change that is about to be sent.
+func (o *operator) target() string {
+	replica := o.anyReplica()
+	select {
+	case o.Attempts <- replica:
+	default:
+	}
+	return o.access.Addresses[replica]
+}
+
 // attempt sends a change to any replica, and records the answer.
 func (o *operator) attempt(ctx context.Context, key record.Key, path string, send map[string]any) (attempt record.Change, body []byte) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	attempt = record.Change{Key: key, Began: now()}
-	attempt.Code, body = call(ctx, o.http, o.access.Addresses[o.anyReplica()]+path, o.token(string(identity.Operator)), asJSON(send))
+	attempt.Code, body = call(ctx, o.http, o.target()+path, o.token(string(identity.Operator)), asJSON(send))
 	attempt.Ended = now()
 	o.out.Write(record.Event{Change: &attempt})
 	return attempt, body

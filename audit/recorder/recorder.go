@@ -44,6 +44,8 @@ type Config struct {
 	Move         string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
 	// Dial, if set, gives the dialer of a collector, by its name, or of the other clients.
 	Dial func(host string) Dialer `kong:"-"`
+	// Attempts, if it has a receiver, is told the replica to which an operator is about to send a change.
+	Attempts chan<- int `kong:"-"`
 }
 
 // A Dialer opens connections.

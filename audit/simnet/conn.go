@@ -140,6 +140,7 @@ func (c *conn) resetIn(d time.Duration) {
 
 // hold starts or ends a cut of the flow to this end. What was held back then comes
 // as in TCP's slow start: one write after a trip, and twice as many with each round trip.
+// Any of the first four may be lost again.
 func (c *conn) hold(held bool) {
 	if c.held == held {
 		return
@@ -154,7 +155,9 @@ func (c *conn) hold(held bool) {
 		if s.arrives.Before(c.heldSince) {
 			continue
 		}
-		count++
+		if count++; count <= 4 && n.random.IntN(4) == 0 {
+			first = first.Add(retransmission)
+		}
 		if resent := first.Add(time.Duration(bits.Len(count)-1) * n.conditions.RoundTrip); resent.After(s.arrives) {
 			c.queue[i].arrives = resent
 		}

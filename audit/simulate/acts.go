@@ -51,6 +51,7 @@ var acts = []act{
 	{"minority", 3, 0.7, (*run).loseMinority},
 	{"majority", 2, 0.6, (*run).loseMajority},
 	{"chase", 2, 0.5, (*run).chase},
+	{"ambush", 6, 0.7, (*run).ambush},
 	{"split", 2, 0.5, (*run).splitReports},
 	{"slow-disks", 2, 0.5, (*run).slowDisks},
 	{"clock", 1, 0.5, (*run).wrongClock},
@@ -163,6 +164,22 @@ func (r *run) chase() {
 	}
 	r.hold()
 	r.undo(undos...)
+}
+
+// ambush holds up an aggregator, or only what operators send it, while a change is on its way through it.
+// The operator gives up and makes other changes, and the attempt arrives after those.
+func (r *run) ambush() {
+	select {
+	case <-time.After(time.Minute):
+	case node := <-r.attempts:
+		if !slices.Contains(r.members, node) {
+			return
+		}
+		time.Sleep(r.between(0, 8*r.roundTrip))
+		undo := draw(r, (*run).delayClients, (*run).mute, (*run).mute, (*run).freeze)(r, []int{node})
+		time.Sleep(r.between(15*time.Second, time.Minute))
+		undo()
+	}
 }
 
 // splitReports deals the collectors among all the aggregators but one, and half the time fails that one.

@@ -140,6 +140,13 @@ func (r *run) isolateFromAll(nodes []int) func() {
 	})
 }
 
+// delayClients holds back what readers and operators send to the nodes.
+func (r *run) delayClients(nodes []int) func() {
+	return r.partition("delayed-clients", record.Slow, nodes, nil, func(f simnet.Flow) bool {
+		return f.From == recorder.ClientsHost && slices.Contains(simcluster.Hosts(nodes...), f.To)
+	})
+}
+
 // bridge cuts the nodes from some of the others, while the rest reach them all.
 func (r *run) bridge(nodes []int) func() {
 	others := without(r.order(), nodes)

@@ -27,6 +27,9 @@ const (
 	perLine    = 7
 	lines      = 1000
 
+	// Window is the length of the simulated clusters' windows.
+	Window = 10 * time.Second
+
 	// slack is how far the cluster's time may be from the true time.
 	slack = 250 * time.Millisecond
 	// settleTimeout is how long a cluster may take to be whole again after an act.
@@ -54,6 +57,9 @@ type run struct {
 	random *rand.Rand
 	logger *slog.Logger
 	work   work
+	// roundTrip is the network's, and attempts has the replicas to which operators are about to send changes.
+	roundTrip time.Duration
+	attempts  chan int
 
 	// members are the aggregators in the cluster, and voters those of them that vote.
 	members, voters []int
@@ -77,14 +83,14 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 	defer log.Close()
 	r.logger = slog.New(slog.NewTextHandler(log, nil))
 	cluster := simcluster.Config{
-		Aggregators: draw(r, 5, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Seed: config.Seed, Log: log,
+		Aggregators: draw(r, 5, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Window: Window, Seed: config.Seed, Log: log,
 		Network: draw(r, simnet.Conditions{RoundTrip: time.Millisecond}, simnet.Conditions{RoundTrip: 30 * time.Millisecond, Loss: 0.001}),
 	}
 	if r.work = draw(r, works...); config.Work != "" {
 		r.work = works[slices.Index(Works(), config.Work)]
 	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
-		r.Cluster, r.ctx = c, t.Context()
+		r.Cluster, r.ctx, r.roundTrip, r.attempts = c, t.Context(), cluster.Network.RoundTrip, make(chan int)
 		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name)
 		r.perform()
 		recorded, err := record.Load(r.recordDir())
@@ -131,7 +137,7 @@ func (r *run) perform() {
 func (r *run) startRecorder() (stop func()) {
 	config := r.work.config
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
-	config.Carrier, config.Revise, config.Alertmanager = true, true, simcluster.AlertmanagerAddress
+	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
 		config.Aggregators = append(config.Aggregators, a.Address)

@@ -59,6 +59,17 @@ var Mutants = map[string][]Patch{
 	"no-quarantine":    {{"internal/state/head.go", "Excluded(term *Term, committee int) (seats uint64) {", "Excluded(term *Term, committee int) (seats uint64) {\nreturn 0"}},
 	// The windows between a backup and its restore are decided a second time.
 	"decides-again": {{"internal/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
+
+	// These are hunted in simulated time.
+	"no-undecided":   {{"internal/state/decide.go", "degraded int) *Decide {", "degraded int) *Decide {\nundecided = nil"}},
+	"no-late-alerts": {{"internal/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
+	// The set waits for every report, or for the cutoff.
+	"waits-for-all": {{"internal/window/tally.go", "var live []*account", `for _, c := range t.committees {
+			if t.phase == gathering && c.merged != c.counted && m.now.Sub(m.start) < wire.Cutoff { return nil }
+		}
+		var live []*account`}},
+	// An operator's command is applied, whatever has overtaken it.
+	"unguarded": {{"internal/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }
 
 // Build compiles a main package of the module, such as "cmd/quorvet", into binary.
