@@ -201,7 +201,19 @@ func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
 	if e == nil || w.seen <= from.Add(soon+c.slack) || !c.timeline.calm(closed.Add(-quiet), w.seen) {
 		return
 	}
-	if !slices.ContainsFunc(reports, func(r record.Report) bool { return !e.lies(r.Collector) && r.Sent > closed.Add(prompt) }) {
+	reported := map[string]bool{}
+	for _, r := range reports {
+		if r.Sent <= closed.Add(prompt) {
+			reported[r.Collector] = true
+		} else if !e.lies(r.Collector) {
+			return
+		}
+	}
+	// With no committee's majority, a set would say nothing, and may as well wait.
+	if slices.ContainsFunc(e.panels, func(p *panel) bool {
+		present := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return !reported[d.Collector] || c.mayBeBanned(d.Collector, w) })
+		return 2*len(present) > e.perLine
+	}) {
 		c.fail(NotHeld, w.Number, "nothing failed and no honest report was late, and it took %v", w.seen.Sub(closed))
 	}
 }
