@@ -144,11 +144,16 @@ func TestALargeRecordComesFromAnotherReplicaIfThePreferredOneIsFrozen(t *testing
 }
 
 func TestReadersKeepTheirReplicasThroughALongPoll(t *testing.T) {
-	c := apitest.New(t, apitest.Options{})
+	c := apitest.New(t, apitest.Options{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(300 * time.Millisecond) // No answer is then prompt.
+			next.ServeHTTP(w, r)
+		})
+	}})
+	c.Decide(nil, nil)
 	reader := c.Client(identity.Reader)
 	before := reader.Preferred()
 	c.Replicas[before].Set(apitest.Paused) // So it loses the race, as a follower does to the leader.
-	time.AfterFunc(1500*time.Millisecond, func() { c.Decide(nil, nil) })
 	if must.Get(reader.Await(t.Context(), apitest.First, time.Minute)); reader.Preferred() != before {
 		t.Error("it moved to the replica that every reader hears from first")
 	}
