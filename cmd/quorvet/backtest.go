@@ -44,6 +44,7 @@ func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err err
 	}
 	options.Progress = progress
 	result, err := backtest.Run(ctx, recording, options)
+	warnOfNoise(recording, logger)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)
 	}

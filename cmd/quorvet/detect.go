@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/replay"
 )
 
 type detectCommand struct {
@@ -28,8 +29,15 @@ func (c *detectCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	verdicts, err := recording.WriteCSV(ctx, os.Stdout, tested)
+	warnOfNoise(recording, logger)
 	if err == nil && verdicts == 0 {
 		logger.Warn(fmt.Sprintf("no verdicts: a line needs samples in more than %d windows", detect.WarmUp), "samples", recording.Samples)
 	}
 	return err
+}
+
+func warnOfNoise(recording *replay.Recording, logger *slog.Logger) {
+	for _, warning := range recording.Warnings() {
+		logger.Warn(warning)
+	}
 }

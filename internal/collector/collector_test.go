@@ -61,13 +61,16 @@ func newBench(t *testing.T, data string, a *wire.Assignment) *bench {
 	return newBenchFor(t, data, a, detect.Both)
 }
 
+// unheard stands for a config that drops the metric, and so its baselines.
+const unheard = detect.Direction("ignored")
+
 func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direction) *bench {
 	b := &bench{t: t, random: rand.New(rand.NewPCG(1, 2)), polled: a.Lines, every: time.Second, flush: time.Second}
 	var err error
 	b.Collector, err = New(Config{
 		Uplink: uplink.Config{Logger: slog.New(slog.NewTextHandler(&b.log, nil))},
 		Window: window, Data: data,
-		Test: detect.Config{Metrics: map[string]detect.MetricConfig{"dsl_uptime": {Ignore: true}, "dsl_snr": {Bad: bad}}},
+		Test: detect.Config{Metrics: map[string]detect.MetricConfig{"dsl_uptime": {Ignore: true}, "dsl_snr": {Bad: bad, Ignore: bad == unheard}}},
 		OnReport: func(r wire.Report) {
 			b.reportsMu.Lock()
 			defer b.reportsMu.Unlock()

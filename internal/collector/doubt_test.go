@@ -145,6 +145,7 @@ func TestANewConfigThatDropsAFaultsBaselineRaisesADoubt(t *testing.T) {
 		b.poll(5 * window)
 		b.wantLast(l3, nil)
 		b.stop()
+		newBenchFor(t, data, assignment(0, names(0, 20)), unheard).stop()
 		meetFaulty(t, data, detect.Both)
 	})
 }

@@ -30,6 +30,7 @@ func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
 				b := newBenchFor(t, data, a, detect.Low)
 				b.poll(warmUp)
 				stop(b, data)
+				newBenchFor(t, data, a, unheard).stop()
 				meetFaulty(t, data, detect.Both)
 			})
 		})

@@ -23,7 +23,7 @@ const (
 	Late
 	// Early samples are over five minutes, and over 16 windows, past the last closed window.
 	Early
-	// Invalid samples are NaN, infinite or absurdly large, or name no line or metric.
+	// Invalid samples are NaN, or finite and absurdly large, or name no line or metric.
 	Invalid
 	// Full means that MaxWaiting samples already wait for their windows to close.
 	Full
@@ -196,9 +196,10 @@ func (b *buffer) move(moved []int) {
 
 // scratch is memory that every series reuses.
 type scratch struct {
-	ends                  []uint32
-	grouped               []sample
-	values, sorted, spare []float64
+	ends                    []uint32
+	grouped                 []sample
+	values, sorted, badness []float64
+	rungs                   []uint8
 }
 
 // byLine yields each line's samples in time order, without repeats.

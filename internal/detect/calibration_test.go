@@ -27,9 +27,13 @@ func TestHealthyPValuesAreValid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b, states := newBench(t, lines, Config{}), make([]float64, lines)
+			decade := 10.0
+			if name == "bursty" { // A count has one unit on every line.
+				decade = 1
+			}
 			under := map[float64]float64{1e-2: 0, 1e-3: 0, 1e-4: 0, 1e-7: 0}
 			for range windows {
-				for _, p := range b.next(func(line, _ int) float64 { return noise(b, &states[line]) * math.Pow(10, float64(line%5)) }) {
+				for _, p := range b.next(func(line, _ int) float64 { return noise(b, &states[line]) * math.Pow(decade, float64(line%5)) }) {
 					for level := range under {
 						if p <= level {
 							under[level]++
@@ -46,32 +50,6 @@ func TestHealthyPValuesAreValid(t *testing.T) {
 				t.Errorf("a huge fault gives p = %g: the test is deaf", p)
 			}
 		})
-	}
-}
-
-func TestTailsBoundTheLawsTheyAreFittedTo(t *testing.T) {
-	const windows = 1e6
-	for name, law := range map[string]struct {
-		chance func(z float64) float64
-		at1e12 float64
-	}{
-		"gaussian":    {func(z float64) float64 { return math.Erfc(z/math.Sqrt2) / 2 }, 7.03},
-		"exponential": {func(z float64) float64 { return math.Exp(-z) / 2 }, 26.9},
-		"power":       {func(z float64) float64 { return math.Pow(1+z*z/4, -2) / 2 }, 1682},
-	} {
-		var fit tail
-		for bin := 1; bin < bins; bin++ {
-			fit.Seen.Counts[bin] = math.Round(windows*law.chance(edgeOf(bin))) - math.Round(windows*law.chance(edgeOf(bin+1)))
-		}
-		fit.refresh(windows, shapes{most: anyShape})
-		for bin := 1; edgeOf(bin) < law.at1e12; bin++ {
-			if got, want := fit.chance(float32(edgeOf(bin))), law.chance(edgeOf(bin)); got*margin < want {
-				t.Errorf("%s: the chance of %g is %g, but the fit says %g", name, edgeOf(bin), want, got)
-			}
-		}
-		if got := fit.chance(float32(2 * law.at1e12)); got > 1e-12 {
-			t.Errorf("%s: twice the true threshold gives only %g", name, got)
-		}
 	}
 }
 

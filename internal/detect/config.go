@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 // Direction says which way a metric moves when a line is in trouble.
 type Direction string
 
-// The bad directions. The zero value is Both, or High for a metric that is named as errors are.
+// The bad directions. The zero value is Both, unless the metric's name says which.
 const (
 	Both Direction = "both"
 	High Direction = "high"
@@ -42,6 +43,11 @@ type MetricConfig struct {
 	Ignore bool      `yaml:"ignore"`
 
 	Tolerance Tolerance `yaml:"tolerance"`
+	// Limit is a value past which, in the bad direction, a sample is bad whatever the baseline.
+	Limit *float64 `yaml:"limit"`
+	// Allowed is the share of a healthy line's samples that may be bad, and Burst how long they last on average.
+	Allowed Share         `yaml:"allowed"`
+	Burst   time.Duration `yaml:"burst"`
 }
 
 // Config describes the metrics. The zero value tests every metric in both directions.
@@ -101,6 +107,14 @@ func (m MetricConfig) check() error {
 	case "", Both, High, Low:
 	default:
 		return fmt.Errorf("bad is %q: use high, low or both", m.Bad)
+	}
+	switch {
+	case m.Limit != nil && m.Bad != High && m.Bad != Low:
+		return errors.New("a limit needs a direction: add bad: high or bad: low")
+	case m.Limit != nil && !(math.Abs(*m.Limit) <= MaxValue):
+		return fmt.Errorf("limit is %g: use a finite number", *m.Limit)
+	case m.Burst < 0:
+		return errors.New("burst is negative")
 	}
 	return nil
 }

@@ -31,12 +31,16 @@ accept_after: 72h`))
 
 func TestBadConfigsAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"version: 2":                   "version 2 is unknown",
-		"metric: {}":                   "line 1: field metric not found",
-		"metrics: {a: {bad: up}}":      `metric "a": bad is "up": use high, low or both`,
-		"others: {kind: rate}":         `kind is "rate"`,
-		`metrics: {"a[": {bad: high}}`: "syntax error in pattern",
-		"accept_after: -1h":            "negative",
+		"version: 2":                      "version 2 is unknown",
+		"metric: {}":                      "line 1: field metric not found",
+		"metrics: {a: {bad: up}}":         `metric "a": bad is "up": use high, low or both`,
+		"others: {kind: rate}":            `kind is "rate"`,
+		`metrics: {"a[": {bad: high}}`:    "syntax error in pattern",
+		"accept_after: -1h":               "negative",
+		"others: {limit: 3}":              "a limit needs a direction",
+		"others: {bad: low, limit: .nan}": "use a finite number",
+		"others: {allowed: 0.01}":         "use a percentage",
+		"others: {burst: -1s}":            "negative",
 	} {
 		if _, err := ParseConfig([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %s", text, err, want)

@@ -1,19 +1,24 @@
 // Package detect is the collector's test: it turns raw samples into one
 // p-value for each line and window. It does no I/O and reads no clock.
 //
-// A sample passes through four steps:
+// Healthy is stated, not learnt. A healthy line is outside its bound in at most
+// 1% of its samples, and in brief bursts. The bound is a limit, or the line's
+// baseline and a tolerance. A sample passes through these steps:
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
-//   - reading.go turns one line's samples of one metric into values to test.
-//   - track.go scores the level that those values sustained against the line's
-//     own baseline.
-//   - chance.go turns the score into a p-value, by how often the collector's
-//     other lines have reached it. teach.go says what their pools may learn.
+//   - counter.go turns a counter's totals into rates.
+//   - limit.go compares it with its limit, and departure.go with its baseline.
+//   - count.go weighs the samples outside a bound against the stated law. history.go
+//     loosens that law where healthy lines are noisier, and never tightens it.
+//   - size.go weighs how far out they are, so that a large fault needs few samples.
+//   - verdicts.go joins a line's metrics.
 //
-// forecast.go takes most of that work away from the moment of a close.
+// Nothing is learnt from an excursion that alerts, so faults do not become noise.
+// forecast.go takes most of the work away from the moment of a close.
 package detect
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -21,12 +26,10 @@ import (
 )
 
 const (
-	// WarmUp is how many windows with samples a metric of a line needs before its first verdict.
+	// WarmUp is how many windows with samples a metric of a line needs before its baseline is tested.
 	WarmUp = 20
 	// MaxMetrics is how many metrics are tested besides those that the config names.
 	MaxMetrics = 32
-	// margin multiplies every p-value, for what the pools' history does not show.
-	margin = 2
 )
 
 // MetricID stands for a metric's name in one Detector.
@@ -99,7 +102,7 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 	}
 	id := MetricID(len(d.metrics))
 	name = strings.Clone(name)
-	d.metrics = append(d.metrics, newMetric(name, config))
+	d.metrics = append(d.metrics, d.newMetric(name))
 	d.ids[name] = id
 	return id, true
 }
@@ -112,7 +115,7 @@ func (d *Detector) Ignores(name string) bool {
 
 // Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.
 func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
-	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue) {
+	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue || math.IsInf(v, 0)) {
 		return Invalid
 	}
 	return d.buffer.add(uint32(line), metric, t, v)
@@ -142,14 +145,18 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 		v.reset(line)
 	}
 	if window == d.buffer.closed {
-		for _, m := range d.metrics {
-			for line := range m.Series {
-				v.add(line, &m.Series[line], (window+1)*d.buffer.length)
+		for id, m := range d.metrics {
+			for line := range m.series {
+				v.add(line, MetricID(id), m, &m.series[line], (window+1)*d.buffer.length)
 			}
 		}
 	}
 	for line := range d.lines {
-		v.finish(line)
+		if v.finish(line); v.lines[line].waking {
+			for _, s := range d.seriesOf(line) {
+				s.forgetBaseline()
+			}
+		}
 	}
 }
 
@@ -161,7 +168,7 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 	m.grow(len(d.lines))
 	at := d.moment(b)
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
-		m.Series[line].step(m, group, at, &d.scratch)
+		m.series[line].step(m, group, at, &d.scratch)
 	}
 	m.advance()
 }
@@ -176,15 +183,27 @@ func (d *Detector) beforeChange() {
 	d.forecast.batch = nil
 }
 
-// Accept makes a line's present state its baseline, after a harmless change.
-// Each of its metrics that is alerting warms up again. It reports whether any was.
-func (d *Detector) Accept(line int) (alerting bool) {
-	d.beforeChange()
-	for _, m := range d.metrics {
-		if line < len(m.Series) && m.Series[line].Held {
-			m.Series[line].forget()
-			alerting = true
+// seriesOf yields a line's series of each metric that has one.
+func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
+	return func(yield func(*metric, *series) bool) {
+		for _, m := range d.metrics {
+			if line < len(m.series) && !yield(m, &m.series[line]) {
+				return
+			}
 		}
 	}
-	return alerting
+}
+
+// Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
+func (d *Detector) Clone() *Detector {
+	d.Settle()
+	clone := New(d.config, time.Duration(d.buffer.length))
+	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
+	for id, m := range d.metrics {
+		twin := new(*m)
+		twin.series = slices.Clone(m.series)
+		clone.metrics = append(clone.metrics, twin)
+		clone.ids[m.name] = MetricID(id)
+	}
+	return clone
 }

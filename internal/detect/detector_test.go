@@ -25,7 +25,7 @@ func TestNoVerdictWhileWarmingOrSilent(t *testing.T) {
 }
 
 func TestMinutePollsHaveAVerdictInEveryWindow(t *testing.T) {
-	b := newBench(t, 50, Config{})
+	b := newBench(t, 50, tolerant(10))
 	polled := func(s signal) signal {
 		return func(line, second int) float64 {
 			if second%60 != line {
@@ -43,7 +43,7 @@ func TestMinutePollsHaveAVerdictInEveryWindow(t *testing.T) {
 }
 
 func TestAHalfFilledWindowIsWeakerEvidence(t *testing.T) {
-	b := newBench(t, 50, Config{})
+	b := newBench(t, 50, tolerant(0))
 	b.quiet(300, b.noisy)
 	last := 0.0
 	for _, samples := range []int{10, 5, 1} {
@@ -52,10 +52,10 @@ func TestAHalfFilledWindowIsWeakerEvidence(t *testing.T) {
 			if second%10 >= samples {
 				return noSample
 			}
-			return 103
+			return 104
 		})[0]
 		if p <= last || samples == 1 && p < 1e-3 {
-			t.Errorf("%d samples, 3 sigmas high, give p = %g; more gave %g", samples, p, last)
+			t.Errorf("%d samples, 4 sigmas high, give p = %g; more gave %g", samples, p, last)
 		}
 		last = p
 	}
@@ -79,7 +79,7 @@ func TestOrderAndRepeatsChangeNothing(t *testing.T) {
 }
 
 func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
-	b := newBench(t, 1, Config{})
+	b := newBench(t, 1, tolerant(0))
 	b.quiet(2*WarmUp, b.noisy)
 	verdict := func(values ...float64) []float64 {
 		trial := b.Clone()
@@ -90,7 +90,7 @@ func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
 		}
 		return trial.Close(int64(firstTest + b.window))
 	}
-	for _, pair := range [][2]float64{{100, 103}, {97, 100}} {
+	for _, pair := range [][2]float64{{100, 106}, {94, 100}} {
 		low, high := pair[0], pair[1]
 		want := verdict(low)
 		if same(want, verdict(high)) {
@@ -120,7 +120,8 @@ func TestOutcomes(t *testing.T) {
 		{0, time.Time{}, 1, Late},
 		{0, timeOf(400), 1, Early},
 		{0, time.Unix(1<<50, 0), 1, Early},
-		{0, timeOf(10), math.Inf(1), Invalid},
+		{0, timeOf(10), 2 * MaxValue, Invalid},
+		{0, timeOf(10), math.Inf(-1), Taken},
 		{0, timeOf(10), math.NaN(), Invalid},
 		{1, timeOf(10), 1, Invalid},
 	} {
@@ -176,7 +177,7 @@ func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
 	if err := loaded.Load(saved(t, b.Detector)); err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(loaded.metrics[0].Series, b.metrics[0].Series) {
+	if !slices.Equal(loaded.metrics[0].series, b.metrics[0].series) {
 		t.Error("the loaded baselines differ from those saved")
 	}
 }
@@ -191,10 +192,10 @@ func TestBadBaselinesAreRefused(t *testing.T) {
 		return data
 	}
 	for want, data := range map[string][]byte{
-		"load baselines: this is not a baselines file":                        nil,
-		"load baselines: version 10 is unknown: this program reads version 2": changed(len(saveMagic)),
-		"load baselines: the file is damaged":                                 changed(len(good) / 2),
-		"load baselines: they are for windows of 10s, not 1s":                 good,
+		"load baselines: this is not a baselines file":                               nil,
+		"load baselines: version 11 is unknown: this program reads versions 2 and 3": changed(len(saveMagic)),
+		"load baselines: the file is damaged":                                        changed(len(good) / 2),
+		"load baselines: they are for windows of 10s, not 1s":                        good,
 	} {
 		if err := New(Config{}, time.Second).Load(data); fmt.Sprint(err) != want {
 			t.Errorf("got %v, want %s", err, want)
@@ -216,8 +217,8 @@ func TestAnySamplesGiveAPValueOrNoVerdict(t *testing.T) {
 				}
 			}
 		}
-		for _, s := range b.metrics[0].Series {
-			if sum := s.Tracks[high].Level + s.Tracks[low].Level + float64(s.Tracks[high].Scale+s.Tracks[low].Scale); math.IsNaN(sum - sum) {
+		for _, s := range b.metrics[0].series {
+			if sum := s.Baseline.Level + s.Baseline.Anchor + s.Baseline.Noise + s.Baseline.Wander; math.IsNaN(sum - sum) {
 				r.Fatalf("the baseline is spoiled: %+v", s)
 			}
 		}
@@ -249,7 +250,7 @@ func TestAFaultOutlivesAConfigThatOnlySaysMore(t *testing.T) {
 	restart(MetricConfig{Kind: Gauge, Bad: Low})
 	b.alerting(50, faulty)
 	restart(MetricConfig{Kind: Gauge})
-	b.blind(WarmUp, faulty)
+	b.alerting(50, faulty)
 	restart(MetricConfig{Kind: Counter})
 	b.blind(WarmUp, faulty)
 }

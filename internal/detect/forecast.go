@@ -33,7 +33,7 @@ func (d *Detector) Foresee(window int64) {
 		if id < len(b.samples) {
 			samples = d.scratch.group(b.samples[id], len(d.lines), f.stale)
 		}
-		d.try(m, b, samples)
+		d.try(MetricID(id), m, b, samples)
 	}
 	for line, stale := range f.stale {
 		if stale {
@@ -63,32 +63,27 @@ func (f *forecast) markStale(b *batch, lines int) (found bool) {
 }
 
 // try adds one metric's verdicts to the forecast of each stale line. samples are those lines', in their order.
-func (d *Detector) try(m *metric, b *batch, samples []sample) {
+func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample) {
 	if len(samples) > 0 {
 		m.grow(len(d.lines))
 	}
-	counters, gauges := m.Counters, m.Gauges
 	f, at := &d.forecast, d.moment(b)
-	for line := range m.Series {
+	at.trial = true
+	for line := range m.series {
 		if !f.stale[line] {
 			continue
 		}
-		trial := m.Series[line]
+		trial := m.series[line]
 		if len(samples) > 0 && int(samples[0].line) == line {
 			var group []sample
 			group, samples = firstLine(samples)
-			var j judgement
-			trial.judge(&j, m, group, at, &d.scratch)
+			trial.step(m, group, at, &d.scratch)
 		}
-		f.add(line, &trial, at.start+at.length)
+		f.add(line, id, m, &trial, at.start+at.length)
 	}
-	m.Counters, m.Gauges = counters, gauges
 }
 
 // Seal is Close for a caller in a hurry: it leaves the learning to Settle.
-//
-// The p-values are those of Close, except in a window whose samples turn the
-// vote on a metric's kind: a series that has hardly moved may follow it a window later.
 func (d *Detector) Seal(window int64) []float64 {
 	if d.Foresee(window); d.buffer.oldest(window) == nil {
 		return d.Close(window)

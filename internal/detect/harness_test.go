@@ -12,6 +12,7 @@ import (
 const (
 	testWindow = 10 * time.Second
 	firstTest  = 180_000_000
+	clearAt    = 1e-12
 	// noSample makes a signal skip a second.
 	noSample = math.MaxFloat64
 )
@@ -92,6 +93,23 @@ func (b *bench) alerting(windows int, s signal) {
 			b.t.Fatalf("window %d of the fault: p = %g", i, p)
 		}
 	}
+}
+
+// within runs windows until line 0 alerts, which it must by the last.
+func (b *bench) within(windows int, s signal) {
+	b.t.Helper()
+	p := math.NaN()
+	for range windows {
+		if p = b.next(s)[0]; p <= b.alert {
+			return
+		}
+	}
+	b.t.Fatalf("after %d windows of the fault: p = %g", windows, p)
+}
+
+// tolerant is a config with one tolerance for every metric.
+func tolerant(size float64) Config {
+	return Config{Others: MetricConfig{Tolerance: Tolerance{Stated: true, Size: size}}}
 }
 
 // blind runs windows in which line 0 must have no verdict.

@@ -11,10 +11,10 @@ func (d *Detector) Interval() int {
 	var counts [longestInterval + 1]int32
 	total := int32(0)
 	for _, m := range d.metrics {
-		for line := range m.Series {
-			if s := &m.Series[line]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
+		for line := range m.series {
+			if s := &m.series[line]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
 				const jitter = 0.25
-				windows := math.Ceil(float64(s.Interval)/float64(d.buffer.length) - jitter)
+				windows := math.Ceil(float64(s.Reader.Interval)/float64(d.buffer.length) - jitter)
 				counts[int(min(max(windows, 1), longestInterval))]++
 				total++
 			}

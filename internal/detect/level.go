@@ -1,58 +1,120 @@
 package detect
 
+import (
+	"fmt"
+	"math"
+)
+
 // A Level says where one metric of a line stands, in the metric's own units. A counter's are rates.
 type Level struct {
 	Metric string
 	Bad    Direction
 	// Now is the level of the last window that had samples, and Usual the baseline's.
 	Now, Usual float64
-	// Noise is how far a healthy window typically lies from the baseline.
+	// Noise is how far a healthy sample typically lies from the baseline.
 	Noise float64
-	// Alerting says that the metric is away from its baseline.
+	// Alerting says that the metric has left its baseline.
 	Alerting bool
 }
 
-// Levels returns those of a line's metrics that have warmed up.
+// Levels returns those of a line's metrics whose baselines have warmed up.
 func (d *Detector) Levels(line int) (levels []Level) {
 	d.Settle()
-	for _, m := range d.metrics {
-		if line >= len(m.Series) || m.Series[line].Age < WarmUp {
-			continue
+	for m, s := range d.seriesOf(line) {
+		if b := &s.Baseline; b.Age >= WarmUp {
+			levels = append(levels, Level{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Alerting: s.Departed})
 		}
-		s := &m.Series[line]
-		first, _ := sidesOf(m.Config.Bad)
-		t, sign := &s.Tracks[first], first.sign()
-		levels = append(levels, Level{Metric: m.Name, Bad: m.Config.Bad, Now: sign * float64(s.Latest), Usual: sign * t.Level, Noise: float64(t.Scale), Alerting: s.Held})
 	}
 	return levels
 }
 
-// Inherit replaces a metric's baseline on one line by a level's Usual and Noise. It needs no warm-up.
-func (d *Detector) Inherit(line int, level Level) {
-	id, tested := d.Metric(level.Metric)
-	if !tested {
+// Why explains a line's p-value in the window that was closed or sealed last, if it was under 1.
+// Now is the value of the metric that gave it, and Usual the baseline or limit that the value passed.
+// Both are finite: a metric with no reading has a Now of plus or minus MaxValue.
+func (d *Detector) Why(line int) (_ Level, ok bool) {
+	v := &d.verdicts
+	if d.sealed != nil {
+		v = &d.forecast.verdicts
+	}
+	if line >= len(v.p) || !(v.p[line] < 1) {
+		return Level{}, false
+	}
+	of := &v.lines[line]
+	m, now := d.metrics[of.metric], min(max(of.value, -MaxValue), MaxValue)
+	if math.IsNaN(now) {
+		now = MaxValue
+	}
+	return Level{Metric: m.name, Bad: m.config.Bad, Now: now, Usual: of.expected, Alerting: v.p[line] <= alertAt}, true
+}
+
+// Inherit replaces the baseline of one of a line's metrics with another collector's,
+// and needs no warm-up. If it was alerting, it goes on until the line is back near Usual.
+func (d *Detector) Inherit(line int, l Level) {
+	d.beforeChange()
+	id, tested := d.Metric(l.Metric)
+	if !tested || len(d.metrics[id].sides) == 0 || !(math.Abs(l.Usual) <= MaxValue && l.Noise >= 0 && l.Noise <= MaxValue) {
 		return
 	}
-	d.beforeChange()
 	m := d.metrics[id]
 	m.grow(len(d.lines))
-	s := &m.Series[line]
+	s := &m.series[line]
 	s.forget()
-	s.Age = memory
-	for _, other := range m.Series {
-		s.Samples = max(s.Samples, other.Samples)
+	s.inherit(m, baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: l.Noise / 2, Age: noiseMemory}, l.Alerting)
+}
+
+// Learning reports whether a line has a baseline that is still warming up, and
+// whose samples are coming at least once in so many windows. The line may have
+// verdicts from its limits and its other metrics meanwhile.
+func (d *Detector) Learning(line, windows int) bool {
+	longest := int64(windows) * d.buffer.length
+	for m, s := range d.seriesOf(line) {
+		r := &s.Reader
+		if len(m.sides) > 0 && (s.Baseline.Age < WarmUp || s.P == 0) && r.LastTime != 0 &&
+			int64(r.Interval) <= longest && d.buffer.closed*d.buffer.length-r.LastTime <= 2*longest {
+			return true
+		}
 	}
-	for _, side := range []side{high, low} {
-		s.Tracks[side] = track{Level: side.sign() * level.Usual, Scale: float32(level.Noise)}
-	}
+	return false
 }
 
 // Relearn drops all of a line's baselines, so that it warms up again.
 func (d *Detector) Relearn(line int) {
 	d.beforeChange()
-	for _, m := range d.metrics {
-		if line < len(m.Series) {
-			m.Series[line].forget()
+	for _, s := range d.seriesOf(line) {
+		s.forgetBaseline()
+	}
+}
+
+// Accept makes a line's present state its baseline, after a harmless change.
+// Each of its metrics that is alerting starts afresh. It reports whether any was.
+func (d *Detector) Accept(line int) (alerting bool) {
+	d.beforeChange()
+	for _, s := range d.seriesOf(line) {
+		if s.HeldSince != 0 {
+			s.forget()
+			alerting = true
 		}
 	}
+	return alerting
+}
+
+// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
+const slowAt = 0.5
+
+// Warnings names, once each, the metrics that are too noisy for their faults to be counted quickly.
+func (d *Detector) Warnings() (warnings []string) {
+	for _, m := range d.metrics {
+		stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay)
+		if m.warned || stay < slowAt {
+			continue
+		}
+		m.warned = true
+		advice := "give it a tolerance or a limit that healthy lines stay within, or ignore it"
+		if stay == m.habits[limit].stay {
+			advice = "poll it less often than its bursts last, or give it a limit that healthy lines stay within"
+		}
+		warnings = append(warnings, fmt.Sprintf("healthy lines have bursts of about %.0f bad samples in %s, so a fault of like size needs about %.0f to be clear: %s",
+			1/(1-stay), m.name, math.Log(certain/defaultAllowed)/math.Log(stay), advice))
+	}
+	return warnings
 }

@@ -1,100 +1,186 @@
 package detect
 
-// A metric holds one series for each line, and the pools that they share.
-// Exported fields, here and in the types below it, are what is saved.
-type metric struct {
-	Name   string
-	Config MetricConfig
-	Series []series
-	Pools  map[poolKey]*pool
-	// Counters and Gauges count the series that have shown themselves to be such.
-	Counters, Gauges uint32
-	CounterName      bool
-	// Signed is set for good once over a twentieth of the lines run below zero.
-	Signed bool
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
-	negatives int             // in this window
-	byKey     [poolKeys]*pool // Pools again, without hashing
+// The stated null, unless the config says otherwise.
+const (
+	defaultAllowed = 0.01
+	defaultBurst   = 250 * time.Millisecond
+	// looseShare takes the place of defaultAllowed where no tolerance is stated.
+	looseShare = 0.15
+	// congestion is how long a loss ratio may harmlessly stay off its baseline.
+	congestion = 5 * time.Second
+	// linkAllowed makes one reading of a link that is down a clear fault.
+	linkAllowed = 1e-15
+	// With no tolerance stated, it is a share of the level, or so many decibels. Errors may quadruple.
+	defaultTolerance = 0.1
+	defaultDecibels  = 2
+)
+
+// The checks that a series may have: its baseline on either side, and a limit.
+const (
+	high = iota
+	low
+	limit
+	checks
+)
+
+// signs mirror the low side, so that larger is always worse.
+var signs = [...]float64{high: 1, low: -1}
+
+// A metric holds one series for each line, and the noise that they have in common.
+type metric struct {
+	name   string
+	config MetricConfig
+	role   role
+	// sides are those on which the baseline is tested. A metric that is only up or down has none.
+	sides                                 []int
+	counterName, decibels, errors, status bool
+
+	series []series
+	tails  [2]tails
+	habits [checks]habits
+	// likelyCounter is the guess for a series that has hardly moved: an error counter at rest looks like a constant.
+	likelyCounter bool
+	step          float64 // the smallest that its series are known to take
+	signed        bool    // some of its series run below zero, so zero is a value like any other
+	warned        bool
 }
 
-func newMetric(name string, config MetricConfig) *metric {
-	config = config.completed(name)
-	return &metric{Name: name, Config: config, CounterName: counterName.MatchString(name) && !gaugeName.MatchString(name)}
+func (d *Detector) newMetric(name string) *metric {
+	config, _ := d.config.of(name)
+	m := &metric{name: name, role: roleOf(name, config), decibels: decibelName.MatchString(name)}
+	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
+	m.config = config.completed(name, m.role)
+	m.status = statusName.MatchString(name)
+	m.errors = m.config.Bad == High && errorName.MatchString(name)
+	switch {
+	case m.role == success || m.role == linkState:
+	case m.config.Bad == High:
+		m.sides = []int{high}
+	case m.config.Bad == Low:
+		m.sides = []int{low}
+	default:
+		m.sides = []int{high, low}
+	}
+	m.advance()
+	return m
+}
+
+func (m *metric) limited() bool { return m.role != noRole || m.config.Limit != nil }
+
+// pastLimit returns how much of a sample is past the limit, from 0 to 1.
+func (m *metric) pastLimit(v float64) float64 {
+	if m.role != noRole {
+		return m.role.failure(v)
+	}
+	return oneIf(signs[m.sides[0]]*(v-*m.config.Limit) > 0 || noReading(v))
+}
+
+func (m *metric) tolerance(level float64) float64 {
+	switch t := m.config.Tolerance; {
+	case t.Percent:
+		return t.Size / 100 * math.Abs(level)
+	case t.Stated:
+		return t.Size
+	case m.decibels:
+		return defaultDecibels
+	case m.role != noRole:
+		return m.oneProbe()
+	case m.errors:
+		return 3 * math.Abs(level)
+	}
+	return defaultTolerance * math.Abs(level)
+}
+
+// stated reports whether the config or the name says how far a healthy line may move.
+func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors || m.role != noRole }
+
+// oneProbe is the loss of one probe in twenty, in the metric's units.
+func (m *metric) oneProbe() float64 { return 0.05 / m.role.failure(1) }
+
+// allowed returns the share of a healthy line's samples that may be bad.
+func (m *metric) allowed() float64 {
+	if m.config.Allowed == 0 && m.role == linkState {
+		return linkAllowed
+	}
+	return cmp.Or(float64(m.config.Allowed), defaultAllowed)
+}
+
+// law returns the null of a check, for a series with a share of bad samples and so many nanoseconds between them.
+func (m *metric) law(check int, share float64, interval float32) law {
+	lasts := 0.0
+	burst := float64(cmp.Or(m.config.Burst, defaultBurst))
+	if check != limit && m.role != noRole {
+		burst = max(burst, float64(congestion))
+	}
+	if float64(interval) < 40*burst {
+		lasts = math.Exp(-float64(interval) / burst)
+	}
+	common := &m.habits[check]
+	null := law{calm: share, near: max(share, common.near), bursting: min(max(share+(1-share)*lasts, common.stay), 0.999)}
+	if check != limit && !m.stated() { // Nothing says that scattered samples outside the bound do harm.
+		null[calm], null[near] = max(null[calm], looseShare), max(null[near], 2*looseShare)
+	}
+	return null
+}
+
+// advance ends a window. What the lines have in common changes only here, so the order in which they are tested does not matter.
+func (m *metric) advance() {
+	var all [checks]survey
+	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
+	counters, gauges := 0, 0
+	m.step, m.signed = 0, false
+	for i := range m.series {
+		s := &m.series[i]
+		for check := range all {
+			h := &s.Counts[check].History
+			if t := &h.Healthy; t.Samples > 0 && h.Barred == 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
+				all[check].add(t, s.Reader.Interval)
+			}
+		}
+		if b := &s.Baseline; b.Steps == trustedSteps && (b.Step < m.step || m.step == 0) {
+			m.step = b.Step
+		}
+		m.signed = m.signed || s.Baseline.Level < -s.Baseline.Step
+		if s.Reader.wanders() {
+			gauges++
+		} else if s.Reader.climbs() {
+			counters++
+		}
+	}
+	if m.likelyCounter = m.counterName; counters+gauges >= 2 {
+		m.likelyCounter = counters > 3*gauges
+	}
+	m.habits[limit] = all[limit].habits(commonShare)
+	for _, side := range m.sides {
+		share := float32(commonShare)
+		if !m.stated() { // Nothing says what is healthy, so a few lines' word is taken.
+			share /= 10
+		}
+		m.habits[side] = all[side].habits(share)
+		m.tails[side].refresh()
+	}
 }
 
 // grow gives every line a series.
 func (m *metric) grow(lines int) {
-	if missing := lines - len(m.Series); missing > 0 {
-		m.Series = append(m.Series, make([]series, missing)...)
+	if missing := lines - len(m.series); missing > 0 {
+		m.series = append(m.series, make([]series, missing)...)
 	}
-}
-
-// advance ends a window.
-func (m *metric) advance() {
-	for _, p := range m.Pools {
-		p.advance()
-	}
-	m.Signed, m.negatives = m.Signed || m.negatives > len(m.Series)/20, 0
-	m.refresh()
-}
-
-// refresh brings the pools' fits up to date. They change only here, so the order
-// in which lines are tested does not matter to them.
-func (m *metric) refresh() {
-	for key, p := range m.Pools {
-		if all := m.Pools[key&^keyClass]; all != nil && all != p {
-			p.compare(all)
-		}
-		if key&keyClass == 0 || p.distinct() {
-			p.refresh(key)
-		}
-	}
-}
-
-// reconfigure keeps what a new config leaves true, and reports whether anything
-// is. A direction that was not tested has no baseline.
-func (m *metric) reconfigure(config MetricConfig) bool {
-	first, last := sidesOf(config.Bad)
-	if hadFirst, hadLast := sidesOf(m.Config.Bad); first < hadFirst || last > hadLast {
-		return false
-	}
-	m.Config = config
-	for i := range m.Series {
-		s := &m.Series[i]
-		if config.Kind == Gauge && s.Counter || config.Kind == Counter && !s.Counter {
-			s.forget()
-		}
-		if first == last {
-			s.Tracks[1-first] = track{}
-		}
-	}
-	return true
-}
-
-func (m *metric) pool(key poolKey) *pool {
-	if p := m.byKey[key]; p != nil {
-		return p
-	}
-	if m.Pools == nil {
-		m.Pools = map[poolKey]*pool{}
-	}
-	if m.Pools[key] == nil {
-		m.Pools[key] = &pool{Sparse: key&keySparse != 0}
-		if key&keyClass == 0 {
-			m.Pools[key].refresh(key)
-		}
-	}
-	m.byKey[key] = m.Pools[key]
-	return m.byKey[key]
 }
 
 // move renumbers the series, and drops those that move to -1.
 func (m *metric) move(moved []int, lines int) {
 	next := make([]series, lines)
-	for from, s := range m.Series {
+	for from := range m.series {
 		if to := moved[from]; to >= 0 {
-			next[to] = s
+			next[to] = m.series[from]
 		}
 	}
-	m.Series = next
+	m.series = next
 }

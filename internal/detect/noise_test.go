@@ -25,88 +25,11 @@ func TestSlightShiftsThatKeepPassingAreNoise(t *testing.T) {
 
 	b.alerting(1, with(plus(s, -200), s)) // A large change is never excused.
 	b.sighted(5, s)
-	lasting := with(plus(s, 10), s)
-	b.sighted(10, lasting)
-	for range 250 {
-		b.next(lasting)
-	}
-	b.alerting(100, lasting) // It has outlasted the shifts, and has not become the baseline meanwhile.
-}
-
-func TestASmallPoolWaitsOutItsFirstTinyShift(t *testing.T) {
-	b := newBench(t, 3, Config{})
-	level := plus(b.noisy, 900)
-	b.quiet(300, level)
-	shifted := with(plus(level, 15), level)
-	b.sighted(20, shifted)
-	b.sighted(5, level)
-
-	b.alerting(1, with(plus(level, -70), level)) // This is over a twentieth of the level.
-	b.sighted(5, level)
-	for range 350 {
-		b.next(shifted)
-	}
-	b.alerting(50, shifted)
-}
-
-// Rare spikes with a power law overtake the common ones just where the data end.
-func TestSpikesMayHideAHeavierKind(t *testing.T) {
-	const windows = 3e6
-	chance := func(z float64) float64 { return 0.02*math.Exp(-z/10) + 2e-5*math.Pow(max(z/30, 1), -3) }
-	p := pool{Sparse: true}
-	p.Levels.Seen.Total = windows
-	for bin := 1; bin < bins; bin++ {
-		p.Peaks.Seen.Counts[bin] = math.Round(windows*chance(edgeOf(bin))) - math.Round(windows*chance(edgeOf(bin+1)))
-	}
-	p.refresh(keySparse)
-	for z := 100.0; chance(z) > 1e-13; z *= 2 {
-		if got := p.Peaks.chance(float32(z)); got*margin < chance(z) {
-			t.Errorf("the chance of %g is %g, but the fit says %g", z, chance(z), got)
-		}
-	}
-}
-
-func TestCountsWhoseRateWandersAreToldFromOtherCounts(t *testing.T) {
-	for name, mean := range map[string]func(b *bench, state *float64) float64{
-		"wandering": func(b *bench, state *float64) float64 {
-			*state = 0.95**state + 0.25*b.random.NormFloat64()
-			return 0.05 * math.Exp(*state)
-		},
-		"steady": func(*bench, *float64) float64 { return 0.07 },
-		"bursts among strays": func(b *bench, state *float64) float64 {
-			if b.random.Float64() < 0.002+0.3**state {
-				*state = 1
-			} else {
-				*state = 0
-			}
-			return 0.01 + 3**state
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const lines = 500
-			b, states := newBench(t, lines, Config{}), make([]float64, lines)
-			b.quiet(400, func(line, _ int) (count float64) {
-				for left := mean(b, &states[line]) - b.random.ExpFloat64(); left > 0; left -= b.random.ExpFloat64() {
-					count++
-				}
-				return count
-			})
-			wanders := name == "wandering"
-			if got := b.metrics[0].Pools[keyMostlyZero].wandering; got != wanders {
-				t.Errorf("wandering = %v", got)
-			}
-			trial := &bench{Detector: b.Clone(), window: b.window}
-			if p := trial.next(constant(4))[0]; wanders && !(p > 1e-11) {
-				t.Errorf("four in every sample gives p = %g, and is not that rare", p)
-			}
-			b.alerting(1, with(constant(20), constant(0)))
-		})
-	}
+	b.sighted(400, with(plus(s, 10), s)) // A change within the default tolerance is none.
 }
 
 func TestLargeFaultsThatKeepPassingExcuseNothing(t *testing.T) {
-	b := newBench(t, 50, Config{})
+	b := newBench(t, 50, tolerant(4))
 	b.quiet(150, b.noisy)
 	for range 20 {
 		b.alerting(5, with(plus(b.noisy, -50), b.noisy))
@@ -123,7 +46,7 @@ func TestAnIdleCounterThatIsOftenResetStaysACounter(t *testing.T) {
 		}
 		return 3
 	}, func(_, second int) float64 { return float64(second / 50) }))
-	if s := b.metrics[0].Series[0]; !s.Counter {
+	if s := b.metrics[0].series[0].Reader; !s.Counter {
 		t.Errorf("after %d rises and %d falls it is a gauge", s.Rises, s.Falls)
 	}
 }
@@ -131,7 +54,7 @@ func TestAnIdleCounterThatIsOftenResetStaysACounter(t *testing.T) {
 func TestALoneLineIsNotAlarmedByItsFirstSpike(t *testing.T) {
 	b := newBench(t, 1, Config{})
 	b.quiet(200, polled(b.noisy))
-	b.sighted(brief, polled(plus(b.noisy, 500)))
+	b.sighted(1, polled(plus(b.noisy, 500)))
 	b.alerting(20, polled(plus(b.noisy, 500)))
 }
 
@@ -146,11 +69,6 @@ func TestReleasedBaselinesOpenWhole(t *testing.T) {
 	if err := b.Load(data); err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range b.metrics {
-		if p := m.Pools[m.Series[1].family()]; p.Halves.Seen.Total < 2000 || p.Thirds.Total < 2000 {
-			t.Errorf("%s: the pool holds only %g windows", m.Name, p.Thirds.Total)
-		}
-	}
 	b.window, b.metric = 305, "level"
 	for range 30 {
 		if p := b.next(with(plus(b.noisy, 80), b.noisy)); len(p) != 20 || !(p[0] <= clearAt) || !(slices.Min(p[1:]) > 1e-6) {
@@ -160,20 +78,6 @@ func TestReleasedBaselinesOpenWhole(t *testing.T) {
 	b.metric = "errors_total"
 	b.next(constant(0))
 	b.alerting(1, with(func(_, second int) float64 { return 500 * float64(second) }, constant(0)))
-}
-
-func TestRunsAreTheBestOfTheirLength(t *testing.T) {
-	values := []float64{5, 1, 7, 6, 8, 3, 9, 4, 4, 2, 6}
-	r := runs{least: slices.Clone(values), length: 1}
-	for _, length := range []int{1, 2, 3, 7, 11} {
-		want := math.Inf(-1)
-		for from := 0; from+length <= len(values); from++ {
-			want = max(want, slices.Min(values[from:from+length]))
-		}
-		if got := r.best(length); got != want {
-			t.Errorf("runs of %d: got %g, want %g", length, got, want)
-		}
-	}
 }
 
 func TestValuesFromACacheAreNotTakenForSteadyOnes(t *testing.T) {
@@ -186,6 +90,8 @@ func TestValuesFromACacheAreNotTakenForSteadyOnes(t *testing.T) {
 		return cache[line]
 	}
 	b.quiet(300, s)
+	b.alert = alertAt // Its noise is a thirtieth of its level, and 300 windows hold only 50 readings.
+	b.within(2, with(plus(s, -25), s))
 	b.alerting(10, with(plus(s, -25), s))
 }
 
@@ -204,24 +110,11 @@ func TestABaselineKeepsUpWithASteepLine(t *testing.T) {
 }
 
 func TestAFaultThatBuildsUpIsNotFollowed(t *testing.T) {
-	b := newBench(t, 50, Config{})
+	b := newBench(t, 50, tolerant(10))
 	b.quiet(300, b.noisy)
 	ramp := with(func(line, second int) float64 { return b.noisy(line, second) - float64(second-3000)/20 }, b.noisy)
 	for range 30 {
 		b.next(ramp)
 	}
 	b.alerting(100, ramp)
-}
-
-// Two of a line's collectors may differ by one episode. If one then called a fault clear
-// and the other heard nothing, the window would wait for its cutoff.
-func TestOneLingeringEpisodeDoesNotSplitACommittee(t *testing.T) {
-	none := lengths{Seen: histogram{Total: 100}}
-	one := none
-	one.Lingered = 1
-	for length := 3.0; length <= 2*longest; length++ {
-		if ratio := one.lingering(length) / none.lingering(length); !(ratio < 1e4) {
-			t.Errorf("at %g windows they differ %g times", length, ratio)
-		}
-	}
 }

@@ -9,7 +9,7 @@ import (
 func TestAWeakVerdictIsRepeatedOnlyOnceASecondPollBacksIt(t *testing.T) {
 	for _, windows := range []int{3, 6, 30} {
 		t.Run(fmt.Sprint("a poll in ", windows, " windows"), func(t *testing.T) {
-			b := newBench(t, 50, Config{})
+			b := newBench(t, 50, tolerant(6))
 			poll := func(b *bench, s signal) (verdicts []float64) {
 				for range windows {
 					verdicts = append(verdicts, b.next(func(line, second int) float64 {
@@ -25,7 +25,7 @@ func TestAWeakVerdictIsRepeatedOnlyOnceASecondPollBacksIt(t *testing.T) {
 				poll(b, b.noisy)
 			}
 			weak, clear := 0, 0
-			for level := 104.0; level < 200; level++ {
+			for level := 104.0; level < 200; level += (level - 100) / 20 {
 				trial := &bench{Detector: b.Clone(), window: b.window}
 				fault := with(constant(level), b.noisy)
 				first, second := poll(trial, fault), poll(trial, fault)

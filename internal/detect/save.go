@@ -18,7 +18,7 @@ import (
 // save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 2
+	saveVersion = 3
 	saveBatch   = 128
 )
 
@@ -28,7 +28,12 @@ type heading struct {
 	Series []int // how many each metric has
 }
 
-// Save writes the lines, their baselines and the pools, but no waiting samples.
+type savedMetric struct {
+	Name  string
+	Tails [2]tails
+}
+
+// Save writes the lines, their baselines and the tails, but no waiting samples.
 func (d *Detector) Save(w io.Writer) error {
 	d.Settle()
 	sum := crc32.NewIEEE()
@@ -46,18 +51,16 @@ func (d *Detector) Save(w io.Writer) error {
 func (d *Detector) encode(encoder *gob.Encoder) error {
 	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
 	for _, m := range d.metrics {
-		h.Series = append(h.Series, len(m.Series))
+		h.Series = append(h.Series, len(m.series))
 	}
 	if err := encoder.Encode(h); err != nil {
 		return err
 	}
 	for _, m := range d.metrics {
-		bare := *m
-		bare.Series = nil
-		if err := encoder.Encode(&bare); err != nil {
+		if err := encoder.Encode(&savedMetric{m.name, m.tails}); err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(m.Series, saveBatch) {
+		for batch := range slices.Chunk(m.series, saveBatch) {
 			if err := encoder.Encode(batch); err != nil {
 				return err
 			}
@@ -66,29 +69,35 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 	return nil
 }
 
-// Load replaces the lines and baselines with saved ones, and drops
-// any waiting samples; call SetLines afterwards. Metric ids stay as they are. A
-// metric that is tested in a new direction starts afresh, as does a series that is
-// given another kind than it had. On an error nothing changes.
+// Load replaces the lines and baselines with saved ones, and drops any waiting samples;
+// call SetLines afterwards. Metric ids stay as they are. A series that is given another
+// kind than it had starts afresh. On an error nothing changes.
 func (d *Detector) Load(data []byte) error {
-	s, metrics, err := decode(data)
+	h, metrics, err := d.decode(data)
 	if err != nil {
 		return fmt.Errorf("load baselines: %w", err)
 	}
-	if window := time.Duration(d.buffer.length); s.Window != window {
-		return fmt.Errorf("load baselines: they are for windows of %v, not %v", s.Window, window)
+	if window := time.Duration(d.buffer.length); h.Window != window {
+		return fmt.Errorf("load baselines: they are for windows of %v, not %v", h.Window, window)
 	}
 	d.beforeChange()
-	d.lines, d.buffer = s.Lines, newBuffer(s.Window)
+	d.lines, d.buffer = h.Lines, newBuffer(h.Window)
 	for id, m := range d.metrics {
-		d.metrics[id] = newMetric(m.Name, m.Config)
+		d.metrics[id] = d.newMetric(m.name)
 	}
 	had := countWarm(metrics, len(d.lines))
 	for _, m := range metrics {
-		if id, ok := d.Metric(m.Name); ok && m.reconfigure(d.metrics[id].Config) {
-			m.refresh()
-			d.metrics[id] = m
+		id, ok := d.Metric(m.name)
+		if !ok {
+			continue
 		}
+		for i := range m.series {
+			if s := &m.series[i]; m.config.Kind == Gauge && s.Reader.Counter || m.config.Kind == Counter && !s.Reader.Counter {
+				s.forget()
+			}
+		}
+		m.advance()
+		d.metrics[id] = m
 	}
 	d.lost = nil
 	for line, kept := range countWarm(d.metrics, len(d.lines)) {
@@ -106,8 +115,8 @@ func (d *Detector) Lost() []int { return d.lost }
 func countWarm(metrics []*metric, lines int) []int {
 	counts := make([]int, lines)
 	for _, m := range metrics {
-		for line := range m.Series {
-			if m.Series[line].Age >= WarmUp {
+		for line := range m.series {
+			if m.series[line].Baseline.Age >= WarmUp {
 				counts[line]++
 			}
 		}
@@ -115,18 +124,21 @@ func countWarm(metrics []*metric, lines int) []int {
 	return counts
 }
 
-func decode(data []byte) (h heading, metrics []*metric, err error) {
+func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error) {
 	const start = len(saveMagic) + 1
 	end := len(data) - crc32.Size
 	switch {
 	case end < start || !bytes.HasPrefix(data, []byte(saveMagic)):
 		return h, nil, errors.New("this is not a baselines file")
-	case data[start-1] != saveVersion:
-		return h, nil, fmt.Errorf("version %d is unknown: this program reads version %d", data[start-1], saveVersion)
+	case data[start-1] != saveVersion && data[start-1] != 2:
+		return h, nil, fmt.Errorf("version %d is unknown: this program reads versions 2 and %d", data[start-1], saveVersion)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
 		return h, nil, errors.New("the file is damaged")
 	}
-	decoder := gob.NewDecoder(bytes.NewReader(data[start:end]))
+	decoder, decodeMetric := gob.NewDecoder(bytes.NewReader(data[start:end])), d.decodeMetric
+	if data[start-1] == 2 {
+		decodeMetric = d.migrateMetric
+	}
 	if err := decoder.Decode(&h); err != nil {
 		return h, nil, err
 	}
@@ -143,14 +155,21 @@ func decode(data []byte) (h heading, metrics []*metric, err error) {
 	return h, metrics, nil
 }
 
-func decodeMetric(decoder *gob.Decoder, count int) (*metric, error) {
-	m := &metric{}
-	if err := decoder.Decode(m); err != nil {
+func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err error) {
+	var saved savedMetric
+	if err := decoder.Decode(&saved); err != nil {
 		return nil, err
 	}
-	m.Series = make([]series, count)
-	for batch := range slices.Chunk(m.Series, saveBatch) {
-		var saved []series
+	m := d.newMetric(saved.Name)
+	m.tails = saved.Tails
+	m.series, err = decodeSeries[series](decoder, count)
+	return m, err
+}
+
+func decodeSeries[S any](decoder *gob.Decoder, count int) ([]S, error) {
+	all := make([]S, count)
+	for batch := range slices.Chunk(all, saveBatch) {
+		var saved []S
 		if err := decoder.Decode(&saved); err != nil {
 			return nil, err
 		}
@@ -159,5 +178,5 @@ func decodeMetric(decoder *gob.Decoder, count int) (*metric, error) {
 		}
 		copy(batch, saved)
 	}
-	return m, nil
+	return all, nil
 }

@@ -45,6 +45,7 @@ func TestARateThatAdaptsBySmallStepsStaysQuiet(t *testing.T) {
 		return rates[line]
 	})
 	b.quiet(4000, adapting)
+	b.within(2, with(polled(constant(0)), adapting))
 	b.alerting(5, with(polled(constant(0)), adapting))
 }
 
@@ -104,7 +105,7 @@ func TestMostPingsLostAlerts(t *testing.T) {
 			if got := b.alertsOf(1000, with(losing(0.8), losing(0.002))); got < c.alerts {
 				t.Errorf("%d windows alerted, want %d", got, c.alerts)
 			}
-			b.next(c.feed(constant(1)))
+			b.alertsOf(12, c.feed(constant(1)))
 			b.sighted(100, losing(0.002))
 		})
 	}
@@ -130,6 +131,7 @@ func TestOneToTwoIsAFaultOnlyInAStatus(t *testing.T) {
 		clients := newBench(t, 200, Config{})
 		clients.quiet(150, one)
 		clients.quiet(300, with(two, one))
+		clients.within(12, with(every(seconds, constant(0)), one))
 		clients.alerting(5, with(every(seconds, constant(0)), one))
 	}
 }
@@ -204,7 +206,7 @@ func TestAToleranceSaysWhichChangesMatter(t *testing.T) {
 }
 
 func TestShortOutagesDoNotHideLongerOnes(t *testing.T) {
-	b := newBench(t, 200, Config{})
+	b := newBench(t, 200, tolerant(10))
 	s := polled(func(line, second int) float64 {
 		if window := second/10 - 100 - line; line > 0 && line < 60 && window >= 0 && window <= line%2 {
 			return 3 + b.random.NormFloat64()
@@ -213,8 +215,6 @@ func TestShortOutagesDoNotHideLongerOnes(t *testing.T) {
 	})
 	b.alertsOf(200, s)
 	dead := with(polled(constant(2)), s)
-	b.sighted(2, dead)
-	b.alertsOf(3, dead)
 	b.alerting(50, dead)
 }
 
@@ -235,7 +235,9 @@ func TestACachedCounterThatStopsAlerts(t *testing.T) {
 		b.quiet(200, s)
 		b.window += 10 // Nothing is heard.
 		b.quiet(20, s)
-		b.alerting(50, stopping(b, s))
+		stopped := stopping(b, s)
+		b.within(2, stopped)
+		b.alerting(50, stopped)
 	}
 }
 

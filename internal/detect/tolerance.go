@@ -2,15 +2,13 @@ package detect
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
 
-// A Tolerance is the largest change in a metric that does no harm. It takes the
-// place of what shifts.go guesses. The zero value is no statement either way.
+// A Tolerance is the largest change in a metric that does no harm. The zero value is no statement.
 type Tolerance struct {
 	Stated bool
 	// Size is in the metric's units, or in percent of the line's level.
@@ -29,10 +27,15 @@ func (t *Tolerance) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-// allows reports whether a move from a level is within the tolerance.
-func (t Tolerance) allows(move, level float64) bool {
-	if t.Percent {
-		return move <= t.Size/100*math.Abs(level)
+// A Share is written as a percentage.
+type Share float64
+
+// UnmarshalYAML reads a percentage.
+func (s *Share) UnmarshalYAML(node *yaml.Node) error {
+	var t Tolerance
+	if t.UnmarshalYAML(node) != nil || !t.Percent || t.Size < 1e-13 || t.Size > 50 {
+		return fmt.Errorf("line %d: allowed is %q: use a percentage above 0 and up to 50%%, such as 0.1%%", node.Line, node.Value)
 	}
-	return t.Stated && move <= t.Size
+	*s = Share(t.Size / 100)
+	return nil
 }

@@ -116,10 +116,10 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	switch {
 	case err != nil:
 		return err
-	case math.IsNaN(value) || math.IsInf(value, 0):
+	case math.IsNaN(value):
 		r.Empty++
 		return nil
-	case math.Abs(value) > detect.MaxValue:
+	case math.Abs(value) > detect.MaxValue && !math.IsInf(value, 0):
 		return rows.Errorf("value %q is over %g", text, detect.MaxValue)
 	case last.bucket.count == detect.MaxWaiting:
 		return rows.Errorf("one window has over %d samples: use a shorter one", detect.MaxWaiting)
@@ -165,3 +165,6 @@ func valueOf(rows *table.Reader, text string) (float64, error) {
 	}
 	return rows.Float(text)
 }
+
+// Warnings names the metrics that the windows so far have shown to be too noisy for a quick test.
+func (r *Recording) Warnings() []string { return r.detector.Warnings() }

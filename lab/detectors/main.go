@@ -19,6 +19,7 @@ type commands struct {
 	Tails       tailsCommand       `cmd:"" help:"Estimate the chance of p-values down to 1e-12 by importance sampling."`
 	Sensitivity sensitivityCommand `cmd:"" help:"Compare the least clear fault with an oracle's."`
 	Night       nightCommand       `cmd:"" help:"Run a whole fleet from raw metrics through the test, the merge and the rank."`
+	Drills      drillsCommand      `cmd:"" help:"Mark the test on the faults that engineers expect it to hear."`
 	Recall      recallCommand      `cmd:"" help:"Measure how many faults of each kind and size become clear, and how soon."`
 	Traces      tracesCommand      `cmd:"" help:"Compare the tests on real, labelled traces."`
 	Cost        costCommand        `cmd:"" help:"Measure a collector's processor time and memory."`

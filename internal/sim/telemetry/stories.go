@@ -11,21 +11,29 @@ type seconds = [windowSeconds]float64
 
 // A Story is one metric, with the physics behind its noise.
 type Story struct {
-	Name string
-	Kind detect.Kind
-	Bad  detect.Direction
-	tell func(scene) seconds
+	Name      string
+	Kind      detect.Kind
+	Bad       detect.Direction
+	Tolerance detect.Tolerance
+	tell      func(scene) seconds
 }
+
+// Tolerances of the stories. A fade is any lasting change, and a queue that overflows drops a few probes.
+var (
+	unstated  = detect.Tolerance{}
+	anyChange = detect.Tolerance{Stated: true}
+	fewProbes = detect.Tolerance{Stated: true, Size: 8}
+)
 
 // Stories lists every metric that a line can have.
 var Stories = [...]Story{
-	{"snr_margin_db", detect.Gauge, detect.Low, snrMargin},
-	{"crc_errors", detect.Gauge, detect.High, crcErrors},
-	{"sync_rate_kbps", detect.Gauge, detect.Low, syncRate},
-	{"rx_power_dbm", detect.Gauge, detect.Low, opticalPower},
-	{"fec_corrected_total", detect.Counter, detect.High, correctedWords},
-	{"rtt_ms", detect.Gauge, detect.High, roundTrip},
-	{"probes_lost", detect.Gauge, detect.High, probesLost},
+	{"snr_margin_db", detect.Gauge, detect.Low, anyChange, snrMargin},
+	{"crc_errors", detect.Gauge, detect.High, unstated, crcErrors},
+	{"sync_rate_kbps", detect.Gauge, detect.Low, unstated, syncRate},
+	{"rx_power_dbm", detect.Gauge, detect.Low, anyChange, opticalPower},
+	{"fec_corrected_total", detect.Counter, detect.High, unstated, correctedWords},
+	{"rtt_ms", detect.Gauge, detect.High, anyChange, roundTrip},
+	{"probes_lost", detect.Gauge, detect.High, fewProbes, probesLost},
 }
 
 // technologies lists the metrics of a DSL line, a fibre and a probed path.

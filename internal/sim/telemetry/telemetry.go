@@ -84,11 +84,12 @@ func FaultOf(fault world.Fault) Fault {
 	return Fault{Kind: Fade, Size: float64(fault.Shift)}
 }
 
-// Config returns the stories' kinds and bad directions.
+// Config returns the stories' kinds, bad directions and tolerances.
 func Config() detect.Config {
 	config := detect.Config{Metrics: map[string]detect.MetricConfig{}}
 	for _, story := range Stories {
-		config.Metrics[story.Name] = detect.MetricConfig{Kind: story.Kind, Bad: story.Bad}
+		// A window stands for ten seconds however short it is, so no length of burst is stated.
+		config.Metrics[story.Name] = detect.MetricConfig{Kind: story.Kind, Bad: story.Bad, Tolerance: story.Tolerance, Burst: time.Nanosecond}
 	}
 	return config
 }

@@ -1,0 +1,147 @@
+package detect
+
+import (
+	"math"
+	"slices"
+)
+
+// A law is the stated null for one series: the most chance that a healthy
+// sample is bad, by what came before it.
+type law [states]float64
+
+// The states of a series.
+const (
+	calm     = iota
+	near     // within nearSamples of a bad one
+	bursting // right after one
+	states
+
+	nearSamples = 6
+)
+
+const (
+	// Evidence is a natural logarithm of odds against the law.
+	mostEvidence = 42
+	// keptEvidence is what survives a repair: too little to alert, and enough to link the outages of a flapping line.
+	keptEvidence = 8
+	// An episode has begun at episodeEvidence, and a burst is an outage by itself at outageEvidence.
+	episodeEvidence = 5
+	outageEvidence  = 23
+
+	// A sample that is partly bad, as a loss ratio may be, is in a burst from burstShare, and is clean under cleanShare.
+	burstShare = 0.5
+	cleanShare = 0.1
+)
+
+// A count weighs a series' bad samples against a law. It runs Page's CUSUM for three
+// kinds of fault: an outage, steady loss, and loss in bursts. Each is a likelihood ratio
+// from the worst starting point, which a healthy series takes past x with a chance of at most 1/x.
+//
+// The evidence is withheld once the series has been clean for longer than its fault ever
+// was, so a repair is seen at once. That only raises a p-value, which stays valid.
+type count struct {
+	Outage, Steady, Bursty float32 // evidence
+	Gap                    float32 // usual number of clean samples between the episode's short bursts
+	Pause                  uint16  // clean samples before the latest burst, if that was within an episode
+	Clean                  uint16  // clean samples in a row
+	Run                    uint16  // samples of a burst in a row
+	Near                   uint8   // samples left in the state of that name
+	Going                  bool    // the episode was close to an alert before the latest burst
+	History                history
+}
+
+// A bet is the evidence that a bad and a good sample give for a fault with some chance of bad ones.
+type bet struct{ bad, good float64 }
+
+func betOn(fault, healthy float64) bet {
+	fault = max(fault, healthy)
+	return bet{math.Log(fault / healthy), math.Log((1 - fault) / (1 - healthy))}
+}
+
+func (b bet) add(evidence float32, bad float64) float32 {
+	return min(max(evidence+float32(bad*b.bad+(1-bad)*b.good), 0), mostEvidence)
+}
+
+// test takes how bad each of a window's samples was, from 0 to 1, and returns the window's p-value.
+// Doubtful is how many the history is told were bad: at least their sum.
+func (c *count) test(badness []float64, doubtful float64, stated func() law) float64 {
+	fresh := &c.History.Fresh
+	fresh.Samples, fresh.Bad = fresh.Samples+float32(len(badness)), fresh.Bad+float32(doubtful)
+	if c.idle() && !slices.ContainsFunc(badness, func(bad float64) bool { return bad > 0 }) {
+		return 1
+	}
+	null := stated()
+	lossy := min(max(5*null[calm], 0.15), (1+null[calm])/2)
+	onset := min(4*max(null[calm], 0.01), lossy)
+	steady := [states]bet{betOn(lossy, null[calm]), betOn(max(lossy, min(2*null[near], 0.5)), null[near]), betOn(max(lossy, 0.3), null[bursting])}
+	bursty := [states]bet{betOn(onset, null[calm]), betOn(onset, null[near]), betOn(max(0.85, (1+null[bursting])/2), null[bursting])}
+	var outage, loss float32
+	for _, bad := range badness {
+		after := c.state()
+		if after == near {
+			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
+		}
+		c.follow(bad)
+		if c.Run > 0 {
+			c.Outage = min(c.Outage+float32(math.Log(bad/null[after])), mostEvidence)
+		}
+		c.Steady, c.Bursty = steady[after].add(c.Steady, bad), bursty[after].add(c.Bursty, bad)
+		if clean := float32(c.Clean); clean <= 4*c.Gap {
+			outage, loss = max(outage, c.Outage), max(loss, c.Steady, c.Bursty)
+		} else if clean > 8*c.Gap+2 {
+			c.Steady, c.Bursty = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence)
+		}
+	}
+	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
+	chances := float64(len(badness)) + null[bursting]/(1-null[bursting])
+	return min(1, chances*min(1.25*math.Exp(-float64(outage)), 10*math.Exp(-float64(loss))))
+}
+
+// follow keeps track of the bursts and the gaps between them.
+func (c *count) follow(bad float64) {
+	if bad < burstShare && c.Run > 0 {
+		c.History.addBurst(c.Run)
+	}
+	switch {
+	case bad >= cleanShare && c.Clean > 0 && max(c.Steady, c.Bursty) < episodeEvidence:
+		c.Gap, c.Pause, c.Clean = 0, 0, 0
+	case bad >= cleanShare && c.Clean > 0:
+		c.Pause, c.Clean = c.Clean, 0
+		c.Going = max(c.Steady, c.Bursty) > keptEvidence+episodeEvidence
+	case bad < cleanShare:
+		if pause := float32(c.Pause); pause > 0 && c.Outage < outageEvidence {
+			c.Gap = max(c.Gap+(pause-c.Gap)/8, pause/2)
+		} else if c.Outage >= outageEvidence && !c.Going {
+			c.Gap = 0
+		}
+		c.Pause, c.Clean = 0, min(c.Clean, math.MaxUint16-1)+1
+	}
+	if bad < burstShare {
+		c.Run, c.Outage, c.Near = 0, 0, max(c.Near, 1)-1
+	} else {
+		c.Run, c.Near = min(c.Run, math.MaxUint16-1)+1, nearSamples+1
+	}
+}
+
+func (c *count) idle() bool { return c.Steady+c.Bursty == 0 && c.state() == calm }
+
+func (c *count) state() int {
+	switch {
+	case c.Run > 0:
+		return bursting
+	case c.Near > 0:
+		return near
+	}
+	return calm
+}
+
+// withdraw leaves no evidence that could outlast the present burst.
+func (c *count) withdraw() {
+	c.Steady, c.Bursty, c.Gap, c.Pause = 0, 0, 0, 0
+}
+
+// resume makes the count that of a fault which is known to be going on.
+func (c *count) resume() {
+	c.Outage, c.Steady, c.Bursty, c.Run, c.Clean = mostEvidence, mostEvidence, mostEvidence, 1, 0
+	c.History.Spoilt = true
+}

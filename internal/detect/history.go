@@ -1,0 +1,135 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// quarantine is how many samples pass, at least, before they count as healthy.
+	// A fault alerts sooner than that, and so teaches nothing.
+	quarantine = 128
+	// barredFor is how many quarantines a series waits, after an alert, to speak for healthy ones again.
+	barredFor = 8
+	// historyMemory is about how many samples a history remembers.
+	historyMemory = 4096
+	// Noise is what commonShare of the lines show within commonWithin samples or commonFor, or
+	// as many in proportion while they are younger. A third of them cannot make it so.
+	commonShare  = 0.4
+	commonWithin = 2000
+	commonFor    = 12 * time.Hour
+)
+
+// A tally counts samples.
+type tally struct {
+	Samples, Bad float32
+	// Near counts the samples that came soon after a burst, and Again the bad ones among them.
+	Near, Again float32
+	// Past[k] counts the samples of finished bursts that came after their first k.
+	Past [4]float32
+}
+
+func (t *tally) merge(other *tally, kept float32) {
+	t.Samples, t.Bad = t.Samples*kept+other.Samples, t.Bad*kept+other.Bad
+	t.Near, t.Again = t.Near*kept+other.Near, t.Again*kept+other.Again
+	for k := range t.Past {
+		t.Past[k] = t.Past[k]*kept + other.Past[k]
+	}
+}
+
+// A history is what one count has seen while its series was healthy.
+type history struct {
+	Healthy, Waiting, Fresh tally
+	Windows                 uint8 // up to WarmUp
+	Barred                  uint8 // quarantines left, of barredFor
+	Spoilt                  bool  // the burst that is going on has alerted
+}
+
+func (h *history) addBurst(length uint16) {
+	if h.Spoilt {
+		return
+	}
+	for k := range min(int(length), len(h.Fresh.Past)) {
+		h.Fresh.Past[k] += float32(int(length) - k)
+	}
+}
+
+// advance ends a window. The first windows count at once, since there is nothing else to go by.
+func (h *history) advance(alerting, inBurst bool) {
+	h.Spoilt = inBurst && (h.Spoilt || alerting)
+	switch {
+	case alerting:
+		h.Healthy = tally{Samples: h.Healthy.Samples, Bad: h.Healthy.Bad}
+		h.Fresh, h.Waiting, h.Windows = tally{}, tally{}, WarmUp
+		h.Barred = barredFor
+	case h.Windows < WarmUp:
+		h.Healthy.merge(&h.Fresh, 1)
+		h.Fresh, h.Windows = tally{}, h.Windows+1
+	case h.Fresh.Samples >= min(quarantine, h.Healthy.Samples):
+		h.Healthy.merge(&h.Waiting, max(0, 1-h.Waiting.Samples/historyMemory))
+		h.Waiting, h.Fresh, h.Barred = h.Fresh, tally{}, max(h.Barred, 1)-1
+	}
+}
+
+// share returns a generous estimate of the share of the series' samples that are bad.
+// With recent, it follows a rise before its quarantine is over.
+func (h *history) share(recent bool) float64 {
+	bad := float64(h.Healthy.Bad)
+	share := 1.25 * (bad + 3*math.Sqrt(bad) + 4) / float64(h.Healthy.Samples+1)
+	if recent {
+		share = max(share, 1.25*float64(h.Waiting.Bad/(h.Waiting.Samples+1)))
+	}
+	return min(share, 0.99)
+}
+
+// A survey adds up the healthy histories of one check on all the lines.
+type survey struct {
+	tally
+	grown, straying, bursting float32 // lines, of which the first counts a young one in part
+	// byLuck is how many of Again, and of each of Past, there would be if bad samples came independently.
+	byLuck tally
+}
+
+func (s *survey) add(t *tally, interval float32) {
+	s.merge(t, 1)
+	s.grown += min(1, t.Samples*max(1.0/commonWithin, interval/float32(commonFor)))
+	share := t.Bad / t.Samples
+	s.byLuck.Again += share * t.Near
+	for k, tries := range t.Past[:len(t.Past)-1] {
+		s.byLuck.Past[k+1] += share * tries
+	}
+	if t.Bad >= 0.5 {
+		s.straying++
+	}
+	if t.Past[1]+t.Again >= 0.5 {
+		s.bursting++
+	}
+}
+
+// habits is the noise that a check's healthy lines have in common.
+type habits struct {
+	strays     bool    // they leave their bound now and then
+	stay, near float64 // as in a law
+}
+
+// habits believes what the given share of the lines have shown.
+func (s *survey) habits(share float32) (h habits) {
+	common := share * s.grown
+	if h.strays = s.straying > common; s.bursting <= common {
+		return h
+	}
+	// Lone bad samples may hide a few long bursts, so the likeliest length to go on counts.
+	for k, went := range s.Past[1:] {
+		h.stay = max(h.stay, chanceOf(went, s.Past[k], s.byLuck.Past[k+1]))
+	}
+	h.near = chanceOf(s.Again, s.Near, s.byLuck.Again)
+	return h
+}
+
+// chanceOf estimates that of a bad sample after others, with a margin. It is 0 if luck explains them.
+func chanceOf(bad, tries, byLuck float32) float64 {
+	if float64(bad) < 1.1*float64(byLuck)+3*math.Sqrt(float64(byLuck))+2 {
+		return 0
+	}
+	return math.Pow(float64(bad/(tries+1)), 0.75)
+}

@@ -1,0 +1,78 @@
+package detect
+
+import (
+	"cmp"
+	"encoding/gob"
+	"math"
+)
+
+// metricV2 and seriesV2 are what still has a use of version 2 of the saved baselines.
+// Its pools scored windows in a way that no test does now. The tails take their place within a few windows.
+type metricV2 struct {
+	Name   string
+	Config struct{ Bad Direction }
+}
+
+type seriesV2 struct {
+	Tracks [2]struct {
+		Level float64 // mirrored on the low side
+		Scale float32 // of a window's level
+	}
+	LastTime, HeldSince, Until              int64
+	LastValue, FirstValue                   float64
+	Interval, Samples, Zeros, Quantum       float32
+	P, Before, Latest                       float32
+	Age                                     uint16
+	Rises, Falls, Leaps                     uint8
+	Counter, Flag, Rested, Rare, Told, Held bool
+}
+
+func (d *Detector) migrateMetric(decoder *gob.Decoder, count int) (*metric, error) {
+	var saved metricV2
+	if err := decoder.Decode(&saved); err != nil {
+		return nil, err
+	}
+	all, err := decodeSeries[seriesV2](decoder, count)
+	m := d.newMetric(saved.Name)
+	for i := range all {
+		m.series = append(m.series, all[i].migrate(m, saved.Config.Bad))
+	}
+	return m, err
+}
+
+func (old *seriesV2) migrate(m *metric, bad Direction) series {
+	s := series{Until: old.Until, P: old.P, Before: old.Before, Told: old.Told, Reader: reader{
+		LastTime: old.LastTime, LastValue: old.LastValue, FirstValue: old.FirstValue, Interval: old.Interval,
+		Rises: old.Rises, Falls: old.Falls, Leaps: old.Leaps / 8 * cachedAfter, Counter: old.Counter, Rested: old.Rested,
+	}}
+	if old.Age < seeds {
+		return s
+	}
+	up, down := old.Tracks[high], old.Tracks[low]
+	level, last := (up.Level-down.Level)/2, float64(old.Latest)
+	switch bad {
+	case High:
+		level = up.Level
+	case Low:
+		level, last = -down.Level, -last
+	}
+	if old.Held {
+		s.HeldSince = cmp.Or(old.HeldSince, 1)
+	}
+	if m.role != noRole && m.role.failure(level) < burstShare {
+		if s.Reach = reached; old.Held && m.role.failure(old.LastValue) >= burstShare {
+			s.Counts[limit].resume()
+		}
+	}
+	wander := float64(max(up.Scale, down.Scale))
+	s.inherit(m, baseline{
+		Level: level, Anchor: level, Last: last, Step: float64(old.Quantum), Age: old.Age,
+		Wander: wander, Noise: wander * math.Sqrt(float64(max(old.Samples, 1))),
+	}, old.Held)
+	s.Inherited = false
+	if old.Rare && !old.Flag { // It counts rare events, and how rare is known.
+		samples := float32(old.Age) * old.Samples
+		s.Counts[high].History.Healthy = tally{Samples: samples, Bad: samples * (1 - old.Zeros)}
+	}
+	return s
+}

@@ -1,0 +1,94 @@
+package detect
+
+import (
+	"regexp"
+	"strings"
+)
+
+// This file holds what a metric's name says when its config does not.
+var (
+	// counterName and rateName decide the kind only of a series that has hardly moved.
+	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr|correct|violations`)
+	rateName    = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
+	// gaugeName is of quantities that are never added up, however steadily they rise.
+	gaugeName   = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv|celsius|volts|amperes|ber|[kmg]?bps|ms)$|snr|attenuation|temperature`)
+	decibelName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv)$`)
+
+	// Of errors and delays, less is never worse. The word for errors must end the name, as it does not in an alarm's margin.
+	errorName = regexp.MustCompile(`(?i)(errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|alarm|failures|` +
+		`(^|[^a-z])(crc|drops|dropped|lost))(_(total|count|percent|ratio|rate))?$`)
+	delayName = regexp.MustCompile(`(?i)rtt|latency|jitter|duration_seconds$|response_(ms|time)`)
+	// Of a signal, more is never worse.
+	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|sync_rate`)
+
+	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^(ping_|probe_|icmp_)?up$`)
+	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)
+	ratioName   = regexp.MustCompile(`(?i)ratio|fraction|rate$`)
+	statusName  = regexp.MustCompile(`(?i)(status|state)$`)
+	linkName    = regexp.MustCompile(`(?i)(oper|link)_?(up|status|state)$|(network|interface|port)_(up|carrier)$`)
+)
+
+// A role is what a metric with a well-known name measures. A role brings its own limit.
+type role uint8
+
+const (
+	noRole      role = iota
+	success          // 1 for a probe that was answered, 0 for one that was not
+	lossRatio        // the share of probes lost, from 0 to 1
+	lossPercent      // the same, from 0 to 100
+	linkState        // 1 for up, and any other number for a way of being down
+)
+
+// roleOf returns the role that a name suggests, unless the config says otherwise.
+func roleOf(name string, c MetricConfig) role {
+	switch {
+	case c.Kind == Counter || c.Limit != nil || strings.HasSuffix(name, "_total"):
+		return noRole
+	case linkName.MatchString(name):
+		return linkState
+	case successName.MatchString(name) && c.Bad != High:
+		return success
+	case !lossName.MatchString(name) || c.Bad == Low || strings.Contains(name, "return_loss") || strings.Contains(name, "path_loss"):
+		return noRole
+	case ratioName.MatchString(name):
+		return lossRatio
+	}
+	return lossPercent
+}
+
+// failure returns how much of a sample was a failure, from 0 to 1.
+func (r role) failure(v float64) float64 {
+	switch r {
+	case success:
+		v = 1 - v
+	case lossPercent:
+		v /= 100
+	case linkState:
+		return oneIf(v != 1)
+	}
+	return min(max(v, 0), 1)
+}
+
+// completed fills in what a metric's name settles and its config leaves open.
+func (c MetricConfig) completed(name string, r role) MetricConfig {
+	isGauge := gaugeName.MatchString(name) && !counterName.MatchString(name) || delayName.MatchString(name) && !strings.HasSuffix(name, "_total")
+	if c.Kind != Counter && (isGauge || r != noRole) {
+		c.Kind = Gauge
+	}
+	switch {
+	case c.Bad != "":
+	case r == lossRatio, r == lossPercent, delayName.MatchString(name),
+		errorName.MatchString(name) && !isGauge && !strings.Contains(strings.ToLower(name), "since"):
+		c.Bad = High
+	case r == success, signalName.MatchString(name):
+		c.Bad = Low
+	}
+	return c
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
