@@ -19,3 +19,7 @@ One that reports some faults is not named. It is a minority, so it hides nothing
 
 **One owner.** Once each report went to one aggregator, a collector that could not reach its committee's owner was named silent, and a flooder there went unseen.
 The aggregator with most of a committee's reports now asks the others for the rest before it scores a window. That is one call to each peer in a window.
+
+**Flooders as witnesses.** A simulated cluster (seed 10061) had three flooders in a committee of seven. With them, one honest poller's own
+trouble made a majority, three times over, and an honest peer was named. A fault now counts as missed only if it has a majority without that window's flooders.
+The table above is unchanged by that for seed 52.

@@ -35,6 +35,10 @@ type norms struct {
 func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][behaviours]departure {
 	conducts, usual := p.survey(reports)
 	s.faults.follow(p, reports, s.past.lists)
+	flooders := 0
+	for _, c := range conducts {
+		flooders += int(one(p.floods(c, usual)))
+	}
 	judged := make([][behaviours]departure, len(reports))
 	for seat, report := range reports {
 		c, d := conducts[seat], &judged[seat]
@@ -42,7 +46,7 @@ func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][
 			continue
 		}
 		s.habits[seat].note(c, usual, p.floods(c, usual))
-		s.habits[seat].misses.note(p, &s.past, seat, report.NoData, every)
+		s.habits[seat].misses.note(p, &s.past, seat, report.NoData, every, flooders)
 		d[floods] = s.flooding(p, seat, c, every)
 		if every > 1 {
 			d[hides] = s.hidingSeldom(seat, c, usual, every)

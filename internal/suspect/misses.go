@@ -17,7 +17,8 @@ type misses struct {
 
 // note takes a seat's lists in a window. A fault is separate if nearly all report it, or if it
 // begins over two polls after the last. So one broken path counts once, however many lines it has.
-func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, every int) {
+// One that has a majority only with the window's flooders may be a single poller's trouble, and does not count.
+func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, every, flooders int) {
 	m.untilSeparate = max(0, m.untilSeparate-1)
 	if p.total.faulty == 0 {
 		return
@@ -30,6 +31,9 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		m.lines, m.counted = make(lineset.Bitmap, len(past.faulty)), make(lineset.Bitmap, len(past.faulty))
 	}
 	for _, line := range past.hide(seat, noData).lines.IDs() {
+		if int(p.tallies[line].strong)-flooders < p.rule.Need() {
+			continue
+		}
 		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && int(p.tallies[line].strong) >= p.most() {
 			m.counted.Add(line)
 			m.separate, m.untilSeparate = m.separate+1, 2*min(every, Span*Span)+1

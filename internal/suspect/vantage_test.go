@@ -33,3 +33,15 @@ func TestPassingThreeSeparateFaultsAndReportingNoneIsHiding(t *testing.T) {
 		t.Errorf("named %v", named)
 	}
 }
+
+func TestFloodersCannotFrameThoseWhoDoNotShareOnePollersTrouble(t *testing.T) {
+	named := newBench(t, 0).hear(2*suspect.Span, func(window, seat int) *evidence.Report {
+		if seat < seats/2 {
+			return listing(0, lines, certain)
+		}
+		return listing(window/15, window/15+seat/(seats-1), certain)
+	})
+	if len(named) != seats/2 {
+		t.Errorf("named %v, want only the %d flooders", named, seats/2)
+	}
+}
