@@ -1,0 +1,62 @@
+# Whole clusters in simulated time
+
+**Problem.** The release's wrong answers lay where features meet. The real-time audit missed them: it has five aggregators, no line that is
+always faulty, and forces any change that takes 30 s. Its windows last 0.5 s, so little that is counted in windows happens as it would in service.
+
+**Chosen.** Real aggregators run in a `testing/synctest` bubble, under the audit's own recorder and checker. The product gained `aggregator.Host`,
+which gives the dialer, the disk, the wall clock and the log's pipe.
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| What runs | The product, through `aggregator.Run` | A model, or step functions that replay from a seed | The bugs were in the joins. The same simulator ran before and after the window's path was rewritten. The price is that a seed does not replay exactly. |
+| Bubbles | One for each process | Several in one | The second crashed: zstd keeps channels in global variables. A process also contains a hang. |
+| A cut | Holds bytes, then delivers them as in slow start | Closing connections | Late attempts need data that outlives its sender's patience. |
+| Faults | Each seed leaves some acts out | Every act in every run | Not compared. |
+
+## What it finds in the release
+
+The product was 341c992 with two seams: `Host`, and a channel in place of one mutex in the log. The audit was that of commit db3c64b or shortly before, which reads only
+labelled records. `simulate --seed 1 --hours 12` (24 seeds, 5 minutes on 6 cores) found the first seven rows, with nothing aimed at them but the carrier and the kinds of fault.
+
+| bug | rule | seeds |
+| --- | --- | --- |
+| Rotating, widening and replacing a collector never finish on a carrier | `finishes` | 4, 13, 16, 17, 19, 21, 22 |
+| Cut-off aggregators keep their collectors, and a clear fault stays blind beside a working majority | `not-hidden` | 23, with 7 aggregators |
+| A brief error of all clocks decides windows that have not closed | `not-early` | 11, 18, 21 |
+| Old evidence changes after a release | `explained` | 12, 13, 16, 20, 22, 23 |
+| History shows a line as blind before it was added | `explained` | 5 |
+| Honest collectors are named as hiders | `not-framed` | 19 of the 24 |
+| Late liars and dead collectors hold a window for 10 s | `not-held` | 21 of the 24 |
+| A late `Retain`, `Release` or `Quarantine` undoes a newer one | `not-undone` | 2, 3 and 4 of four with `--acts ambush --work both --each 15m` |
+
+The rules were written with the list of bugs in hand. It did not find the false `published` label under slow disks: that audit excused a slow majority
+from `readable`, which the present one does not. It cannot find bugs of overload, and it has no act for an aggregator left running through a restore.
+
+**Random timing does not find late attempts.** The fault must begin within one round trip of a change. 24 hours on the release found none, and
+a build without the guard passed 2 hours. The act `ambush` waits until an operator sets out, and then strikes within 8 round trips. That build then failed 8 seeds of 8.
+A first version struck within 4 round trips, before most changes had been forwarded, and found nothing.
+
+## What it found in the new code
+
+| seed | bug | fix |
+| --- | --- | --- |
+| 116, of 20 minutes | A late report on an epoch's last window was refused if the next epoch retired its collector. The clear fault got no late alert, and the list said complete. | The intake knows every epoch that has an open window. |
+| 2009, 2021, 2030 | In an epoch's first window, collectors that had changed committees reported to their old owner. Half the lines were undecided for 30 ms. | A report goes to the owner of its own duty. |
+| 10061 | Three flooders and one poller's own trouble framed an honest collector. | [Flooders are no witnesses](suspects-vantage.md). |
+
+## Rules that were loosened
+
+A window no longer waits for a line in doubt, so `not-blinded` asked for more than is promised. It now allows for one slow report, for the 30 s after a fault
+begins or ends, for an epoch's first window, and for a line that alerted lately. "Prompt" went from 200 ms to the design's 50 ms. A window may be
+`deferred` with a latency under 15 s, unless a majority with working disks was connected. `not-hidden` is as strict as before.
+
+## Speed
+
+| on one core of a shared AMD EPYC | simulated time for each second |
+| --- | --- |
+| The release, under the first recorder | 33 s |
+| The new path | 48 s |
+| With health sent as JSON, `GOGC=1000`, and 5 aggregators in two seeds of three | 80 s |
+
+The three last changes were not measured apart. What is left is mostly the product's idle work: heartbeats, and health calls from each aggregator to every other.
+A contended `sync.Mutex` stops simulated time, so only the write-ahead log's syncs can be slow. Pebble syncs other files under a mutex.
