@@ -26,8 +26,19 @@ func (s *Server) lead(ctx context.Context) {
 	})
 }
 
+// decideWindows starts before the other duties, as soon as this aggregator is elected.
+// Its commands name their windows and epochs, so those made for an older state are refused.
+func (s *Server) decideWindows(ctx context.Context) {
+	founded := func(h *state.Head) bool { return h.Current != nil && h.Faults != nil && !h.Restored }
+	for leading, err := s.ledger.Elected(ctx); err == nil; leading, err = s.ledger.Elected(ctx) {
+		if _, err := s.store.Await(leading, founded); err == nil {
+			_ = s.windows.Lead(leading) // It ends with the term.
+		}
+	}
+}
+
 // serveTerms runs the duties in each term that next yields. A duty that is slow
-// to end holds up only its own next run, never the windows.
+// to end holds up only its own next run.
 func (s *Server) serveTerms(next func() (leading context.Context, err error)) {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -105,6 +116,7 @@ func (s *Server) newWindows() *window.Node {
 			status := s.ledger.Status()
 			return status.Leader, status.Term
 		},
+		Vote: func() uint64 { return s.ledger.Status().Vote },
 		Commit: func(ctx context.Context, commands []state.Command) error {
 			_, err := s.commitAll(ctx, commands)
 			return err

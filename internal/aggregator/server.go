@@ -125,10 +125,10 @@ func open(config Config) (*Server, error) {
 	if s.PaceGarbage {
 		s.chores = append(s.chores, s.paceGarbage)
 	}
-	s.duties = []duty{{"publishing", s.windows.Lead}, {"mirroring the members", s.mirrorMembers}}
+	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
-	s.chores = append(s.chores, s.watchPauses, s.keepRevocations)
+	s.chores = append(s.chores, s.decideWindows, s.watchPauses, s.keepRevocations)
 	s.clock.Logged = s.logged
 	s.wireIncidents()
 	s.wireAdmin()

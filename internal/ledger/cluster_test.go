@@ -310,7 +310,7 @@ func (c *cluster) leader() (leader *node) {
 	c.t.Helper()
 	c.eventually("there is a leader", func() bool {
 		for _, n := range c.running() {
-			if l := n.ledger.Load(); l != nil && l.standing.Load().leadership != nil {
+			if l := n.ledger.Load(); l != nil && l.standing.Load().established {
 				leader = n
 			}
 		}

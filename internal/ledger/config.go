@@ -32,8 +32,8 @@ type Config struct {
 	Machine   Machine
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
-	// Busy, if set, says that an election would delay urgent work. A replica that starts
-	// causes one, and waits up to 2 s for the leader not to be busy. It must not block.
+	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
+	// replaced sooner. A replica that starts causes one, and waits up to 2 s for the leader not to be busy. It must not block.
 	Busy func() bool
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
@@ -59,6 +59,8 @@ type Status struct {
 	Phase   string
 	// Leader is 0 while none is known.
 	Leader, Term, Applied uint64
+	// Vote is the candidate that the replica supports in Term, or 0.
+	Vote uint64
 	// WaitingFor lists the voters whose silence holds up recovery.
 	WaitingFor []uint64
 	Members    []Member

@@ -5,8 +5,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/ledger/core"
 )
 
 // echo finds out whether this process is behind with its sockets. Go reads them
@@ -40,9 +38,9 @@ func (e *echo) listen() {
 
 func (e *echo) close() { _ = e.in.Close() }
 
-// overdue reports whether a byte has been away for a heartbeat's time, and sends the next when that is due.
-func (e *echo) overdue(now time.Time) bool {
-	if now.Sub(e.sent) < core.HeartbeatInterval {
+// overdue reports whether a byte has been away for an interval, and sends the next when that is due.
+func (e *echo) overdue(now time.Time, interval time.Duration) bool {
+	if now.Sub(e.sent) < interval {
 		return false
 	}
 	if e.away.Swap(true) {

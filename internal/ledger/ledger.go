@@ -44,12 +44,7 @@ func (l *Ledger) Serve(conn net.Conn, from uint64) { l.mesh.Serve(conn, from) }
 
 func (l *Ledger) receive(m core.Message) {
 	r := l.replica.Load()
-	r.post(func() {
-		if m.Poll != nil && l.cfg.Busy != nil {
-			r.node.SetBusy(l.cfg.Busy())
-		}
-		r.node.Receive(m)
-	})
+	r.post(func() { r.node.Receive(m) })
 }
 
 func (l *Ledger) lost(peer uint64, disconnected bool) {

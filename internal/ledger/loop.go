@@ -30,7 +30,7 @@ func (r *replica) loop(ctx context.Context) {
 		if leaveBy != nil && status.Leader != 0 && status.Leader != r.ledger.cfg.ID {
 			r.stop(ErrStopped)
 		}
-		idle := min(r.node.Idle(), int(core.HeartbeatInterval/core.TickInterval))
+		idle := min(r.node.Idle(), r.node.WakeTicks())
 		alarm.Reset(time.Until(ticked.Add(time.Duration(idle) * core.TickInterval)))
 		select {
 		case <-r.life.Done():
@@ -62,9 +62,12 @@ func (r *replica) tick(last time.Time, limit int) time.Time {
 	if r.store.damaged.Load() {
 		r.node.Damaged()
 	}
+	if busy := r.ledger.cfg.Busy; busy != nil {
+		r.node.SetBusy(busy())
+	}
 	now := time.Now()
 	due, tick := now.Sub(last)/core.TickInterval, r.node.Tick
-	if r.echo.overdue(now) {
+	if r.echo.overdue(now, time.Duration(r.node.WakeTicks())*core.TickInterval) {
 		tick = r.node.TickDeaf
 	}
 	for range min(int(due), limit) {
@@ -127,7 +130,7 @@ func (r *replica) report(node core.Status) {
 	roster := r.node.KnownRoster()
 	_, member := roster.Member(r.ledger.cfg.ID)
 	status := Status{
-		Leader: node.Leader, Term: node.Term, Applied: node.Applied,
+		Leader: node.Leader, Term: node.Term, Vote: node.Vote, Applied: node.Applied,
 		WaitingFor: node.WaitingFor, Members: roster.Members, Damaged: r.store.damaged.Load(),
 	}
 	switch {

@@ -13,6 +13,8 @@ type standing struct {
 	// leadership is nil unless this replica leads, and ends when it ceases to.
 	leadership context.Context
 	resign     context.CancelFunc
+	// established says that the leader has applied all that earlier leaders committed.
+	established bool
 	// superseded is closed when the next standing is published.
 	superseded chan struct{}
 }
@@ -22,13 +24,21 @@ func (l *Ledger) Status() Status { return l.standing.Load().Status }
 
 // Lead blocks until this replica leads, and has applied all that earlier leaders
 // committed. The context that it returns ends with that term, or with ctx.
-func (l *Ledger) Lead(ctx context.Context) (context.Context, error) {
+func (l *Ledger) Lead(ctx context.Context) (context.Context, error) { return l.awaitTerm(ctx, true) }
+
+// Elected is Lead, a round trip sooner. The applied state may still be behind, so
+// propose only commands that the machine refuses if they were made for an older state.
+func (l *Ledger) Elected(ctx context.Context) (context.Context, error) {
+	return l.awaitTerm(ctx, false)
+}
+
+func (l *Ledger) awaitTerm(ctx context.Context, established bool) (context.Context, error) {
 	for ctx.Err() == nil {
 		s := l.standing.Load()
 		if s.Phase == PhaseStopped {
 			return nil, ErrStopped
 		}
-		if s.leadership != nil && s.leadership.Err() == nil {
+		if s.leadership != nil && s.leadership.Err() == nil && (s.established || !established) {
 			term, cancel := context.WithCancel(ctx)
 			stop := context.AfterFunc(s.leadership, cancel)
 			context.AfterFunc(term, func() { stop() })
@@ -43,12 +53,12 @@ func (l *Ledger) Lead(ctx context.Context) (context.Context, error) {
 }
 
 // publish makes a status visible. Only the goroutine of Run calls it.
-func (l *Ledger) publish(status Status, leading bool) {
-	old := l.standing.Load()
-	if leading == (old.leadership != nil) && status.equal(old.Status) {
+func (l *Ledger) publish(status Status, established bool) {
+	old, leading := l.standing.Load(), status.Serving && status.Leader == l.cfg.ID
+	if established == old.established && status.equal(old.Status) {
 		return
 	}
-	next := &standing{Status: status, superseded: make(chan struct{})}
+	next := &standing{Status: status, established: established, superseded: make(chan struct{})}
 	switch sameTerm := old.leadership != nil && status.Term == old.Term; {
 	case leading && sameTerm:
 		next.leadership, next.resign = old.leadership, old.resign
@@ -66,6 +76,6 @@ func (l *Ledger) publish(status Status, leading bool) {
 }
 
 func (s Status) equal(t Status) bool {
-	return s.Phase == t.Phase && s.Leader == t.Leader && s.Term == t.Term && s.Applied == t.Applied &&
+	return s.Phase == t.Phase && s.Leader == t.Leader && s.Term == t.Term && s.Vote == t.Vote && s.Applied == t.Applied &&
 		s.Damaged == t.Damaged && slices.Equal(s.WaitingFor, t.WaitingFor) && slices.Equal(s.Members, t.Members)
 }

@@ -25,6 +25,8 @@ type holders struct {
 	windows map[shard.Key]*holder
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
+	// ledTerm is the last term that was seen to have a leader.
+	ledTerm uint64
 }
 
 func (n *Node) hold(ctx context.Context) {
@@ -68,20 +70,27 @@ func (all *holders) take(head *state.Head, r *request) {
 	}
 }
 
-// follow notes a change of leader.
-func (all *holders) follow() {
-	if leader, term := all.Leader(); leader != all.leader || term != all.term {
+// follow notes a change of leader, and reports whether there is one. Deliveries
+// go to a candidate along with this aggregator's vote, so that it has them when it wins.
+func (all *holders) follow() (hasLeader bool) {
+	leader, term := all.Leader()
+	if hasLeader = leader != 0; hasLeader {
+		all.ledTerm = term
+	} else if term > all.ledTerm && all.Vote != nil {
+		leader = all.Vote()
+	}
+	if leader != all.leader || term != all.term {
 		all.leader, all.term = leader, term
 		for _, h := range all.windows {
 			h.newLeader()
 		}
 	}
+	return hasLeader
 }
 
 // step steps every window, and returns how long that holds if nothing happens.
 func (all *holders) step(head *state.Head) time.Duration {
-	all.follow()
-	now, at := all.Clock.Now(), all.moments(head, all.leader != 0)
+	now, at := all.Clock.Now(), all.moments(head, all.follow())
 	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
 		all.holder(head, keyOf(head, window))
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	Uptime  *QuorumUptime
 	// Leader returns the leader, or 0 while none is known, and the log's term.
 	Leader func() (id, term uint64)
+	// Vote, if set, returns whom this aggregator has voted for in that term, or 0.
+	Vote func() uint64
 	// Ask asks those of the collectors that are linked here for a window's report. It must not block.
 	Ask func(window int64, collectors []uint32)
 	// SendAway is called while the node is cut off. It must not block.

@@ -23,6 +23,7 @@ const (
 
 // Propose adds a command to the log. Its Step will carry the given id.
 func (n *Node) Propose(id uint64, command []byte) error {
+	n.weighCommand(len(command))
 	var entries []*pb.Entry
 	for flags := byte(firstPiece); flags&lastPiece == 0; {
 		size := min(len(command), n.cfg.PieceBytes)

@@ -13,7 +13,7 @@ const (
 	// electionTicks of silence from the leader start an election.
 	electionTicks = 35
 	// leaseTicks of silence let a follower support another's election.
-	leaseTicks = 30
+	leaseTicks = 32
 	// quorumTicks without word from a majority make a leader step down.
 	quorumTicks = 50
 	// staggerTicks separate the voters' campaigns, so that votes seldom split.
@@ -41,6 +41,8 @@ type election struct {
 	// is the tick of its election.
 	leader  uint64
 	heardAt int
+	// gain shortens a follower's timers while its leader hurries. A leader does not hurry before the tick heavyUntil.
+	gain, heavyUntil int
 	// campaignAt is the tick at which to stand.
 	campaignAt int
 	// deaf counts the calls of TickDeaf since the last Tick.
@@ -67,19 +69,19 @@ const (
 	deferred
 )
 
-// HeartbeatInterval is the longest that a leader is silent.
-const HeartbeatInterval = heartbeatTicks * TickInterval
-
 // TickDeaf takes the place of Tick while messages may be waiting unread. Nobody's
 // silence counts, and a leader goes on with its heartbeats.
 func (n *Node) TickDeaf() {
-	if n.election.deaf++; n.election.deaf%heartbeatTicks == 1 && n.leads() {
-		n.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // Raft takes it only from a local sender.
+	if n.election.deaf++; n.election.deaf%n.WakeTicks() == 1 && n.leads() {
+		n.beat()
 	}
 }
 
+// leaseEnd is the tick from which a follower supports another's election.
+func (e *election) leaseEnd() int { return e.heardAt + leaseTicks - e.gain }
+
 func (n *Node) tickElection() {
-	if n.now-n.election.heardAt == leaseTicks {
+	if n.now == n.election.leaseEnd() {
 		n.forgetLeader()
 	}
 	if n.now >= n.election.campaignAt {
@@ -157,8 +159,8 @@ func (n *Node) observe(m *pb.Message, led bool) {
 	current := m.GetTerm() == status.GetTerm()
 	switch {
 	case current && status.Lead == m.GetFrom():
-		n.election = election{leader: m.GetFrom(), heardAt: n.now}
-		n.campaignIn(electionTicks)
+		n.election = election{leader: m.GetFrom(), heardAt: n.now, gain: n.election.gainAfter(m)}
+		n.campaignIn(electionTicks - n.election.gain)
 	case current && m.GetType() == pb.MsgVote && status.GetVote() == m.GetFrom():
 		n.awaitBallot()
 	case led && status.RaftState != raft.StateLeader:
@@ -169,7 +171,7 @@ func (n *Node) observe(m *pb.Message, led bool) {
 }
 
 // SetBusy says whether an election would delay urgent work. While a leader says
-// so, a starting replica puts off its fence, for up to busyTicks.
+// so it hurries, and a starting replica puts off its fence, for up to busyTicks.
 func (n *Node) SetBusy(busy bool) { n.busy = busy }
 
 // fence moves to a later term for a recovering replica. A leader that this

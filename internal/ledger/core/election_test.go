@@ -42,6 +42,17 @@ func TestADeafFollowerDoesNotStand(t *testing.T) {
 }
 
 func TestADeafLeaderKeepsItsPlaceAndItsHeartbeats(t *testing.T) {
+	s := elected(t)
+	if beats := s.wait(s.TickDeaf, 50*heartbeatTicks, pb.MsgHeartbeat); beats != 50 || !s.leads() {
+		t.Fatalf("%d heartbeats, and leading is %v", beats, s.leads())
+	}
+	if s.wait(s.Tick, 2*quorumTicks, pb.MsgHeartbeat); s.leads() {
+		t.Fatal("it leads on after a real silence")
+	}
+}
+
+// elected returns member 1 as a leader that has heard no answer to its first entry.
+func elected(t *testing.T) *scripted {
 	s := newScripted(t)
 	s.recover()
 	s.campaign()
@@ -49,10 +60,45 @@ func TestADeafLeaderKeepsItsPlaceAndItsHeartbeats(t *testing.T) {
 	term := s.term() + 1
 	s.hear(pb.MsgPreVoteResp, term, 2, 3)
 	s.hear(pb.MsgVoteResp, term, 2, 3)
-	if beats := s.wait(s.TickDeaf, 50*heartbeatTicks, pb.MsgHeartbeat); beats != 50 || !s.leads() {
-		t.Fatalf("%d heartbeats, and leading is %v", beats, s.leads())
+	return s
+}
+
+// lastBeat returns the last heartbeat that was sent.
+func (s *scripted) lastBeat() (beat *pb.Message) {
+	s.settle()
+	for _, m := range s.sent {
+		if m.Raft.GetType() == pb.MsgHeartbeat {
+			beat = m.Raft
+		}
 	}
-	if s.wait(s.Tick, 2*quorumTicks, pb.MsgHeartbeat); s.leads() {
-		t.Fatal("it leads on after a real silence")
+	return beat
+}
+
+func TestABusyLeaderIsReplacedSoonerUnlessItsCommandIsHeavy(t *testing.T) {
+	leader := elected(t)
+	patience := func() (ticks int) {
+		follower := following(t)
+		follower.fromLeader(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Index: leader.lastBeat().Index})
+		follower.receiveEntry(10)
+		for ticks = 1; follower.wait(follower.Tick, 1, pb.MsgPreVote) == 0; ticks++ {
+		}
+		return ticks
+	}
+	if beats := leader.wait(leader.Tick, heartbeatTicks, pb.MsgHeartbeat); beats != 1 || patience() != electionTicks {
+		t.Errorf("idle: %d heartbeats, and %d ticks of patience", beats, patience())
+	}
+	leader.SetBusy(true)
+	if beats := leader.wait(leader.Tick, heartbeatTicks, pb.MsgHeartbeat); beats < 3 || patience() != electionTicks-hurriedGainTicks {
+		t.Errorf("busy: %d heartbeats, and %d ticks of patience", beats, patience())
+	}
+	if err := leader.Propose(1, make([]byte, heavyBytes)); err != nil || patience() != electionTicks {
+		t.Errorf("after a heavy command: %v, and %d ticks of patience", err, patience())
+	}
+}
+
+func TestANewLeadersFirstCommandWaitsForNoAnswer(t *testing.T) {
+	s := elected(t)
+	if s.sent = nil; s.Propose(1, []byte("a window")) != nil || !s.has(pb.MsgApp) {
+		t.Fatal("it was not sent")
 	}
 }

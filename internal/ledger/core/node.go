@@ -129,6 +129,9 @@ func (n *Node) Tick() {
 	}
 	if n.leads() {
 		n.raft.Tick()
+		if n.hurries() && n.now%hurriedBeatTicks == 0 {
+			n.beat()
+		}
 		n.watchDisk()
 	} else {
 		n.tickElection()
@@ -146,10 +149,12 @@ func (n *Node) Idle() int {
 		return 1
 	case n.leads() && n.synced < e.owed:
 		return 1
+	case n.leads() && n.busy:
+		return min(heartbeatTicks-(n.now-e.heardAt)%heartbeatTicks, hurriedBeatTicks-n.now%hurriedBeatTicks)
 	case n.leads():
 		return heartbeatTicks - (n.now-e.heardAt)%heartbeatTicks
-	case n.now < e.heardAt+leaseTicks:
-		return max(1, min(e.campaignAt, e.heardAt+leaseTicks)-n.now)
+	case n.now < e.leaseEnd():
+		return max(1, min(e.campaignAt, e.leaseEnd())-n.now)
 	}
 	return max(1, e.campaignAt-n.now)
 }
@@ -246,6 +251,7 @@ func (n *Node) collect() {
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
+				n.sendBehindProbes(m.GetEntries())
 				n.queueWrite(m, ready.MustSync)
 			case raft.LocalApplyThread:
 				n.queueSteps(m.GetEntries()) // Only what a majority has durably committed.
@@ -260,6 +266,9 @@ func (n *Node) collect() {
 }
 
 func (n *Node) sendRaft(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeat {
+		n.markHurry(m)
+	}
 	if m.GetTo() == n.cfg.ID {
 		n.step(m)
 	} else {
@@ -284,6 +293,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		Leader:  basic.Lead,
 		Term:    basic.GetTerm(),
+		Vote:    basic.GetVote(),
 		Leading: n.established(),
 		Applied: n.log.head.Applied.Index,
 		Roster:  n.log.head.Roster,

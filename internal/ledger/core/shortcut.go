@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // Receipt tells every member what a voter tells the leader of Term: that it has
@@ -80,6 +81,27 @@ func (n *Node) provenCommit(term uint64) uint64 {
 		return 0
 	}
 	return index
+}
+
+// sendBehindProbes sends a new leader's first commands at once. Raft would wait a round
+// trip, to hear whether each peer's log fits. One that does not refuses these too.
+func (n *Node) sendBehindProbes(entries []*pb.Entry) {
+	size := 0
+	for _, e := range entries {
+		size += len(e.GetData())
+	}
+	if size == 0 || size > n.cfg.PieceBytes || !n.leads() || n.established() || entries[0].GetIndex() != n.appended.Index+1 {
+		return
+	}
+	status := n.raft.Status()
+	for _, member := range n.log.head.Roster.Members {
+		if member.ID != n.cfg.ID && status.Progress[member.ID].State == tracker.StateProbe {
+			n.sendRaft(&pb.Message{
+				Type: pb.MsgApp.Enum(), From: new(n.cfg.ID), To: new(member.ID), Term: new(status.GetTerm()),
+				LogTerm: new(n.appended.Term), Index: new(n.appended.Index), Commit: new(status.GetCommit()), Entries: entries,
+			})
+		}
+	}
 }
 
 // spareBytes is the most that entries may hold and be sent twice.

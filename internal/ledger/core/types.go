@@ -116,6 +116,8 @@ type Output struct {
 // Status is a summary of a Node.
 type Status struct {
 	Leader, Term uint64
+	// Vote is the candidate that the node supports in Term, or 0.
+	Vote uint64
 	// Leading says that the node leads and has applied an entry of its term.
 	Leading bool
 	// Polling says that the recovery guard still keeps the node out of Raft.
