@@ -125,6 +125,9 @@ func (b *baseline) learn(m *metric, y *yardstick, values []float64, elapsed time
 
 // learnStep notes the smallest difference between values in a row, the first of which follows before.
 func (b *baseline) learnStep(before float64, values []float64) {
+	if b.Steps == trustedSteps && b.Step < b.Noise/16 { // It is too fine to matter.
+		return
+	}
 	least := MaxValue
 	for _, v := range values {
 		if step := math.Abs(v - before); step < least && step > 0 {

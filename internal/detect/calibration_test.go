@@ -62,8 +62,10 @@ func BenchmarkWindow(b *testing.B) {
 	}
 	s := func(line, second int) float64 { return values[(line*7919+second)%len(values)] }
 	bench.quiet(100, s)
-	for b.Loop() {
-		bench.next(s)
+	for b.Loop() { // A collector goes over each window twice.
+		bench.feed(s)
+		bench.Seal(int64(firstTest + bench.window - 1))
+		bench.Settle()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines*10), "ns/sample")
 }

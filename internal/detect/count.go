@@ -66,7 +66,7 @@ func (b bet) add(evidence float32, bad float64) float32 {
 // Doubtful is how many the history is told were bad: at least their sum.
 func (c *count) test(badness []float64, doubtful float64, stated func() law) float64 {
 	fresh := &c.History.Fresh
-	fresh.Samples, fresh.Bad = fresh.Samples+float32(len(badness)), fresh.Bad+float32(doubtful)
+	c.History.add(len(badness), doubtful)
 	if c.idle() && !slices.ContainsFunc(badness, func(bad float64) bool { return bad > 0 }) {
 		return 1
 	}

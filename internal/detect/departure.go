@@ -46,7 +46,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0
 	}
-	t := sideTest{series: s, m: m, values: values, trial: at.trial, buffers: buffers}
+	t := sideTest{series: s, m: m, values: values, teaches: at.teaches, buffers: buffers}
 	t.measure(m, s)
 	warm, p := b.Age >= WarmUp, 1.0
 	silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
@@ -84,7 +84,7 @@ type sideTest struct {
 	series  *series
 	m       *metric
 	values  []float64
-	trial   bool
+	teaches bool
 	buffers *scratch
 
 	// These are of the side in hand.
@@ -116,11 +116,11 @@ func (t *sideTest) rejoins(previous float64, silent bool) bool {
 // test joins the count and the size test of one side.
 func (t *sideTest) test(side int) float64 {
 	s, c := t.series, &t.series.Counts[side]
-	t.side = side
-	harmless := t.grade()
-	if t.trial && harmless && c.idle() {
+	t.side, t.outside, t.doubtful, t.glitch = side, 0, 0, false
+	if !t.teaches && c.idle() && t.harmless() {
 		return 1
 	}
+	t.grade()
 	found := s.Sides[side].Recent.add(t.buffers.rungs)
 	if s.Baseline.Age < WarmUp/2 {
 		return 1
@@ -140,7 +140,7 @@ func (t *sideTest) test(side int) float64 {
 		c.withdraw()
 	}
 	p := min(2*counted, 2*sized, 1)
-	if !t.trial {
+	if t.teaches {
 		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
 		tails, pending := &t.m.tails[side], &s.Sides[side].Pending
 		// The first few steps of a slow series are measured against a noise that is only a guess.
@@ -153,45 +153,80 @@ func (t *sideTest) test(side int) float64 {
 		} else {
 			tails.learn(pending, found, !t.m.stated())
 		}
+	} else {
+		s.Sides[side].Pending = lesson{Spoilt: true}
 	}
 	return p
 }
 
-// grade fills the buffers with how bad each value is, and with its rung. It reports whether all are harmless.
-func (t *sideTest) grade() (harmless bool) {
+// harmless is the short cut for most windows: one whose worst value is within both the bound
+// and the tolerance has a p-value of 1. Only the series' history needs to hear of it.
+func (t *sideTest) harmless() bool {
+	sorted, doubtful := t.buffers.sorted, 0.0
+	if len(sorted) < len(t.values) || t.series.Baseline.Age < WarmUp {
+		return false
+	}
+	for i := range sorted {
+		v := sorted[i]
+		if t.side == high {
+			v = sorted[len(sorted)-1-i]
+		}
+		move := signs[t.side] * (v - t.anchor)
+		bad, doubt := t.judge(v, move)
+		if bad > 0 || move > t.tolerance[t.side] {
+			return false
+		}
+		if doubtful += doubt; doubt == 0 {
+			break
+		}
+	}
+	t.series.Counts[t.side].History.add(len(sorted), doubtful)
+	t.series.Sides[t.side] = excursion{}
+	return true
+}
+
+// judge returns how much a value is outside the bound, and outside the nearer one, from 0 to 1.
+func (t *sideTest) judge(v, move float64) (bad, doubt float64) {
+	switch {
+	case t.dead(v):
+		return 1, 1
+	case move > 0.6*t.stated+t.least && move > t.nearer-t.step:
+		bad, doubt = t.past(move, t.bound)*oneIf(move > t.stated+t.least), t.past(move, t.nearer)
+	}
+	// The noise of rare events depends on a few of them, but their share does not.
+	if t.mostlyZero && v > 0 && t.side == high && !t.m.config.Tolerance.Stated && t.m.role == noRole {
+		doubt = 1
+	}
+	return bad, doubt
+}
+
+// dead reports whether a value is nothing at all, which is worse than very little, however noisy the series.
+func (t *sideTest) dead(v float64) bool {
+	return v == 0 && t.side == low && t.level > max(t.noise, t.tolerance[low], 20*t.step)
+}
+
+// grade fills the buffers with how bad each value is, and with its rung.
+func (t *sideTest) grade() {
 	s, sign := t.series, signs[t.side]
 	badness, rungs := t.buffers.badness[:0], append(t.buffers.rungs[:0], s.Sides[t.side].Recent[:]...)
-	t.outside, t.doubtful, t.glitch = 0, 0, false
-	// Nothing at all is worse than very little, however noisy the series.
-	zeroIsBad := t.side == low && t.level > max(t.noise, t.tolerance[low], 20*t.step)
-	// The noise of rare events depends on a few of them, but their share does not.
-	rare := t.side == high && t.mostlyZero && !t.m.config.Tolerance.Stated && t.m.role == noRole
-	from := max(0.6*t.stated+t.least, t.nearer-t.step)
-	perNoise, harmful, moved, harmless := 1/t.noise, 0, 0.0, true
+	perNoise, harmful, moved := 1/t.noise, 0, 0.0
 	for _, v := range t.values {
-		move, z, bad, doubt := sign*(v-t.anchor), sign*(v-t.level)*perNoise, 0.0, 0.0
+		move, z := sign*(v-t.anchor), sign*(v-t.level)*perNoise
 		if !s.Reader.Counter && noReading(v) && math.Abs(z) > wanderMargin {
 			move, z, t.glitch = MaxValue, MaxValue, true
+		} else if t.dead(v) {
+			z, t.glitch = max(z, deadScore), true
 		}
-		if v == 0 && zeroIsBad {
-			bad, doubt, z, t.glitch = 1, 1, max(z, deadScore), true
-		} else if move > from {
-			bad, doubt = t.past(move, t.bound)*oneIf(move > t.stated+t.least), t.past(move, t.nearer)
-		}
-		if rare && v > 0 {
-			doubt = 1
-		}
+		bad, doubt := t.judge(v, move)
 		if bad > 0 {
 			t.outside, moved = t.outside+1, moved+sign*(v-t.level)
 			harmful += int(oneIf(move > t.tolerance[t.side]+t.least))
 		}
-		harmless = harmless && bad == 0 && move <= t.tolerance[t.side]
 		badness, rungs, t.doubtful = append(badness, bad), append(rungs, rungOf(z)), t.doubtful+doubt
 	}
 	if t.buffers.badness, t.buffers.rungs = badness, rungs; t.outside > 0 {
 		s.Sides[t.side].Harmful, s.Sides[t.side].Move = 2*harmful >= t.outside, float32(moved/float64(t.outside))
 	}
-	return harmless
 }
 
 // law is the stated one, loosened to the series' own share of samples outside its bound.

@@ -166,8 +166,9 @@ func (d *Detector) test(m *metric, b *batch, samples []sample) {
 		return
 	}
 	m.grow(len(d.lines))
-	at := d.moment(b)
+	at, turns := d.moment(b), m.turns()
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
+		at.teaches = (int64(line)+b.window/turnLength)%turns == 0
 		m.series[line].step(m, group, at, &d.scratch)
 	}
 	m.advance()

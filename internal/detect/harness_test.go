@@ -61,6 +61,11 @@ func constant(v float64) signal { return func(int, int) float64 { return v } }
 
 // next feeds and closes one window.
 func (b *bench) next(s signal) []float64 {
+	b.feed(s)
+	return b.Close(int64(firstTest + b.window - 1))
+}
+
+func (b *bench) feed(s signal) {
 	metric, _ := b.Metric(cmp.Or(b.metric, "value"))
 	for second := 10 * b.window; second < 10*b.window+10; second++ {
 		for line := range b.Lines() {
@@ -70,7 +75,6 @@ func (b *bench) next(s signal) []float64 {
 		}
 	}
 	b.window++
-	return b.Close(int64(firstTest + b.window - 1))
 }
 
 // quiet runs windows in which no line may come near an alert.

@@ -45,6 +45,11 @@ type history struct {
 	Spoilt                  bool  // the burst that is going on has alerted
 }
 
+func (h *history) add(samples int, bad float64) {
+	h.Fresh.Samples += float32(samples)
+	h.Fresh.Bad += float32(bad)
+}
+
 func (h *history) addBurst(length uint16) {
 	if h.Spoilt {
 		return

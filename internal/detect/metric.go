@@ -167,6 +167,21 @@ func (m *metric) advance() {
 	}
 }
 
+// Once its tails have seen enoughSamples, a metric's series take turns of
+// turnLength windows to teach them, about teachers at a time. The rest cost much less.
+const (
+	enoughSamples = 1e6
+	teachers      = 400
+	turnLength    = 64
+)
+
+func (m *metric) turns() int64 {
+	if max(m.tails[high].Samples, m.tails[low].Samples) < enoughSamples {
+		return 1
+	}
+	return int64(1 + len(m.series)/teachers)
+}
+
 // grow gives every line a series.
 func (m *metric) grow(lines int) {
 	if missing := lines - len(m.series); missing > 0 {

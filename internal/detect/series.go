@@ -22,6 +22,8 @@ type moment struct {
 	acceptAfter           time.Duration
 	// trial is set for a forecast, which must change nothing but its own copy of a series.
 	trial bool
+	// teaches says that it is the series' turn to teach the tails.
+	teaches bool
 }
 
 func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }
