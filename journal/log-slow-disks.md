@@ -41,6 +41,19 @@ Stalls of 370 ms were once seen at ten times the full size ([false-elections.md]
 
 A voter that deferred to a better candidate waited 150 to 300 ms, even if that one then failed. With 50 to 100 ms, the worst of 200 kills fell from 304 to 123 ms. The worst of 200 freezes rose from 452 to 479 ms.
 
+On separate machines at full size, a killed leader's connections took 0.4 s to close, since the kernel first closed 7,200 others. So every failure went by the timeout, and readers waited 0.53 to 0.56 s.
+A shorter timeout all the time would triple the heartbeats. So the leader hurries only around a close.
+
+| simulated, the leader frozen at the close, until a reader has the set; 60 each | median | worst |
+| --- | --- | --- |
+| 350 ms of silence | 446 ms | 495 ms |
+| 200 ms while the leader is busy | 336 ms | 349 ms |
+| ... and the winner may propose before its empty entry commits | 336 ms | 348 ms |
+| ... and voters send their views with their votes | 301 ms | 314 ms |
+
+We expected a round trip from the third row alone. But holders sent their views only on hearing from the new leader, which took just as long. Raft also holds back a new leader's
+entries until each peer has answered the first, so those are now sent regardless. A busy leader that stalls for 170 ms is now replaced; simulated time cannot show how often that happens.
+
 ## Idling
 
 Five idle voters take 22 ms of processor time a second. We guessed that followers' timers and the echo were a good part of it, and had followers wake only for heartbeats.

@@ -8,8 +8,10 @@ import "time"
 // before it is believed. And since no window is decided twice, time never goes far back.
 const (
 	// longestDoubt is the longest that a jump must last while the cluster runs. A smaller
-	// one must last as long as it is large. It is also the most that time ever goes back.
+	// one must last as long as it is large.
 	longestDoubt = 10 * time.Minute
+	// MostSetBack is the most that time goes back at once, except in a restore.
+	MostSetBack = 10 * time.Minute
 	// A cluster that starts has only its log to go by. It believes in an outage of up to
 	// shortOutage at once, and in a longer one if the clocks stand by it for startDoubt.
 	shortOutage = 5 * time.Minute
@@ -39,7 +41,7 @@ func (c *Clock) weigh(median int64) {
 	switch size := time.Duration(median - known); {
 	case known == 0:
 		c.start(median, lasted)
-	case size >= -longestDoubt && lasted >= min(size.Abs(), longestDoubt):
+	case size >= -MostSetBack && lasted >= min(size.Abs(), longestDoubt):
 		c.believe(median)
 	default:
 		c.epoch.Store(known + drift) // The clocks' rate still keeps the aggregators together.
@@ -58,7 +60,7 @@ func (c *Clock) start(median int64, lasted time.Duration) {
 	case logged.IsZero() || outage.Abs() <= shortOutage:
 		c.believe(median)
 	case lasted < startDoubt:
-	case outage >= -longestDoubt:
+	case outage >= -MostSetBack:
 		c.believe(median)
 	default:
 		c.epoch.Store(fromLog)

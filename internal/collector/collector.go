@@ -44,6 +44,7 @@ type Collector struct {
 	started  time.Time
 	trouble  func() wire.Trouble // the uplink's
 	ask      func(wire.Handover) // likewise
+	now      func() time.Time    // likewise
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
@@ -83,7 +84,7 @@ func New(config Config) (*Collector, error) {
 	}
 	config.Uplink.OnHandover = c.onHandover
 	c.uplink = uplink.New(config.Uplink)
-	c.trouble, c.ask = c.uplink.Trouble, c.uplink.Ask
+	c.trouble, c.ask, c.now = c.uplink.Trouble, c.uplink.Ask, c.uplink.Now
 	return c, nil
 }
 

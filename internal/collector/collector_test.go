@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ type bench struct {
 	handler http.Handler
 	log     bytes.Buffer
 	stop    func()
+	ahead   atomic.Int64 // the cluster's time less the bubble's
 
 	random    *rand.Rand
 	polled    []string
@@ -81,6 +83,7 @@ func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direc
 		t.Fatal(err)
 	}
 	b.handler = b.Handler(Feeds{Naming: feed.DefaultNaming()})
+	b.now = func() time.Time { return time.Now().Add(time.Duration(b.ahead.Load())) }
 	b.assign(a)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -116,7 +119,7 @@ func (b *bench) write(format string, args ...any) int {
 // poll plays the poller for so long.
 func (b *bench) poll(d time.Duration) {
 	for range d / time.Second {
-		now := time.Now()
+		now := b.now()
 		if second := time.Duration(now.Unix()) * time.Second; second%b.flush == 0 {
 			b.write("%s", b.unflushed.String())
 			b.unflushed.Reset()
@@ -399,5 +402,31 @@ func TestStampsMoveToTheClustersClock(t *testing.T) {
 		if got := clusterTime(want.Add(-c.senderBehind), now, c.skew, c.local); !got.Equal(want) {
 			t.Errorf("%s: off by %v", name, got.Sub(want))
 		}
+	}
+}
+
+// A cluster that ran a day ahead is restored.
+func TestReportsResumeWhenTimeIsSetBack(t *testing.T) {
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 20)))
+				b.ahead.Store(int64(24 * time.Hour))
+				b.poll(warmUp + time.Minute)
+				if b.ahead.Store(0); restarts {
+					b.stop()
+					b = newBench(t, data, assignment(0, names(0, 20)))
+				}
+				b.polled = names(1, 20) // The last verdict on L0 must not stand for a day.
+				b.poll(3 * window)
+				b.wantLast(nil, []uint32{0})
+				b.broken = "L7"
+				b.poll(3 * window)
+				if got, want := b.wantLast([]uint32{7}, []uint32{0}).Window, b.schedule().LastClosed(time.Now()); got != want {
+					t.Errorf("the last report is for window %d, want %d", got, want)
+				}
+			})
+		})
 	}
 }

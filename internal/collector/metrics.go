@@ -44,7 +44,7 @@ func (c *Collector) metricsHandler() http.Handler {
 	gauge("test_seconds", "Time from starting on the last close to having its report.", func() float64 { return c.stats.testTime.Seconds() })
 	gauge("aggregator_links", "Open links to aggregators.", func() float64 { return float64(c.uplink.Linked()) })
 	gauge("pending_reports", "Reports whose windows are not known to be decided.", func() float64 { return float64(c.uplink.Pending()) })
-	gauge("clock_skew_seconds", "The cluster's clock less this machine's.", func() float64 { return measureSkew(c.uplink.Now()).Seconds() })
+	gauge("clock_skew_seconds", "The cluster's clock less this machine's.", func() float64 { return measureSkew(c.now()).Seconds() })
 	if expiring, ok := c.config.Uplink.Credentials.(interface{ Expires() time.Time }); ok {
 		gauge("certificate_expiry_timestamp_seconds", "When the collector's certificate expires.", func() float64 { return float64(expiring.Expires().Unix()) })
 	}

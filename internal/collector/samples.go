@@ -17,7 +17,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	var first [outcomeCount]*feed.Sample
 
 	c.mu.Lock()
-	now, uptime := c.uplink.Now(), c.uptime()
+	now, uptime := c.now(), c.uptime()
 	c.skew = steadySkew(c.skew, measureSkew(now))
 	for i := range samples {
 		s := &samples[i]

@@ -59,7 +59,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
 	for ctx.Err() == nil {
-		schedule, now := c.schedule(), c.uplink.Now()
+		schedule, now := c.schedule(), c.now()
 		after := schedule.LastClosed(now) + max(saveWindows, int64(minSaveInterval/schedule.Window))
 		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.

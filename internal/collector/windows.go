@@ -2,8 +2,11 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
 )
 
 // clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile.
@@ -32,9 +35,40 @@ var chores = []chore{
 // reportWindows starts with the first window still open. An earlier one may
 // have been reported by this collector's last run, and has no samples in this one.
 func (c *Collector) reportWindows(ctx context.Context) error {
-	for window := c.schedule().LastClosed(c.uplink.Now()) + 1; ; window++ {
+	for {
+		first := c.schedule().LastClosed(c.now()) + 1
+		c.rewind(first)
+		if err := c.reportFrom(ctx, first); !errors.Is(err, errSetBack) {
+			return err
+		}
+		c.logger.Warn(errSetBack.Error())
+	}
+}
+
+// errSetBack says that the cluster's time has gone back by over a minute, as a restore can make it.
+var errSetBack = errors.New("the cluster's time was set back")
+
+// rewind forgets all that is dated from a window on, here or in what an earlier run saved.
+func (c *Collector) rewind(window int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.detector.Rewind(window)
+	c.readings, c.askAt = nil, 0
+	for _, d := range c.doubts {
+		if d.outlierIn = min(d.outlierIn, window); d.askAt != never {
+			d.askAt = min(d.askAt, window)
+		}
+	}
+	// Serials follow the time. Only a restore sets it back this far, and that undoes the acceptance.
+	if now := c.now(); c.accepted > now.Add(clock.MostSetBack).UnixMilli() {
+		c.accepted = now.UnixMilli()
+	}
+}
+
+func (c *Collector) reportFrom(ctx context.Context, window int64) error {
+	for ; ; window++ {
 		schedule := c.schedule()
-		window = max(window, schedule.LastClosed(c.uplink.Now())-schedule.Horizon()+1)
+		window = max(window, schedule.LastClosed(c.now())-schedule.Horizon()+1)
 		for _, next := range chores {
 			share := next.latest + rand.Float64()*(next.earliest-next.latest)
 			due := schedule.Close(window).Add(-time.Duration(share * float64(schedule.Window)))
@@ -50,7 +84,10 @@ func (c *Collector) reportWindows(ctx context.Context) error {
 func (c *Collector) await(ctx context.Context, due time.Time) error {
 	for ctx.Err() == nil {
 		var elapsed <-chan time.Time
-		wait := due.Sub(c.uplink.Now())
+		wait := due.Sub(c.now())
+		if wait > c.config.Window+c.schedule().Lag+time.Minute {
+			return errSetBack
+		}
 		if wait > 0 {
 			elapsed = time.After(min(wait, clockCheck))
 		} else if len(c.assigned) == 0 {
