@@ -71,7 +71,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	if d == nil || d.askAt == never {
 		return
 	}
-	if !expected.Complete && (len(expected.Baselines) == 0 || d.vouches()) {
+	if !expected.Complete && (len(expected.Baselines)+len(expected.Worked) == 0 || d.vouches()) {
 		d.askAt += askAgainIfUnknown
 		return
 	}
@@ -80,13 +80,17 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	}
 	d.askAt, d.complete = never, expected.Complete
 	line := c.roster.index[name]
-	own := c.detector.Levels(line)
+	own, worked := c.detector.Levels(line), c.detector.Worked(line)
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that.
 		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
 			c.detector.Inherit(line, detect.Level{Metric: b.Metric, Now: b.Now, Usual: b.Usual, Noise: b.Noise, Alerting: b.Alerting})
 			d.inherited = true
 		}
+	}
+	for _, metric := range expected.Worked {
+		c.detector.InheritWorked(line, metric)
+		d.inherited = d.inherited || !slices.Contains(worked, metric)
 	}
 }
 
@@ -117,6 +121,7 @@ func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
 	if e.Complete = c.doubts[c.roster.lines[line]].vouches(); !e.Complete {
 		return e
 	}
+	e.Worked = c.detector.Worked(line)
 	levels := c.detector.Levels(line)
 	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Level) bool { return l.Alerting })
 	for _, level := range levels {

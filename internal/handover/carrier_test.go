@@ -38,6 +38,9 @@ type carrier struct {
 	// slow gives every line a second metric, polled every five minutes, and broken names the lines on which it has failed.
 	slow   atomic.Bool
 	broken sync.Map
+	// probed gives every line a probe, and dead names the lines that do not answer it.
+	probed atomic.Bool
+	dead   sync.Map
 	stops  map[string]func()
 }
 
@@ -87,6 +90,7 @@ func (c *carrier) start(name string) {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
 			c.pollSlowly(d, lines, ids, window)
+			c.probe(d, lines, window)
 			_, lying := c.liars.Load(name)
 			c.source.Feed(d, ids, window, func(id uint32) telemetry.Fault {
 				if fault, found := c.faults.Load(fmt.Sprint("line-", id)); found && !lying {
@@ -117,6 +121,22 @@ func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, w
 		}
 		if fault, _ := c.faults.Load(line); fault == nil || fault.(telemetry.Fault).Kind != telemetry.Silent {
 			d.Observe(position, metric, c.Schedule.Start(window), value)
+		}
+	}
+}
+
+func (c *carrier) probe(d *detect.Detector, lines []string, window int64) {
+	if !c.probed.Load() {
+		return
+	}
+	metric, _ := d.Metric("probe_success")
+	for position, line := range lines {
+		success := 1.0
+		if _, dead := c.dead.Load(line); dead {
+			success = 0
+		}
+		for second := range time.Duration(10) {
+			d.Observe(position, metric, c.Schedule.Start(window).Add(second*time.Second), success)
 		}
 	}
 }
@@ -245,5 +265,27 @@ func TestFaultsOutliveTheLossOfEveryBaseline(t *testing.T) {
 			}
 		}
 		c.finish()
+	})
+}
+
+// A new collector cannot tell a line that died from one that never answered.
+func TestADeadLineAlertsAfterAMove(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 1, 1, func(c *carrier) {
+		died, unreachable := []string{"line-1", "line-2", "line-3", "line-4", "line-5", "line-6"}, []string{"line-7", "line-8", "line-9", "line-10"}
+		for _, line := range unreachable {
+			c.dead.Store(line, true)
+		}
+		c.probed.Store(true)
+		c.skip(5)
+		for _, line := range died {
+			c.dead.Store(line, true)
+		}
+		c.skip(5)
+		c.faulty, c.off = append(c.faulty, died...), unreachable
+		c.change(client.ChangeRequest{Remove: c.members(1)[:1]}, 100)
+		c.expect(40, c.faulty, unreachable, nil)
+		c.dead.Clear()
+		c.skip(5)
+		c.expect(10, c.faulty[:1], nil, slices.Concat(died, unreachable))
 	})
 }
