@@ -13,6 +13,8 @@ type Level struct {
 	Now, Usual float64
 	// Noise is how far a healthy sample typically lies from the baseline.
 	Noise float64
+	// Wander is how far the level itself typically strays from the baseline.
+	Wander float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
 }
@@ -22,7 +24,7 @@ func (d *Detector) Levels(line int) (levels []Level) {
 	d.Settle()
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
-			levels = append(levels, Level{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Alerting: s.Departed})
+			levels = append(levels, Level{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.Departed})
 		}
 	}
 	return levels
@@ -47,6 +49,9 @@ func (d *Detector) Why(line int) (_ Level, ok bool) {
 	return Level{Metric: m.name, Bad: m.config.Bad, Now: now, Usual: of.expected, Alerting: v.p[line] <= alertAt}, true
 }
 
+// inheritedAge makes an inherited baseline a young one, which is given some room and adapts quickly.
+const inheritedAge = 2 * WarmUp
+
 // Inherit replaces the baseline of one of a line's metrics with another collector's,
 // and needs no warm-up. If it was alerting, it goes on until the line is back near Usual.
 func (d *Detector) Inherit(line int, l Level) {
@@ -59,7 +64,7 @@ func (d *Detector) Inherit(line int, l Level) {
 	m.grow(len(d.lines))
 	s := &m.series[line]
 	s.forget()
-	s.inherit(m, baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: l.Noise / 2, Age: noiseMemory}, l.Alerting)
+	s.inherit(m, baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}, l.Alerting)
 }
 
 // Learning reports whether a line has a baseline that is still warming up, and

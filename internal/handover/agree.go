@@ -12,7 +12,7 @@ const (
 	// noiseRatio is how far the members' estimates of a noise may differ and still agree.
 	noiseRatio = 4
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
-	levelShare = 0.01
+	levelShare = 0.001
 )
 
 // agree returns what a majority of a committee expects of a line. answers has
@@ -80,6 +80,8 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		}
 	}
 	now := sorted(func(b wire.Baseline) float64 { return b.Now })[len(offered)/2]
-	return wire.Baseline{Metric: offered[0].Metric, Usual: usual, Now: now, Noise: max(most, spread), Alerting: 2*alerting > len(offered)},
-		spread <= slack && most <= noiseRatio*slack
+	wander := min(sorted(func(b wire.Baseline) float64 { return b.Wander })[majority-1], noiseRatio*most)
+	return wire.Baseline{
+		Metric: offered[0].Metric, Usual: usual, Noise: max(most, spread), Wander: max(wander, spread), Alerting: 2*alerting > len(offered), Now: now,
+	}, spread <= slack && most <= noiseRatio*slack
 }

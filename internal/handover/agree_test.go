@@ -49,7 +49,8 @@ func TestLiarsCannotChooseWhatIsExpected(t *testing.T) {
 
 func TestLevelsThatDependOnThePollerAreCoveredButNotComplete(t *testing.T) {
 	got := agree([]wire.Expected{says(8, 0.2), says(10, 0.2), says(11, 0.2), says(13, 0.2), says(30, 0.2)}, 3)
-	if got.Complete || !slices.Equal(got.Baselines, says(11, 2).Baselines) {
+	want := []wire.Baseline{{Metric: "snr", Usual: 11, Noise: 2, Wander: 2, Alerting: true}}
+	if got.Complete || !slices.Equal(got.Baselines, want) {
 		t.Errorf("%+v", got)
 	}
 }

@@ -41,11 +41,13 @@ type Expected struct {
 	Complete bool `json:"complete,omitempty"`
 }
 
-// Baseline is one metric's healthy level and the noise around it, in the metric's units.
+// Baseline is one metric's healthy level, in the metric's units. Noise is how far a
+// sample typically lies from it, and Wander how far the level itself strays.
 type Baseline struct {
 	Metric string  `json:"metric"`
 	Usual  float64 `json:"usual"`
 	Noise  float64 `json:"noise"`
+	Wander float64 `json:"wander"`
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`
 	Now      float64 `json:"now"`
@@ -53,7 +55,7 @@ type Baseline struct {
 
 // Valid reports whether the numbers are small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return b.Noise >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise <= math.MaxFloat32
+	return b.Noise >= 0 && b.Wander >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise+b.Wander <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.
