@@ -21,7 +21,11 @@ func (c *cluster) issueTickets(full *int) {
 
 func TestEachAggregatorsTicketIsKeptAndKeptFresh(t *testing.T) {
 	full := 0
-	scenario(t, func(c *cluster) { c.issueTickets(&full) }, func(t *testing.T, c *cluster) {
+	prepare := func(c *cluster) {
+		c.issueTickets(&full)
+		c.nodes["d"].down, c.nodes["e"].down = true, true // The first seed is drawn at random, and would give a ticket too.
+	}
+	scenario(t, prepare, func(t *testing.T, c *cluster) {
 		want := func(least, most int) {
 			t.Helper()
 			c.locked(func() {
@@ -32,7 +36,7 @@ func TestEachAggregatorsTicketIsKeptAndKeptFresh(t *testing.T) {
 			})
 		}
 		want(3, 3)
-		c.locked(func() { c.nodes["d"].starting = true })
+		c.locked(func() { c.nodes["d"].starting, c.nodes["d"].down, c.nodes["e"].down = true, false, false })
 		c.kill("a")
 		time.Sleep(time.Minute)
 		c.wantLinks("bce")
