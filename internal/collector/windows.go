@@ -115,6 +115,9 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 func (c *Collector) settle(window int64) {
 	c.mu.Lock()
 	c.detector.Settle()
+	for _, warning := range c.detector.Warnings() {
+		c.logger.Warn(warning)
+	}
 	c.uplink.SetPolling(c.detector.Interval())
 	c.reconsider(window)
 	c.rehearse()
