@@ -46,6 +46,12 @@ the result only once it has seen the fault against it. Otherwise it abstains.
 
 **Only the metrics that show the fault** are handed over. A healthy metric's baseline would be months old by the time it is used, and could alert after the repair.
 
+**A level and a noise were not enough.** The first guess was that they would be. `TestAnHeirKeepsEachFaultAndSeesEachRepair` compares an heir with the collector that it inherits
+from, on 500 faults of each kind. With a guessed wander, a repaired line kept alerting in the cluster's test. With the real one, obvious faults all held, but of fades of 12 times the noise the heir missed 19, all on quantised
+metrics, and it alerted in 27 windows after repairs, on round trips with heavy tails. With the step and the share of stray samples handed over too, it misses 3 (the old collector misses 1 that the heir has), and alerts in none.
+
+**A dead line** looks to a new collector like one that never answered, which has no verdict. So the committee also says which probes and links have worked.
+
 **Short faults are not asked about** unless a change is under way, since a question costs 21 frames each way.
 
 ## Results

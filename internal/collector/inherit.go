@@ -84,7 +84,9 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that.
 		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
-			c.detector.Inherit(line, detect.Level{Metric: b.Metric, Now: b.Now, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Alerting: b.Alerting})
+			c.detector.Inherit(line, detect.Level{
+				Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Alerting: b.Alerting, Now: b.Now,
+			})
 			d.inherited = true
 		}
 	}
@@ -125,7 +127,9 @@ func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
 	levels := c.detector.Levels(line)
 	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Level) bool { return l.Alerting })
 	for _, level := range levels {
-		b := wire.Baseline{Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Wander: level.Wander, Now: level.Now, Alerting: level.Alerting}
+		b := wire.Baseline{
+			Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Wander: level.Wander, Step: level.Step, Strays: level.Strays, Alerting: level.Alerting, Now: level.Now,
+		}
 		if b.Valid() && (level.Alerting || !faulty) {
 			e.Baselines = append(e.Baselines, b)
 		}

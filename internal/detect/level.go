@@ -15,6 +15,8 @@ type Level struct {
 	Noise float64
 	// Wander is how far the level itself typically strays from the baseline.
 	Wander float64
+	// Step is that of a quantised metric, or 0. Strays is the share of healthy samples that are outside their bound.
+	Step, Strays float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
 }
@@ -24,7 +26,13 @@ func (d *Detector) Levels(line int) (levels []Level) {
 	d.Settle()
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
-			levels = append(levels, Level{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.Departed})
+			level := Level{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.Departed}
+			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
+			for _, side := range m.sides {
+				healthy := &s.Counts[side].History.Healthy
+				level.Strays = max(level.Strays, float64(healthy.Bad/(healthy.Samples+1)))
+			}
+			levels = append(levels, level)
 		}
 	}
 	return levels
@@ -64,7 +72,15 @@ func (d *Detector) Inherit(line int, l Level) {
 	m.grow(len(d.lines))
 	s := &m.series[line]
 	s.forget()
-	s.inherit(m, baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}, l.Alerting)
+	b := baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}
+	if l.Step > 0 {
+		b.Step, b.Steps = min(l.Step, MaxValue), trustedSteps
+	}
+	s.inherit(m, b, l.Alerting)
+	for _, side := range m.sides {
+		healthy := &s.Counts[side].History.Healthy
+		healthy.Bad = healthy.Samples * float32(min(l.Strays, 1))
+	}
 }
 
 // Learning reports whether a line has a baseline that is still warming up, and

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// noiseRatio is how far the members' estimates of a noise may differ and still agree.
-	noiseRatio = 4
+	// variationRatio is how far the members' estimates of a metric's variation may differ and still agree.
+	variationRatio = 4
+	// fewStrays is a share of stray samples under which they need not agree.
+	fewStrays = 0.01
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
 	levelShare = 0.001
 )
@@ -68,20 +70,29 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		slices.Sort(values)
 		return values
 	}
-	usual := sorted(func(b wire.Baseline) float64 { return b.Usual })[len(offered)/2]
-	spread := sorted(func(b wire.Baseline) float64 { return math.Abs(b.Usual - usual) })[majority-1]
-	noises := sorted(func(b wire.Baseline) float64 { return b.Noise })
-	least, most := noises[len(noises)-majority], noises[majority-1] // Some honest noise is at least the one, and some at most the other.
-	slack := max(least, levelShare*math.Abs(usual))
+	agreed = true
+	// variation returns a bound on some honest member's estimate. It agrees if another's is not much under that, or under floor.
+	variation := func(floor float64, value func(wire.Baseline) float64) (most, least float64) {
+		values := sorted(value)
+		most, least = values[majority-1], max(values[len(values)-majority], floor)
+		agreed = agreed && most <= variationRatio*least
+		return most, least
+	}
+	m := wire.Baseline{Metric: offered[0].Metric}
+	m.Usual = sorted(func(b wire.Baseline) float64 { return b.Usual })[len(offered)/2]
+	m.Now = sorted(func(b wire.Baseline) float64 { return b.Now })[len(offered)/2]
+	noise, near := variation(levelShare*math.Abs(m.Usual), func(b wire.Baseline) float64 { return b.Noise })
+	wander, _ := variation(near, func(b wire.Baseline) float64 { return b.Wander })
+	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
+	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
+	spread := sorted(func(b wire.Baseline) float64 { return math.Abs(b.Usual - m.Usual) })[majority-1]
+	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
 	alerting := 0
 	for _, b := range offered {
 		if b.Alerting {
 			alerting++
 		}
 	}
-	now := sorted(func(b wire.Baseline) float64 { return b.Now })[len(offered)/2]
-	wander := min(sorted(func(b wire.Baseline) float64 { return b.Wander })[majority-1], noiseRatio*most)
-	return wire.Baseline{
-		Metric: offered[0].Metric, Usual: usual, Noise: max(most, spread), Wander: max(wander, spread), Alerting: 2*alerting > len(offered), Now: now,
-	}, spread <= slack && most <= noiseRatio*slack
+	m.Alerting = 2*alerting > len(offered)
+	return m, agreed && spread <= near
 }

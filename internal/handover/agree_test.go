@@ -28,6 +28,7 @@ func TestLiarsCannotChooseWhatIsExpected(t *testing.T) {
 			return wire.Baseline{
 				Metric: rapid.SampledFrom([]string{"snr", "snr", "other"}).Draw(t, "metric"),
 				Usual:  rapid.SampledFrom([]float64{-1e30, 3, 29, 30, 1e30}).Draw(t, "usual"), Noise: rapid.SampledFrom([]float64{0, 0.3, 1, 1e30}).Draw(t, "noise"),
+				Wander: rapid.SampledFrom([]float64{0, 1e30}).Draw(t, "wander"), Step: rapid.SampledFrom([]float64{0, 1e30}).Draw(t, "step"), Strays: rapid.SampledFrom([]float64{0, 1}).Draw(t, "strays"),
 			}
 		})
 		shared := rapid.SliceOfN(lie, 0, 3).Draw(t, "shared lie")
@@ -41,7 +42,8 @@ func TestLiarsCannotChooseWhatIsExpected(t *testing.T) {
 			}
 			return
 		}
-		if len(got.Baselines) != 1 || got.Baselines[0].Metric != "snr" || math.Abs(got.Baselines[0].Usual-30) > 0.5 || got.Baselines[0].Noise < 0.25 || got.Baselines[0].Noise > 1.6 {
+		if len(got.Baselines) != 1 || got.Baselines[0].Metric != "snr" || math.Abs(got.Baselines[0].Usual-30) > 0.5 || got.Baselines[0].Noise < 0.25 ||
+			max(got.Baselines[0].Noise, got.Baselines[0].Wander, got.Baselines[0].Step, 10*got.Baselines[0].Strays) > 1.6 {
 			t.Fatalf("%+v", got)
 		}
 	})

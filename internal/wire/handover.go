@@ -41,21 +41,24 @@ type Expected struct {
 	Complete bool `json:"complete,omitempty"`
 }
 
-// Baseline is one metric's healthy level, in the metric's units. Noise is how far a
-// sample typically lies from it, and Wander how far the level itself strays.
+// Baseline is one metric's healthy level, in the metric's units, and how much it varies.
 type Baseline struct {
 	Metric string  `json:"metric"`
 	Usual  float64 `json:"usual"`
+	// Noise is how far a sample typically lies from it, and Wander how far the level itself strays.
 	Noise  float64 `json:"noise"`
-	Wander float64 `json:"wander"`
+	Wander float64 `json:"wander,omitempty"`
+	// Step is that of a quantised metric. Strays is the share of healthy samples that are outside their bound.
+	Step   float64 `json:"step,omitempty"`
+	Strays float64 `json:"strays,omitempty"`
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`
 	Now      float64 `json:"now"`
 }
 
-// Valid reports whether the numbers are small enough to calculate with.
+// Valid reports whether the numbers are in range, and small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return b.Noise >= 0 && b.Wander >= 0 && math.Abs(b.Usual)+math.Abs(b.Now)+b.Noise+b.Wander <= math.MaxFloat32
+	return min(b.Noise, b.Wander, b.Step, b.Strays) >= 0 && b.Strays <= 1 && max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step) <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.
