@@ -35,6 +35,8 @@ type Incident struct {
 	Flapping   bool      `json:"flapping"`
 	Flaps      int       `json:"flaps"`
 	MergedInto uint64    `json:"merged_into,omitempty"`
+	// Reason is that of its strongest line, as it opened.
+	Reason
 
 	Acknowledged *Stamp `json:"acknowledged,omitempty"`
 	Notes        []Note `json:"notes,omitempty"`

@@ -67,8 +67,19 @@ func (c *Client) Spells(ctx context.Context, line string, period Period) iter.Se
 type Evidence struct {
 	Line   string `json:"line"`
 	Window int64  `json:"window"`
+	Reason
 	// Testimonies begin with the strongest.
 	Testimonies []Testimony `json:"testimonies"`
+}
+
+// Reason is why a line alerted, as a majority of its collectors say. It is empty if they do not.
+type Reason struct {
+	Metric string `json:"metric,omitempty"`
+	// Value is the metric's, and Expected the baseline or limit that it passed. They are set if Metric is.
+	Value    *float64 `json:"value,omitempty"`
+	Expected *float64 `json:"expected,omitempty"`
+	// Why says the same for people: "rx_power_dbm -31.2, expected -19.4".
+	Why string `json:"why,omitempty"`
 }
 
 // Testimony is one collector's verdict.

@@ -35,6 +35,7 @@ import (
 	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/placement"
 	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Config describes a cluster. Any field may be left zero.
@@ -59,6 +60,8 @@ type Cluster struct {
 	Network      *simnet.Network
 	Aggregators  []*Aggregator
 	Alertmanager *Alertmanager
+	// Why, if set before they start, gives the collectors' reasons. It may sleep to be late.
+	Why func(collector string, window int64, line string) []wire.Reason
 
 	t      *testing.T
 	logger *slog.Logger

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/shard"
+	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -19,13 +20,9 @@ const mostQuestions = 128
 func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error) {
 	head := s.store.Head()
 	question := shard.Question{Key: shard.Key{Window: window}, Line: line}
-	near, far := memberIDs(s.ledger.Status()), []uint64(nil)
-	if term := head.Current; term != nil && max(term.First, head.Oldest) <= window && window <= head.Latest {
-		question.Epoch = term.Number
-		if committee, _, ok := term.Position(line); ok && len(head.Aggregators) > nearest {
-			owners := head.Owners(committee)
-			near, far = owners[:nearest], owners[nearest:]
-		}
+	near, far := s.holders(head, window, line)
+	if inCurrentEpoch(head, window) {
+		question.Epoch = head.Current.Number
 	} else if err := s.store.Summaries(window, window+1, false, func(summary wire.Summary) bool {
 		question.Epoch = summary.Epoch
 		return false
@@ -46,6 +43,21 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 		}
 	}
 	return joined, nil
+}
+
+func inCurrentEpoch(head *state.Head, window int64) bool {
+	return head.Current != nil && max(head.Current.First, head.Oldest) <= window && window <= head.Latest
+}
+
+// holders returns the aggregators that a line's collectors most likely reported to in a window, and the rest.
+func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far []uint64) {
+	if inCurrentEpoch(head, window) && len(head.Aggregators) > nearest {
+		if committee, _, ok := head.Current.Position(line); ok {
+			owners := head.Owners(committee)
+			return owners[:nearest], owners[nearest:]
+		}
+	}
+	return memberIDs(s.ledger.Status()), nil
 }
 
 // testify adds what some aggregators were told to the testimonies so far, if any.

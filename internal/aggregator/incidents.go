@@ -15,11 +15,13 @@ import (
 func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
-	runner := &triage.Runner{Store: s.store, Commit: s.commit, Evidence: s.Evidence, Yield: s.yield, Policy: policy, Logger: s.Logger}
+	runner := &triage.Runner{
+		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, Holds: triage.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
+	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
 	if len(s.Alertmanagers) > 0 {
-		s.wireAlertmanagers()
+		s.wireAlertmanagers(runner.Holds)
 	}
 }
 
@@ -30,10 +32,10 @@ func (s *Server) yield(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *Server) wireAlertmanagers() {
+func (s *Server) wireAlertmanagers(holds *triage.Holds) {
 	notifier := &notify.Notifier{
 		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(),
-		Schedule: s.Folder.Schedule, Store: s.store, Barrier: s.Barrier, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
+		Schedule: s.Folder.Schedule, Store: s.store, Holds: holds, Barrier: s.Barrier, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"notifying", func(leading context.Context) error {
 		notifier.Lead(leading)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/door"
@@ -19,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/ledger"
 	"github.com/quorvet/quorvet/internal/notify"
 	"github.com/quorvet/quorvet/internal/peer"
+	"github.com/quorvet/quorvet/internal/reason"
 	"github.com/quorvet/quorvet/internal/shard"
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/suspect"
@@ -64,6 +66,9 @@ type Server struct {
 	contact contact
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
+	reasons   *reason.Asker
+	// readerWhys paces the questions to collectors that readers cause.
+	readerWhys *rate.Limiter
 	// levels has the state.KnownLevel that each member last told, by id.
 	levels sync.Map
 
@@ -130,6 +135,7 @@ func open(config Config) (*Server, error) {
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, s.decideWindows, s.watchPauses, s.keepRevocations)
 	s.clock.Logged = s.logged
+	s.wireReasons()
 	s.wireIncidents()
 	s.wireAdmin()
 	s.wireHandovers()

@@ -39,6 +39,8 @@ type Cluster interface {
 	// Evidence returns what each of a line's collectors said in a recent window,
 	// in seat order, or nothing if the reports are no longer held.
 	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
+	// Why returns the reason that a majority of them give for what they said, or none.
+	Why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
 	// Suspects returns the collectors that depart from their committees, worst first.
 	Suspects(ctx context.Context) ([]suspect.Finding, error)
 	// Vouch declares that the voters which answer this node hold all that was committed.

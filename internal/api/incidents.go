@@ -72,7 +72,7 @@ func publicIncident(i incident.Incident) client.Incident {
 		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
 		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak,
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
-		Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto),
+		Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),
 		Acknowledged: (*client.Stamp)(i.Acknowledged), SilencedBy: i.SilencedBy,
 		Notes: convert(i.Notes, func(n incident.Note) client.Note { return client.Note{Stamp: client.Stamp(n.Stamp), Text: n.Text} }),
 	}

@@ -115,24 +115,26 @@ func (s *server) evidence(c *call) (any, error) {
 		return nil, err
 	}
 	ids := s.Store.Head().Current.Inventory.Namesakes(line)
-	said, err := s.keptEvidence(window, ids)
+	e, err := s.keptEvidence(window, ids)
 	for _, id := range ids { // At most one was in the window's inventory.
-		if err == nil && len(said) == 0 {
-			said, err = s.Cluster.Evidence(c.Context(), window, id)
+		if err == nil && len(e.Testimonies) == 0 {
+			if e.Testimonies, err = s.Cluster.Evidence(c.Context(), window, id); len(e.Testimonies) > 0 {
+				e.Reason = s.Cluster.Why(c.Context(), window, id, e.Testimonies)
+			}
 		}
 	}
-	if err == nil && len(said) == 0 {
+	if e.Line = line; err == nil && len(e.Testimonies) == 0 {
 		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
 	}
-	return s.publicEvidence(c, window, state.LineEvidence{Line: line, Testimonies: said}), err
+	return s.publicEvidence(c, window, e), err
 }
 
-// keptEvidence returns the testimonies on a line, given its Namesakes, if the window opened an incident with it in its sample.
-func (s *server) keptEvidence(window int64, ids []uint32) ([]wire.Testimony, error) {
+// keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.
+func (s *server) keptEvidence(window int64, ids []uint32) (none state.LineEvidence, _ error) {
 	opened := s.Store.Head().Schedule.End(window)
 	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &ids[0], From: opened, To: opened.Add(time.Millisecond)})
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	for _, i := range incidents {
 		if i.Window != window {
@@ -140,13 +142,20 @@ func (s *server) keptEvidence(window int64, ids []uint32) ([]wire.Testimony, err
 		}
 		kept, err := s.Store.OpeningEvidence(i.ID)
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		if at := slices.IndexFunc(kept, func(e state.LineEvidence) bool { return slices.Contains(ids, e.Line) }); at >= 0 {
-			return kept[at].Testimonies, nil
+			return kept[at], nil
 		}
 	}
-	return nil, nil
+	return none, nil
+}
+
+func publicReason(r wire.Reason) client.Reason {
+	if !r.Valid() {
+		return client.Reason{}
+	}
+	return client.Reason{Metric: r.Metric, Value: &r.Value, Expected: &r.Expected, Why: r.String()}
 }
 
 var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.NoData, wire.Missing, wire.Quarantined}
@@ -157,7 +166,7 @@ func (s *server) publicEvidence(c *call, window int64, e state.LineEvidence) cli
 	said := slices.SortedStableFunc(slices.Values(e.Testimonies), func(a, b wire.Testimony) int {
 		return cmp.Or(cmp.Compare(slices.Index(verdictOrder, a.Verdict), slices.Index(verdictOrder, b.Verdict)), cmp.Compare(b.P, a.P))
 	})
-	return client.Evidence{Line: epoch.Inventory.Name(e.Line), Window: window, Testimonies: convert(said, func(t wire.Testimony) client.Testimony {
+	return client.Evidence{Line: epoch.Inventory.Name(e.Line), Window: window, Reason: publicReason(e.Reason), Testimonies: convert(said, func(t wire.Testimony) client.Testimony {
 		public := client.Testimony{Verdict: string(t.Verdict)}
 		if t.Verdict == wire.Outlier {
 			public.P = t.P.Float()

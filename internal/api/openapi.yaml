@@ -815,6 +815,10 @@ components:
         flapping: {type: boolean}
         flaps: {type: integer, format: int64}
         merged_into: {type: integer, format: int64}
+        metric: {type: string, description: "Why its strongest line alerted as it opened, as a majority of its collectors say. The four fields are left out if they do not."}
+        value: {type: number}
+        expected: {type: number, description: "The baseline or limit that the value passed."}
+        why: {type: string, description: "The same for people."}
         acknowledged: {$ref: '#/components/schemas/Stamp'}
         notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
         silenced_by: {type: integer, format: int64, description: "A silence in force."}
@@ -944,6 +948,10 @@ components:
       properties:
         line: {type: string}
         window: {type: integer, format: int64}
+        metric: {type: string, description: "Why the line was an outlier, as a majority of its collectors say. The four fields are left out if they do not."}
+        value: {type: number}
+        expected: {type: number, description: "The baseline or limit that the value passed."}
+        why: {type: string, description: "The same for people."}
         testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}}
     EvidencePage:
       type: object
@@ -1075,6 +1083,16 @@ components:
         window: {type: integer, format: int64}
         p: {type: object, additionalProperties: {type: number, minimum: 0, maximum: 1}}
         no_data: {type: array, items: {type: string}}
+        why:
+          type: object
+          description: Why some lines are outliers, by line. There is room for 256.
+          additionalProperties:
+            type: object
+            required: [metric, value, expected]
+            properties:
+              metric: {type: string, maxLength: 200}
+              value: {type: number}
+              expected: {type: number}
     Names:
       type: object
       required: [count]

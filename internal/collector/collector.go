@@ -16,7 +16,7 @@ import (
 // Config describes a collector.
 type Config struct {
 	// Uplink says how to reach the cluster. The collector logs to its Logger,
-	// and sets its OnAssignment and OnHandover.
+	// and sets its OnAssignment, OnHandover and Why.
 	Uplink uplink.Config
 	// Window is the cluster's window length.
 	Window time.Duration
@@ -41,6 +41,7 @@ type Collector struct {
 	disk     disk
 	assigned chan struct{} // signals a new assignment
 	tally    tally
+	reasons  reasons
 	started  time.Time
 	trouble  func() wire.Trouble // the uplink's
 	ask      func(wire.Handover) // likewise
@@ -83,6 +84,7 @@ func New(config Config) (*Collector, error) {
 		}
 	}
 	config.Uplink.OnHandover = c.onHandover
+	config.Uplink.Why = c.reasons.find
 	c.uplink = uplink.New(config.Uplink)
 	c.trouble, c.ask, c.now = c.uplink.Trouble, c.uplink.Ask, c.uplink.Now
 	return c, nil

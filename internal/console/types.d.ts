@@ -13,7 +13,9 @@ interface Summary {
   alert_count: number; blind_lines: number; degraded_lines: number; latency_ms: number; digest: string;
 }
 
-interface Incident {
+interface Reason { metric?: string; value?: number; expected?: number; why?: string }
+
+interface Incident extends Reason {
   id: number; title: string; kind: string; state: string; severity: string; place: Place;
   lines: number; blind_lines: number; peak_lines: number; window: number; opened: string; ended?: string;
   flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
@@ -25,7 +27,7 @@ interface Silence { id: number; state: string; place: Place; from: string; until
 interface Spell { state: "alert" | "blind"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface Testimony { collector?: string; verdict: string; p?: number }
-interface Evidence { line: string; window: number; testimonies: Testimony[] }
+interface Evidence extends Reason { line: string; window: number; testimonies: Testimony[] }
 interface Quarantined extends Stamp { collector: string; reason?: string }
 
 interface Suspect {

@@ -1,8 +1,10 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // A Level says where one metric of a line stands, in the metric's own units. A counter's are rates.
@@ -39,22 +41,31 @@ func (d *Detector) Levels(line int) (levels []Level) {
 }
 
 // Why explains a line's p-value in the window that was closed or sealed last, if it was under 1.
-// Now is the value of the metric that gave it, and Usual the baseline or limit that the value passed.
+// It returns the metric that gave it, and then any others that are suspect, strongest first.
+// Now is a metric's value, and Usual the baseline or limit that the value passed.
 // Both are finite: a metric with no reading has a Now of plus or minus MaxValue.
-func (d *Detector) Why(line int) (_ Level, ok bool) {
+func (d *Detector) Why(line int) (levels []Level) {
 	v := &d.verdicts
 	if d.sealed != nil {
 		v = &d.forecast.verdicts
 	}
 	if line >= len(v.p) || !(v.p[line] < 1) {
-		return Level{}, false
+		return nil
 	}
 	of := &v.lines[line]
-	m, now := d.metrics[of.metric], min(max(of.value, -MaxValue), MaxValue)
-	if math.IsNaN(now) {
-		now = MaxValue
+	causes := []cause{of.cause}
+	if of.several {
+		causes = append(causes, v.others[line]...)
+		slices.SortStableFunc(causes, func(a, b cause) int { return cmp.Compare(a.p, b.p) })
 	}
-	return Level{Metric: m.name, Bad: m.config.Bad, Now: now, Usual: of.expected, Alerting: v.p[line] <= alertAt}, true
+	for _, c := range causes {
+		m, now := d.metrics[c.metric], min(max(c.value, -MaxValue), MaxValue)
+		if math.IsNaN(now) {
+			now = MaxValue
+		}
+		levels = append(levels, Level{Metric: m.name, Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+	}
+	return levels
 }
 
 // inheritedAge makes an inherited baseline a young one, which is given some room and adapts quickly.

@@ -132,10 +132,10 @@ func TestALimitNeedsNoWarmUpAndSaysWhy(t *testing.T) {
 	}
 	b := newBench(t, 2, config)
 	b.alerting(100, with(constant(2.5), constant(3)))
-	if why, _ := b.Why(0); why != (Level{Metric: "value", Bad: Low, Now: 2.5, Usual: 3, Alerting: true}) {
+	if why := b.Why(0); len(why) != 1 || why[0] != (Level{Metric: "value", Bad: Low, Now: 2.5, Usual: 3, Alerting: true}) {
 		t.Errorf("it alerts because of %+v", why)
 	}
-	if why, ok := b.Why(1); ok {
+	if why := b.Why(1); why != nil {
 		t.Errorf("a line at its limit is explained by %+v", why)
 	}
 	b.quiet(100, constant(3))
@@ -148,7 +148,7 @@ func TestWhyGivesTheValueAndTheBaseline(t *testing.T) {
 		b.Observe(0, 0, timeOf(second), 40)
 	}
 	b.Seal(int64(firstTest + b.window))
-	if why, _ := b.Why(0); math.Abs(why.Now-40) > 0.01 || math.Abs(why.Usual-100) > 1 || !why.Alerting {
+	if why := b.Why(0)[0]; math.Abs(why.Now-40) > 0.01 || math.Abs(why.Usual-100) > 1 || !why.Alerting {
 		t.Errorf("got %+v, want 40 where 100 is usual", why)
 	}
 }

@@ -7,14 +7,21 @@ import (
 
 // A verdict joins the p-values of one line's metrics.
 type verdict struct {
-	p     float64
+	cause // the one with the least p-value
 	tests int32
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped, or has never worked.
 	unknown bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
 
-	metric          MetricID // with the least p-value
+	// several says that the line is in verdicts.others.
+	several bool
+}
+
+// A cause is one metric's p-value, and the numbers behind it.
+type cause struct {
+	p               float64
+	metric          MetricID
 	value, expected float64
 }
 
@@ -22,6 +29,8 @@ type verdict struct {
 type verdicts struct {
 	p     []float64
 	lines []verdict
+	// others has the further causes of the few lines on which several metrics are suspect.
+	others map[int][]cause
 }
 
 func (v *verdicts) resize(lines int) {
@@ -29,7 +38,12 @@ func (v *verdicts) resize(lines int) {
 	v.lines = slices.Grow(v.lines[:0], lines)[:lines]
 }
 
-func (v *verdicts) reset(line int) { v.lines[line] = verdict{p: 1} }
+func (v *verdicts) reset(line int) {
+	if v.lines[line].several {
+		delete(v.others, line)
+	}
+	v.lines[line] = verdict{cause: cause{p: 1}}
+}
 
 // add counts a series' verdict, if it has one that stands at the end of a window.
 func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
@@ -43,8 +57,18 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.unknown = to.unknown || s.HeldSince != 0
 		return
 	}
-	if p := s.tell(); p < to.p {
-		to.p, to.metric, to.value, to.expected = p, id, s.Value, s.Expected
+	other := cause{s.tell(), id, s.Value, s.Expected}
+	if other.p < to.p {
+		other, to.cause = to.cause, other
+	}
+	if other.p <= suspectAt {
+		if v.others == nil {
+			v.others = map[int][]cause{}
+		}
+		if !to.several {
+			to.several, v.others[line] = true, nil
+		}
+		v.others[line] = append(v.others[line], other)
 	}
 	to.tests++
 }

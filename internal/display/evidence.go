@@ -1,9 +1,12 @@
 package display
 
 import (
+	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quorvet/quorvet/client"
 )
@@ -23,6 +26,7 @@ type testimony struct {
 	Line   string `json:"line"`
 	Window int64  `json:"window"`
 	client.Testimony
+	client.Reason
 }
 
 var testimonies = Table[testimony]{
@@ -33,18 +37,43 @@ var testimonies = Table[testimony]{
 	Empty: "No evidence is kept.",
 }
 
-// Evidence prints a row for each testimony.
+// Evidence prints a row for each testimony. The majority's reason is in each, or in text follows them.
 func Evidence(w io.Writer, format Format, all iter.Seq2[client.Evidence, error]) error {
 	var rows []testimony
+	var reasons strings.Builder
 	for evidence, err := range all {
 		if err != nil {
 			return err
 		}
 		for _, said := range evidence.Testimonies {
-			rows = append(rows, testimony{evidence.Line, evidence.Window, said})
+			rows = append(rows, testimony{evidence.Line, evidence.Window, said, evidence.Reason})
+		}
+		if evidence.Why != "" {
+			fmt.Fprintf(&reasons, "%s: %s\n", Plain(evidence.Line), Plain(evidence.Why))
 		}
 	}
-	return testimonies.Print(w, format, Each(rows))
+	if format != Text {
+		return withReason(testimonies, func(t testimony) client.Reason { return t.Reason }).Print(w, format, Each(rows))
+	}
+	err := testimonies.Print(w, format, Each(rows))
+	if err == nil && reasons.Len() > 0 {
+		_, err = fmt.Fprint(w, "\n", reasons.String())
+	}
+	return err
+}
+
+// withReason adds a reason's columns to a table.
+func withReason[T any](t Table[T], reason func(T) client.Reason) Table[T] {
+	row := t.Row
+	t.Columns = slices.Concat(t.Columns, []string{"metric", "value", "expected"})
+	t.Row = func(item T) []string {
+		r := reason(item)
+		if r.Value == nil || r.Expected == nil {
+			return append(row(item), "", "", "")
+		}
+		return append(row(item), r.Metric, fmt.Sprint(*r.Value), fmt.Sprint(*r.Expected))
+	}
+	return t
 }
 
 // Suspects is the table of suspect collectors.

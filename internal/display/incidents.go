@@ -11,13 +11,13 @@ import (
 
 // Incidents is the table of incidents.
 var Incidents = Table[client.Incident]{
-	Columns: []string{"id", "opened", "severity", "state", "lines", "acknowledged", "flags", "title"},
+	Columns: []string{"id", "opened", "severity", "state", "lines", "acknowledged", "flags", "title", "why"},
 	Row: func(i client.Incident) []string {
 		by := ""
 		if i.Acknowledged != nil {
 			by = i.Acknowledged.By
 		}
-		return []string{unsigned(i.ID), when(i.Opened), i.Severity, i.State, number(i.Lines), by, flags(i), i.Title}
+		return []string{unsigned(i.ID), when(i.Opened), i.Severity, i.State, number(i.Lines), by, flags(i), i.Title, i.Why}
 	},
 	Empty: "No incidents.",
 }
@@ -48,6 +48,7 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 		}
 	}
 	field("incident "+unsigned(i.ID), i.Title)
+	field("why", i.Why)
 	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
 	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
 	field("place", i.Place.String())

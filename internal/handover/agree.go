@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -25,18 +26,14 @@ const (
 // an honest member needs no baseline for. The result is complete only if each
 // metric is settled in one of those ways.
 func agree(answers []wire.Expected, majority int) wire.Expected {
-	baselines, worked := map[string][]wire.Baseline{}, map[string]int{}
-	for _, answer := range answers { // A member has one say in each metric.
-		named := map[string]bool{}
-		for _, b := range answer.Baselines {
-			if !named[b.Metric] {
-				named[b.Metric], baselines[b.Metric] = true, append(baselines[b.Metric], b)
-			}
-		}
+	offered, worked := make([][]wire.Baseline, len(answers)), map[string]int{}
+	for i, answer := range answers {
+		offered[i] = answer.Baselines
 		for _, metric := range slices.Compact(slices.Sorted(slices.Values(answer.Worked))) {
 			worked[metric]++
 		}
 	}
+	baselines := evidence.ByName(offered, func(b wire.Baseline) string { return b.Metric })
 	result := wire.Expected{Complete: len(answers) >= majority}
 	carried := func(votes int) bool {
 		result.Complete = result.Complete && max(votes, len(answers)-votes) >= majority
@@ -62,30 +59,21 @@ func agree(answers []wire.Expected, majority int) wire.Expected {
 // close to it. Members differ when the level depends on where it is measured
 // from, as a round trip does. The noise then grows to cover that.
 func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool) {
-	sorted := func(value func(wire.Baseline) float64) []float64 {
-		values := make([]float64, len(offered))
-		for i, b := range offered {
-			values[i] = value(b)
-		}
-		slices.Sort(values)
-		return values
-	}
 	agreed = true
 	// variation returns a bound on some honest member's estimate. It agrees if another's is not much under that, or under floor.
 	variation := func(floor float64, value func(wire.Baseline) float64) (most, least float64) {
-		values := sorted(value)
+		values := evidence.Ascending(offered, value)
 		most, least = values[majority-1], max(values[len(values)-majority], floor)
 		agreed = agreed && most <= variationRatio*least
 		return most, least
 	}
-	m := wire.Baseline{Metric: offered[0].Metric}
-	m.Usual = sorted(func(b wire.Baseline) float64 { return b.Usual })[len(offered)/2]
-	m.Now = sorted(func(b wire.Baseline) float64 { return b.Now })[len(offered)/2]
+	usual, spread := evidence.Median(offered, majority, func(b wire.Baseline) float64 { return b.Usual })
+	now, _ := evidence.Median(offered, majority, func(b wire.Baseline) float64 { return b.Now })
+	m := wire.Baseline{Metric: offered[0].Metric, Usual: usual, Now: now}
 	noise, near := variation(levelShare*math.Abs(m.Usual), func(b wire.Baseline) float64 { return b.Noise })
 	wander, _ := variation(near, func(b wire.Baseline) float64 { return b.Wander })
 	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
-	spread := sorted(func(b wire.Baseline) float64 { return math.Abs(b.Usual - m.Usual) })[majority-1]
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
 	alerting := 0
 	for _, b := range offered {

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // ID numbers incidents from 1, in the order in which they opened.
@@ -68,10 +70,11 @@ type Incident struct {
 	LongestGap int64 `json:"longest_gap,omitempty"` // the most windows for which it looked well before a relapse
 	MergedInto ID    `json:"merged_into,omitempty"`
 
-	// The remaining fields are people's doing, not the Tracker's.
-	Acknowledged *Stamp `json:"acknowledged,omitempty"`
-	Notes        []Note `json:"notes,omitempty"`
-	SilencedBy   uint64 `json:"silenced_by,omitempty"` // a Silence in force at the time of reading
+	// The remaining fields are not the Tracker's doing.
+	Reason       wire.Reason `json:"reason,omitzero"` // why the strongest line of its Sample that has one alerted
+	Acknowledged *Stamp      `json:"acknowledged,omitempty"`
+	Notes        []Note      `json:"notes,omitempty"`
+	SilencedBy   uint64      `json:"silenced_by,omitempty"` // a Silence in force at the time of reading
 }
 
 // Line is one line of an incident's sample.

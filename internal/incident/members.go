@@ -2,11 +2,11 @@ package incident
 
 import "github.com/quorvet/quorvet/internal/lineset"
 
-// Apply updates a saved incident. What people added to it is kept.
+// Apply updates a saved incident. Its reason, and what people added to it, are kept.
 func (s *Saved) Apply(change Change) {
-	acknowledged, notes := s.Acknowledged, s.Notes
+	reason, acknowledged, notes := s.Reason, s.Acknowledged, s.Notes
 	s.Incident = change.Incident
-	s.Acknowledged, s.Notes = acknowledged, notes
+	s.Reason, s.Acknowledged, s.Notes = reason, acknowledged, notes
 	s.Members = without(union(s.Members, change.Joined), change.Left)
 	s.Ever = union(s.Ever, change.Joined)
 }

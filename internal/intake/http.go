@@ -147,9 +147,9 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if refusal != nil {
 		return refusal
 	}
-	var window int64
+	var answer *receipt
 	taken, price := in.Shard.Taken(c.id), time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost
-	if busy := compute(r, price, func() { window, refusal = in.takeJSON(c, body) }); busy != nil {
+	if busy := compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
 		return busy
 	}
 	// Parsing that brings no new report is charged by its size, up to the price of the largest.
@@ -157,7 +157,7 @@ func (in *Intake) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
 	}
 	if refusal == nil {
-		reply(w, http.StatusAccepted, map[string]int64{"window": window, "decided": c.head.Final})
+		reply(w, http.StatusAccepted, answer)
 	}
 	return refusal
 }
@@ -171,7 +171,7 @@ func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wir
 			return nil, refusal
 		}
 	}
-	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes", limit)
+	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes, with reasons for at most %d lines", limit, whyLines)
 	if r.ContentLength > int64(limit) {
 		return nil, tooLarge
 	}

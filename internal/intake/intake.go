@@ -38,9 +38,10 @@ type Config struct {
 	Answered func(code int)
 	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.
 	Polling func(collector uint32, windows int)
-	// Rehearsals and Handovers may be nil.
+	// Rehearsals, Handovers and Reasons may be nil.
 	Rehearsals Rehearsals
 	Handovers  Handovers
+	Reasons    Reasons
 }
 
 // Intake is safe for concurrent use.

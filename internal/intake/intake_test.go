@@ -115,7 +115,7 @@ func TestBadJSONReportsAreRefusedAndChangeNothing(t *testing.T) {
 		{head + `"p":{"OWN":0.5},"no_data":["OWN"]}`, 422, "both"},
 		{head + `"collector":"collector-1"}`, 400, "unknown object member"},
 		{head + `"p":{}}{}`, 400, "after top-level value"},
-		{head + `"p":{}` + strings.Repeat(" ", 220_000) + `}`, 413, "at most"},
+		{head + `"p":{}` + strings.Repeat(" ", 220_000+whyLines*whyPerLine) + `}`, 413, "at most"},
 		{`{"p":{"OWN":0}}`, 400, "epoch"},
 		{`{"epoch":0,"window":5000}`, 422, "epoch 1"},
 		{`{"epoch":2,"window":5000}`, 425, "epoch 1"},

@@ -24,6 +24,7 @@ type jsonReport struct {
 	P           jsontext.Value `json:"p"`
 	NoData      []string       `json:"no_data"`
 	PollWindows uint64         `json:"poll_windows"`
+	Why         jsontext.Value `json:"why"`
 }
 
 // Repeated lines are found by their position, which is cheaper than the library's check.
@@ -34,7 +35,7 @@ const (
 	jsonPerLine  = 40
 )
 
-// jsonLimit is the largest JSON report of the caller: the overhead, and for each
+// jsonLimit is the largest JSON report of the caller: the overhead, room for reasons, and for each
 // line its share and its name. A byte that encoders may escape counts as six.
 func (c caller) jsonLimit() (limit int) {
 	for term := range c.head.Terms {
@@ -52,29 +53,51 @@ func (c caller) jsonLimit() (limit int) {
 		}
 		limit = max(limit, size)
 	}
-	return limit + jsonOverhead
+	return limit + jsonOverhead + whyRoom(c.mostLines())
 }
 
-func (in *Intake) takeJSON(c caller, body []byte) (window int64, refusal *wire.Refusal) {
+// receipt answers a JSON report that was taken.
+type receipt struct {
+	Window  int64 `json:"window"`
+	Decided int64 `json:"decided"`
+	// Warning says why its reasons were left out. A fault in them must not cost the report.
+	Warning string `json:"warning,omitempty"`
+}
+
+func (in *Intake) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	report, err := parseJSON(body)
 	if err != nil {
-		return 0, wire.Refuse(0, http.StatusBadRequest, "bad report: %v", err)
+		return nil, wire.Refuse(0, http.StatusBadRequest, "bad report: %v", err)
 	}
 	key := shard.Key{Window: *report.Window, Epoch: *report.Epoch}
 	term, committee, _, refusal := in.Shard.Admit(c.id, key)
 	if refusal != nil {
-		return 0, refusal
+		return nil, refusal
 	}
-	findings, err := report.findings(len(term.Committees[committee].Lines), func(name string) (uint32, bool) {
+	position := func(name string) (uint32, bool) {
 		line, known := term.Inventory.Lookup(name)
 		position, own := slices.BinarySearch(term.Committees[committee].Lines, line)
 		return uint32(position), known && own
-	}, term.Merger.Cut())
+	}
+	findings, err := report.findings(len(term.Committees[committee].Lines), position, term.Merger.Cut())
 	if err != nil {
-		return 0, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
+		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
 	in.polling(c, report.PollWindows)
-	return key.Window, in.Shard.Take(c.id, key, findings)
+	taken := &receipt{Window: key.Window, Decided: c.head.Final}
+	if refusal := in.Shard.Take(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
+		return taken, refusal
+	}
+	if reasons, err := parseReasons(report.Why, position); err != nil {
+		taken.Warning = fmt.Sprintf(`the report was taken without its "why": %v`, err)
+	} else {
+		in.Reasons.Tell(c.id, len(term.Collectors), key.Window, reasons)
+	}
+	return taken, nil
+}
+
+func notAssigned(line string) error {
+	return fmt.Errorf("line %.80q is not assigned to this collector", line)
 }
 
 // parseJSON refuses unknown fields: a misspelt "p" would otherwise read as all clear.
@@ -100,7 +123,7 @@ func (r *jsonReport) findings(lines int, position func(name string) (uint32, boo
 		at, own := position(name)
 		switch {
 		case !own:
-			return fmt.Errorf("line %.80q is not assigned to this collector", name)
+			return notAssigned(name)
 		case claims[at].tested:
 			return fmt.Errorf("line %q has two p-values, or both a p-value and no data", name)
 		}

@@ -32,6 +32,7 @@ type link struct {
 	// sending guards the write deadline.
 	sending sync.Mutex
 	asked   questions
+	whys    whys
 }
 
 // idler is a connection that needs no goroutine while it waits. See door's frames.
@@ -117,7 +118,9 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	l.spare.Store(kind == wire.KindSparePing)
+	if kind != wire.KindWhy {
+		l.spare.Store(kind == wire.KindSparePing)
+	}
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
 		taken := l.Shard.Taken(c.id)
@@ -129,6 +132,10 @@ func (l *link) serveFrame() error {
 		err = l.rehearse(c, body)
 	case wire.KindHandover:
 		acknowledge, price, err = false, max(price, largest/4), l.handOver(c, body)
+	case wire.KindWhy:
+		if acknowledge, err = false, l.answerWhy(c, body); l.whys.answer() {
+			price = 0 // Questions must not slow a collector's reports.
+		}
 	case wire.KindSparePing:
 	case wire.KindPing:
 		l.Shard.Hear(c.id)

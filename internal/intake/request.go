@@ -32,15 +32,23 @@ func (d *directory) add(id uint32, l *link) (remove func()) {
 	}
 }
 
+// find returns the links of those of the collectors that have one.
+func (d *directory) find(collectors []uint32) (links []*link) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, id := range collectors {
+		if l := d.links[id]; l != nil {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
 // Request asks those of the collectors that are linked here for a window's report. It never blocks.
 func (in *Intake) Request(window int64, collectors []uint32) {
 	frame := wire.RequestFrame(window)
-	in.directory.mu.Lock()
-	defer in.directory.mu.Unlock()
-	for _, id := range collectors {
-		if l := in.directory.links[id]; l != nil {
-			go l.send(frame)
-		}
+	for _, l := range in.directory.find(collectors) {
+		go l.send(frame)
 	}
 }
 

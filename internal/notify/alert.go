@@ -155,6 +155,10 @@ func annotations(i *incident.Incident) map[string]string {
 		"window":   strconv.FormatInt(i.Window, 10),
 		"flapping": strconv.FormatBool(i.Flapping),
 	}
+	if r := i.Reason; r.Valid() {
+		a["summary"] += " (" + r.String() + ")"
+		a["metric"], a["value"], a["expected"] = r.Metric, fmt.Sprint(r.Value), fmt.Sprint(r.Expected)
+	}
 	if i.Acknowledged != nil {
 		a["acknowledged_by"] = i.Acknowledged.By
 	}

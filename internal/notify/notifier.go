@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/incident"
 	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/triage"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
@@ -20,6 +21,8 @@ type Notifier struct {
 	Cluster, Console string
 	Schedule         wire.Schedule
 	Store            *state.Store
+	// Holds has the incidents that are not to be sent yet.
+	Holds *triage.Holds
 	// Barrier returns once the Store shows all that a majority has committed. By
 	// then a leader that was deposed knows it, and the context of its Lead has ended.
 	Barrier func(context.Context) error
@@ -75,6 +78,8 @@ func (n *Notifier) Lead(ctx context.Context) {
 			expired = false
 		case <-due.C:
 			expired = true
+		case <-n.Holds.Changed():
+			expired = true
 		case <-ctx.Done():
 		}
 	}
@@ -83,7 +88,7 @@ func (n *Notifier) Lead(ctx context.Context) {
 // send offers all current alerts, and returns how soon to do so again.
 func (n *Notifier) send(offer func(bulletin)) time.Duration {
 	s := situation{cluster: n.Cluster, console: n.Console, schedule: n.Schedule, now: n.Now()}
-	incidents, err := n.Store.Current(s.now.Add(-lifetime))
+	incidents, err := n.Holds.Without(func() ([]incident.Incident, error) { return n.Store.Current(s.now.Add(-lifetime)) })
 	if err == nil {
 		s.silences, err = n.Store.Silences()
 	}

@@ -22,8 +22,6 @@ const (
 	keptBytes = 24 << 20
 	// keptAtLeast is how long after it is over a window is kept regardless.
 	keptAtLeast = 5 * time.Second
-	// keptWindows bounds the number of such windows.
-	keptWindows = 360
 )
 
 // Shard is safe for concurrent use.
@@ -170,7 +168,7 @@ func (s *Shard) Sweep() (ended []Key) {
 			}
 		}
 		kept += w.bytes
-		old := now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window <= last-keptWindows)
+		old := now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window <= last-wire.EvidenceWindows)
 		if old || key.Window > last {
 			delete(s.windows, key)
 		}

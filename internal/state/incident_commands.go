@@ -13,6 +13,7 @@ import (
 var incidentCommands = []func() Command{
 	func() Command { return new(Track) },
 	func() Command { return new(KeepEvidence) },
+	func() Command { return new(Explain) },
 	func() Command { return new(Acknowledge) },
 	func() Command { return new(AddNote) },
 	func() Command { return new(AddSilence) },
@@ -31,9 +32,10 @@ const (
 type LineEvidence struct {
 	Line        uint32           `json:"line"`
 	Testimonies []wire.Testimony `json:"testimonies"`
+	Reason      wire.Reason      `json:"reason,omitzero"`
 }
 
-// KeepEvidence stores an incident's opening evidence, once.
+// KeepEvidence stores an incident's opening evidence, once. An incident that has no reason gets the first in it.
 type KeepEvidence struct {
 	Incident incident.ID    `json:"incident"`
 	Lines    []LineEvidence `json:"lines"`
@@ -49,6 +51,11 @@ func (k *KeepEvidence) apply(c *change) ([]byte, error) {
 	key := tableEvidence.key(uint64(k.Incident))
 	if kept, err := c.tx.Get(key); err != nil || kept != nil {
 		return nil, err
+	}
+	if at := slices.IndexFunc(k.Lines, func(l LineEvidence) bool { return l.Reason.Valid() }); at >= 0 {
+		if _, err := (&Explain{k.Incident, k.Lines[at].Reason}).apply(c); err != nil {
+			return nil, err
+		}
 	}
 	return nil, c.save(key, k.Lines)
 }

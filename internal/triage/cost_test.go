@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func newMeter(b *testing.B, lines int) *meter {
 }
 
 func (m *meter) takeOver() {
-	m.pass = &pass{keep: func([]incident.Incident) {}, Runner: &Runner{
+	m.pass = &pass{fetches: new(sync.WaitGroup), Runner: &Runner{
 		Store: m.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) {
 			defer func(began time.Time) { m.applying = time.Since(began) }(time.Now())

@@ -76,6 +76,9 @@ func (r *Runner) tryKeep(ctx context.Context, i *incident.Incident, partial bool
 		fetches.Go(func() {
 			lines[n].Line = line.ID
 			lines[n].Testimonies, failures[n] = r.Evidence(ctx, i.Window, line.ID)
+			if i.Kind == incident.Fault && len(lines[n].Testimonies) > 0 {
+				lines[n].Reason = r.Why(ctx, i.Window, line.ID, lines[n].Testimonies)
+			}
 		})
 	}
 	fetches.Wait()

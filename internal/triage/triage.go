@@ -35,6 +35,10 @@ type Runner struct {
 	Commit func(ctx context.Context, command state.Command) ([]byte, error)
 	// Evidence returns what a line's collectors said in a recent window, if that is known.
 	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
+	// Why returns what a majority of them give as the reason, or none. said is their Evidence, or nil for a window just decided.
+	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// Holds is told which pages should wait for their reasons.
+	Holds *Holds
 	// Yield, if set, returns once no window needs the processor, or with ctx's error.
 	Yield  func(ctx context.Context) error
 	Policy incident.Policy
@@ -48,9 +52,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := pass{Runner: r, keep: func(opened []incident.Incident) {
-		fetches.Go(func() { r.keepEvidence(ctx, opened) })
-	}}
+	p := pass{Runner: r, fetches: &fetches}
 	return p.follow(ctx)
 }
 
@@ -64,7 +66,7 @@ func (r *Runner) yield(ctx context.Context) error {
 // pass is a Tracker, and how much of its work is committed.
 type pass struct {
 	*Runner
-	keep func(opened []incident.Incident)
+	fetches *sync.WaitGroup // of evidence and reasons
 
 	tracker   *incident.Tracker
 	schedule  wire.Schedule
@@ -114,7 +116,8 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 			recent = append(recent, saved.Incident)
 		}
 	}
-	p.keep(recent)
+	p.fetches.Go(func() { p.keepEvidence(ctx, recent) })
+	p.fetches.Go(func() { p.explainAgain(ctx, recent) })
 
 	windows, err := p.memory()
 	if err != nil {
@@ -242,17 +245,19 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
-	if _, err := p.Commit(ctx, command); err != nil {
-		return err
-	}
-	p.committed, p.lateSeq, p.work = window, lateSeq, 0
-
 	var opened []incident.Incident
+	committed := make(chan struct{})
 	for _, change := range changes {
 		if slices.Contains(change.Events, incident.EventOpened) {
 			opened = append(opened, change.Incident)
+			p.hold(ctx, change.Incident, committed)
 		}
 	}
-	p.keep(opened)
+	if _, err := p.Commit(ctx, command); err != nil {
+		return err
+	}
+	close(committed)
+	p.committed, p.lateSeq, p.work = window, lateSeq, 0
+	p.fetches.Go(func() { p.keepEvidence(ctx, opened) })
 	return nil
 }

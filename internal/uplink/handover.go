@@ -29,10 +29,7 @@ func (u *Uplink) onHandover(l *link, body []byte) error {
 		return err
 	}
 	if answer := u.config.OnHandover(message); answer != nil {
-		frame := answer.Frame()
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		l.post(frame)
+		u.reply(l, answer.Frame())
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		return err
 	case wire.KindHandover:
 		return u.onHandover(l, body)
+	case wire.KindWhy:
+		return u.onWhy(l, body)
 	case wire.KindRequest:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()

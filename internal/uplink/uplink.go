@@ -37,6 +37,8 @@ type Config struct {
 	// OnHandover is called with an aggregator's question or answer about baselines, and returns any reply.
 	// Without it, the answer is that no line needs any.
 	OnHandover func(wire.Handover) *wire.Handover
+	// Why, if set, returns why a line was an outlier in a recent window, strongest reason first. It must not block.
+	Why func(window int64, line string) []wire.Reason
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }

@@ -26,6 +26,7 @@ import (
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
 //   - KindRequest, from the aggregator, has a window as a varint. The collector sends
 //     that window's report on this link too, at once or when it has one.
+//   - KindWhy, from the aggregator, is answered at once with a KindWhy, or ignored.
 //
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
@@ -94,8 +95,11 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, nil, err
 	}
-	if Kind(header[0]) == KindHandover {
+	switch Kind(header[0]) {
+	case KindHandover:
 		limit = max(limit, MaxHandoverSize)
+	case KindWhy:
+		limit = max(limit, maxWhySize)
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	if size > int64(limit) {

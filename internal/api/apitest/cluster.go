@@ -170,7 +170,11 @@ func (c *Cluster) Track() {
 		for _, change := range changes {
 			keep := &state.KeepEvidence{Incident: change.Incident.ID}
 			for _, line := range change.Incident.Sample {
-				keep.Lines = append(keep.Lines, state.LineEvidence{Line: line.ID, Testimonies: testimonies(head.Current.Epoch, line.ID)})
+				e := state.LineEvidence{Line: line.ID, Testimonies: testimonies(head.Current.Epoch, line.ID)}
+				if change.Incident.Kind == incident.Fault {
+					e.Reason = Reason
+				}
+				keep.Lines = append(keep.Lines, e)
 			}
 			c.Commit(keep)
 		}

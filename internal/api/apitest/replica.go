@@ -202,6 +202,12 @@ func (r *Replica) Evidence(_ context.Context, window int64, line uint32) ([]wire
 	return testimonies(epoch, line), nil
 }
 
+// Reason is that of every fault. Its metric's name would be markup, or a formula, if it were not kept as text.
+var Reason = wire.Reason{Metric: "=<b>rx</b>_dbm", Value: -31.24, Expected: -19.4}
+
+// Why implements api.Cluster.
+func (*Replica) Why(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return Reason }
+
 // testimonies has one collector missing, one passing the line, and three finding it faulty.
 func testimonies(epoch *placement.Epoch, line uint32) []wire.Testimony {
 	committee, _, watched := epoch.Position(line)

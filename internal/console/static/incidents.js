@@ -4,7 +4,7 @@ import { get, getAll, post } from "./api.js";
 import { saveCSV } from "./csv.js";
 import { draw, h } from "./dom.js";
 import { between, count, moment, path } from "./format.js";
-import { evidenceStrip } from "./line.js";
+import { evidenceStrip, reason } from "./line.js";
 import { overview } from "./timeline.js";
 import { address, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
@@ -31,7 +31,7 @@ export const incidentTable = (incidents, now, empty) => table(incidents, {
   "Severity": severityTag,
   "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i),
     i.acknowledged && h("span", { class: "narrow" }, tag(`taken by ${i.acknowledged.by}`)),
-    h("div", { class: "narrow" }, placeOfLine(i))],
+    reason(i), h("div", { class: "narrow" }, placeOfLine(i))],
   "Place:wide": placeOfLine,
   "Lines:number:wide": (i) => count(i.lines),
   "Taken by:wide": (i) => i.acknowledged?.by ?? quiet("–"),
@@ -51,6 +51,7 @@ export function incidentsView(context) {
   const save = async () => saveCSV("incidents.csv", /** @type {Incident[]} */ (await getAll("incidents", query())), {
     id: (i) => i.id, opened: (i) => i.opened, ended: (i) => i.ended, severity: (i) => i.severity, state: (i) => i.state,
     lines: (i) => i.lines, peak_lines: (i) => i.peak_lines, acknowledged: (i) => i.acknowledged?.by, place: (i) => path(i.place), title: (i) => i.title,
+    why: (i) => i.why,
   });
   /** @type {ReturnType<typeof filters>} */
   const narrow = filters(context,
@@ -79,7 +80,7 @@ function heading(context, i, now) {
   const acknowledge = () => post(`incidents/${i.id}/acknowledge`).then(context.refresh);
   return [
     h("div", { class: "heading" },
-      h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title),
+      h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), reason(i),
         h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
       context.me.role === "operator" && h("div", { class: "actions" },

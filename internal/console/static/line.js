@@ -13,17 +13,21 @@ const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", miss
 export const stateTag = (state) =>
   ({ alert: tag("alerting", "bad"), late: tag("late alert", "bad"), undecided: tag("undecided", "warn"), blind: tag("blind", "blind") })[state];
 
+/** @param {Reason} of */
+export const reason = ({ why }) => why && h("div", { class: "reason" }, why);
+
 /**
- * One square for each collector, and the same in words.
+ * The majority's reason, one square for each collector, and the same in words.
  * @param {Evidence} evidence
  */
-export function evidenceStrip({ testimonies }) {
+export function evidenceStrip(evidence) {
+  const { testimonies } = evidence;
   const tally = Object.entries(verdicts)
     .map(([verdict, word]) => ({ word, n: testimonies.filter((t) => t.verdict === verdict).length }))
     .filter(({ n }) => n > 0);
-  return h("div", { class: "strip" },
+  return [reason(evidence), h("div", { class: "strip" },
     h("span", { "aria-hidden": "true" }, testimonies.map((t) => h("i", { class: t.verdict, title: t.collector }))),
-    quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ")));
+    quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ")))];
 }
 
 /**

@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/world"
 	"github.com/quorvet/quorvet/internal/uplink"
 	"github.com/quorvet/quorvet/internal/wire"
 )
@@ -56,6 +57,7 @@ type fleet struct {
 	sent     *sentLog
 	pollers  *pollers
 	members  []*member
+	windows  recent[*world.Window]
 }
 
 // Run hosts the collectors in this process until ctx ends. It calls ready once
@@ -139,6 +141,7 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	if f.tests(m) {
 		return m, f.equip(m, link)
 	}
+	link.Why = func(window int64, line string) []wire.Reason { return f.why(id, window, line) }
 	m.uplink = uplink.New(link)
 	m.run = func(ctx context.Context) error {
 		m.uplink.Run(ctx)

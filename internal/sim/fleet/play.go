@@ -86,7 +86,7 @@ func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
 	if len(benches) == 0 {
 		return nil
 	}
-	window := f.stage.World.Window(number, f.stage.Rule.Cut())
+	window := f.window(number)
 	all := slices.Collect(maps.Values(benches))
 	return inParallel(len(all), func(i int) error {
 		b := all[i]

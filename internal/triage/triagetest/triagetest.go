@@ -40,6 +40,8 @@ func New(t *testing.T) *Cluster {
 		Evidence: func(_ context.Context, _ int64, line uint32) ([]wire.Testimony, error) {
 			return []wire.Testimony{{Collector: line, Verdict: wire.Outlier}}, nil
 		},
+		Why:   func(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return wire.Reason{} },
+		Holds: triage.NewHolds(),
 	}
 	return c
 }

@@ -1,0 +1,54 @@
+package aggregator
+
+import (
+	"context"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/reason"
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// readerWhys is about how many lines a second readers may have collectors asked.
+const readerWhys = 50
+
+func (s *Server) wireReasons() {
+	s.reasons = reason.New(s.mesh, s.intake.AskWhy)
+	s.intake.Reasons, s.readerWhys = s.reasons, rate.NewLimiter(readerWhys, readerWhys)
+}
+
+// Why implements api.Cluster. Readers' questions are paced, and wait for a window that is being gathered.
+func (s *Server) Why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason {
+	if q := s.question(window, line, said); len(q.Collectors) < q.Majority || s.readerWhys.Wait(ctx) != nil || s.yield(ctx) != nil {
+		return wire.Reason{}
+	}
+	return s.why(ctx, window, line, said)
+}
+
+// why returns what a majority of a line's collectors give as its reason in a recent window, or none.
+func (s *Server) why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason {
+	near, _ := s.holders(s.store.Head(), window, line)
+	return s.reasons.Ask(ctx, near, s.question(window, line, said))
+}
+
+// question is for the collectors that said that the line was an outlier. If what they said
+// is not known, it is for all that count in the window, which must be one of the newest.
+func (s *Server) question(window int64, line uint32, said []wire.Testimony) reason.Question {
+	head := s.store.Head()
+	q := reason.Question{Window: window, Line: head.Current.Inventory.Name(line), Majority: len(said)/2 + 1}
+	for _, testimony := range said {
+		if testimony.Verdict == wire.Outlier {
+			q.Collectors = append(q.Collectors, testimony.Collector)
+		}
+	}
+	term := head.TermFor(window)
+	if committee, _, ok := term.Position(line); ok && said == nil && window >= term.First {
+		q.Majority = term.Merger.Need()
+		for seat, collector := range term.Committees[committee].Members {
+			if head.Excluded(term, committee)>>seat&1 == 0 {
+				q.Collectors = append(q.Collectors, collector)
+			}
+		}
+	}
+	return q
+}

@@ -1,0 +1,43 @@
+package collector
+
+import (
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/wire"
+)
+
+// reasonBytes is the room for reasons, for each line. It holds the last few windows of a storm, or an hour of calm.
+const reasonBytes = 512
+
+// reasons has why lines were outliers, until an aggregator asks. Its own lock keeps an answer from waiting for a test.
+type reasons struct {
+	mu     sync.Mutex
+	recent wire.RecentReasons
+}
+
+func (r *reasons) find(window int64, line string) []wire.Reason {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	found, _ := r.recent.Find(window, line)
+	return found
+}
+
+// keepReasons takes them from the window that was just sealed. The caller holds the lock.
+func (c *Collector) keepReasons(r *reading) {
+	var found []wire.LineReason
+	for _, v := range r.notable {
+		if math.IsNaN(v.p) {
+			continue
+		}
+		levels := c.detector.Why(v.line)
+		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
+			metric := strings.ToValidUTF8(l.Metric[:min(len(l.Metric), wire.MaxMetricName)], "")
+			found = append(found, wire.LineReason{Line: r.roster.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
+		}
+	}
+	c.reasons.mu.Lock()
+	defer c.reasons.mu.Unlock()
+	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.roster.lines)))
+}

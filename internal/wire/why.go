@@ -1,0 +1,95 @@
+package wire
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// KindWhy is a frame that holds a Why. It goes both ways, and gets no Status.
+const KindWhy Kind = 9
+
+const (
+	// MaxReasons is how many metrics a collector may name for one line.
+	MaxReasons = 3
+	// MaxMetricName is the longest name of a metric in a Reason, in bytes.
+	MaxMetricName = 200
+	// maxWhySize bounds a collector's answer, in which any byte of a name may be escaped.
+	maxWhySize = 4 << 10
+)
+
+// A Why is an aggregator's question why a line was an outlier in a recent window, or a collector's answer.
+type Why struct {
+	// ID tells questions apart. An answer has only this, and any Reasons, strongest first.
+	ID      uint64   `json:"id"`
+	Window  int64    `json:"window,omitempty"`
+	Line    string   `json:"line,omitempty"`
+	Reasons []Reason `json:"reasons,omitempty"`
+}
+
+// Frame returns w as a whole frame. Its reasons must be valid.
+func (w Why) Frame() []byte {
+	body, _ := json.Marshal(w) // It fails only on numbers that are not finite.
+	return Frame(KindWhy, body)
+}
+
+// DecodeWhy reads the body of a KindWhy frame, and leaves out any reasons that are not allowed.
+func DecodeWhy(body []byte) (w Why, err error) {
+	if err := json.Unmarshal(body, &w); err != nil {
+		return w, fmt.Errorf("why: %w", err)
+	}
+	w.Reasons = Allowed(w.Reasons)
+	return w, nil
+}
+
+// A Reason is a metric that made a line an outlier: its value, and the baseline or limit that the value passed.
+// The zero Reason stands for none.
+type Reason struct {
+	Metric   string  `json:"metric"`
+	Value    float64 `json:"value"`
+	Expected float64 `json:"expected"`
+}
+
+// Valid reports whether the name is fit to show, and the numbers to calculate with.
+func (r Reason) Valid() bool {
+	return r.Metric != "" && len(r.Metric) <= MaxMetricName && math.Abs(r.Value)+math.Abs(r.Expected) <= math.MaxFloat32
+}
+
+// Allowed returns the first MaxReasons of the valid reasons, in a new slice.
+func Allowed(reasons []Reason) []Reason {
+	valid := slices.DeleteFunc(slices.Clone(reasons), func(r Reason) bool { return !r.Valid() })
+	return valid[:min(len(valid), MaxReasons)]
+}
+
+// noReading is the size from which a value stands for an infinite one, such as no light in dBm.
+const noReading = 1e30
+
+// String returns the like of "rx_power_dbm -31.2, expected -19.4", or "" for no reason.
+// It gives three digits, or as many as show the difference to two.
+func (r Reason) String() string {
+	if r.Metric == "" {
+		return ""
+	}
+	digits := 3
+	if size, gap := max(math.Abs(r.Value), math.Abs(r.Expected)), math.Abs(r.Value-r.Expected); gap > 0 {
+		digits = min(max(digits, 2+int(math.Floor(math.Log10(size))-math.Floor(math.Log10(gap)))), 17)
+	}
+	value := rounded(r.Value, digits)
+	if math.Abs(r.Value) >= noReading {
+		value = "out of range"
+	}
+	return fmt.Sprintf("%s %s, expected %s", r.Metric, value, rounded(r.Expected, digits))
+}
+
+// rounded writes a number to so many digits, with an exponent only if it would be hard to read without.
+func rounded(x float64, digits int) string {
+	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', digits, 64), 64)
+	if size := math.Abs(x); size == 0 {
+		return "0"
+	} else if size < 1e-6 || size >= 1e12 {
+		return strconv.FormatFloat(x, 'g', -1, 64)
+	}
+	return strconv.FormatFloat(x, 'f', -1, 64)
+}
