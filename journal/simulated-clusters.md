@@ -42,13 +42,18 @@ A first version struck within 4 round trips, before most changes had been forwar
 | --- | --- | --- |
 | 116, of 20 minutes | A late report on an epoch's last window was refused if the next epoch retired its collector. The clear fault got no late alert, and the list said complete. | The intake knows every epoch that has an open window. |
 | 2009, 2021, 2030 | In an epoch's first window, collectors that had changed committees reported to their old owner. Half the lines were undecided for 30 ms. | A report goes to the owner of its own duty. |
+| `chaos`, and then the act `vouch` | The guard against late attempts read the state before any POST, so `vouch` was refused by every recovering replica. | That route takes no position. |
 | 10061 | Three flooders and one poller's own trouble framed an honest collector. | [Flooders are no witnesses](suspects-vantage.md). |
 
 ## Rules that were loosened
 
 A window no longer waits for a line in doubt, so `not-blinded` asked for more than is promised. It now allows for one slow report, for the 30 s after a fault
 begins or ends, for an epoch's first window, and for a line that alerted lately. "Prompt" went from 200 ms to the design's 50 ms. A window may be
-`deferred` with a latency under 15 s, unless a majority with working disks was connected. `not-hidden` is as strict as before.
+`deferred` with a latency under 15 s, unless a majority with working disks was connected.
+
+`not-hidden` counts a report from its sending, and the promise from its arrival. In seed 10206 a collector was cut from four of five aggregators 5 s after a close, and
+reported 2.3 s later. It had found no other by the cutoff, and the line was rightly left undecided. Under that fault the rule now covers reports sent within 3 s, not 9 s.
+The real-time audit sent none that it counted later than 2.5 s. `not-held` first failed windows in which no committee had a majority of its reports, and now lets those wait.
 
 ## Speed
 

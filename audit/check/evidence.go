@@ -11,7 +11,8 @@ import (
 
 const (
 	// transit is the time allowed for a report to arrive. One sent later than this before the cutoff need not count.
-	transit = time.Second
+	// While collectors are kept from most aggregators, one may first have to find another.
+	transit, splitTransit = time.Second, 7 * time.Second
 	// settling is how long collectors may take to find working owners.
 	settling = 30 * time.Second
 	// activeFor is for how many windows a fault may count as active: 32 that see the line well, and as many that do not see it.
@@ -47,6 +48,10 @@ func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) 
 // hearMember adds one collector's reports to the lines' testimony. counts says that it surely was not banned.
 func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Report, counts bool, lines []testimony) {
 	closed, owed := c.Close(w.Number), counts && !member.Lies
+	inTime := closed.Add(cutoff - transit)
+	if c.timeline.split(closed, closed.Add(cutoff)) {
+		inTime = closed.Add(cutoff - splitTransit)
+	}
 	said := make([][]float64, len(reports))
 	for r, report := range reports {
 		said[r] = spell(len(lines), report)
@@ -66,7 +71,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 				later = min(later, value)
 			}
 			t.couldBeClear += one(owed && value <= clearP)
-			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= closed.Add(cutoff-transit))
+			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
 			swift = swift || value <= 1 && report.Sent <= closed.Add(prompt)
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)

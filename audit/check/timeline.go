@@ -149,9 +149,13 @@ func (t timeline) calm(from, to record.Time) bool {
 // steady reports whether, from one time to another, a majority was connected, no collector was
 // kept from the aggregators, and no fault began or ended.
 func (t timeline) steady(from, to record.Time) bool {
-	return t.healthy(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
-		return f.Start <= to && f.End >= from && (f.Effect == record.Split || f.Start >= from || f.End <= to)
+	return t.healthy(from, to) && !t.split(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Start >= from && f.Start <= to || f.End >= from && f.End <= to
 	})
+}
+
+func (t timeline) split(from, to record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Effect == record.Split && f.Start <= to && f.End >= from })
 }
 
 // recovered is what the replica last said. Before the first probe, it is taken as true.

@@ -60,6 +60,7 @@ var acts = []act{
 	{"inventory", 2, 0.6, (*run).changeInventory},
 	{"replace", 1, 0.3, (*run).replaceAggregator},
 	{"restore", 1, 0.5, (*run).restore},
+	{"vouch", 1, 0.3, (*run).vouch},
 	{"outage", 1, 0.05, (*run).longOutage},
 }
 

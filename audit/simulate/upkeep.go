@@ -127,3 +127,26 @@ func (r *run) restore() {
 	restored()
 	restart()
 }
+
+// vouch cuts all power, and starts all but one voter. They must serve once an operator has vouched for their disks.
+func (r *run) vouch() {
+	missing := []int{draw(r, r.voters...)}
+	survivors := without(r.members, missing)
+	r.aim()
+	defer r.powerLoss(missing)()
+	restart := r.powerLoss(survivors)
+	time.Sleep(r.between(0, 5*time.Second))
+	restart()
+	waiting := r.note("awaiting-vouch", record.Slow, survivors, nil)
+	time.Sleep(r.between(2*time.Second, 30*time.Second))
+	err := r.insist(r.Operator(), func(ctx context.Context, c *client.Client) error {
+		return c.Vouch(ctx, r.Aggregators[without(r.voters, missing)[0]].Address)
+	})
+	if waiting(); err != nil {
+		r.violate(check.Recovers, "vouching failed: %v", err)
+	}
+	time.Sleep(20 * time.Second)
+	if status, _ := r.Aggregators[survivors[0]].Status(); status.Leader == client.NoLeader {
+		r.violate(check.Recovers, "20 s after an operator vouched, there is no leader: %+v", status.Aggregators)
+	}
+}

@@ -61,7 +61,7 @@ var Mutants = map[string][]Patch{
 	"decides-again": {{"internal/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 
 	// These are hunted in simulated time.
-	"no-undecided":   {{"internal/state/decide.go", "degraded int) *Decide {", "degraded int) *Decide {\nundecided = nil"}},
+	"no-undecided":   {{"internal/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
 	"no-late-alerts": {{"internal/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
 	"waits-for-all": {{"internal/window/tally.go", "var live []*account", `for _, c := range t.committees {
