@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -100,5 +101,20 @@ func TestANewLeadersFirstCommandWaitsForNoAnswer(t *testing.T) {
 	s := elected(t)
 	if s.sent = nil; s.Propose(1, []byte("a window")) != nil || !s.has(pb.MsgApp) {
 		t.Fatal("it was not sent")
+	}
+}
+
+func TestANewLeaderWaitsToHearWhoIsUpBeforeItRefusesARemoval(t *testing.T) {
+	s := elected(t)
+	s.reached.Term = s.term() // Voters 2 and 3 have made it established.
+	if err := s.Remove(1, 2); !errors.Is(err, ErrNotYet) {
+		t.Fatalf("at once: %v", err)
+	}
+	for range quorumTicks {
+		s.hear(pb.MsgHeartbeatResp, s.term(), 2, 3)
+		s.Tick()
+	}
+	if err := s.Remove(1, 2); err == nil || errors.Is(err, ErrNotYet) || errors.Is(err, ErrNotLeader) {
+		t.Fatalf("after 4 and 5 have stayed silent: %v", err)
 	}
 }

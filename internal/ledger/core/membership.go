@@ -63,6 +63,8 @@ func (n *Node) Remove(proposal, id uint64) error {
 		switch {
 		case !known:
 			return 0, nil, ErrNoChange
+		case alive <= size/2 && n.now-n.election.heardAt < quorumTicks:
+			return 0, nil, fmt.Errorf("%w: a new leader has yet to hear who is up", ErrNotYet)
 		case alive <= size/2:
 			return 0, nil, fmt.Errorf("without member %d, only %d of %d voters would be up", Index(id), alive, size)
 		case id == n.cfg.ID:
