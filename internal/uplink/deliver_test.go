@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,10 +70,14 @@ func TestTheFirstReportOfANewDutyGoesToItsOwnOwner(t *testing.T) {
 }
 
 func TestOnlyAStormsReportsAreSpread(t *testing.T) {
-	a := wire.Assignment{Senders: 2400}
 	for size, want := range map[int]time.Duration{50: 0, 1700: 0, 7000: 100 * time.Millisecond, 1 << 20: wire.Cutoff / 4} {
-		if got := a.Spread(size).Truncate(10 * time.Millisecond); got != want {
-			t.Errorf("%d bytes are spread over %v, want %v", size, got, want)
+		var sum, last time.Duration
+		for committee := range 1000 {
+			a := wire.Assignment{Senders: 2400, Duty: wire.Duty{Lines: []string{fmt.Sprint("line-", committee)}}}
+			sum, last = sum+a.Turn(1, size), max(last, a.Turn(1, size))
+		}
+		if (last-want).Abs() > want/20 || (sum/500-want).Abs() > want/10 {
+			t.Errorf("%d bytes have turns of %v on average and %v at most, want a spread of %v", size, sum/1000, last, want)
 		}
 	}
 }

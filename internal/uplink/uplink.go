@@ -178,7 +178,7 @@ func (u *Uplink) Send(report wire.Report) {
 func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
 	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
 	if a := u.Assignment(); a != nil {
-		wait = time.Duration(u.luck * float64(a.Spread(len(p.frame))))
+		wait = a.Turn(report.Window, len(p.frame))
 	}
 	return func() { u.submit(p) }, wait
 }

@@ -145,15 +145,19 @@ func (all *holders) merge(key shard.Key, h *holder, picks []shard.Pick) []packed
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, pick := range picks {
+		c := &h.committees[pick.Committee]
+		if views[i] = c.view; c.view.Pick == pick && c.view.Counted == c.counted {
+			continue
+		}
 		group.Go(func() error {
-			held, counted := all.Reports.Fetch(key, pick), h.committees[pick.Committee].counted
-			lines := len(h.term.Committees[pick.Committee].Lines)
+			held, lines := all.Reports.Fetch(key, pick), len(h.term.Committees[pick.Committee].Lines)
 			return held.Decode(h.term, func(reports []*evidence.Report) {
-				views[i] = pack(held.Pick, counted, h.term.Merger.MergeAwaiting(lines, reports, count(counted&^held.Seats)))
+				c.view = pack(held.Pick, c.counted, h.term.Merger.MergeAwaiting(lines, reports, count(c.counted&^held.Seats)))
+				views[i] = c.view
 			})
 		})
 	}
-	if err := group.Wait(); err != nil { // That view stays empty, and the leader ignores it.
+	if err := group.Wait(); err != nil { // That view is an earlier one, or empty.
 		all.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
 	}
 	return views

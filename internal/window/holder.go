@@ -57,6 +57,8 @@ type holding struct {
 	fetch        uint64
 	wanted       bool
 	majorityAt   time.Time
+	// view is the last one that was merged here. It is kept for the next leader.
+	view packedView
 }
 
 // moment is what a step sees of the world.

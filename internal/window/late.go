@@ -4,24 +4,41 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/lineset"
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // reopen starts the search for late alerts, among the lines that the committed set left undecided.
 func (t *tally) reopen(undecided []uint32) {
 	t.phase, t.set, t.calledAt = open, nil, time.Time{}
-	for _, line := range undecided {
-		if i, position, ok := t.term.Position(line); ok {
-			t.committees[i].doubts = append(t.committees[i].doubts, position)
-		}
-	}
+	named := lineset.NewBitmap(t.term.Inventory.Len())
+	named.Add(undecided...)
 	for i := range t.committees {
 		c := &t.committees[i]
+		c.doubts = positions(t.term.Committees[i].Lines, undecided, named)
 		if c.view != nil {
 			t.resolve(i, c.view)
 		}
 		c.view, c.wanted, c.fetching = nil, false, false
 	}
+}
+
+// positions returns where some lines, given both as a list and as a bitmap, come among a committee's.
+func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
+	if len(lines) < len(among)/16 {
+		for _, line := range lines {
+			if position, ok := slices.BinarySearch(among, line); ok {
+				found = append(found, uint32(position))
+			}
+		}
+		return found
+	}
+	for position, line := range among {
+		if named.Has(line) {
+			found = append(found, uint32(position))
+		}
+	}
+	return found
 }
 
 // resolve ends the doubts that a view settles. Only a clear fault's e-value makes a late alert:

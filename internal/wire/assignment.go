@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -50,11 +51,17 @@ func (a *Assignment) Schedule() Schedule {
 	return Schedule{Window: time.Duration(a.WindowMS) * time.Millisecond, Lag: time.Duration(a.LagMS) * time.Millisecond}
 }
 
-// Spread returns the time over which collectors should spread reports of some size. In a storm all
-// are large, and a burst that overflows the aggregator's link loses packets, which TCP takes
-// 200 ms or more to send again. It allows for 1 Gbit/s, behind a queue of 4 MiB.
-func (a *Assignment) Spread(size int) time.Duration {
-	return min(max(0, time.Duration(size*a.Senders-4<<20)*8*time.Nanosecond), Cutoff/4)
+// Turn returns how long after the close to send a report of some size. In a storm all are large, and
+// a burst that overflows the aggregator's link loses packets, which TCP takes 200 ms or more to send
+// again. So they are spread over the time that 1 Gbit/s needs, less a queue of 4 MiB. A committee's
+// members have the same turn, which lets the first committees be merged while the last report.
+func (a *Assignment) Turn(window int64, size int) time.Duration {
+	spread, lines := min(time.Duration(size*a.Senders-4<<20)*8*time.Nanosecond, Cutoff/4), a.For(window).Lines
+	if spread <= 0 || len(lines) == 0 {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(lines[0]))
+	return spread * time.Duration(sum[0]) / 256
 }
 
 // Duties returns the current duty, and then any coming one.
