@@ -31,6 +31,8 @@ were cut waited out a back-off on each, so it linked to its fourth and fifth cho
 
 ## Tickets
 
+Each aggregator has since been given a key of its own: see [whom an aggregator hears](trusting-peers.md). The rest holds.
+
 A ticket must work at an aggregator that never saw the collector, and after a restart, so its key is derived from the token key, which every aggregator holds.
 Whoever steals that key could already act as an operator, and can now also pass as a collector; changing the token key ends every ticket. Only
 the collectors' frame protocol resumes. A peer must prove which aggregator it is, and a shared key cannot show that.

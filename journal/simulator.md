@@ -39,3 +39,15 @@ process group, and waits on a pipe from the parent, handles all of these, at the
 
 Ports are drawn from below the range used for outgoing connections. Otherwise one of a fleet's 36,000 connections could
 take a killed aggregator's port before it restarts.
+
+## Collectors that disagree
+
+At first a line's honest collectors saw the same samples, and none was ever absent. That hid the cost of waiting for a line in doubt. With partial faults, `tardy` liars and
+30% of 1,200 collectors lost, the waiting rule held a window for 10.1 s and left 13 faults neither alerted nor blind.
+
+- The defaults are mild: 1% partial faults, and about 1% of collectors unwell. `--stragglers` stays off, since it delays every report and not just a few.
+- Sensitivity scales only weak faults. A dead line is dead to every poller, and the scorer need not look at 42 million p-values to grade a storm.
+- A storm is a bitmap, and its p-values are whole-number hashes. All reports of a varied storm on 2,000,000 lines take 0.33 core-seconds
+  (`BenchmarkFullSizeStorm`). At 20,000,000 lines four fleet processes, of 3.7 GiB each, were never late.
+- When 30% are lost, nearly every committee lacks some honest report, so "all honest reports came" would excuse nearly everything.
+  A clear fault counts if a majority of its committee sent one. A test checks these grades against the rule itself.
