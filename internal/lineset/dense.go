@@ -10,23 +10,29 @@ import (
 // length in bytes follow, and then bit id%8 of byte id/8 for each id. The length is a multiple of 8.
 const denseTag = 255
 
-// isDense reports whether a bitmap is the best form for ids: an eighth of the
-// ids up to the last are in the set, and its runs would take more room.
-func isDense(ids []uint32) bool {
+// dense reports whether a bitmap is the best form for a set: an eighth of the
+// ids up to the last are in it, and its runs would take more room. breaks counts the gaps between them.
+func dense(size, last int, breaks func() int) bool {
 	const few = 1024
-	if len(ids) < few || int(ids[len(ids)-1])/8 > len(ids) {
-		return false
-	}
-	runs := 0
-	for i, id := range ids[1:] {
-		runs += int(min(id-ids[i]-1, 1))
-	}
-	return 2*runs > int(ids[len(ids)-1])/8
+	return size >= few && last/8 <= size && 2*breaks() > last/8
+}
+
+func isDense(ids []uint32) bool {
+	return len(ids) > 0 && dense(len(ids), int(ids[len(ids)-1]), func() (breaks int) {
+		for i, id := range ids[1:] {
+			breaks += int(min(id-ids[i]-1, 1))
+		}
+		return breaks
+	})
+}
+
+func appendDenseHeader(dst []byte, size, length int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(dst, denseTag), uint64(size)), uint64(length))
 }
 
 func appendDense(dst []byte, ids []uint32) []byte {
 	length := 8 * (int(ids[len(ids)-1])/64 + 1)
-	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, denseTag), uint64(len(ids))), uint64(length))
+	dst = appendDenseHeader(dst, len(ids), length)
 	dst = append(dst, make([]byte, length)...)
 	bitmap, word, at := dst[len(dst)-length:], uint64(0), uint32(0)
 	for _, id := range ids {

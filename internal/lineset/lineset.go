@@ -25,16 +25,18 @@ func Append(dst []byte, ids []uint32) []byte {
 			run++
 		}
 		gap := uint64(ids[0]) - next
-		if run == 1 {
-			dst = binary.AppendUvarint(dst, gap<<1)
-		} else {
-			dst = binary.AppendUvarint(dst, gap<<1|1)
-			dst = binary.AppendUvarint(dst, uint64(run-2))
-		}
+		dst = appendRun(dst, gap, run)
 		next += gap + uint64(run)
 		ids = ids[run:]
 	}
 	return dst
+}
+
+func appendRun(dst []byte, gap uint64, run int) []byte {
+	if run == 1 {
+		return binary.AppendUvarint(dst, gap<<1)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, gap<<1|1), uint64(run-2))
 }
 
 // Decode reads one set of ids below limit, reusing buf, and returns the bytes

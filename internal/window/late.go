@@ -16,7 +16,7 @@ func (t *tally) reopen(undecided []uint32) {
 	for i := range t.committees {
 		c := &t.committees[i]
 		c.doubts = positions(t.term.Committees[i].Lines, undecided, named)
-		if c.view != nil {
+		if c.view != nil && len(c.doubts) > 0 {
 			t.resolve(i, c.view)
 		}
 		c.view, c.wanted, c.fetching = nil, false, false
@@ -44,9 +44,9 @@ func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
 // resolve ends the doubts that a view settles. Only a clear fault's e-value makes a late alert:
 // such lines pass in any number, and leave the set passing. docs/statistics.md has the proof.
 func (t *tally) resolve(committee int, v *view) {
-	c, clear := &t.committees[committee], t.term.Merger.Clear().Level()
+	c, clear, candidates := &t.committees[committee], t.term.Merger.Clear().Level(), t.candidates(committee, v)
 	c.doubts = slices.DeleteFunc(c.doubts, func(position uint32) bool {
-		if i, found := slices.BinarySearch(v.candidates, position); found && v.level(i) >= clear {
+		if i, found := slices.BinarySearch(candidates, position); found && v.level(i) >= clear {
 			t.late = append(t.late, wire.Alert{Line: t.term.Committees[committee].Lines[position], E: strengths()[v.level(i)]})
 			return true
 		}

@@ -61,10 +61,11 @@ type packedView struct {
 
 // view is a packedView, unpacked. Its lists ascend by position.
 type view struct {
-	seats                                   uint64
-	degraded                                int
-	candidates, blind, undecided, contested []uint32
-	levels                                  []byte
+	seats                       uint64
+	degraded                    int
+	blind, undecided, contested []uint32
+	// candidates is a packed set, and levels has two bytes for each.
+	candidates, levels []byte
 }
 
 func pack(pick shard.Pick, counted uint64, v evidence.View) packedView {
@@ -83,13 +84,14 @@ func pack(pick shard.Pick, counted uint64, v evidence.View) packedView {
 }
 
 // unpack decodes a view of a committee with so many lines.
-func (p packedView) unpack(lines int) (*view, error) {
+func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	v := &view{seats: p.Seats, degraded: p.Degraded}
-	candidates, rest, err := lineset.DecodePacked(nil, p.Lists, lines)
+	candidates, rest, err := lineset.DecodePacked(*scratch, p.Lists, lines)
 	if err != nil || len(rest) < 2*len(candidates) {
 		return nil, errors.Join(errors.New("malformed view"), err)
 	}
-	v.candidates, v.levels, rest = candidates, rest[:2*len(candidates)], rest[2*len(candidates):]
+	*scratch, v.candidates = candidates, p.Lists[:len(p.Lists)-len(rest)]
+	v.levels, rest = rest[:2*len(candidates)], rest[2*len(candidates):]
 	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested} {
 		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
 			return nil, err

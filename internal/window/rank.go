@@ -34,33 +34,49 @@ func (t *tally) rank(faulty func(line uint32) bool) *rankedSet {
 	var counts evidence.Histogram
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
-			for j := range v.candidates {
+			for j := range len(v.levels) / 2 {
 				counts[v.level(j)]++
 			}
 		}
 	}
-	least, _ := t.term.Merger.Threshold(&counts)
-	alerted := lineset.NewBitmap(t.term.Inventory.Len())
-	t.eachAlert(least, func(line uint32, _ evidence.Level) { alerted.Add(line) })
-	places, strength := alerted.Positions(), strengths()
-	values := make([]byte, places.Len())
-	t.eachAlert(least, func(line uint32, level evidence.Level) { values[places.Of(line)] = byte(strength[level]) })
-	set := &rankedSet{Alerts: len(values), Packed: wire.PackAlerts(make([]byte, 0, 4096+len(values)*9/8), alerted.IDs(), values)}
+	least, alerts := t.term.Merger.Threshold(&counts)
+	alerted, strength := lineset.NewBitmap(t.term.Inventory.Len()), strengths()
+	t.eachView(func(v *view, lines, candidates []uint32) {
+		for j, position := range candidates {
+			if v.level(j) >= least {
+				alerted.Add(lines[position])
+			}
+		}
+	})
+	// This is what wire.AppendAlerts would write.
+	packed, places := alerted.AppendPacked(nil), alerted.Positions()
+	packed = append(make([]byte, 0, len(packed)+alerts+4096), packed...)
+	values := packed[len(packed):][:alerts]
+	t.eachView(func(v *view, lines, candidates []uint32) {
+		for j, position := range candidates {
+			if level := v.level(j); level >= least {
+				values[places.Of(lines[position])] = byte(strength[level])
+			}
+		}
+	})
+	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
 	t.nameTheRest(set, alerted, faulty)
 	return set
 }
 
-func (t *tally) eachAlert(least evidence.Level, visit func(line uint32, level evidence.Level)) {
+// eachView visits the best views, with their committees' lines and their candidates' positions.
+func (t *tally) eachView(visit func(v *view, lines, candidates []uint32)) {
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
-			lines := t.term.Committees[i].Lines
-			for j, position := range v.candidates {
-				if level := v.level(j); level >= least {
-					visit(lines[position], level)
-				}
-			}
+			visit(v, t.term.Committees[i].Lines, t.candidates(i, v))
 		}
 	}
+}
+
+// candidates returns the positions of a view's, which hold until the next call. A storm's would take much memory.
+func (t *tally) candidates(committee int, v *view) []uint32 {
+	t.scratch, _, _ = lineset.DecodePacked(t.scratch, v.candidates, len(t.term.Committees[committee].Lines)) // unpack has checked them.
+	return t.scratch
 }
 
 // nameTheRest lists the lines that do not alert, and must not pass for healthy.

@@ -57,7 +57,8 @@ type tally struct {
 	// set is there while the window is ranked.
 	set *rankedSet
 	// late has the late alerts that are not yet proposed.
-	late []wire.Alert
+	late    []wire.Alert
+	scratch []uint32
 }
 
 // committee is the leader's knowledge of one. Each mask has a bit for each seat.
@@ -108,7 +109,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		if packed.Counted != c.counted || count(packed.Seats) <= count(c.merged) {
 			continue
 		}
-		v, err := packed.unpack(len(t.term.Committees[packed.Committee].Lines))
+		v, err := packed.unpack(len(t.term.Committees[packed.Committee].Lines), &t.scratch)
 		if err != nil {
 			return err
 		}

@@ -23,11 +23,6 @@ func AppendAlerts(dst []byte, alerts []Alert) []byte {
 	for i, alert := range alerts {
 		lines[i], strengths[i] = alert.Line, byte(alert.E)
 	}
-	return PackAlerts(dst, lines, strengths)
-}
-
-// PackAlerts is AppendAlerts, for a caller that has the lines and their strengths apart.
-func PackAlerts(dst []byte, lines []uint32, strengths []byte) []byte {
 	return append(lineset.AppendPacked(dst, lines), strengths...)
 }
 
