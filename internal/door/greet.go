@@ -70,12 +70,22 @@ func (d *door) greet(c *conn) {
 	_ = c.SetDeadline(time.Time{})
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
+		forgetCertificates(secure)
 		served = d.frames(c, secure)
 	}
 	c.owed.Store(0)
 	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))
 	// A new goroutine, since the handshake has grown this one's stack for good.
 	go d.Routes[c.route].Serve(served, who)
+}
+
+// forgetCertificates frees the parsed certificates of a connection whose handshake is over. They are
+// a third of a link's memory, and most of its pointers. crypto/tls has no call for this, but
+// shares its slices with ConnectionState, and a TLS 1.3 server never reads them again.
+func forgetCertificates(secure *tls.Conn) {
+	state := secure.ConnectionState()
+	clear(state.PeerCertificates)
+	clear(state.VerifiedChains)
 }
 
 // tariffOf returns how a connection is charged once its handshake is over. All of
