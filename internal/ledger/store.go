@@ -71,8 +71,8 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 	options := &pebble.Options{
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          48 << 20, // The memtables come out of this too.
-		MemTableSize:       16 << 20,
+		CacheSize:          24 << 20, // The memtables come out of this too.
+		MemTableSize:       8 << 20,
 		// By default one large command can stop all writes until it is flushed.
 		MemTableStopWritesThreshold: 4,
 		MaxOpenFiles:                256,
