@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/state"
 	"github.com/quorvet/quorvet/internal/wire"
@@ -26,6 +27,7 @@ func (c caller) duty(term *state.Term) *wire.Duty {
 	duty := &wire.Duty{Epoch: term.Number, FirstWindow: term.First, Cut: term.Merger.Cut().Float(), Lines: []string{}}
 	committee := c.committee(term)
 	if committee >= 0 {
+		duty.Lines = make([]string, 0, len(term.Committees[committee].Lines))
 		for _, line := range term.Committees[committee].Lines {
 			duty.Lines = append(duty.Lines, term.Inventory.Name(line))
 		}
@@ -39,13 +41,23 @@ func (c caller) duty(term *state.Term) *wire.Duty {
 	return duty
 }
 
-// assignments keeps the frames of one revision, since a committee's members all get the same.
+// framesKept is how long after the last fetch the frames are dropped. They are as large as a third of the epoch.
+const framesKept = 20 * time.Second
+
+// assignments keeps the frames of one revision while a fleet fetches it, since a committee's members all get the same.
 type assignments struct {
 	mu       sync.Mutex
 	revision uint64
 	frames   map[[2]int]func() ([]byte, error) // by committee, in this epoch and the next
+	expiry   *time.Timer
 	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
 	building sync.Mutex
+}
+
+func (a *assignments) forget() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.frames = nil
 }
 
 func (a *assignments) frame(c caller) ([]byte, error) {
@@ -54,6 +66,10 @@ func (a *assignments) frame(c caller) ([]byte, error) {
 	if a.frames == nil || a.revision != c.head.Revision {
 		a.revision, a.frames = c.head.Revision, map[[2]int]func() ([]byte, error){}
 	}
+	if a.expiry == nil {
+		a.expiry = time.AfterFunc(framesKept, a.forget)
+	}
+	a.expiry.Reset(framesKept)
 	frame := a.frames[key]
 	if frame == nil {
 		frame = sync.OnceValues(func() ([]byte, error) {
