@@ -35,7 +35,7 @@ func (c *contact) keep(ctx context.Context, barrier func(context.Context) error)
 			c.last.Store(&asked)
 		}
 		cancel()
-		_ = clock.Sleep(ctx, contactEvery-time.Since(asked)) // The loop's condition sees its error.
+		_ = clock.Sleep(ctx, min(clock.UntilTick(contactEvery), contactEvery-time.Since(asked))) // The loop's condition sees its error.
 	}
 }
 

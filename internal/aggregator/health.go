@@ -76,7 +76,7 @@ func (s *Server) keepTime(ctx context.Context) {
 		for _, m := range members {
 			go s.askTime(ctx, m, voters)
 		}
-		if clock.Sleep(ctx, s.pulsePause()) != nil {
+		if clock.Tick(ctx, s.pulsePause()) != nil {
 			return
 		}
 	}

@@ -146,7 +146,7 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 				return err
 			}
 		}
-		if err := clock.Sleep(leading, pulse); err != nil {
+		if err := clock.Tick(leading, pulse); err != nil {
 			return err
 		}
 	}

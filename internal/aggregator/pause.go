@@ -15,7 +15,7 @@ const leastPause = time.Second
 type pauses struct{ running, woke atomic.Pointer[time.Time] }
 
 func (p *pauses) watchPauses(ctx context.Context) {
-	for clock.Sleep(ctx, leastPause/2) == nil {
+	for clock.Tick(ctx, leastPause/2) == nil {
 		now := time.Now()
 		if last := p.running.Load(); last != nil && now.Sub(*last) > leastPause {
 			p.woke.Store(&now)

@@ -161,7 +161,7 @@ func (s *Server) ready() bool {
 
 // sweep tidies the shard, a few times a second so that it is not done at the moment of a decision.
 func (s *Server) sweep(ctx context.Context) {
-	for clock.Sleep(ctx, 500*time.Millisecond) == nil {
+	for clock.Tick(ctx, 500*time.Millisecond) == nil {
 		decided := s.shard.Sweep()
 		// A storm's review takes a core, which readers and incidents need first.
 		if len(decided) > 0 && clock.Sleep(ctx, min(s.Folder.Schedule.Window/5, 2*time.Second)) != nil {

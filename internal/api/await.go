@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/state"
 )
 
@@ -37,16 +38,16 @@ func (s *server) await(c *call, wait time.Duration, ready func(*state.Head) bool
 	}
 }
 
-// probe passes a barrier now and then, the last one after the wait.
+// probe passes a barrier now and then, the last one after the wait. All polls ask at once, so one round of the log serves them.
 func (s *server) probe(ctx context.Context, wait time.Duration) error {
 	for end := time.Now().Add(wait); ; {
-		left := time.Until(end)
+		left, pause := time.Until(end), clock.UntilTick(probeInterval)
 		select {
 		case <-ctx.Done():
 			return unavailable("this aggregator is stopping")
-		case <-time.After(min(left, probeInterval)):
+		case <-time.After(min(left, pause)):
 		}
-		if err := s.barrier(ctx); err != nil || left <= probeInterval {
+		if err := s.barrier(ctx); err != nil || left <= pause {
 			return err
 		}
 	}

@@ -142,12 +142,24 @@ func (c *Clock) likeliest(possible span) int64 {
 // SleepUntil returns once the cluster's time has reached t, or ctx has ended.
 func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
 	for left := t.Sub(c.Now()); left > 0; left = t.Sub(c.Now()) {
-		if err := Sleep(ctx, min(left, tolerance)); err != nil {
+		if err := Sleep(ctx, min(left, UntilTick(tolerance))); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
+
+// tickOffset keeps ticks off whole seconds, at which windows close.
+const tickOffset = 250 * time.Millisecond
+
+// UntilTick returns the time to the next tick of a period, which is never more than the period.
+// Waking costs an idle process more than most chores do, so all chores on all machines tick together.
+func UntilTick(period time.Duration) time.Duration {
+	return period - time.Duration(time.Now().Add(tickOffset).UnixNano()%int64(period))
+}
+
+// Tick is Sleep until the next tick of a period.
+func Tick(ctx context.Context, period time.Duration) error { return Sleep(ctx, UntilTick(period)) }
 
 // Sleep returns after d, or with ctx's error once that has ended.
 func Sleep(ctx context.Context, d time.Duration) error {

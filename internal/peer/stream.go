@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/clock"
 )
 
 const (
@@ -127,12 +129,8 @@ func (s *Stream[Message]) serve(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { abort(conn) })
 	go func() {
-		ticker := time.NewTicker(pulse)
-		defer ticker.Stop()
 		for err := error(nil); err == nil; _, err = conn.Write([]byte{0}) {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
+			if clock.Tick(ctx, pulse) != nil {
 				return
 			}
 		}

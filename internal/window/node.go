@@ -190,7 +190,7 @@ func (n *Node) beat(ctx context.Context) {
 		n.broadcast(head, note{})
 		now := n.Clock.Now()
 		newest := head.Schedule.LastClosed(now)
-		pause := min(idleBeat, head.Schedule.Close(newest+1).Sub(now)+quickBeat)
+		pause := min(clock.UntilTick(idleBeat), head.Schedule.Close(newest+1).Sub(now)+quickBeat)
 		if newest > head.Decided() {
 			pause = min(pause, max(quickBeat, now.Sub(head.Schedule.Close(newest))/16))
 		}
@@ -242,5 +242,5 @@ func keyOf(head *state.Head, window int64) shard.Key {
 
 // untilNextClose is capped, since the cluster's clock may be set meanwhile.
 func untilNextClose(schedule wire.Schedule, now time.Time) time.Duration {
-	return min(time.Second, schedule.Close(schedule.LastClosed(now)+1).Sub(now))
+	return min(clock.UntilTick(time.Second), schedule.Close(schedule.LastClosed(now)+1).Sub(now))
 }

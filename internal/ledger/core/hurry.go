@@ -26,7 +26,10 @@ func (n *Node) WakeTicks() int {
 	if n.election.gain > 0 || n.hurries() {
 		return hurriedWakeTicks
 	}
-	return heartbeatTicks
+	if n.leads() {
+		return heartbeatTicks
+	}
+	return heartbeatTicks + 2 // The next heartbeat then comes first, and it is woken only once.
 }
 
 func (n *Node) beat() {
