@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/bits"
 	"time"
@@ -20,11 +19,13 @@ const pulse = time.Second
 const healthCall peer.Method[checkup, health] = "health"
 
 type checkup struct {
+	peer.Small
 	// Epoch, if not 0, asks which of its collectors have been heard.
 	Epoch uint64
 }
 
 type health struct {
+	peer.Small
 	// Wall is the machine's own clock, and Now the cluster's, or zero while that is unknown.
 	Wall, Now  time.Time
 	Level      int
@@ -37,13 +38,6 @@ type health struct {
 	// Uptime is how long the cluster has had a majority, or 0 while there is no leader.
 	Uptime time.Duration
 }
-
-// MarshalBinary sends it as JSON. Every aggregator asks every other each second, and
-// gob would describe and compile the type anew each time.
-func (h health) MarshalBinary() ([]byte, error) { return json.Marshal(h) }
-
-// UnmarshalBinary is the inverse of MarshalBinary.
-func (h *health) UnmarshalBinary(text []byte) error { return json.Unmarshal(text, h) }
 
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()

@@ -6,7 +6,6 @@ package peer
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"fmt"
 	"io"
 	"net"
@@ -61,7 +60,7 @@ func (name Method[Request, Reply]) Serve(m *Mesh, handle func(context.Context, R
 	m.local[string(name)] = handle
 	m.HandleFunc("POST "+Prefix+string(name), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		if err := gob.NewDecoder(r.Body).Decode(&request); err != nil {
+		if err := decode(r.Body, &request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -70,7 +69,7 @@ func (name Method[Request, Reply]) Serve(m *Mesh, handle func(context.Context, R
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		_ = gob.NewEncoder(w).Encode(&reply) // The caller sees a reply that is cut short.
+		_ = encode(w, &reply) // The caller sees a reply that is cut short.
 	})
 }
 
@@ -80,7 +79,7 @@ func (name Method[Request, Reply]) Call(ctx context.Context, m *Mesh, id uint64,
 		return m.local[string(name)].(func(context.Context, Request) (Reply, error))(ctx, request)
 	}
 	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(&request); err != nil {
+	if err := encode(&body, &request); err != nil {
 		return reply, err
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%d%s%s", id, Prefix, name), &body)
@@ -96,7 +95,7 @@ func (name Method[Request, Reply]) Call(ctx context.Context, m *Mesh, id uint64,
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 		return reply, fmt.Errorf("aggregator %d: %s", id-1, bytes.TrimSpace(reason))
 	}
-	err = gob.NewDecoder(response.Body).Decode(&reply)
+	err = decode(response.Body, &reply)
 	_, _ = io.Copy(io.Discard, response.Body) // Reading to the end keeps the connection.
 	return reply, err
 }
