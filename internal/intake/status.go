@@ -2,6 +2,7 @@ package intake
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/wire"
@@ -29,14 +30,33 @@ func (s *statuses) owe(l *link) {
 		s.batch, s.until = batch, now.Add(statusBatch)
 		time.AfterFunc(wire.StatusDelay, func() {
 			s.mu.Lock()
-			defer s.mu.Unlock()
-			for _, l := range *batch {
-				go l.sendStatus() // A collector that does not read must hold up no other.
-			}
+			links := *batch
 			*batch = nil
+			s.mu.Unlock()
+			sendStatuses(links)
 		})
 	}
 	*s.batch = append(*s.batch, l)
+}
+
+// sendStatuses needs only one goroutine, unless a collector that does not read holds it up. The rest then get one each.
+func sendStatuses(links []*link) {
+	var taken atomic.Int64
+	next := func() *link {
+		if i := taken.Add(1) - 1; i < int64(len(links)) {
+			return links[i]
+		}
+		return nil
+	}
+	rescue := time.AfterFunc(statusBatch, func() {
+		for l := next(); l != nil; l = next() {
+			go l.sendStatus()
+		}
+	})
+	defer rescue.Stop()
+	for l := next(); l != nil; l = next() {
+		l.sendStatus()
+	}
 }
 
 func (l *link) sendStatus() {

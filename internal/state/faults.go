@@ -29,6 +29,9 @@ type ActiveFaults struct {
 	// blindFor counts the windows in a row in which all of so many lines were blind, and nothing else happened.
 	blindFor, lines int
 	notices         sync.Map // [2]uint64{epoch, committee} to wire.Trouble
+	// unwell has the lines that are active or blind. Unlike the blocks, it fits in the processor's cache.
+	unwell   lineset.Bitmap
+	listOnce sync.Once
 }
 
 const (
@@ -160,7 +163,11 @@ func (f *ActiveFaults) Notice(term *Term, committee int) wire.Trouble {
 		return notice.(wire.Trouble)
 	}
 	var faulty, blind []uint32
+	f.listOnce.Do(f.listUnwell)
 	for position, line := range term.Committees[committee].Lines {
+		if !f.unwell.Has(line) {
+			continue
+		}
 		w, bit := f.locate(line)
 		if w.active&bit != 0 {
 			faulty = append(faulty, uint32(position))
@@ -172,6 +179,15 @@ func (f *ActiveFaults) Notice(term *Term, committee int) wire.Trouble {
 	notice := wire.Trouble(nil).Append(term.Number, faulty, blind)
 	f.notices.Store(key, notice)
 	return notice
+}
+
+func (f *ActiveFaults) listUnwell() {
+	f.unwell = lineset.NewBitmap(len(f.blocks) * blockLines)
+	for index, b := range f.blocks {
+		for i := 0; b != nil && i < blockWords; i++ {
+			f.unwell[index*blockWords+i] = b[i].active | b[i].blind
+		}
+	}
 }
 
 // with returns f with each word of an inventory edited. It shares the blocks that stay the same.
