@@ -134,7 +134,11 @@ func (x *Exchange) open(head *state.Head, since int64) {
 // starts at a random place, so that lines which get no answer do not keep others out.
 func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64) []uint32 {
 	var faulty, blind, kept []uint32
+	unwell := faults.Unwell()
 	for position, line := range lines {
+		if !unwell.Has(line) {
+			continue
+		}
 		switch owed, active := faults.Owed(line), faults.Has(line); {
 		case active && owed >= p.faultyFor:
 			faulty = append(faulty, uint32(position))

@@ -163,9 +163,9 @@ func (f *ActiveFaults) Notice(term *Term, committee int) wire.Trouble {
 		return notice.(wire.Trouble)
 	}
 	var faulty, blind []uint32
-	f.listOnce.Do(f.listUnwell)
+	unwell := f.Unwell()
 	for position, line := range term.Committees[committee].Lines {
-		if !f.unwell.Has(line) {
+		if !unwell.Has(line) {
 			continue
 		}
 		w, bit := f.locate(line)
@@ -179,6 +179,15 @@ func (f *ActiveFaults) Notice(term *Term, committee int) wire.Trouble {
 	notice := wire.Trouble(nil).Append(term.Number, faulty, blind)
 	f.notices.Store(key, notice)
 	return notice
+}
+
+// Unwell returns the lines that are faulty or blind. The caller must not change it.
+func (f *ActiveFaults) Unwell() lineset.Bitmap {
+	if f == nil {
+		return nil
+	}
+	f.listOnce.Do(f.listUnwell)
+	return f.unwell
 }
 
 func (f *ActiveFaults) listUnwell() {
