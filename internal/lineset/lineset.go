@@ -68,12 +68,19 @@ func Decode(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, er
 		if run > uint64(len(left)) || next+run > end {
 			return nil, nil, ErrMalformed
 		}
-		for i := range left[:run] {
-			left[i] = uint32(next) + uint32(i)
-		}
+		countFrom(left[:run], uint32(next))
 		left, next = left[run:], next+run
 	}
 	return ids, data, nil
+}
+
+func countFrom(ids []uint32, id uint32) {
+	for ; len(ids) >= 8; ids, id = ids[8:], id+8 {
+		ids[0], ids[1], ids[2], ids[3], ids[4], ids[5], ids[6], ids[7] = id, id+1, id+2, id+3, id+4, id+5, id+6, id+7
+	}
+	for i := range ids {
+		ids[i] = id + uint32(i)
+	}
 }
 
 // Xor returns the ids that are in exactly one of two ascending sets.

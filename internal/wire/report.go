@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/lineset"
@@ -75,9 +78,7 @@ func (f Findings) Decode(r *evidence.Report, lines int) error {
 		return errors.New("fewer p-values than lines")
 	}
 	r.Lines, r.P = tested, slices.Grow(r.P[:0], len(tested))[:len(tested)]
-	for i := range r.P {
-		r.P[i] = evidence.P(binary.LittleEndian.Uint16(rest[2*i:]))
-	}
+	decodeValues(r.P, rest)
 	r.NoData, rest, err = lineset.Decode(r.NoData, rest[2*len(tested):], lines)
 	switch {
 	case err != nil:
@@ -88,6 +89,17 @@ func (f Findings) Decode(r *evidence.Report, lines int) error {
 		return errors.New("a line has both a p-value and no data")
 	}
 	return nil
+}
+
+// decodeValues is a plain copy on most processors, which matters in floods and storms.
+func decodeValues(values []evidence.P, data []byte) {
+	if !cpu.IsBigEndian {
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 2*len(values)), data)
+		return
+	}
+	for i := range values {
+		values[i] = evidence.P(binary.LittleEndian.Uint16(data[2*i:]))
+	}
 }
 
 // Verdict is what a collector said about one line.
