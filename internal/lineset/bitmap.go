@@ -21,7 +21,11 @@ func (b Bitmap) Has(id uint32) bool { return int(id/64) < len(b) && b[id/64]&(1<
 
 // IDs lists the set in ascending order.
 func (b Bitmap) IDs() []uint32 {
-	ids := make([]uint32, 0, b.Positions().Len())
+	size := 0
+	for _, word := range b {
+		size += bits.OnesCount64(word)
+	}
+	ids := make([]uint32, 0, size)
 	for i, word := range b {
 		for ; word != 0; word &= word - 1 {
 			ids = append(ids, uint32(64*i+bits.TrailingZeros64(word)))

@@ -34,7 +34,7 @@ type norms struct {
 // departures judges each seat's report, for each Behaviour.
 func (s *Scorer) departures(p *panel, reports []*evidence.Report, every int) [][behaviours]departure {
 	conducts, usual := p.survey(reports)
-	s.faults.follow(p, reports, s.past.lists)
+	s.faults.follow(p, reports)
 	flooders := 0
 	for _, c := range conducts {
 		flooders += int(one(p.floods(c, usual)))
@@ -64,7 +64,7 @@ func (p *panel) survey(reports []*evidence.Report) ([]conduct, norms) {
 	markedLines, invented, outliers := slices.Clone(listed), slices.Clone(listed), slices.Clone(listed)
 	for seat, report := range reports {
 		if report != nil {
-			c := p.compare(report)
+			c := p.compare(seat)
 			conducts[seat], listed[seat], markedLines[seat], invented[seat] = c, c.listed+c.noData, c.marked+c.noData, c.invented
 			outliers[seat] = c.listed - c.confirmed
 		}

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
 	"github.com/quorvet/quorvet/internal/lineset"
 )
 
@@ -43,37 +42,36 @@ const (
 	proven
 )
 
-// recall takes a window's reports and consensus. A line that a majority has lately
+// recall takes a window's panel. A line that a majority has lately
 // reported no longer counts as passed, since the last to poll it has yet to see it recover.
-func (h *hindsight) recall(p *panel, reports []*evidence.Report) {
-	if len(h.left) != p.lines || len(h.lists) != len(reports) {
-		h.reset(p.lines, len(reports))
+func (h *hindsight) recall(p *panel) {
+	if len(h.left) != p.lines || len(h.lists) != len(p.ballots) {
+		h.reset(p.lines, len(p.ballots))
 	}
 	h.need = p.rule.Need()
 	h.backed, h.backedBefore = h.backedBefore, h.backed
-	for _, set := range []lineset.Bitmap{h.backed, h.vouched, h.faulty, h.passed, h.sound} {
-		clear(set)
+	copy(h.backed, p.backed)
+	copy(h.faulty, p.faulty)
+	for i := range h.vouched {
+		lately := h.vouched[i] | h.backed[i]
+		for h.vouched[i] = 0; lately != 0; lately &= lately - 1 {
+			line := uint32(64*i + bits.TrailingZeros64(lately))
+			if h.backed.Has(line) {
+				h.vouch(line)
+			}
+			if h.left[line] > 0 {
+				h.left[line]--
+				h.vouched.Add(line)
+			}
+		}
+		h.passed[i], h.sound[i] = p.passed[i]&^p.faulty[i], p.passed[i]&^h.vouched[i]
 	}
-	for position, t := range p.tallies {
-		line, v := uint32(position), &p.verdicts[position]
-		if v.faulty {
-			h.faulty.Add(line)
-		} else if v.passed {
-			h.passed.Add(line)
+	copy(p.passed, h.sound)
+	for seat, ballot := range p.ballots {
+		lists, listed := h.lists[seat], h.listed[seat]
+		for i := range lists {
+			listed[i], lists[i] = (listed[i]|lists[i])&h.vouched[i], ballot[i].listed
 		}
-		if int(t.listed) >= h.need {
-			h.vouch(line)
-		}
-		if h.left[line] > 0 {
-			h.left[line]--
-			h.vouched.Add(line)
-			v.passed = false
-		} else if v.passed {
-			h.sound.Add(line)
-		}
-	}
-	for seat, report := range reports {
-		h.hear(seat, report, p.rule.Cut())
 	}
 }
 
@@ -84,21 +82,20 @@ func (h *hindsight) vouch(line uint32) {
 		h.left[line] = 4 * Span
 	}
 	h.left[line] = max(h.left[line], Span)
-	h.backed.Add(line)
 }
 
 func (h *hindsight) reset(lines, seats int) {
-	empty := func() lineset.Bitmap { return lineset.NewBitmap(lines) }
-	*h = hindsight{left: make([]uint8, lines), vouched: empty(), backed: empty(), backedBefore: empty(), faulty: empty(), passed: empty(), sound: empty(), over: empty()}
-	for range seats {
-		h.lists, h.listed = append(h.lists, empty()), append(h.listed, empty())
+	*h = hindsight{left: make([]uint8, lines), lists: make([]lineset.Bitmap, seats), listed: make([]lineset.Bitmap, seats)}
+	empty(lines, &h.vouched, &h.backed, &h.backedBefore, &h.faulty, &h.passed, &h.sound, &h.over)
+	for seat := range seats {
+		empty(lines, &h.lists[seat], &h.listed[seat])
 	}
 }
 
 // relocated returns what recall carries between windows, for another ascending list of lines.
 func (h *hindsight) relocated(from, to []uint32) (next hindsight) {
 	next.reset(len(to), len(h.lists))
-	before, after := slices.Concat(h.lists, h.listed, []lineset.Bitmap{h.backed}), slices.Concat(next.lists, next.listed, []lineset.Bitmap{next.backed})
+	before, after := slices.Concat(h.lists, h.listed, []lineset.Bitmap{h.backed, h.vouched}), slices.Concat(next.lists, next.listed, []lineset.Bitmap{next.backed, next.vouched})
 	for was, left := range h.left {
 		position, stays := slices.BinarySearch(to, from[was])
 		if !stays {
@@ -112,21 +109,6 @@ func (h *hindsight) relocated(from, to []uint32) (next hindsight) {
 		}
 	}
 	return next
-}
-
-func (h *hindsight) hear(seat int, report *evidence.Report, cut evidence.P) {
-	lists, listed := h.lists[seat], h.listed[seat]
-	for i := range lists {
-		listed[i], lists[i] = (listed[i]|lists[i])&h.vouched[i], 0
-	}
-	if report == nil {
-		return
-	}
-	for i, line := range report.Lines {
-		if report.P[i] >= cut {
-			lists.Add(line)
-		}
-	}
 }
 
 // flood opens a dispute on the sound lines that a seat lists.

@@ -31,10 +31,11 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		m.lines, m.counted = make(lineset.Bitmap, len(past.faulty)), make(lineset.Bitmap, len(past.faulty))
 	}
 	for _, line := range past.hide(seat, noData).lines.IDs() {
-		if int(p.tallies[line].strong)-flooders < p.rule.Need() {
+		strong := p.strong(line)
+		if strong-flooders < p.rule.Need() {
 			continue
 		}
-		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && int(p.tallies[line].strong) >= p.most() {
+		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && strong >= p.most() {
 			m.counted.Add(line)
 			m.separate, m.untilSeparate = m.separate+1, 2*min(every, Span*Span)+1
 		}

@@ -1,24 +1,21 @@
 package suspect
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/lineset"
 )
 
-// Levels of evidence besides the cut and evidence.Strong.
-const (
-	marked   evidence.P = 20 << 10 // p = 2^-20, about 1e-6
-	flagrant evidence.P = 60 << 10 // p = 2^-60, about 1e-18
-)
-
-// tally counts what a committee's reports say about one line.
-type tally struct{ listed, strong, flagrant, noData uint8 }
-
-// consensus is what a majority says about one line. A majority always holds
+// consensus is what a majority says about each line. A majority always holds
 // an honest collector, so liars cannot make one up.
-type consensus struct{ seen, dark, passed, faulty, beyondDoubt bool }
+type consensus struct {
+	seen, dark, passed, backed, faulty, beyondDoubt lineset.Bitmap
+	// doubted lines are faulty, and yet passed by some report.
+	doubted lineset.Bitmap
+}
 
 // conduct compares one report with its committee's consensus.
 type conduct struct {
@@ -31,14 +28,14 @@ type conduct struct {
 	dark               int // its strong entries on lines of which a majority has no data
 }
 
-// panel is one committee's reports of one window.
+// panel is one committee's reports of one window. It handles lines 64 at a time, so floods and storms cost little.
 type panel struct {
-	rule     *evidence.Rule
-	lines    int
-	present  int         // reports
-	tallies  []tally     // by position
-	verdicts []consensus // by position
-	total    struct{ seen, dark, faulty, beyondDoubt int }
+	rule    *evidence.Rule
+	lines   int
+	present int      // reports
+	ballots []ballot // by seat; empty for a missing report
+	consensus
+	total struct{ seen, dark, faulty, beyondDoubt int }
 }
 
 // panels lends its tables, which would otherwise be a quarter of an aggregator's garbage.
@@ -47,71 +44,83 @@ var panels = sync.Pool{New: func() any { return new(panel) }}
 // convene returns the panel of a window's reports, to be put back in panels.
 // It returns nil if too few reported to hold a majority.
 func convene(lines int, reports []*evidence.Report, rule *evidence.Rule) *panel {
-	present := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.Report) bool { return r == nil })
-	if len(present) < rule.Need() {
+	present := 0
+	for _, report := range reports {
+		present += int(one(report != nil))
+	}
+	if present < rule.Need() {
 		return nil
 	}
 	p := panels.Get().(*panel)
-	*p = panel{rule: rule, lines: lines, present: len(present), tallies: append(p.tallies[:0], make([]tally, lines)...), verdicts: slices.Grow(p.verdicts[:0], lines)[:lines]}
-	p.agree(present)
+	p.rule, p.lines, p.present = rule, lines, present
+	p.ballots = slices.Grow(p.ballots[:0], len(reports))[:len(reports)]
+	for seat, report := range reports {
+		p.ballots[seat].fill(lines, report, rule.Cut())
+	}
+	p.agree()
 	return p
 }
 
-func (p *panel) agree(reports []*evidence.Report) {
-	tallies, cut := p.tallies, p.rule.Cut()
-	for _, report := range reports {
-		for i, line := range report.Lines {
-			t, value := &tallies[line], report.P[i]
-			t.listed += one(value >= cut)
-			t.strong += one(value >= evidence.Strong)
-			t.flagrant += one(value >= flagrant)
+func (p *panel) agree() {
+	empty(p.lines, &p.seen, &p.dark, &p.passed, &p.backed, &p.faulty, &p.beyondDoubt, &p.doubted)
+	need, most := p.rule.Need(), p.most()
+	for i := range p.seen {
+		var listed, strong, flagrant, noData, notPassed lineset.Counts
+		for seat := range p.ballots {
+			if b := &p.ballots[seat][i]; b.listed|b.noData != 0 {
+				listed.Add(b.listed)
+				strong.Add(b.strong)
+				flagrant.Add(b.flagrant)
+				noData.Add(b.noData)
+				notPassed.Add(b.listed | b.noData)
+			}
 		}
-		for _, line := range report.NoData {
-			tallies[line].noData++
+		exist := ^uint64(0) >> max(0, 64*(i+1)-p.lines)
+		p.seen[i], p.dark[i] = exist&^noData.AtLeast(p.present-need+1), noData.AtLeast(need)
+		p.passed[i], p.backed[i] = exist&^notPassed.AtLeast(p.present-need+1), listed.AtLeast(need)
+		if p.backed[i] != 0 {
+			p.faulty[i], p.beyondDoubt[i] = strong.AtLeast(need), flagrant.AtLeast(need)|strong.AtLeast(most)
+			p.doubted[i] = p.faulty[i] &^ notPassed.AtLeast(p.present)
 		}
 	}
-	need, most := p.rule.Need(), p.most()
-	for line, t := range tallies {
-		verdicts := len(reports) - int(t.noData)
-		c := consensus{
-			seen:        verdicts >= need,
-			dark:        int(t.noData) >= need,
-			passed:      verdicts-int(t.listed) >= need,
-			faulty:      int(t.strong) >= need,
-			beyondDoubt: int(t.flagrant) >= need || int(t.strong) >= most,
-		}
-		p.verdicts[line] = c
-		p.total.seen += int(one(c.seen))
-		p.total.dark += int(one(c.dark))
-		p.total.faulty += int(one(c.faulty))
-		p.total.beyondDoubt += int(one(c.beyondDoubt))
+	size := func(set lineset.Bitmap) int { return common(set, set) }
+	p.total.seen, p.total.dark, p.total.faulty, p.total.beyondDoubt = size(p.seen), size(p.dark), size(p.faulty), size(p.beyondDoubt)
+}
+
+// empty makes each set an empty one with room for so many lines, reusing its memory.
+func empty(lines int, sets ...*lineset.Bitmap) {
+	for _, set := range sets {
+		*set = append((*set)[:0], make(lineset.Bitmap, (lines+63)/64)...)
 	}
 }
 
 // most returns a number of seats that holds several honest collectors.
 func (p *panel) most() int { return p.rule.Need() + max(1, p.rule.Need()/2) }
 
-func (p *panel) compare(report *evidence.Report) conduct {
-	c, cut := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, p.rule.Cut()
-	for i, line := range report.Lines {
-		v, value := p.verdicts[line], report.P[i]
-		if value < cut {
+// strong returns how many reports on a line are strong.
+func (p *panel) strong(line uint32) (n int) {
+	for _, b := range p.ballots {
+		n += int(b[line/64].strong >> (line % 64) & 1)
+	}
+	return n
+}
+
+func (p *panel) compare(seat int) conduct {
+	c, count := conduct{hidden: p.total.faulty, denied: p.total.beyondDoubt}, bits.OnesCount64
+	for i := range p.ballots[seat] {
+		b := &p.ballots[seat][i]
+		if b.listed|b.noData == 0 {
 			continue
 		}
-		c.listed++
-		c.confirmed += int(one(v.faulty))
-		c.marked += int(one(value >= marked))
-		c.unbacked += int(one(v.passed))
-		c.invented += int(one(v.passed && value >= evidence.Strong))
-		c.dark += int(one(v.dark && value >= evidence.Strong))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
-	}
-	for _, line := range report.NoData {
-		v := p.verdicts[line]
-		c.noData += int(one(v.seen))
-		c.hidden -= int(one(v.faulty))
-		c.denied -= int(one(v.beyondDoubt))
+		c.listed += count(b.listed)
+		c.marked += count(b.marked & b.listed)
+		c.noData += count(b.noData & p.seen[i])
+		c.confirmed += count(b.listed & p.faulty[i])
+		c.unbacked += count(b.listed & p.passed[i])
+		c.invented += count(b.strong & p.passed[i])
+		c.dark += count(b.strong & p.dark[i])
+		c.hidden -= count((b.listed | b.noData) & p.faulty[i])
+		c.denied -= count((b.listed | b.noData) & p.beyondDoubt[i])
 	}
 	return c
 }

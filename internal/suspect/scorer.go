@@ -72,7 +72,7 @@ func (s *Scorer) Observe(window int64, lines int, reports []*evidence.Report, ru
 		return
 	}
 	defer panels.Put(p)
-	s.past.recall(p, reports)
+	s.past.recall(p)
 	every := s.polling(p, reports)
 	seats := s.departures(p, reports, every)
 	s.windows = append(s.windows, judged{window, seats})

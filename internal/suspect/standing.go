@@ -4,7 +4,6 @@ import (
 	"math/bits"
 
 	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/lineset"
 )
 
 // standing follows the faults that some seat has passed for as long as they
@@ -20,31 +19,18 @@ type fault struct {
 	witnesses, deniers uint64 // the seats that have listed it, and passed it, in all their reports since
 }
 
-// follow takes a window's reports, and the lines that each lists.
-func (s *standing) follow(p *panel, reports []*evidence.Report, lists []lineset.Bitmap) {
+// follow takes a window's reports.
+func (s *standing) follow(p *panel, reports []*evidence.Report) {
 	before, now := *s, standing(nil)
-	unseen := make([][]uint32, len(reports))
-	for seat, report := range reports {
-		if report != nil {
-			unseen[seat] = report.NoData
-		}
-	}
-	for position := 0; position < p.lines && p.total.faulty > 0; position++ {
-		v, t, line := p.verdicts[position], p.tallies[position], uint32(position)
-		if !v.faulty || int(t.listed)+int(t.noData) == p.present {
-			continue
-		}
-		f, absent := fault{line: line, windows: 1, doubtless: int(one(v.beyondDoubt))}, uint64(0)
+	for _, line := range p.doubted.IDs() {
+		f, absent := fault{line: line, windows: 1, doubtless: int(one(p.beyondDoubt.Has(line)))}, uint64(0)
 		for seat, report := range reports {
-			for len(unseen[seat]) > 0 && unseen[seat][0] < line {
-				unseen[seat] = unseen[seat][1:]
-			}
-			switch {
+			switch v, bit := &p.ballots[seat][line/64], uint64(1)<<(line%64); {
 			case report == nil:
 				absent |= 1 << seat
-			case lists[seat].Has(line):
+			case v.listed&bit != 0:
 				f.witnesses |= 1 << seat
-			case len(unseen[seat]) == 0 || unseen[seat][0] != line:
+			case v.noData&bit == 0:
 				f.deniers |= 1 << seat
 			}
 		}
