@@ -63,7 +63,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	seldom := rate.Sometimes{Interval: 5 * time.Second}
 	running, err := collector.New(collector.Config{
-		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: logger.With("collector", self.Name)},
+		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Logger: logger.With("collector", self.Name)},
 		Window: self.Schedule.Window, Test: test, Data: data,
 		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
 	})

@@ -51,6 +51,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 	}
 	c.restoreDoubts(doubts)
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
+	if len(known.Aggregators) > 0 {
+		config.First = known.Aggregators[0]
+	}
 	c.accepted = known.Accepted
 	c.sources.restore(known.Contests, c.detector)
 	return nil

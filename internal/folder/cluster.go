@@ -47,6 +47,8 @@ type Cluster struct {
 	ID          string        `json:"id"`
 	Schedule    wire.Schedule `json:"schedule"`
 	Aggregators []Member      `json:"aggregators"`
+	// First, in a collector's folder, is the address of the aggregator that took its committee's reports at init.
+	First string `json:"first,omitempty"`
 }
 
 // storedCluster is the form of cluster.json.

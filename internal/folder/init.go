@@ -54,7 +54,7 @@ func (o Options) cluster() Cluster {
 	return c
 }
 
-func (o Options) firstEpoch() ([]byte, error) {
+func (o Options) firstEpoch() (*placement.Epoch, error) {
 	size, err := o.Sizing()
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (o Options) firstEpoch() ([]byte, error) {
 		return nil, err
 	}
 	epoch.Compromised = cmp.Or(o.Compromised, epoch.Compromised)
-	return epoch.MarshalBinary()
+	return epoch, nil
 }
 
 // Init creates a cluster's folders and credentials in dir, which must be empty
@@ -92,7 +92,7 @@ func Init(dir string, options Options) error {
 	if err := claim(dir); err != nil {
 		return err
 	}
-	if err := o.found(epoch, options.Collectors); err != nil {
+	if err := o.found(epoch); err != nil {
 		return errors.Join(err, empty(dir))
 	}
 	return nil
@@ -121,23 +121,44 @@ func empty(dir string) error {
 	return err
 }
 
+// firstOwners returns where each seated collector will report. One that starts there needs
+// no second handshake, and its assignment is built by one aggregator and not by all.
+func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
+	ids := make([]uint64, len(c.Aggregators))
+	for i, member := range c.Aggregators {
+		ids[i] = uint64(member.Index) + 1
+	}
+	first := map[string]string{}
+	for i, committee := range epoch.Committees {
+		owner, _ := c.Member(int(placement.Owners(i, ids)[0]) - 1)
+		for _, id := range committee.Members {
+			first[epoch.Collectors[id].Name] = owner.Address
+		}
+	}
+	return first
+}
+
 // found writes everything. cluster.json comes last, so an interrupted run
 // leaves nothing that passes for an operator's folder.
-func (o *Operator) found(epoch []byte, collectors []placement.Collector) error {
+func (o *Operator) found(epoch *placement.Epoch) error {
+	encoded, err := epoch.MarshalBinary()
+	if err != nil {
+		return err
+	}
 	if err := replaceFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
 		return err
 	}
-	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, epoch, secret}}
+	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, encoded, secret}}
 	for _, member := range o.Aggregators {
 		if err := o.writeAggregator(member, founding...); err != nil {
 			return err
 		}
 	}
-	names := make([]string, len(collectors))
-	for i, collector := range collectors {
+	names := make([]string, len(epoch.Collectors))
+	for i, collector := range epoch.Collectors {
 		names[i] = collector.Name
 	}
-	if err := o.WriteCollectors(names); err != nil {
+	if err := o.writeCollectors(names, o.firstOwners(epoch)); err != nil {
 		return err
 	}
 	var tokens []file

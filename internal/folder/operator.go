@@ -112,12 +112,17 @@ func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, e
 }
 
 // WriteCollectors makes or renews the folders of the named collectors.
-func (o *Operator) WriteCollectors(names []string) error {
+func (o *Operator) WriteCollectors(names []string) error { return o.writeCollectors(names, nil) }
+
+// writeCollectors also takes each one's Cluster.First, by name.
+func (o *Operator) writeCollectors(names []string, first map[string]string) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range names {
 		group.Go(func() error {
-			return o.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil)
+			own := *o
+			own.First = first[name]
+			return own.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil)
 		})
 	}
 	return group.Wait()

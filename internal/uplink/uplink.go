@@ -29,7 +29,9 @@ type Credentials interface {
 type Config struct {
 	Credentials Credentials
 	// Seeds are aggregators' addresses. Once one has answered, the assignment's list replaces them.
-	Seeds  []string
+	Seeds []string
+	// First, if it is one of the Seeds, is tried first. The others are tried in a random order.
+	First  string
 	Logger *slog.Logger
 	// OnAssignment is called from Run with the first assignment, and again
 	// whenever it changes. No link is replaced while it runs.
@@ -89,7 +91,11 @@ func New(config Config) *Uplink {
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1)}
 	u.clock.origin = time.Now()
 	for _, i := range rand.Perm(len(config.Seeds)) {
-		u.routes = append(u.routes, &route{address: config.Seeds[i]})
+		at := len(u.routes)
+		if config.Seeds[i] == config.First {
+			at = 0
+		}
+		u.routes = slices.Insert(u.routes, at, &route{address: config.Seeds[i]})
 	}
 	return u
 }
