@@ -25,14 +25,11 @@ func (b *ballot) fill(lines int, report *evidence.Report, cut evidence.P) {
 	}
 	words, positions, values := *b, report.Lines, report.P
 	for len(positions) > 0 {
-		line, taken := positions[0], 1
-		if v := &words[line/64]; line%64 == 0 && len(positions) >= 64 && positions[63] == line+63 {
-			v.fill((*[64]evidence.P)(values), cut)
-			taken = 64
+		first, taken := positions[0], 64
+		if first%64 == 0 && len(positions) >= 64 && positions[63] == first+63 {
+			words[first/64] = allVotes((*[64]evidence.P)(values), cut)
 		} else {
-			reaches := func(level evidence.P) uint64 { return uint64(one(values[0] >= level)) << (line % 64) }
-			v.listed, v.marked = v.listed|reaches(cut), v.marked|reaches(marked)
-			v.strong, v.flagrant = v.strong|reaches(evidence.Strong), v.flagrant|reaches(flagrant)
+			words[first/64], taken = someVotes(positions, values, cut)
 		}
 		positions, values = positions[taken:], values[taken:]
 	}
@@ -41,8 +38,19 @@ func (b *ballot) fill(lines int, report *evidence.Report, cut evidence.P) {
 	}
 }
 
-// fill takes a value for every line. Most levels are reached by all of them or by none.
-func (v *votes) fill(values *[64]evidence.P, cut evidence.P) {
+// someVotes takes the first positions, as far as they share a word.
+func someVotes(positions []uint32, values []evidence.P, cut evidence.P) (v votes, taken int) {
+	for end := positions[0] | 63; taken < len(positions) && positions[taken] <= end; taken++ {
+		bit, value := uint64(1)<<(positions[taken]%64), int64(values[taken])
+		reaches := func(level evidence.P) uint64 { return bit &^ uint64((value-int64(level))>>63) }
+		v.listed, v.marked = v.listed|reaches(cut), v.marked|reaches(marked)
+		v.strong, v.flagrant = v.strong|reaches(evidence.Strong), v.flagrant|reaches(flagrant)
+	}
+	return v, taken
+}
+
+// allVotes takes a value for each line of a word. Most levels are reached by all of them or by none.
+func allVotes(values *[64]evidence.P, cut evidence.P) votes {
 	least, most := uint32(math.MaxUint16), uint32(0)
 	for i := 0; i < len(values); i += 4 {
 		a, b, c, d := uint32(values[i]), uint32(values[i+1]), uint32(values[i+2]), uint32(values[i+3])
@@ -57,5 +65,5 @@ func (v *votes) fill(values *[64]evidence.P, cut evidence.P) {
 		}
 		return lines
 	}
-	v.listed, v.marked, v.strong, v.flagrant = reach(cut), reach(marked), reach(evidence.Strong), reach(flagrant)
+	return votes{listed: reach(cut), marked: reach(marked), strong: reach(evidence.Strong), flagrant: reach(flagrant)}
 }

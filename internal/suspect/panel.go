@@ -113,10 +113,13 @@ func (p *panel) compare(seat int) conduct {
 			continue
 		}
 		c.listed += count(b.listed)
+		c.unbacked += count(b.listed & p.passed[i])
+		if b.marked|b.noData|p.backed[i] == 0 { // As in most words of an honest report.
+			continue
+		}
 		c.marked += count(b.marked & b.listed)
 		c.noData += count(b.noData & p.seen[i])
 		c.confirmed += count(b.listed & p.faulty[i])
-		c.unbacked += count(b.listed & p.passed[i])
 		c.invented += count(b.strong & p.passed[i])
 		c.dark += count(b.strong & p.dark[i])
 		c.hidden -= count((b.listed | b.noData) & p.faulty[i])
