@@ -31,6 +31,7 @@ type cluster struct {
 	revision uint64
 	next     *wire.Duty
 	decided  int64
+	senders  int
 	fetches  int
 	seen     []uint64 // the revisions passed to OnAssignment
 }
@@ -184,7 +185,7 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		}
 	case wire.KindFetch:
 		c.fetches++
-		body, _ := wire.EncodeAssignment(&wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)

@@ -21,6 +21,8 @@ const (
 	headStart = 500 * time.Millisecond
 	// longestQueue is a little over the time for which an aggregator keeps a handshake waiting.
 	longestQueue = 9 * time.Second
+	// handshakeTime is about what a link costs an aggregator.
+	handshakeTime = time.Millisecond
 	// mostRebuffs is how often in a row an owner may turn a spare link away, and not be replaced.
 	mostRebuffs = 3
 )
@@ -33,6 +35,9 @@ func (u *Uplink) crowding() time.Duration { return time.Duration(min(max(1, len(
 func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 	delay := r.retry.Sub(now)
 	if u.hasLink() {
+		if r != u.routes[0] {
+			delay = max(delay, u.fleetLinked().Sub(now))
+		}
 		return max(delay, r.retrySpare.Sub(now), u.staggered.Sub(now), u.lull(now))
 	}
 	if left := u.firstInFlight(now); left > 0 {
@@ -67,6 +72,17 @@ func (u *Uplink) lull(now time.Time) time.Duration {
 // stagger spreads a large fleet's next spare links over some seconds.
 func (u *Uplink) stagger() {
 	u.staggered = time.Now().Add(time.Duration(u.luck * float64((u.crowding()-1)*maxBackoff)))
+}
+
+// fleetLinked returns when this collector's turn for spare links comes, if the whole fleet began to link when it did.
+// First links then have the aggregators to themselves, and spare ones wait here, where they hold no memory.
+func (u *Uplink) fleetLinked() time.Time {
+	a := u.Assignment()
+	if a == nil {
+		return u.linkedAt
+	}
+	firstLinks := time.Duration(a.Senders) * handshakeTime
+	return u.linkedAt.Add(firstLinks + time.Duration(u.luck*float64((wire.Owners-1)*firstLinks)))
 }
 
 // claimFirst reports whether a dial that starts now is the one for a first link.

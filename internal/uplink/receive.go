@@ -58,6 +58,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	opened := l.route.link == nil
 	if opened {
 		if !u.hasLink() {
+			u.linkedAt = time.Now()
 			u.stagger()
 		}
 		l.route.link, l.resendFrom = l, 1

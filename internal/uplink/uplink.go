@@ -66,6 +66,7 @@ type Uplink struct {
 	round     time.Time // when a collector with no link tries again
 	failed    time.Time // when a route last did
 	staggered time.Time // no spare link is dialled before this
+	linkedAt  time.Time // when the last first link opened
 	fetching  *link     // the one link that has been asked for the assignment
 	behind    time.Time // since when every Status has named an older revision than ours
 }
