@@ -154,3 +154,17 @@ func TestFilesThatAnEditorSavedStillRead(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectorsFolderNamesTheAggregatorThatTakesItsReports(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	epoch := must.Get(must.Get(LoadAggregator(AggregatorDir(dir, 0))).FirstEpoch())
+	for i, committee := range epoch.Committees {
+		owner := options().Aggregators[placement.Owners(i, []uint64{1, 2, 3, 4, 5, 6})[0]-1]
+		for _, id := range committee.Members {
+			if c := must.Get(LoadCollector(CollectorDir(dir, epoch.Collectors[id].Name))); c.First != owner {
+				t.Errorf("%s starts at %q, and reports to %s", c.Name, c.First, owner)
+			}
+		}
+	}
+}
