@@ -57,18 +57,21 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	return h, nil
 }
 
-// keepTime feeds the clock and the uptime, and notes each member's level.
+// keepTime feeds the clock and the uptime, and notes each member's level. Only voters' clocks
+// count, and only the leader needs the levels, so a large cluster does not ask all pairs.
 func (s *Server) keepTime(ctx context.Context) {
 	for {
-		members := s.ledger.Status().Members
+		status := s.ledger.Status()
 		voters := 0
-		for _, m := range members {
+		for _, m := range status.Members {
 			if m.Voter {
 				voters++
 			}
 		}
-		for _, m := range members {
-			go s.askTime(ctx, m, voters)
+		for _, m := range status.Members {
+			if m.Voter || m.ID == s.id || status.Leader == s.id {
+				go s.askTime(ctx, m, voters)
+			}
 		}
 		if clock.Tick(ctx, s.pulsePause()) != nil {
 			return
