@@ -57,7 +57,7 @@ func (r *reader) classify(m *metric, samples []sample) (counter bool) {
 	case r.wanders():
 		return false
 	case r.Rises+r.Falls < enoughMoves:
-		return m.likelyCounter || r.FirstValue == 0 && r.climbs()
+		return m.likelyCounter || !m.likelyGauge && r.FirstValue == 0 && r.climbs()
 	}
 	return r.Counter || r.climbs()
 }

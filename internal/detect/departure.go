@@ -54,7 +54,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		b.rejoin()
 		s.Departed, s.Inherited = false, false
 		s.endExcursions()
-		return oneIf(warm)
+		return oneIf(warm && !m.restless)
 	}
 	b.Rejoined = 0
 	for _, side := range m.sides {
@@ -63,11 +63,15 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 	}
 	s.Inherited = s.Inherited && p <= suspectAt
+	if p <= alertAt && !s.Departed {
+		s.Alerts = min(s.Alerts+1, restlessAlerts+1)
+	}
+	s.Alerts *= 1 - 1.0/restlessMemory
 	s.Departed = p <= alertAt || s.Departed && p <= suspectAt
 	if p > suspectAt && read && !at.trial && b.learn(m, &t.yardstick, sorted, elapsed) {
 		s.endExcursions()
 	}
-	return p * oneIf(warm)
+	return p * oneIf(warm && !m.restless)
 }
 
 // endExcursions drops what was counted against a level that has moved.
@@ -117,6 +121,9 @@ func (t *sideTest) rejoins(previous float64, silent bool) bool {
 func (t *sideTest) test(side int) float64 {
 	s, c := t.series, &t.series.Counts[side]
 	t.side, t.outside, t.doubtful, t.glitch = side, 0, 0, false
+	if side == low && t.mostlyZero { // Nothing is under its usual value.
+		return 1
+	}
 	if !t.teaches && c.idle() && t.harmless() {
 		return 1
 	}
@@ -247,7 +254,8 @@ func (t *sideTest) size(found peaks) (p, rarest float64) {
 	m, tails, samples := t.m, &t.m.tails[t.side], float64(len(t.values))
 	// One sample may be a glitch. It counts only if it is all that there is, and something says that healthy ones do not spike.
 	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter)
-	kept := t.stated > 2*t.noise && m.role == noRole && !m.habits[t.side].strays
+	kept := t.stated > 2*t.noise && m.role == noRole && !m.habits[t.side].strays &&
+		(m.config.Tolerance.Stated || !t.events && t.series.Counts[t.side].History.Healthy.Bad == 0)
 	drift, perNoise, margin := signs[t.side]*(t.level-t.anchor), 1/t.noise, 2*t.noise
 	p, rarest = 1, 1
 	for span, rung := range found {

@@ -8,7 +8,7 @@
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - counter.go turns a counter's totals into rates.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
-//   - count.go weighs the samples outside a bound against the stated law. history.go
+//   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - verdicts.go joins a line's metrics.

@@ -1,9 +1,6 @@
 package detect
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 const (
 	// quarantine is how many samples pass, at least, before they count as healthy.
@@ -13,11 +10,6 @@ const (
 	barredFor = 8
 	// historyMemory is about how many samples a history remembers.
 	historyMemory = 4096
-	// Noise is what commonShare of the lines show within commonWithin samples or commonFor, or
-	// as many in proportion while they are younger. A third of them cannot make it so.
-	commonShare  = 0.4
-	commonWithin = 2000
-	commonFor    = 12 * time.Hour
 )
 
 // A tally counts samples.
@@ -85,56 +77,4 @@ func (h *history) share(recent bool) float64 {
 		share = max(share, 1.25*float64(h.Waiting.Bad/(h.Waiting.Samples+1)))
 	}
 	return min(share, 0.99)
-}
-
-// A survey adds up the healthy histories of one check on all the lines.
-type survey struct {
-	tally
-	grown, straying, bursting float32 // lines, of which the first counts a young one in part
-	// byLuck is how many of Again, and of each of Past, there would be if bad samples came independently.
-	byLuck tally
-}
-
-func (s *survey) add(t *tally, interval float32) {
-	s.merge(t, 1)
-	s.grown += min(1, t.Samples*max(1.0/commonWithin, interval/float32(commonFor)))
-	share := t.Bad / t.Samples
-	s.byLuck.Again += share * t.Near
-	for k, tries := range t.Past[:len(t.Past)-1] {
-		s.byLuck.Past[k+1] += share * tries
-	}
-	if t.Bad >= 0.5 {
-		s.straying++
-	}
-	if t.Past[1]+t.Again >= 0.5 {
-		s.bursting++
-	}
-}
-
-// habits is the noise that a check's healthy lines have in common.
-type habits struct {
-	strays     bool    // they leave their bound now and then
-	stay, near float64 // as in a law
-}
-
-// habits believes what the given share of the lines have shown.
-func (s *survey) habits(share float32) (h habits) {
-	common := share * s.grown
-	if h.strays = s.straying > common; s.bursting <= common {
-		return h
-	}
-	// Lone bad samples may hide a few long bursts, so the likeliest length to go on counts.
-	for k, went := range s.Past[1:] {
-		h.stay = max(h.stay, chanceOf(went, s.Past[k], s.byLuck.Past[k+1]))
-	}
-	h.near = chanceOf(s.Again, s.Near, s.byLuck.Again)
-	return h
-}
-
-// chanceOf estimates that of a bad sample after others, with a margin. It is 0 if luck explains them.
-func chanceOf(bad, tries, byLuck float32) float64 {
-	if float64(bad) < 1.1*float64(byLuck)+3*math.Sqrt(float64(byLuck))+2 {
-		return 0
-	}
-	return math.Pow(float64(bad/(tries+1)), 0.75)
 }

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 )
@@ -128,25 +127,4 @@ func (d *Detector) Accept(line int) (alerting bool) {
 		}
 	}
 	return alerting
-}
-
-// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
-const slowAt = 0.5
-
-// Warnings names, once each, the metrics that are too noisy for their faults to be counted quickly.
-func (d *Detector) Warnings() (warnings []string) {
-	for _, m := range d.metrics {
-		stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay)
-		if m.warned || stay < slowAt {
-			continue
-		}
-		m.warned = true
-		advice := "give it a tolerance or a limit that healthy lines stay within, or ignore it"
-		if stay == m.habits[limit].stay {
-			advice = "poll it less often than its bursts last, or give it a limit that healthy lines stay within"
-		}
-		warnings = append(warnings, fmt.Sprintf("healthy lines have bursts of about %.0f bad samples in %s, so a fault of like size needs about %.0f to be clear: %s",
-			1/(1-stay), m.name, math.Log(certain/defaultAllowed)/math.Log(stay), advice))
-	}
-	return warnings
 }

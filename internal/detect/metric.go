@@ -43,12 +43,8 @@ type metric struct {
 
 	series []series
 	tails  [2]tails
-	habits [checks]habits
-	// likelyCounter is the guess for a series that has hardly moved: an error counter at rest looks like a constant.
-	likelyCounter bool
-	step          float64 // the smallest that its series are known to take
-	signed        bool    // some of its series run below zero, so zero is a value like any other
-	warned        bool
+	common
+	warned bool
 }
 
 func (d *Detector) newMetric(name string) *metric {
@@ -121,50 +117,12 @@ func (m *metric) law(check int, share float64, interval float32) law {
 	if float64(interval) < 40*burst {
 		lasts = math.Exp(-float64(interval) / burst)
 	}
-	common := &m.habits[check]
-	null := law{calm: share, near: max(share, common.near), bursting: min(max(share+(1-share)*lasts, common.stay), 0.999)}
+	habits := &m.habits[check]
+	null := law{calm: share, near: max(share, habits.near), bursting: min(max(share+(1-share)*lasts, habits.stay), 0.999)}
 	if check != limit && !m.stated() { // Nothing says that scattered samples outside the bound do harm.
 		null[calm], null[near] = max(null[calm], looseShare), max(null[near], 2*looseShare)
 	}
 	return null
-}
-
-// advance ends a window. What the lines have in common changes only here, so the order in which they are tested does not matter.
-func (m *metric) advance() {
-	var all [checks]survey
-	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
-	counters, gauges := 0, 0
-	m.step, m.signed = 0, false
-	for i := range m.series {
-		s := &m.series[i]
-		for check := range all {
-			h := &s.Counts[check].History
-			if t := &h.Healthy; t.Samples > 0 && h.Barred == 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
-				all[check].add(t, s.Reader.Interval)
-			}
-		}
-		if b := &s.Baseline; b.Steps == trustedSteps && (b.Step < m.step || m.step == 0) {
-			m.step = b.Step
-		}
-		m.signed = m.signed || s.Baseline.Level < -s.Baseline.Step
-		if s.Reader.wanders() {
-			gauges++
-		} else if s.Reader.climbs() {
-			counters++
-		}
-	}
-	if m.likelyCounter = m.counterName; counters+gauges >= 2 {
-		m.likelyCounter = counters > 3*gauges
-	}
-	m.habits[limit] = all[limit].habits(commonShare)
-	for _, side := range m.sides {
-		share := float32(commonShare)
-		if !m.stated() { // Nothing says what is healthy, so a few lines' word is taken.
-			share /= 10
-		}
-		m.habits[side] = all[side].habits(share)
-		m.tails[side].refresh()
-	}
 }
 
 // Once its tails have seen enoughSamples, a metric's series take turns of

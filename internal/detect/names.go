@@ -19,7 +19,7 @@ var (
 		`(^|[^a-z])(crc|drops|dropped|lost))(_(total|count|percent|ratio|rate))?$`)
 	delayName = regexp.MustCompile(`(?i)rtt|latency|jitter|duration_seconds$|response_(ms|time)`)
 	// Of a signal, more is never worse.
-	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|sync_rate`)
+	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|cqi|sync_rate`)
 
 	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^(ping_|probe_|icmp_)?up$`)
 	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -117,4 +118,17 @@ func TestAFaultThatBuildsUpIsNotFollowed(t *testing.T) {
 		b.next(ramp)
 	}
 	b.alerting(100, ramp)
+}
+
+// A household's traffic is idle or a thousand times that, for minutes at a time.
+func TestAMetricThatAlertsOnMostLinesIsNotTestedAndIsNamed(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	s := func(line, second int) float64 {
+		return b.noisy(line, second) * (1 + 1000*oneIf(second > 1000 && (second+40*line)%800 < 200))
+	}
+	b.alertsOf(400, s)
+	b.blind(1000, s)
+	if warnings := b.Warnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], "value is not tested") {
+		t.Errorf("got %q", warnings)
+	}
 }

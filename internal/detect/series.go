@@ -44,8 +44,9 @@ type series struct {
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
 	HeldSince int64
-	Departed  bool // it is alerting because of its baseline
-	Inherited bool // its baseline was learnt elsewhere, and it has not been healthy here
+	Departed  bool    // it is alerting because of its baseline
+	Alerts    float32 // how often it has left its baseline lately
+	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 }
 
 // noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.
@@ -109,7 +110,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	alerting := tests > 0 && p <= alertAt
 	if alerting {
 		s.HeldSince = cmp.Or(s.HeldSince, at.start)
-	} else if p > suspectAt {
+	} else if p > suspectAt || m.restless {
 		s.HeldSince = 0
 	}
 	for check := range s.Counts {

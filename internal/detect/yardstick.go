@@ -10,6 +10,8 @@ const (
 	// fewCounts is the tolerance of a whole number of which nothing is known.
 	// It may be a count of calls, which grows from nothing every morning.
 	fewCounts = 10
+	// fewSteps is the least tolerance of a metric that runs through zero.
+	fewSteps = 3
 )
 
 // A yardstick is a baseline as the tests of one window use it.
@@ -49,7 +51,9 @@ func (y *yardstick) measure(m *metric, s *series) {
 
 	if m.stated() {
 		y.stated = tolerance
-	} else if m.config.Bad == "" && !m.status && !b.Fractional && b.Varied {
+	} else if m.signed && b.Fractional && tolerance < fewSteps*y.step { // A tenth of a level near zero is nothing.
+		y.tolerance = [2]float64{fewSteps * y.step, fewSteps * y.step}
+	} else if m.config.Bad == "" && !m.status && !b.Fractional && (b.Varied || m.varied) {
 		y.tolerance[high] = max(tolerance, fewCounts*unit)
 		if b.Steps == trustedSteps || y.mostlyZero {
 			y.tolerance[low] = y.tolerance[high]

@@ -28,6 +28,7 @@ type commands struct {
 	options
 	All      allCommand      `cmd:"" default:"withargs" help:"Run day and suspects."`
 	Day      dayCommand      `cmd:"" help:"Count true and false incidents over a day, for each policy."`
+	Carrier  carrierCommand  `cmd:"" help:"Count pages and tickets over a day of probes, through the collector's test, with modems off and lossy lines."`
 	Suspects suspectsCommand `cmd:"" help:"Count the liars and the honest collectors that are named."`
 	Seldom   seldomCommand   `cmd:"" help:"Count those named when each collector polls all its lines seldom, at its own time."`
 	Live     liveCommand     `cmd:"" help:"Time incidents, and count suspects, on a real local cluster."`

@@ -1,0 +1,147 @@
+package detect
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// Noise is what commonShare of the lines show within commonWithin samples or commonFor,
+	// or as many in proportion while they are younger. A third of them cannot make it so.
+	commonShare  = 0.4
+	commonWithin = 2000
+	commonFor    = 12 * time.Hour
+
+	// A metric with no tolerance is restless if commonShare of its lines, and at least restlessLines,
+	// have each left their baselines restlessAlerts times in about restlessMemory windows.
+	restlessLines  = 8
+	restlessAlerts = 3
+	restlessMemory = 2048
+
+	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
+	slowAt = 0.5
+)
+
+// common is what a metric's series have in common. It changes only between
+// windows, so the order in which they are tested does not matter.
+type common struct {
+	habits [checks]habits
+	// These are the guess for a series that has hardly moved: an error counter at rest looks like a constant.
+	likelyCounter, likelyGauge bool
+
+	step   float64 // the smallest that they are known to take
+	signed bool    // some run below zero, so zero is a value like any other
+	varied bool    // some have been neither 0 nor 1
+	// restless says that alerts are the metric's normal life, so its baselines give no verdicts.
+	restless bool
+}
+
+// advance ends a window.
+func (m *metric) advance() {
+	var all [checks]survey
+	var lines, counters, gauges, restless int
+	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
+	c := common{likelyCounter: m.counterName}
+	for i := range m.series {
+		s, b := &m.series[i], &m.series[i].Baseline
+		if s.Reader.LastTime == 0 {
+			continue
+		}
+		for check := range all {
+			h := &s.Counts[check].History
+			if t := &h.Healthy; t.Samples > 0 && h.Barred == 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
+				all[check].add(t, s.Reader.Interval)
+			}
+		}
+		if b.Steps == trustedSteps && (b.Step < c.step || c.step == 0) {
+			c.step = b.Step
+		}
+		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
+		lines, restless = lines+1, restless+int(oneIf(s.Alerts > restlessAlerts-1))
+		gauges, counters = gauges+int(oneIf(s.Reader.wanders())), counters+int(oneIf(s.Reader.climbs()))
+	}
+	if counters+gauges >= 2 {
+		c.likelyCounter, c.likelyGauge = counters > 3*gauges, gauges > 3*counters
+	}
+	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
+	c.habits[limit] = all[limit].habits(commonShare)
+	for _, side := range m.sides {
+		share := float32(commonShare)
+		if !m.stated() { // Nothing says what is healthy, so a few lines' word is taken.
+			share /= 10
+		}
+		c.habits[side] = all[side].habits(share)
+		m.tails[side].refresh()
+	}
+	m.warned = m.warned && c.restless == m.restless
+	m.common = c
+}
+
+// A survey adds up the healthy histories of one check on all the lines.
+type survey struct {
+	tally
+	grown, straying, bursting float32 // lines, of which the first counts a young one in part
+	// byLuck is how many of Again, and of each of Past, there would be if bad samples came independently.
+	byLuck tally
+}
+
+func (s *survey) add(t *tally, interval float32) {
+	s.merge(t, 1)
+	s.grown += min(1, t.Samples*max(1.0/commonWithin, interval/float32(commonFor)))
+	share := t.Bad / t.Samples
+	s.byLuck.Again += share * t.Near
+	for k, tries := range t.Past[:len(t.Past)-1] {
+		s.byLuck.Past[k+1] += share * tries
+	}
+	if t.Bad >= 0.5 {
+		s.straying++
+	}
+	if t.Past[1]+t.Again >= 0.5 {
+		s.bursting++
+	}
+}
+
+// habits is the noise that a check's healthy lines have in common.
+type habits struct {
+	strays     bool    // they leave their bound now and then
+	stay, near float64 // as in a law
+}
+
+// habits believes what the given share of the lines have shown.
+func (s *survey) habits(share float32) (h habits) {
+	common := share * s.grown
+	if h.strays = s.straying > common; s.bursting <= common {
+		return h
+	}
+	// Lone bad samples may hide a few long bursts, so the likeliest length to go on counts.
+	for k, went := range s.Past[1:] {
+		h.stay = max(h.stay, chanceOf(went, s.Past[k], s.byLuck.Past[k+1]))
+	}
+	h.near = chanceOf(s.Again, s.Near, s.byLuck.Again)
+	return h
+}
+
+// chanceOf estimates that of a bad sample after others, with a margin. It is 0 if luck explains them.
+func chanceOf(bad, tries, byLuck float32) float64 {
+	if float64(bad) < 1.1*float64(byLuck)+3*math.Sqrt(float64(byLuck))+2 {
+		return 0
+	}
+	return math.Pow(float64(bad/(tries+1)), 0.75)
+}
+
+// Warnings names, once each, the metrics whose noise makes the test slow or useless, and says what to configure.
+func (d *Detector) Warnings() (warnings []string) {
+	const advice = "give it a tolerance or a limit that healthy lines stay within, or ignore it"
+	for _, m := range d.metrics {
+		switch stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay); {
+		case m.warned:
+		case m.restless:
+			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is not tested, since many lines keep leaving their baselines: %s", m.name, advice))
+		case stay >= slowAt:
+			m.warned, warnings = true, append(warnings, fmt.Sprintf("healthy lines have bursts of about %.0f bad samples in %s, so a fault of like size needs about %.0f to be clear: %s",
+				1/(1-stay), m.name, math.Log(certain/defaultAllowed)/math.Log(stay), advice))
+		}
+	}
+	return warnings
+}
