@@ -4,7 +4,7 @@ package detect
 func (d *Detector) Worked(line int) (metrics []string) {
 	d.Settle()
 	for m, s := range d.seriesOf(line) {
-		if m.role != noRole && s.Reach != unreached {
+		if m.role != noRole && s.Reach >= justReached {
 			metrics = append(metrics, m.name)
 		}
 	}

@@ -45,7 +45,7 @@ func (y *yardstick) measure(m *metric, s *series) {
 	} else if b.Steps < trustedSteps && size > b.Step/10 { // Its only steps so far may have been a fault's.
 		y.step = max(unit, min(b.Step, max(m.step, size/10)))
 	}
-	y.mostlyZero = b.Zeros > 0.3 && !m.signed
+	y.mostlyZero = b.Zeros > 0.3 && !m.signed && size < 3*max(y.step, b.Noise)
 	youth := 1 + 8/float64(b.Age)
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
 
