@@ -17,9 +17,6 @@ const (
 	retry = 20 * time.Millisecond
 	// linesAtOnce is about the most lines that one commit takes from several windows of a backlog.
 	linesAtOnce = 500_000
-	// headStart, for each of its alerts, is how long a set is left to its readers before its label is proposed.
-	// Sealing a storm's record takes a core on every replica, and its incidents take another.
-	headStart = 150 * time.Nanosecond
 	// slow is the latency over which a window's times are logged as information.
 	slow = time.Second
 )
@@ -68,10 +65,9 @@ func (all *tallies) overdue(schedule wire.Schedule, window int64, now time.Time)
 
 // proposeSets labels the set that is committed, if any, and adds the sets that are ranked. Only one that
 // can still be on time needs a further commit for its label, so a backlog clears in a few.
-// It returns when to call it again, if nothing happens.
-func (all *tallies) proposeSets(head *state.Head) time.Duration {
+func (all *tallies) proposeSets(head *state.Head) {
 	if all.sets.busy {
-		return time.Hour
+		return
 	}
 	now, next := all.Clock.Now(), head.Last+1
 	var commands []state.Command
@@ -81,11 +77,6 @@ func (all *tallies) proposeSets(head *state.Head) time.Duration {
 		commands, labels, next = append(commands, settle), append(labels, settle), next+1
 	}
 	if head.Pending {
-		if o := all.outcomes[next]; o != nil && o.Readable < wire.Cutoff {
-			if left := head.Schedule.Close(next).Add(o.Readable + time.Duration(o.Alerts)*headStart).Sub(now); left > tallyTick {
-				return left
-			}
-		}
 		label()
 	}
 	if gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1; gone >= next {
@@ -116,7 +107,6 @@ func (all *tallies) proposeSets(head *state.Head) time.Duration {
 			clear(all.outcomes)
 		}
 	})
-	return time.Hour
 }
 
 // report notes that the proposed sets are readable, and tells of those that are now labelled.

@@ -98,7 +98,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
 		advance(all.tally(head, keyOf(head, window)))
 	}
-	pause = min(pause, all.proposeSets(head))
+	all.proposeSets(head)
 	for _, window := range head.Open {
 		t := all.tally(head, keyOf(head, window))
 		if t.phase < open {
