@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -24,12 +25,15 @@ type setting struct {
 	cumulative  bool
 	intolerant  bool
 	acceptAfter time.Duration
+	// metric and named are told to the shipped test only.
+	metric string
+	named  map[string]detect.MetricConfig
 }
 
 var candidates = map[string]func(setting) test{
 	"shipped":     newShipped,
 	"robust-z":    func(s setting) test { return newPerLine(s, func() scorer { return &robustZ{} }) },
-	"dspot":       func(s setting) test { return newPerLine(s, func() scorer { return &dspot{} }) },
+	"plain-count": func(s setting) test { return newPerLine(s, func() scorer { return &plainCount{} }) },
 	"pooled-mean": newPooledMean,
 }
 
@@ -41,11 +45,14 @@ type shipped struct {
 
 func newShipped(s setting) test {
 	metrics := detect.MetricConfig{Bad: s.bad, Tolerance: detect.Tolerance{Stated: s.intolerant}}
-	d := detect.New(detect.Config{Others: metrics, AcceptAfter: s.acceptAfter}, s.length)
+	if s.metric != "" {
+		metrics = detect.MetricConfig{}
+	}
+	d := detect.New(detect.Config{Metrics: s.named, Others: metrics, AcceptAfter: s.acceptAfter}, s.length)
 	for i := range s.lines {
 		d.AddLine(fmt.Sprint(i))
 	}
-	metric, _ := d.Metric("value")
+	metric, _ := d.Metric(cmp.Or(s.metric, "value"))
 	return shipped{d, metric}
 }
 

@@ -15,6 +15,7 @@ import (
 
 type drillsCommand struct {
 	Pattern *regexp.Regexp `arg:"" default:"." help:"Run only the drills whose names match, such as loss-30/2s/crowded."`
+	Test    string         `default:"shipped" enum:"shipped,robust-z,plain-count,pooled-mean" help:"One of ${enum}."`
 	Lines   int            `default:"240"`
 	Seed    uint64         `default:"1"`
 	All     bool           `help:"List the drills that pass too."`
@@ -28,7 +29,7 @@ func (c *drillsCommand) Run() error {
 	}
 	drills := slices.DeleteFunc(drill.All(c.Lines, c.Seed), func(d drill.Drill) bool { return !c.Pattern.MatchString(d.String()) })
 	marks := make([]drill.Marks, len(drills))
-	inParallel(len(drills), func(i int) { marks[i] = drills[i].Mark(play(drills[i], config), statedNull) })
+	inParallel(len(drills), func(i int) { marks[i] = drills[i].Mark(c.play(drills[i], config), statedNull) })
 
 	targets := []string{"timely", "held", "ends", "unmoved", "valid"}
 	header("drill", "timely", "median delay / ideal", "later windows held", "lingering / overdue", "slowed by others", "healthy at 1e-3, 1e-5, 1e-7, 1e-9", "misses")
@@ -79,13 +80,15 @@ func statedNull(lost, tries, _ int) float64 {
 	return distuv.Binomial{N: float64(tries), P: 0.01}.Survival(float64(lost) - 1)
 }
 
-// play runs the collector's test on a drill, and returns its p-values.
-func play(d drill.Drill, config detect.Config) func(line, window int) float64 {
-	detector := detect.New(config, drill.Window*time.Second)
-	metric, _ := detector.Metric(d.Kind.Metric())
+// play runs a test on a drill, and returns its p-values.
+func (c *drillsCommand) play(d drill.Drill, config detect.Config) func(line, window int) float64 {
+	s := setting{lines: d.Lines, length: drill.Window * time.Second, metric: d.Kind.Metric(), named: config.Metrics, bad: detect.Low}
+	if s.cumulative = s.metric == "crc_errors_total"; s.cumulative || slices.Contains([]string{"rtt_ms", "loss_percent", "ifOperStatus"}, s.metric) {
+		s.bad = detect.High
+	}
+	t, due := candidates[c.Test](s), make([][]point, d.Lines)
 	lines, first := make([][]point, d.Lines), d.Windows()
 	for line := range lines {
-		detector.AddLine(fmt.Sprint(line))
 		samples := d.Line(line).Samples
 		first, lines[line] = min(first, samples[0].Second/drill.Window), make([]point, len(samples))
 		for i, s := range samples {
@@ -96,12 +99,13 @@ func play(d drill.Drill, config detect.Config) func(line, window int) float64 {
 	for window := first; window < d.Windows(); window++ {
 		number := int64(drill.Start/drill.Window + window)
 		for line, points := range lines {
-			for ; len(points) > 0 && points[0].at.Unix()/drill.Window == number; points = points[1:] {
-				detector.Observe(line, metric, points[0].at, points[0].value)
+			n := 0
+			for n < len(points) && points[n].at.Unix()/drill.Window == number {
+				n++
 			}
-			lines[line] = points
+			due[line], lines[line] = points[:n], points[n:]
 		}
-		verdicts = append(verdicts, slices.Clone(detector.Close(number)))
+		verdicts = append(verdicts, slices.Clone(t.window(number, due)))
 	}
 	return func(line, window int) float64 {
 		if window < first || window-first >= len(verdicts) {

@@ -6,18 +6,18 @@ import (
 	"testing"
 )
 
-// The oracle rests on the importance sampler, so known answers check both.
-func TestTheOracleMatchesKnownThresholds(t *testing.T) {
-	const gaussianAt1e12 = 7.034
-	for name, want := range map[string]float64{
-		"gaussian":      gaussianAt1e12 / math.Sqrt(10),
-		"one-gaussian":  gaussianAt1e12,
-		"one-student-4": math.Pow(3e12, 0.25),
-	} {
-		kinds, _ := population{Noise: []string{name}}.kinds()
-		if got := oracle(kinds[0], rand.New(rand.NewPCG(1, 1))); math.Abs(got/want-1) > 0.05 {
-			t.Errorf("%s: the oracle needs %g, want %g", name, got, want)
+func TestTheImportanceSamplerMatchesAKnownTail(t *testing.T) {
+	const trials, gaussianAt1e12 = 200_000, 7.034
+	kinds, _ := population{Noise: []string{"gaussian"}}.kinds()
+	tilted, random, chance := newTilt(kinds[0]), rand.New(rand.NewPCG(1, 1)), 0.0
+	a, b := make([]float64, tilted.samples), make([]float64, tilted.samples)
+	for range trials {
+		if weight := tilted.draw(random, a, b); mean(a[10:]) > gaussianAt1e12/math.Sqrt(10) {
+			chance += weight / trials
 		}
+	}
+	if math.Abs(chance/1e-12-1) > 0.2 {
+		t.Errorf("got %g, want 1e-12", chance)
 	}
 }
 

@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/mathext"
+
 	"github.com/quorvet/quorvet/internal/detect"
 )
 
@@ -33,70 +36,40 @@ func (r *robustZ) score(values []float64) float64 {
 
 func (r *robustZ) clone() scorer { twin := *r; return &twin }
 
-// dspot follows DSPOT (Siffer, Fouque, Termier and Largouët, KDD 2017): it takes
-// a moving average from each window's mean, and fits a generalised Pareto law to
-// the line's own peaks over the 98th percentile of a first batch. Anomalies are
-// kept out of both. It fits by moments, where the paper uses maximum likelihood.
-type dspot struct {
-	recent              [10]float64
-	batch               []float64
-	seen                int
-	threshold           float64
-	peaks, sum, squares float64
+// plainCount is the stated null alone, with no law for bursts: it takes the binomial tail, at 1%,
+// of the samples over four robust deviations from the line's median in the last 1, 2, 4, ... 32 windows.
+type plainCount struct {
+	baseline     robustZ
+	outside, all [32]float64 // newest first
 }
 
-const (
-	dspotBatch = 500
-	dspotRisk  = 1e-5
-)
-
-func (d *dspot) score(values []float64) float64 {
-	x := mean(values)
-	residual, p := x-mean(d.recent[:]), math.NaN()
-	switch {
-	case d.seen >= dspotBatch:
-		if p = d.chance(residual - d.threshold); p < dspotRisk {
-			return p
-		}
-		d.add(residual)
-	case d.seen >= len(d.recent):
-		if d.batch = append(d.batch, residual); d.seen == dspotBatch-1 {
-			slices.Sort(d.batch)
-			d.threshold = d.batch[len(d.batch)*98/100]
-			for _, past := range d.batch {
-				d.add(past)
-			}
-			d.batch = nil
+func (c *plainCount) score(values []float64) float64 {
+	copy(c.outside[1:], c.outside[:])
+	copy(c.all[1:], c.all[:])
+	c.outside[0], c.all[0] = 0, 0
+	if c.baseline.seen < detect.WarmUp {
+		return c.baseline.score(values[:1])
+	}
+	for _, v := range values {
+		if c.all[0]++; v > c.baseline.centre+4*c.baseline.sigma {
+			c.outside[0]++
 		}
 	}
-	d.recent[d.seen%len(d.recent)] = x
-	d.seen++
+	p := 1.0
+	for windows := 1; windows <= len(c.all); windows *= 2 {
+		if outside := floats.Sum(c.outside[:windows]); outside > 0 {
+			p = min(p, 6*mathext.RegIncBeta(outside, floats.Sum(c.all[:windows])-outside+1, 0.01))
+		}
+	}
+	if p > 1e-4 {
+		c.baseline.score(values[:1])
+	}
 	return p
 }
 
-func (d *dspot) add(residual float64) {
-	if excess := residual - d.threshold; excess > 0 {
-		d.peaks, d.sum, d.squares = d.peaks+1, d.sum+excess, d.squares+excess*excess
-	}
-}
+func (c *plainCount) clone() scorer { twin := *c; return &twin }
 
-func (d *dspot) chance(excess float64) float64 {
-	if excess <= 0 || d.peaks < 2 {
-		return 1
-	}
-	average := d.sum / d.peaks
-	ratio := average * average / max(d.squares/d.peaks-average*average, 1e-6*average*average)
-	shape, scale := (1-ratio)/2, average*(1+ratio)/2
-	return d.peaks / float64(d.seen) * math.Pow(max(0, 1+shape*excess/scale), -1/shape)
-}
-
-func (d *dspot) clone() scorer {
-	twin := *d
-	twin.batch = slices.Clone(d.batch)
-	return &twin
-}
-
-// pooledMean scores a window's mean against the line's moving mean and deviation,
+// pooledMean is the learned design in its smallest form. It scores a window's mean against the line's moving mean and deviation,
 // and takes a Pareto tail, by Hill's estimate, from the top 1,000 scores of all lines.
 type pooledMean struct {
 	*perLine

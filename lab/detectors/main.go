@@ -15,19 +15,18 @@ import (
 )
 
 type commands struct {
-	Calibrate   calibrateCommand   `cmd:"" help:"Count the small p-values of healthy lines."`
-	Tails       tailsCommand       `cmd:"" help:"Estimate the chance of p-values down to 1e-12 by importance sampling."`
-	Sensitivity sensitivityCommand `cmd:"" help:"Compare the least clear fault with an oracle's."`
-	Night       nightCommand       `cmd:"" help:"Run a whole fleet from raw metrics through the test, the merge and the rank."`
-	Drills      drillsCommand      `cmd:"" help:"Mark the test on the faults that engineers expect it to hear."`
-	Recall      recallCommand      `cmd:"" help:"Measure how many faults of each kind and size become clear, and how soon."`
-	Traces      tracesCommand      `cmd:"" help:"Compare the tests on real, labelled traces."`
-	Cost        costCommand        `cmd:"" help:"Measure a collector's processor time and memory."`
+	Calibrate calibrateCommand `cmd:"" help:"Count the small p-values of healthy lines."`
+	Tails     tailsCommand     `cmd:"" help:"Estimate the chance of p-values down to 1e-12 by importance sampling."`
+	Night     nightCommand     `cmd:"" help:"Run a whole fleet from raw metrics through the test, the merge and the rank."`
+	Drills    drillsCommand    `cmd:"" help:"Mark the test on the faults that engineers expect it to hear."`
+	Recall    recallCommand    `cmd:"" help:"Measure how many faults of each kind and size become clear, and how soon."`
+	Traces    tracesCommand    `cmd:"" help:"Compare the tests on real, labelled traces."`
+	Cost      costCommand      `cmd:"" help:"Measure a collector's processor time and memory."`
 }
 
 // A population is one collector's lines, and the test that it runs.
 type population struct {
-	Test       string   `default:"shipped" enum:"shipped,robust-z,dspot,pooled-mean" help:"One of ${enum}."`
+	Test       string   `default:"shipped" enum:"shipped,robust-z,plain-count,pooled-mean" help:"One of ${enum}."`
 	Noise      []string `help:"The kinds of noise; all by default."`
 	Lines      int      `default:"3500"`
 	Windows    int      `default:"1000"`

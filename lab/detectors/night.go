@@ -21,15 +21,15 @@ const (
 )
 
 type nightCommand struct {
-	Lines      int     `default:"2000000"`
-	Windows    int     `default:"200"`
-	Faults     int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
-	Liars      float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
-	OneMetric  bool    `help:"One metric a line, as in the demo."`
-	Demo       bool    `help:"Take the demo's faults, which are far more common, and its one metric a line."`
-	Intolerant bool    `help:"Give every metric a tolerance of 0."`
-	Samples    int     `default:"10" enum:"1,2,5,10" help:"Samples in a window."`
-	Seed       uint64  `default:"1"`
+	Lines     int     `default:"2000000"`
+	Windows   int     `default:"200"`
+	Faults    int     `help:"Faulty lines in each window. Half are obvious, and half fade by 2 to 40 times their noise."`
+	Liars     float64 `help:"Share of collectors that hide every fault and report every healthy line at p=0."`
+	OneMetric bool    `help:"One metric a line, as in the demo."`
+	Demo      bool    `help:"Take the demo's faults, which are far more common, and its one metric a line."`
+	Untold    bool    `help:"Leave the demo's tolerances out of the config."`
+	Samples   int     `default:"10" enum:"1,2,5,10" help:"Samples in a window."`
+	Seed      uint64  `default:"1"`
 }
 
 // A night is one run's truth and results.
@@ -115,7 +115,9 @@ func (n *night) runCommittee(committee int) {
 	first := committee * committeeLines
 	config := telemetry.Config()
 	for name, metric := range config.Metrics {
-		metric.Tolerance.Stated = n.Intolerant
+		if n.Untold {
+			metric.Tolerance = detect.Tolerance{}
+		}
 		config.Metrics[name] = metric
 	}
 	d, lines := warmed(n.source, config, first, min(committeeLines, n.Lines-first))

@@ -7,6 +7,9 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
 
+// strong is the p-value of a clear fault.
+const strong = 1e-12
+
 type recallCommand struct {
 	Lines   int    `default:"3500"`
 	Windows int    `default:"1000" help:"Healthy windows before the fault."`

@@ -52,7 +52,7 @@ func (c *tracesCommand) Run() error {
 		accepting.acceptAfter = 12 * d.length
 		d.printRow("shipped", newShipped(d.setting))
 		d.printRow("shipped, accepting after 12 windows", newShipped(accepting))
-		for _, name := range []string{"robust-z", "dspot", "pooled-mean"} {
+		for _, name := range []string{"robust-z", "plain-count", "pooled-mean"} {
 			d.printRow(name, candidates[name](d.setting))
 		}
 	}
