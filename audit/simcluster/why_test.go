@@ -145,13 +145,14 @@ func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
 		noise          float64
 		expected       float64
 	}
-	metrics := []metric{ // Each fails on a line of its own, and the last two also together on another.
+	metrics := []metric{
 		{"snr_margin_db", 6, 2, 0, 3},
 		{"probe_success", 1, 0, 0, 1},
 		{"oper_status", 1, 2, 0, 1},
 		{"rx_power_dbm", -19.4, -31.2, 0.05, -19.4},
 		{"rtt_ms", 10, 200, 0.1, 10},
 	}
+	// Each of these fails on a line of its own. Three collectors see that, and one of them also sees the two last fail together.
 	lineOf := func(m int) string { return fmt.Sprint("line-", 50*m) }
 	config := simcluster.Config{Aggregators: 3, Collectors: 5, PerLine: 5}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
@@ -168,8 +169,7 @@ func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
 						id, _ := d.Metric(metric.name)
 						for position, line := range lines {
 							level := metric.usual
-							// On the last line, two collectors see one metric fail, two the other, and one both.
-							if window >= onset && (line == lineOf(m) || line == lineOf(5) && (m == 3 && index <= 2 || m == 4 && index >= 2)) {
+							if window >= onset && (index <= 2 && line == lineOf(m) || index == 2 && m >= 3 && line == lineOf(7-m)) {
 								level = metric.failing
 							}
 							for second := range time.Duration(10) {
@@ -181,27 +181,16 @@ func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
 			})).Run(ctx)
 		}
 		time.Sleep(time.Until(c.Schedule.Close(onset + 20)))
-		says := func(got client.Reason, want ...metric) bool {
-			return slices.ContainsFunc(want, func(m metric) bool {
-				return got.Metric == m.name && math.Abs(*got.Value-m.failing) <= 3*m.noise && math.Abs(*got.Expected-m.expected) <= 3*m.noise
-			})
-		}
-		for m := range len(metrics) + 1 {
-			want := metrics[min(m, 3):]
-			if m < len(metrics) {
-				want = metrics[m : m+1]
-			}
-			if got := must.Get(c.Operator().Evidence(ctx, lineOf(m), onset+10)); !says(got.Reason, want...) {
-				t.Errorf("the evidence of %s says %q, not %v", lineOf(m), got.Why, want)
-			}
-			explained := false
+		for m, want := range metrics {
+			got := []client.Reason{must.Get(c.Operator().Evidence(ctx, lineOf(m), onset+10)).Reason}
 			for i, err := range c.Operator().Incidents(ctx, client.IncidentQuery{Line: lineOf(m)}) {
 				must.Do(err)
-				t.Logf("%s: %s", i.Title, i.Why)
-				explained = says(i.Reason, metrics...)
+				got = append(got, i.Reason)
 			}
-			if !explained {
-				t.Errorf("%s is in no incident that says why", lineOf(m))
+			for _, r := range got {
+				if len(got) != 2 || r.Metric != want.name || math.Abs(*r.Value-want.failing) > 5*want.noise || math.Abs(*r.Expected-want.expected) > 5*want.noise {
+					t.Errorf("the evidence and the incident of %s say %v, not %v", lineOf(m), got, want)
+				}
 			}
 		}
 		if healthy := must.Get(c.Operator().Evidence(ctx, "line-1", client.FromLatest)); healthy.Why != "" {

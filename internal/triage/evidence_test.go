@@ -49,6 +49,24 @@ func TestOnlyEvidenceThatThereWasIsMissed(t *testing.T) {
 	})
 }
 
+func TestANewLeaderFindsTheReasonThoughTheReportsAreGoneAndItIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, reason := triagetest.New(t), wire.Reason{Metric: "probe_success", Expected: 1}
+		c.Runner.Evidence = func(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, nil }
+		stop := c.Lead()
+		c.Play(1, port[:20]...)
+		stop()
+		c.Runner.Why = func(_ context.Context, _ int64, line uint32, _ []wire.Testimony) wire.Reason {
+			return map[uint32]wire.Reason{port[1]: reason}[line]
+		}
+		c.Lead()
+		c.Play(2, port...)
+		if i := must.Get(c.Incident(1, time.Now())); i.Reason != reason || i.Lines != len(port) {
+			t.Errorf("it has %d lines, and says %q", i.Lines, i.Reason)
+		}
+	})
+}
+
 type lines chan string
 
 func (l lines) Write(p []byte) (int, error) {
