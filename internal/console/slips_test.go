@@ -168,3 +168,12 @@ func TestASlowPageSaysThatItIsLoadingAndHoldsUpNoOther(t *testing.T) {
 	b.until(`document.querySelector("#pulse").textContent === "live"`)
 	b.misses("Loading…")
 }
+
+func TestAReasonIsShownAsText(t *testing.T) {
+	_, b := withIncidents(t, identity.Reader)
+	for view, heading := range map[string]string{"incidents": "Export CSV", "incident?id=1": "Evidence as it opened", "line?search=line-500": "Its latest incidents"} {
+		b.visit(view)
+		b.sees(heading, "=<b>rx</b>_dbm -31.2, expected -19.4")
+		b.both(heading)
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"github.com/quorvet/quorvet/internal/wire"
 )
 
+// digits is how many a reason keeps. More would show only the rounding in a collector's arithmetic.
+const digits = 6
+
 // agree returns the reason that a majority of a committee give, or none. Of several
 // metrics it takes the one that most name, and then the one that most name first.
 func agree(answers Answers, majority int) (best wire.Reason) {
@@ -26,7 +29,7 @@ func agree(answers Answers, majority int) (best wire.Reason) {
 			continue
 		}
 		if reason, sound := middle(named[metric], majority); sound {
-			best = reason
+			best = reason.Rounded(digits)
 		}
 	}
 	return best

@@ -67,25 +67,31 @@ func Allowed(reasons []Reason) []Reason {
 const noReading = 1e30
 
 // String returns the like of "rx_power_dbm -31.2, expected -19.4", or "" for no reason.
-// It gives three digits, or as many as show the difference to two.
 func (r Reason) String() string {
 	if r.Metric == "" {
 		return ""
 	}
-	digits := 3
-	if size, gap := max(math.Abs(r.Value), math.Abs(r.Expected)), math.Abs(r.Value-r.Expected); gap > 0 {
-		digits = min(max(digits, 2+int(math.Floor(math.Log10(size))-math.Floor(math.Log10(gap)))), 17)
-	}
-	value := rounded(r.Value, digits)
+	r = r.Rounded(3)
+	value := decimal(r.Value)
 	if math.Abs(r.Value) >= noReading {
 		value = "out of range"
 	}
-	return fmt.Sprintf("%s %s, expected %s", r.Metric, value, rounded(r.Expected, digits))
+	return fmt.Sprintf("%s %s, expected %s", r.Metric, value, decimal(r.Expected))
 }
 
-// rounded writes a number to so many digits, with an exponent only if it would be hard to read without.
-func rounded(x float64, digits int) string {
-	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', digits, 64), 64)
+// Rounded keeps so many digits of the numbers, or as many as show their difference to two.
+func (r Reason) Rounded(digits int) Reason {
+	if size, gap := max(math.Abs(r.Value), math.Abs(r.Expected)), math.Abs(r.Value-r.Expected); gap > 0 {
+		digits = min(max(digits, 2+int(math.Floor(math.Log10(size))-math.Floor(math.Log10(gap)))), 17)
+	}
+	for _, x := range []*float64{&r.Value, &r.Expected} {
+		*x, _ = strconv.ParseFloat(strconv.FormatFloat(*x, 'g', digits, 64), 64)
+	}
+	return r
+}
+
+// decimal writes a number with an exponent only if it would be hard to read without.
+func decimal(x float64) string {
 	if size := math.Abs(x); size == 0 {
 		return "0"
 	} else if size < 1e-6 || size >= 1e12 {
