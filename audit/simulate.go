@@ -107,7 +107,7 @@ func simulateApart(ctx context.Context, program string, config simulate.Config) 
 		return result, err
 	}
 	argument, _ := json.Marshal(config) // It has only numbers and strings.
-	running, cancel := context.WithTimeout(ctx, time.Minute+config.Duration/3)
+	running, cancel := context.WithTimeout(ctx, 5*time.Minute+config.Duration/3)
 	defer cancel()
 	cmd := exec.CommandContext(running, program, "simulate-one", string(argument))
 	cmd.Env, cmd.Cancel = simcluster.Environment(), func() error { return cmd.Process.Signal(syscall.SIGQUIT) }

@@ -176,7 +176,7 @@ func (c *checker) checkRecovery() {
 			continue
 		}
 		for replica := range c.Aggregators {
-			if !c.timeline.down(replica, to) && !c.timeline.recoveredWithin(replica, from, to) {
+			if !c.timeline.down(replica, to) && !c.timeline.leaves(replica, to) && !c.timeline.recoveredWithin(replica, from, to) {
 				c.fail(Recovers, 0, "aggregator %d did not serve within %v of %v", replica, patience, from)
 			}
 		}

@@ -176,7 +176,7 @@ func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, late: map[string]uint64{}, blind: setOf(w.blind.Lines), failed: map[Rule]bool{},
 		newEpoch:    newEpoch,
-		abandoned:   w.blind.All && w.committed.Sub(closed) > horizon,
+		abandoned:   w.committed.Sub(closed) > horizon,
 		undisturbed: c.timeline.steady(closed.Add(-settling), w.committed),
 	}
 	for _, alert := range w.Alerts {

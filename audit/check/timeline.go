@@ -134,6 +134,13 @@ func (t timeline) down(replica int, at record.Time) bool {
 	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Separates(replica, replica) })
 }
 
+// leaves reports whether a replica's removal had begun.
+func (t timeline) leaves(replica int, at record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Effect == record.Leaves && f.Start <= at && slices.Contains(f.Nodes, replica)
+	})
+}
+
 func (t timeline) slow(replica int, at record.Time) bool {
 	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Effect == record.Slow && slices.Contains(f.Nodes, replica) })
 }

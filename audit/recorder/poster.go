@@ -103,16 +103,14 @@ func (p *poster) serve(ctx context.Context, address string) {
 	for fetched := (time.Time{}); ctx.Err() == nil; {
 		if chosen := p.chosen(); chosen == nil || slices.Contains(chosen, address) {
 			answers := p.deliver(ctx, address)
-			if answers && time.Since(fetched) > p.refresh() {
-				if answers = p.fetch(ctx, address); answers {
-					fetched = time.Now()
-				}
+			// The assignment says which reports need not be sent again, so a refusal must not put it off.
+			if time.Since(fetched) > p.refresh() {
+				answers, fetched = p.fetch(ctx, address) && answers, time.Now()
 			}
 			p.mu.Lock()
 			p.owners[address].failing = !answers
 			p.mu.Unlock()
 			if !answers {
-				fetched = time.Time{}
 				pace.Sleep(ctx, backOff)
 			}
 		}
@@ -150,6 +148,10 @@ func (p *poster) deliver(ctx context.Context, address string) bool {
 		case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
 			return false
 		case http.StatusTooEarly:
+		case http.StatusConflict: // It is final.
+			p.mu.Lock()
+			r.sent[address] = time.Now().Add(24 * time.Hour)
+			p.mu.Unlock()
 		default:
 			p.mu.Lock()
 			r.sent[address] = time.Now()
