@@ -32,6 +32,12 @@ func (s *server) position(c *call) (any, error) {
 
 // runChange runs a POST under the state machine's guard against late attempts.
 func (s *server) runChange(r route, c *call) (any, error) {
+	if r.need == running { // It commits nothing, and a replica that is recovering has no position.
+		if err := s.admit(r, c); err != nil {
+			return nil, err
+		}
+		return r.handle(c)
+	}
 	text := c.Header.Get(client.PositionHeader)
 	if text == "" {
 		return s.runUnplaced(r, c)
