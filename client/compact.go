@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A reader waits for a compact set on several replicas at once, and asks each for a different

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Set is a window's alerts, from the moment that a majority has committed them.

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/api/apitest"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/state/statetest"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // meter counts the bytes of compact sets that replicas send.
@@ -107,7 +107,7 @@ func TestFollowersGetSetsThenLabelsThenLateAlerts(t *testing.T) {
 		if set.Number > apitest.First {
 			break
 		}
-		c.Commit(&state.Settle{Window: apitest.First}, state.NewLate(apitest.First, apitest.Alerts([]uint32{5}), true, true))
+		c.Commit(&state.AppendRecord{Window: apitest.First}, state.NewLate(apitest.First, apitest.Alerts([]uint32{5}), true, true))
 		c.Decide([]uint32{4}, nil)
 	}
 	for window, err := range reader.FollowLabelled(t.Context(), apitest.First) {

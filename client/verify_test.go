@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/api/apitest"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // The streams that the state keeps its lists in.
-const records, undecided, late ledger.Stream = 1, 4, 5
+const records, undecided, late raftlog.Stream = 1, 4, 5
 
 func withWindows(t *testing.T, count int) *apitest.Cluster {
 	c := apitest.New(t, apitest.Options{})
@@ -84,7 +84,7 @@ func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
 	build := func() *apitest.Cluster {
 		c := apitest.New(t, apitest.Options{})
 		for window := apitest.First; window < apitest.First+9; window += 2 {
-			c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 9}, 0), &state.Settle{Window: window})
+			c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 9}, 0), &state.AppendRecord{Window: window})
 			if c.Decide(nil, nil); window == apitest.First+8 {
 				c.Replicas[2].Set(apitest.CutOff) // It has every record, and not the last list.
 			}
@@ -97,7 +97,7 @@ func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
 	}
 	for _, fault := range []struct {
 		what     string
-		stream   ledger.Stream
+		stream   raftlog.Stream
 		offset   int
 		contents int64
 	}{{"undecided line", undecided, 3, 1}, {"label", late, 1, 1}, {"link", late, 3, 1}, {"e-value", late, -1, 0}} {

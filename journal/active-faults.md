@@ -14,7 +14,7 @@ widening, a new fleet and a removal with no spare never finished, and `--force` 
 | Go by the incidents | They are committed late, take in lines that never alerted, and leave out faint faults. Replaced. |
 | Any alert, until the line is seen well in 32 windows | Shipped. It needs only the windows. A stray alert counts too, which costs one question to its committee. |
 
-The state is 15 bits a line, handled 64 lines at a time, in blocks of 1,024 (`go test -bench ActiveFaults ./internal/state`, 2,000,000 lines, on a loaded machine):
+The state is 15 bits a line, handled 64 lines at a time, in blocks of 1,024 (`go test -bench ActiveFaults ./internal/model/state`, 2,000,000 lines, on a loaded machine):
 
 | a window | writing every block that changed | writing only those whose alerts or blind lines changed |
 | --- | --- | --- |
@@ -56,7 +56,7 @@ metrics, and it alerted in 27 windows after repairs, on round trips with heavy t
 
 ## Results
 
-`go test -v -tags integration ./internal/handover` runs three aggregators and 27 real collectors in simulated time, with k = 9, one liar in each committee, and 4,000 lines of which 12 are faulty and 80 off.
+`go test -v -tags integration ./internal/aggregator/handover` runs three aggregators and 27 real collectors in simulated time, with k = 9, one liar in each committee, and 4,000 lines of which 12 are faulty and 80 off.
 Every fault alerted in every window of every change, and only the lines that were off were blind.
 
 | change | steps | windows |

@@ -1,7 +1,7 @@
 # How a collector holds its links
 
 These were settled by argument and checked by the scripted aggregators in
-`internal/uplink`; no alternative was timed.
+`internal/collector/uplink`; no alternative was timed.
 
 - **Goroutines.** The simulator hosts thousands of uplinks in a process. A link has
   one reader, and a writer only while it has something to write. Silence is noticed

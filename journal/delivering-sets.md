@@ -43,7 +43,7 @@ The first row was a surprise. The client preferred whichever replica had answere
 ## The digest
 
 The digest's text is fixed, and is 52 MB in a storm. SHA-256 alone takes 39 ms of it. With the numbers copied from tables,
-applying `Settle` takes 75 to 80 ms (`go test ./internal/state -bench Storm`); the digest alone took 164 ms before. It runs after
+applying `AppendRecord` takes 75 to 80 ms (`go test ./internal/model/state -bench Storm`); the digest alone took 164 ms before. It runs after
 the set is served, on one core. Hashing on a second core was left out, since the other one is sending the set.
 
 ## The cache

@@ -1,6 +1,6 @@
 # Why the drills fail on a busy machine
 
-Two drills in `internal/admin` had failed once, at a load of 70 to 100, and nobody knew why. Their output was not kept, so this is what fails under such
+Two drills in `internal/aggregator/admin` had failed once, at a load of 70 to 100, and nobody knew why. Their output was not kept, so this is what fails under such
 conditions, not proof of what failed then. The drills now print the aggregators' logs when they fail.
 
 | conditions (32-core shared virtual machine, itself at a load of 80 to 180) | failures |

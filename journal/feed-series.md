@@ -15,7 +15,7 @@ decoder still reads every new series, and every row that is not plain. A fuzz te
 | Only receiving and decompressing the bytes | 0.05% | 0.23% | |
 
 These are one run each, side by side on a busy 32-core shared virtual machine. Parsing takes 35 and 59 ns a sample
-(`go test -bench Parse ./internal/feed`), where Influx took 260. A trial that compared the text with the last write's, and checked no syntax,
+(`go test -bench Parse ./internal/collector/feed`), where Influx took 260. A trial that compared the text with the last write's, and checked no syntax,
 took 22 ns; it needs a copy of every series' text, and a fixed order, which Prometheus does not keep. Remote write 2.0 numbers its
 labels afresh in each write, so they are still read each time.
 

@@ -16,7 +16,7 @@ Tests for the whole kind found four more cases:
 2. Under a quarter of the peak, take nothing in and hand over what is left. A storm that ebbs would page again at a quarter, a sixteenth, and so on.
 3. Take nothing in under a quarter, and hand over under a twentieth. A relapse must be a twentieth of the peak, so what is handed over cannot return.
 
-**Chosen: 3,** in `incident/remnant.go`. Blind lines that are let go are grouped once more, and a group returns only if a quarter of its lines do.
+**Chosen: 3,** in `model/incident/remnant.go`. Blind lines that are let go are grouped once more, and a group returns only if a quarter of its lines do.
 A node's incident hands nothing over, since a partial repair is still the same job.
 
 **Cost.** I expected more incidents from weak faults with slow polls. There were none: `lab/incidents` gave the same incidents and pages as before,

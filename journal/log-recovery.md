@@ -2,7 +2,7 @@
 
 ## The problem
 
-Raft assumes that a disk keeps what it synced. With the guard taken out, the simulation in `internal/ledger/core` broke a promise in
+Raft assumes that a disk keeps what it synced. With the guard taken out, the simulation in `internal/raftlog/core` broke a promise in
 53 of 2,000 schedules, and 1,447 more panicked or hung. With syncs taken out, 626 of 2,000 broke one.
 
 Our first outline was: wait two election timeouts so that forgotten votes expire, poll for the highest term T, fence at T+1, copy the best

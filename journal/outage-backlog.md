@@ -6,7 +6,7 @@ An aggregator holds 256 KiB of undecided reports for a collector: 36 windows of 
 rest with 429. The collector sent every refused report again at each status, and each attempt cost 9 of the 64 units that a link
 regains in a window. So the link filled with repeats, and new reports queued behind them.
 
-Reading the two sides together suggested this, and `TestAStormDuringAnOutageLosesNoReport` in `internal/intake` confirmed it. After an
+Reading the two sides together suggested this, and `TestAStormDuringAnOutageLosesNoReport` in `internal/aggregator/ingest` confirmed it. After an
 outage of 80 windows in a full storm, and 10 more windows, 47 of the 90 had no report by their cutoff, whether the link had stayed up or
 was new. That included 10 and 6 of the windows after the outage.
 

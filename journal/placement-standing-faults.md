@@ -1,7 +1,7 @@
 # A fault whose witnesses are all gone
 
 [Holding moves back](placement-changes.md) cannot help when the old collectors are distrusted, overruled or wiped. Five drills on a running
-cluster (`standing_test.go` in `internal/admin`) each had a collapsed line read as healthy, with nothing blind:
+cluster (`standing_test.go` in `internal/aggregator/admin`) each had a collapsed line read as healthy, with nothing blind:
 
 | drill | windows from the alert to "healthy" |
 | --- | --- |

@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // overlap outlasts any request that a recorder began with an old token.

@@ -19,8 +19,8 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/rig"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 )
 

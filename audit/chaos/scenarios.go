@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // A scenario is played in rounds: some ordinary acts, and then its own.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
 // absent names the time for which a spare aggregator has not been started.

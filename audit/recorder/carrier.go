@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // line is what the script knows of one. Lines that are not named line-N are all on one port.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/pace"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // A link carries a collector's reports, and tells it its assignment and the time.
@@ -20,7 +20,7 @@ type link interface {
 	Assignment() *wire.Assignment
 	Now() time.Time
 	Linked() int
-	Rehearse(wire.Report)
+	SendWarmupReport(wire.Report)
 	// send delivers a report to the owners until it is decided, and sendTo once to the owner of that rank.
 	send(*wire.Duty, record.Report)
 	sendTo(rank int, duty *wire.Duty, report record.Report)
@@ -36,7 +36,7 @@ func encode(sent record.Report) wire.Report {
 	report := wire.Report{Epoch: sent.Epoch, Window: sent.Window}
 	report.Lines, report.NoData = sent.Lines, sent.NoData
 	for _, p := range sent.P {
-		encoded, _ := evidence.ParseP(p) // The script's p-values are between 0 and 1.
+		encoded, _ := fdr.ParseP(p) // The script's p-values are between 0 and 1.
 		report.P = append(report.P, encoded)
 	}
 	return report
@@ -71,7 +71,7 @@ func (c *collector) play(ctx context.Context, first int64) {
 	for window := first; pace.Sleep(ctx, schedule.Close(window).Sub(c.uplink.Now())); window++ {
 		assignment := c.uplink.Assignment()
 		if next := assignment.Next; next != nil && next.FirstWindow == 0 {
-			c.uplink.Rehearse(wire.Report{Epoch: next.Epoch, Window: window})
+			c.uplink.SendWarmupReport(wire.Report{Epoch: next.Epoch, Window: window})
 		}
 		duty := assignment.For(window)
 		c.note(duty)
@@ -98,7 +98,7 @@ func (c *collector) note(duty *wire.Duty) {
 
 func (c *collector) report(schedule wire.Schedule, duty *wire.Duty, window int64) {
 	if !c.lies {
-		c.testify(duty, window, 0)
+		c.verdicts(duty, window, 0)
 		return
 	}
 	tell := func(l lie, window int64) record.Report {
@@ -117,8 +117,8 @@ func (c *collector) report(schedule wire.Schedule, duty *wire.Duty, window int64
 	}
 }
 
-// testify sends an honest report. first is when it did so under an earlier epoch, or 0.
-func (c *collector) testify(duty *wire.Duty, window int64, first record.Time) {
+// verdicts sends an honest report. first is when it did so under an earlier epoch, or 0.
+func (c *collector) verdicts(duty *wire.Duty, window int64, first record.Time) {
 	self := hash(c.name)
 	report := c.compose(duty, window, first, func(l line, state condition) float64 { return c.script.honest(window, l, self, state) })
 	if c.uplink.send(duty, report); c.revises {
@@ -135,7 +135,7 @@ func (c *collector) revise(assignment *wire.Assignment, horizon int64) {
 			c.kept.Delete(report.Window)
 		} else if duty.Epoch > report.Epoch && report.Window >= duty.FirstWindow && len(duty.Lines) > 0 {
 			c.note(duty)
-			c.testify(duty, report.Window, cmp.Or(report.First, report.Sent))
+			c.verdicts(duty, report.Window, cmp.Or(report.First, report.Sent))
 		}
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/pace"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // fleet is this recorder's collectors. One goroutine uses it at a time.

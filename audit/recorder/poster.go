@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/pace"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
@@ -55,9 +55,9 @@ func newPoster(credentials *tls.Config, dial Dialer, addresses []string) *poster
 	return p
 }
 
-func (p *poster) Now() time.Time       { return time.Now() }
-func (p *poster) Rehearse(wire.Report) {}
-func (p *poster) Linked() int          { return len(p.chosen()) }
+func (p *poster) Now() time.Time               { return time.Now() }
+func (p *poster) SendWarmupReport(wire.Report) {}
+func (p *poster) Linked() int                  { return len(p.chosen()) }
 
 func (p *poster) Assignment() *wire.Assignment {
 	p.mu.Lock()

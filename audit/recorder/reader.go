@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
 

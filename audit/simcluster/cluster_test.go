@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // expectAlert wants the window that closed last to be published, with the one faulty line.

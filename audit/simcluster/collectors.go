@@ -5,24 +5,24 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/pace"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A Test gives a collector's report on its lines in a window, or false for none. It is
 // called at the window's close, in a goroutine of its own, and may sleep to be late.
-type Test func(collector string, window int64, lines []string) (report evidence.Report, send bool)
+type Test func(collector string, window int64, lines []string) (report fdr.Report, send bool)
 
 // Faulty is the Test of honest collectors that find a clear fault on the named lines, and none on others.
 func Faulty(faulty ...string) Test {
-	return func(_ string, _ int64, lines []string) (report evidence.Report, send bool) {
+	return func(_ string, _ int64, lines []string) (report fdr.Report, send bool) {
 		for position, line := range lines {
 			if slices.Contains(faulty, line) {
-				report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, evidence.Strong)
+				report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, fdr.Strong)
 			}
 		}
 		return report, true
@@ -78,7 +78,7 @@ func (c *Cluster) report(ctx context.Context, name string, link *uplink.Uplink, 
 		}
 		assignment := link.Assignment()
 		if next := assignment.Next; next != nil && next.FirstWindow == 0 {
-			link.Rehearse(wire.Report{Epoch: next.Epoch, Window: window})
+			link.SendWarmupReport(wire.Report{Epoch: next.Epoch, Window: window})
 		}
 		if duty := assignment.For(window); len(duty.Lines) > 0 {
 			c.running.Go(func() {

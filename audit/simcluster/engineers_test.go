@@ -10,9 +10,9 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAWindowsEvidenceOutlastsARelease(t *testing.T) {
@@ -39,12 +39,12 @@ func TestUndecidedLinesPageOnlyOnceALateReportMakesThemFaults(t *testing.T) {
 		}
 		split := c.Schedule.LastClosed(time.Now()) + 6
 		faulty, sent := split+8, make(chan time.Time, 1)
-		c.StartCollectors(func(name string, window int64, lines []string) (evidence.Report, bool) {
+		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {
 			switch {
 			case window < split || name == "collector-3":
-				return evidence.Report{}, true
+				return fdr.Report{}, true
 			case name == "collector-4" || name == "collector-2" && window != faulty:
-				return evidence.Report{}, name == "collector-2"
+				return fdr.Report{}, name == "collector-2"
 			case name == "collector-2":
 				time.Sleep(4 * time.Second)
 				sent <- time.Now()
@@ -73,14 +73,14 @@ func TestSuspectsAreJudgedOnAllTheirReportsWhereverAndHoweverLateTheyCame(t *tes
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		first := int(placement.Owners(0, []uint64{1, 2, 3})[0]) - 1
 		c.Network.Cut(simnet.Between([]string{"collector-0", "collector-1"}, simcluster.Hosts(first)))
-		c.StartCollectors(func(name string, window int64, lines []string) (evidence.Report, bool) {
+		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {
 			switch name {
 			case "collector-1":
 				return simcluster.Faulty(lines...)(name, window, lines)
 			case "collector-2":
 				time.Sleep(4 * time.Second)
 			}
-			return evidence.Report{}, name != "collector-3"
+			return fdr.Report{}, name != "collector-3"
 		})
 		time.Sleep(36 * c.Schedule.Window)
 		var named []string

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const failovers = 3

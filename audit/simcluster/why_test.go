@@ -18,12 +18,12 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector"
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const dimText = "rx_power_dbm -31.2, expected -19.4"
@@ -36,9 +36,9 @@ var (
 
 // faultIn has a line fail from a window on.
 func faultIn(first int64, line string) simcluster.Test {
-	return func(name string, window int64, lines []string) (evidence.Report, bool) {
+	return func(name string, window int64, lines []string) (fdr.Report, bool) {
 		if window < first {
-			return evidence.Report{}, true
+			return fdr.Report{}, true
 		}
 		return simcluster.Faulty(line)(name, window, lines)
 	}
@@ -95,11 +95,11 @@ func TestALateAlertsPageSaysWhy(t *testing.T) {
 	simcluster.Run(t, fiveFar, func(t *testing.T, c *simcluster.Cluster) {
 		c.Why = func(string, int64, string) []wire.Reason { return dim }
 		first := c.Schedule.LastClosed(time.Now()) + 4
-		c.StartCollectors(func(name string, window int64, lines []string) (evidence.Report, bool) {
+		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {
 			if name == "collector-2" && window == first {
 				time.Sleep(4 * time.Second)
 			} else if name > "collector-2" {
-				return evidence.Report{}, true
+				return fdr.Report{}, true
 			}
 			return faultIn(first, "line-7")(name, window, lines)
 		})

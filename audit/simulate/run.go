@@ -18,7 +18,7 @@ import (
 	"github.com/quorvet/quorvet/audit/recorder"
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The fleet is small, so that an hour takes little time.

@@ -20,56 +20,56 @@ type Patch struct{ File, Old, New string }
 
 // Rigged gives an aggregator the clock, the disk and the source address of package rig.
 var Rigged = []Patch{
-	{"internal/clock/clock.go", "return time.Now().Round(0)", "return time.Now().Round(0).Add(rig.ClockSkew())"},
-	{"internal/ledger/folder.go", "files = vfs.Default", "files = rig.Disk()"},
+	{"internal/support/clock/clock.go", "return time.Now().Round(0)", "return time.Now().Round(0).Add(rig.ClockSkew())"},
+	{"internal/raftlog/folder.go", "files = vfs.Default", "files = rig.Disk()"},
 	{"internal/aggregator/host.go", "new(net.Dialer)", "(&net.Dialer{LocalAddr: rig.SourceAddress()})"},
 }
 
 // SkewedCollectors lets the environment set a collector's clock wrong.
 var SkewedCollectors = []Patch{
-	{"internal/uplink/clock.go", "Add(time.Since(c.origin)", "Add(rig.CollectorSkew() + time.Since(c.origin)"},
-	{"internal/uplink/clock.go", "Add(t.Sub(c.origin)", "Add(rig.CollectorSkew() + t.Sub(c.origin)"},
+	{"internal/collector/uplink/clock.go", "Add(time.Since(c.origin)", "Add(rig.CollectorSkew() + time.Since(c.origin)"},
+	{"internal/collector/uplink/clock.go", "Add(t.Sub(c.origin)", "Add(rig.CollectorSkew() + t.Sub(c.origin)"},
 }
 
 // Mutants are broken builds, which the checker must catch.
 var Mutants = map[string][]Patch{
-	"no-fsync": {{"internal/ledger/store.go", "s.db.LogData(nil, pebble.Sync)", "s.db.LogData(nil, pebble.NoSync)"}},
-	"no-guard": {{"internal/ledger/core/node.go", "n.guard = newGuard(n)", ""}},
+	"no-fsync": {{"internal/raftlog/store.go", "s.db.LogData(nil, pebble.Sync)", "s.db.LogData(nil, pebble.NoSync)"}},
+	"no-guard": {{"internal/raftlog/core/node.go", "n.guard = newGuard(n)", ""}},
 	// The leader applies each entry as it appends it, and tells Raft nothing of that.
 	"early-serve": {
-		{"internal/ledger/core/node.go", "case raft.LocalAppendThread:", `case raft.LocalAppendThread:
+		{"internal/raftlog/core/node.go", "case raft.LocalAppendThread:", `case raft.LocalAppendThread:
 				for _, e := range m.GetEntries() {
 					if step := new(assembler).step(e); n.established() && step.Command != nil {
 						step.entry = nil
 						n.out.Steps = append(n.out.Steps, step)
 					}
 				}`},
-		{"internal/ledger/core/storage.go", "func (n *Node) Applied(s Step) {", "func (n *Node) Applied(s Step) {\nif s.entry == nil { return }"},
+		{"internal/raftlog/core/storage.go", "func (n *Node) Applied(s Step) {", "func (n *Node) Applied(s Step) {\nif s.entry == nil { return }"},
 	},
 	// Notes and acknowledgements are confirmed before they are committed.
-	"early-confirm": {{"internal/api/incidents.go", "if _, err := s.submit(c, command);", "go s.submit(c, command)\nif err := error(nil);"}},
+	"early-confirm": {{"internal/aggregator/api/incidents.go", "if _, err := s.submit(c, command);", "go s.submit(c, command)\nif err := error(nil);"}},
 	// An incident never shows its acknowledgement, though its history does.
-	"hides-ack": {{"internal/api/incidents.go", "(*client.Stamp)(i.Acknowledged)", "nil"}},
+	"hides-ack": {{"internal/aggregator/api/incidents.go", "(*client.Stamp)(i.Acknowledged)", "nil"}},
 	// Every set is said to have been committed in time.
-	"false-label": {{"internal/state/chain.go", "func (s *Settle) apply(c *change) ([]byte, error) {", `func (s *Settle) apply(c *change) ([]byte, error) {
+	"false-label": {{"internal/model/state/chain.go", "func (s *AppendRecord) apply(c *change) ([]byte, error) {", `func (s *AppendRecord) apply(c *change) ([]byte, error) {
 		s.NowMS = min(s.NowMS, c.head.Schedule.Close(s.Window).UnixMilli()+14_000)`}},
 	// A JSON report's lines without data count as normal.
-	"json-all-clear":   {{"internal/intake/json.go", "range r.NoData {", "range r.NoData[:0] {"}},
+	"json-all-clear":   {{"internal/aggregator/ingest/json.go", "range r.NoData {", "range r.NoData[:0] {"}},
 	"no-clock-warning": {{"internal/aggregator/health.go", "offset.Abs() > time.Second", "false"}},
-	"no-quarantine":    {{"internal/state/head.go", "Excluded(term *Term, committee int) (seats uint64) {", "Excluded(term *Term, committee int) (seats uint64) {\nreturn 0"}},
+	"no-quarantine":    {{"internal/model/state/head.go", "Excluded(active *ActiveEpoch, committee int) (seats uint64) {", "Excluded(active *ActiveEpoch, committee int) (seats uint64) {\nreturn 0"}},
 	// The windows between a backup and its restore are decided a second time.
-	"decides-again": {{"internal/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
+	"decides-again": {{"internal/model/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 
 	// These are hunted in simulated time.
-	"no-undecided":   {{"internal/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
-	"no-late-alerts": {{"internal/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
+	"no-undecided":   {{"internal/model/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
+	"no-late-alerts": {{"internal/model/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
-	"waits-for-all": {{"internal/window/tally.go", "var live []*account", `for _, c := range t.committees {
+	"waits-for-all": {{"internal/aggregator/window/tally.go", "var live []*account", `for _, c := range t.committees {
 			if t.phase == gathering && c.merged != c.counted && m.now.Sub(m.start) < wire.Cutoff { return nil }
 		}
 		var live []*account`}},
 	// An operator's command is applied, whatever has overtaken it.
-	"unguarded": {{"internal/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
+	"unguarded": {{"internal/model/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }
 
 // Build compiles a main package of the module, such as "cmd/quorvet", into binary.

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type acceptCommand struct {

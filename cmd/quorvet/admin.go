@@ -6,8 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type adminCommands struct {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
-	"github.com/quorvet/quorvet/internal/durable"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 type backupCommand struct {

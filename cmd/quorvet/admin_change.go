@@ -13,11 +13,11 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/clock"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // changeFlags are shared by the commands that stage an epoch. Embed them last.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/api"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 type revokeCommand struct {

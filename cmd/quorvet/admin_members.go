@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // roster changes the aggregators, and keeps the operator's folder in step.

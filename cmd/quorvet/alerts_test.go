@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/api/apitest"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/display"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // stopAt collects output, and ends a command once that holds a text.
@@ -30,7 +30,7 @@ func (s *stopAt) Write(p []byte) (int, error) {
 func TestAlertsShowsUndecidedLinesAndLateAlerts(t *testing.T) {
 	c := newTerminal(t)
 	const window = apitest.First + 1
-	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.Settle{Window: window})
+	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.AppendRecord{Window: window})
 	c.expect("alerts", "", "0 alerts, 2 blind")
 	c.expect("alerts --undecided --csv", "", "line\nline-5\nline-6\n")
 	c.Commit(state.NewLate(window, apitest.Alerts([]uint32{6}), true, true))

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/quorvet/quorvet/internal/backtest"
-	"github.com/quorvet/quorvet/internal/incident"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/offline/backtest"
 )
 
 type backtestCommand struct {

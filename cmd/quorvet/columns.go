@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/quorvet/quorvet/internal/table"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // warnOfUnused names the columns of a file that will not be read, since a

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // clusterFlags say how to reach a running cluster. Embed them after a command's own arguments.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/quorvet/quorvet/internal/decide"
+	"github.com/quorvet/quorvet/internal/offline/decide"
 )
 
 type decideCommand struct {

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/replay"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/offline/replay"
 )
 
 type detectCommand struct {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/api/apitest"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // terminal runs commands against a cluster in memory, with the standard files redirected.

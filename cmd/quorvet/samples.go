@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/replay"
+	"github.com/quorvet/quorvet/internal/offline/replay"
 )
 
 // samples is a recording of metrics, and how to test it.

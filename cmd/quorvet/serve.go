@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/notify"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
 type aggregatorCommand struct {

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestInitSaysWhichColumnsItFound(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/watch"

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/admin"
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 const (
@@ -38,26 +38,26 @@ type memberOutcome struct {
 
 // administration implements api.Admin.
 type administration struct {
-	*admin.Office
-	server     *Server
-	rehearsals admin.Rehearsals
+	*admin.Planner
+	server        *Server
+	warmupReports admin.WarmupReports
 }
 
 func (s *Server) wireAdmin() {
-	s.admin.Office, s.admin.server = admin.New(s.store, s, s.Logger), s
+	s.admin.Planner, s.admin.server = admin.New(s.store, s, s.Logger), s
 	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run})
 	readinessCall.Serve(s.mesh, func(_ context.Context, epoch uint64) ([]admin.Readiness, error) {
 		head := s.store.Head()
 		if head.Current == nil {
 			return nil, nil
 		}
-		return s.admin.rehearsals.List(head, s.shard.Heard(head.Current), epoch), nil
+		return s.admin.warmupReports.List(head, s.reports.Heard(head.Current), epoch), nil
 	})
 	membersCall.Serve(s.mesh, func(ctx context.Context, change memberChange) (memberOutcome, error) {
 		switch err := s.changeMembers(ctx, change); {
 		case err == nil || ctx.Err() != nil:
 			return memberOutcome{}, err
-		case errors.Is(err, ledger.ErrNotLeader) || errors.Is(err, ledger.ErrInDoubt) || errors.Is(err, ledger.ErrStopped):
+		case errors.Is(err, raftlog.ErrNotLeader) || errors.Is(err, raftlog.ErrOutcomeUnknown) || errors.Is(err, raftlog.ErrStopped):
 			return memberOutcome{Again: true}, nil
 		default:
 			return memberOutcome{Refusal: err.Error()}, nil
@@ -69,7 +69,7 @@ func (s *Server) wireAdmin() {
 func (s *Server) Readiness(ctx context.Context, epoch uint64) (all []admin.Readiness) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	for _, answer := range readinessCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), epoch) {
+	for _, answer := range readinessCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), epoch) {
 		all = append(all, answer.Reply...)
 	}
 	return all
@@ -77,14 +77,14 @@ func (s *Server) Readiness(ctx context.Context, epoch uint64) (all []admin.Readi
 
 // Backup implements api.Admin.
 func (a *administration) Backup(ctx context.Context, w io.Writer) error {
-	return a.server.ledger.Backup(ctx, w)
+	return a.server.raftLog.Backup(ctx, w)
 }
 
 // ChangeMembers implements api.Admin, from any node.
 func (a *administration) ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error {
 	seen, _ := state.PositionFrom(ctx)
 	for s := a.server; ; {
-		if leader := s.ledger.Status().Leader; leader != 0 {
+		if leader := s.raftLog.Status().Leader; leader != 0 {
 			outcome, err := membersCall.Call(ctx, s.mesh, leader, memberChange{step, mark, seen})
 			if outcome.Refusal != "" {
 				return state.Refusal(outcome.Refusal)
@@ -108,27 +108,27 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 	if err != nil {
 		return err
 	}
-	step, members := change.Step, s.ledger.Status().Members
+	step, members := change.Step, s.raftLog.Status().Members
 	id, who := uint64(step.Index)+1, identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(step.Index)}
 	switch step.Action {
 	case "add":
 		if err := folder.CheckAddress(step.Address); err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(members, func(m ledger.Member) bool { return (m.ID == id) != (m.Address == step.Address) }); i >= 0 {
+		if i := slices.IndexFunc(members, func(m raftlog.Member) bool { return (m.ID == id) != (m.Address == step.Address) }); i >= 0 {
 			return fmt.Errorf("aggregator %d is already at %s", members[i].ID-1, members[i].Address)
 		}
 		if s.store.Head().IsRevoked(who) {
 			return fmt.Errorf("aggregator %d was removed, and its index cannot be used again", step.Index)
 		}
-		return s.ledger.AddMember(ctx, ledger.Member{ID: id, Address: step.Address})
+		return s.raftLog.AddMember(ctx, raftlog.Member{ID: id, Address: step.Address})
 	case "promote":
-		if !slices.ContainsFunc(members, func(m ledger.Member) bool { return m.ID == id }) {
+		if !slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.ID == id }) {
 			return fmt.Errorf("there is no aggregator %d", step.Index)
 		}
-		return s.ledger.Promote(ctx, id)
+		return s.raftLog.Promote(ctx, id)
 	default:
-		if err := s.ledger.RemoveMember(ctx, id); err != nil {
+		if err := s.raftLog.RemoveMember(ctx, id); err != nil {
 			return fmt.Errorf("aggregator %d cannot be removed: %w", step.Index, err)
 		}
 		_, err := s.commit(ctx, &state.Revoke{Role: who.Role, Name: who.Name, Mark: change.Mark})
@@ -145,7 +145,7 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		return nil, err
 	}
 	store := state.NewStore(nil) // Only its head is read.
-	options := ledger.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
+	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
@@ -158,15 +158,15 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		return encodeAll(commands)
 	}}
 	if ownMembers {
-		options.Members = ledgerMembers(home)
+		options.Members = logMembers(home)
 	}
-	err = ledger.Restore(data, backup, options)
+	err = raftlog.Restore(data, backup, options)
 	return store.Head(), err
 }
 
-func ledgerMembers(home *folder.Aggregator) (members []ledger.Member) {
+func logMembers(home *folder.Aggregator) (members []raftlog.Member) {
 	for _, m := range home.Aggregators {
-		members = append(members, ledger.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
+		members = append(members, raftlog.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
 	}
 	return members
 }

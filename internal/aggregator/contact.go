@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestContactLapsesUnlessAnAdministratorSaysThatAllAreDown(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // nearest is how many aggregators, in a committee's order, its collectors link to while most are up.
@@ -19,7 +19,7 @@ const mostQuestions = 128
 // different things, it gives the strongest claim, since an alert may rest on that.
 func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error) {
 	head := s.store.Head()
-	question := shard.Question{Key: shard.Key{Window: window}, Line: line}
+	question := reports.Question{Key: reports.Key{Window: window}, Line: line}
 	near, far := s.holders(head, window, line)
 	if inCurrentEpoch(head, window) {
 		question.Epoch = head.Current.Number
@@ -29,9 +29,9 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 	}); err != nil || question.Epoch == 0 {
 		return nil, err
 	}
-	joined := s.testify(ctx, near, question, nil)
+	joined := s.verdicts(ctx, near, question, nil)
 	if joined == nil || slices.ContainsFunc(joined, func(said wire.Testimony) bool { return said.Verdict == wire.Missing }) {
-		joined = s.testify(ctx, far, question, joined)
+		joined = s.verdicts(ctx, far, question, joined)
 	}
 	quarantined, err := s.store.QuarantinedIn(window)
 	if err != nil {
@@ -57,11 +57,11 @@ func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far
 			return owners[:nearest], owners[nearest:]
 		}
 	}
-	return memberIDs(s.ledger.Status()), nil
+	return memberIDs(s.raftLog.Status()), nil
 }
 
-// testify adds what some aggregators were told to the testimonies so far, if any.
-func (s *Server) testify(ctx context.Context, ids []uint64, question shard.Question, joined []wire.Testimony) []wire.Testimony {
+// verdicts adds what some aggregators were told to the testimonies so far, if any.
+func (s *Server) verdicts(ctx context.Context, ids []uint64, question reports.Question, joined []wire.Testimony) []wire.Testimony {
 	weight := min(int64(len(ids)), mostQuestions)
 	if s.questions.Acquire(ctx, weight) != nil {
 		return joined
@@ -69,7 +69,7 @@ func (s *Server) testify(ctx context.Context, ids []uint64, question shard.Quest
 	defer s.questions.Release(weight)
 	ctx, cancel := context.WithTimeout(ctx, pulse/2)
 	defer cancel()
-	for _, answer := range shard.TestifyCall.CallAll(ctx, s.mesh, ids, question) {
+	for _, answer := range reports.VerdictsCall.CallAll(ctx, s.mesh, ids, question) {
 		if joined == nil {
 			joined = answer.Reply
 		}

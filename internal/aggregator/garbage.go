@@ -25,13 +25,13 @@ const rushLinks = 200
 func (s *Server) paceGarbage(ctx context.Context) {
 	schedule := s.Folder.Schedule
 	for {
-		links := s.intake.Links()
+		links := s.ingest.Links()
 		s.allowGarbage(resting)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
 		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/20)) != nil {
 			return
 		}
-		if s.intake.Links() < links+rushLinks {
+		if s.ingest.Links() < links+rushLinks {
 			s.allowGarbage(working)
 		}
 		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
@@ -43,12 +43,12 @@ func (s *Server) paceGarbage(ctx context.Context) {
 func (s *Server) allowGarbage(room headroom) {
 	// Until there is an epoch the heap is about to grow, so its size says little.
 	const startingPercent = 25
-	term := s.store.Head().Current
-	if term == nil {
+	active := s.store.Head().Current
+	if active == nil {
 		debug.SetGCPercent(startingPercent)
 		return
 	}
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(live)
-	debug.SetGCPercent(1 + 100*(room.fixed+room.perLine*term.Inventory.Len())/max(1<<24, int(live[0].Value.Uint64())))
+	debug.SetGCPercent(1 + 100*(room.fixed+room.perLine*active.Inventory.Len())/max(1<<24, int(live[0].Value.Uint64())))
 }

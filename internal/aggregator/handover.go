@@ -1,9 +1,9 @@
 package aggregator
 
-import "github.com/quorvet/quorvet/internal/handover"
+import "github.com/quorvet/quorvet/internal/aggregator/handover"
 
 func (s *Server) wireHandovers() {
 	exchange := handover.New(handover.Config{Store: s.store, ID: s.id, Submit: s.Submit, Yield: s.yield, Logger: s.Logger})
-	s.intake.Handovers = exchange
+	s.ingest.Handovers = exchange
 	s.chores = append(s.chores, exchange.Run)
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // pulse is how often aggregators ask each other for the time, and how long they wait for an answer.
@@ -30,7 +30,7 @@ type health struct {
 	Wall, Now  time.Time
 	Level      int
 	Version    string
-	Log        ledger.Status
+	Log        raftlog.Status
 	LastWindow int64
 	Links      int
 	Heard      []uint64
@@ -42,11 +42,11 @@ type health struct {
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()
 	h := health{
-		Level: state.KnownLevel, Version: s.Version, Log: s.ledger.Status(),
-		LastWindow: head.Latest, Links: s.intake.Links(), Expires: s.Folder.Credentials.Expires(),
+		Level: state.KnownCommandLevel, Version: s.Version, Log: s.raftLog.Status(),
+		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(),
 	}
 	if head.Current != nil && head.Current.Number == ask.Epoch {
-		h.Heard = s.shard.Heard(head.Current)
+		h.Heard = s.reports.Heard(head.Current)
 	}
 	if h.Log.Leader != 0 {
 		h.Uptime = s.uptime.Extend(0)
@@ -61,7 +61,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 // count, and only the leader needs the levels, so a large cluster does not ask all pairs.
 func (s *Server) keepTime(ctx context.Context) {
 	for {
-		status := s.ledger.Status()
+		status := s.raftLog.Status()
 		voters := 0
 		for _, m := range status.Members {
 			if m.Voter {
@@ -81,7 +81,7 @@ func (s *Server) keepTime(ctx context.Context) {
 
 // logged implements clock.Clock's Logged.
 func (s *Server) logged() (passed time.Time, ok bool) {
-	ok = s.ledger.Status().Serving
+	ok = s.raftLog.Status().Serving
 	if head := s.store.Head(); head.Current != nil {
 		passed = head.Schedule.End(head.Last)
 	}
@@ -96,7 +96,7 @@ func (s *Server) pulsePause() time.Duration {
 	return pulse
 }
 
-func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {
+func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	asked := time.Now()
@@ -120,12 +120,12 @@ func (s *Server) askTime(ctx context.Context, m ledger.Member, voters int) {
 func (s *Server) Status(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pulse)
 	defer cancel()
-	own, ask := s.ledger.Status(), checkup{}
+	own, ask := s.raftLog.Status(), checkup{}
 	var heard []uint64
 	head := s.store.Head()
-	term := head.Current
-	if term != nil {
-		ask.Epoch, heard = term.Number, make([]uint64, len(term.Committees))
+	active := head.Current
+	if active != nil {
+		ask.Epoch, heard = active.Number, make([]uint64, len(active.Committees))
 	}
 	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
 	for i, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(own), ask) {
@@ -134,7 +134,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		if answer.Err == nil {
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
 		} else if s.isSuperseded(m.ID) {
-			row.Reachable, row.Phase = true, ledger.PhaseSuperseded
+			row.Reachable, row.Phase = true, raftlog.PhaseSuperseded
 		}
 		// A disk from before a restore may hold another epoch under the same number.
 		if len(answer.Reply.Heard) == len(heard) {
@@ -145,12 +145,12 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		status.Aggregators = append(status.Aggregators, row)
 	}
 	for committee, seats := range heard {
-		if len(term.Committees[committee].Lines) > 0 {
+		if len(active.Committees[committee].Lines) > 0 {
 			status.CollectorsHeard += bits.OnesCount64(seats)
 		}
 	}
 	status.Time = s.Now().UTC()
-	if ahead := s.clock.Doubted().Round(time.Second); ahead != 0 {
+	if ahead := s.clock.Disputed().Round(time.Second); ahead != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Most voters' clocks differ from the cluster's time by %v, and it is not following them. "+
 			"If they are right, see \"Clocks\" in the operations manual.", ahead))
 	}
@@ -170,7 +170,7 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("The clock of aggregator %d is off by %v.", row.Index, offset.Round(time.Second)))
 		}
 	}
-	if h.Level < state.KnownLevel {
+	if h.Level < state.KnownCommandLevel {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build: upgrade it.", row.Index))
 	}
 	if h.Log.Damaged {

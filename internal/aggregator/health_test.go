@@ -10,19 +10,19 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/state/statetest"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestStatusNamesAnAggregatorOfAnOlderBuild(t *testing.T) {
-	for level, warns := range map[int]bool{state.KnownLevel - 1: true, state.KnownLevel: false} {
+	for level, warns := range map[int]bool{state.KnownCommandLevel - 1: true, state.KnownCommandLevel: false} {
 		h := health{Level: level, Expires: time.Time{}.AddDate(1, 0, 0)}
 		warnings := strings.Join(h.describe(&client.AggregatorStatus{Index: 2}), "")
 		if strings.Contains(warnings, "Aggregator 2 runs an older build") != warns {
@@ -35,9 +35,9 @@ func TestStatusNamesAnAggregatorOfAnOlderBuild(t *testing.T) {
 func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	token := filepath.Join(t.TempDir(), "token")
 	must.Do(os.WriteFile(token, nil, 0o600))
-	log := must.Get(ledger.Open(ledger.Config{
-		Dir: t.TempDir(), ID: 1, Members: []ledger.Member{{ID: 1, Voter: true}}, TokenPath: token, Machine: state.NewStore(nil),
-		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, net.ErrClosed },
+	log := must.Get(raftlog.Open(raftlog.Config{
+		Dir: t.TempDir(), ID: 1, Members: []raftlog.Member{{ID: 1, Voter: true}}, TokenPath: token, Machine: state.NewStore(nil),
+		Dial: func(context.Context, raftlog.Member) (net.Conn, error) { return nil, net.ErrClosed },
 	}))
 	stopped := make(chan error)
 	go func() { stopped <- log.Run(t.Context()) }()
@@ -45,11 +45,11 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	must.Get(log.Lead(t.Context()))
 
 	replica := statetest.New(t, wire.Schedule{Window: time.Second}, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), 1000)
-	s := &Server{Config: Config{Folder: new(folder.Aggregator)}, ledger: log, store: replica.Store, clock: clock.New(), mesh: peer.NewMesh(1, nil)}
+	s := &Server{Config: Config{Folder: new(folder.Aggregator)}, raftLog: log, store: replica.Store, clock: clock.New(), mesh: peer.NewMesh(1, nil)}
 	healthCall.Serve(s.mesh, func(context.Context, checkup) (health, error) {
-		return health{Log: ledger.Status{Phase: ledger.PhaseSuperseded}, Heard: []uint64{1, 1}}, nil
+		return health{Log: raftlog.Status{Phase: raftlog.PhaseSuperseded}, Heard: []uint64{1, 1}}, nil
 	})
-	if status := s.Status(t.Context()); status.Aggregators[0].Phase != ledger.PhaseSuperseded || status.CollectorsHeard != 0 {
+	if status := s.Status(t.Context()); status.Aggregators[0].Phase != raftlog.PhaseSuperseded || status.CollectorsHeard != 0 {
 		t.Errorf("%+v", status)
 	}
 }

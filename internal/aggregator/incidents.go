@@ -5,18 +5,18 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/incident"
-	"github.com/quorvet/quorvet/internal/notify"
-	"github.com/quorvet/quorvet/internal/triage"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
-	runner := &triage.Runner{
-		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, Holds: triage.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
+	runner := &incidents.Runner{
+		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, Holds: incidents.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -27,12 +27,12 @@ func (s *Server) wireIncidents() {
 
 // yield waits while a window is being gathered, for at most its lull.
 func (s *Server) yield(ctx context.Context) error {
-	for s.intake.Gathering() && clock.Sleep(ctx, 10*time.Millisecond) == nil {
+	for s.ingest.Gathering() && clock.Sleep(ctx, 10*time.Millisecond) == nil {
 	}
 	return ctx.Err()
 }
 
-func (s *Server) wireAlertmanagers(holds *triage.Holds) {
+func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 	notifier := &notify.Notifier{
 		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(),
 		Schedule: s.Folder.Schedule, Store: s.store, Holds: holds, Barrier: s.Barrier, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
@@ -53,7 +53,7 @@ func (s *Server) latestAnywhere(ctx context.Context) int64 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	for _, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), checkup{}) {
+	for _, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), checkup{}) {
 		latest = max(latest, answer.Reply.LastWindow)
 	}
 	return latest

@@ -8,19 +8,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/window"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/window"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // lead does the leader's duties whenever this aggregator leads.
 func (s *Server) lead(ctx context.Context) {
 	s.serveTerms(func() (context.Context, error) {
-		leading, err := s.ledger.Lead(ctx)
+		leading, err := s.raftLog.Lead(ctx)
 		if err == nil {
-			s.Logger.Info("leading", "term", s.ledger.Status().Term)
-			s.persist(leading, duty{"founding the cluster", s.found})
+			s.Logger.Info("leading", "term", s.raftLog.Status().Term)
+			s.persist(leading, duty{"founding the cluster", s.bootstrap})
 		}
 		return leading, err
 	})
@@ -30,7 +30,7 @@ func (s *Server) lead(ctx context.Context) {
 // Its commands name their windows and epochs, so those made for an older state are refused.
 func (s *Server) decideWindows(ctx context.Context) {
 	founded := func(h *state.Head) bool { return h.Current != nil && h.Faults != nil && !h.Restored }
-	for leading, err := s.ledger.Elected(ctx); err == nil; leading, err = s.ledger.Elected(ctx) {
+	for leading, err := s.raftLog.Elected(ctx); err == nil; leading, err = s.raftLog.Elected(ctx) {
 		if _, err := s.store.Await(leading, founded); err == nil {
 			_ = s.windows.Lead(leading) // It ends with the term.
 		}
@@ -72,8 +72,8 @@ func (s *Server) persist(leading context.Context, d duty) {
 	}
 }
 
-// found waits for the time to be known, and does whatever a new cluster still lacks before its first window.
-func (s *Server) found(ctx context.Context) error {
+// bootstrap waits for the time to be known, and does whatever a new cluster still lacks before its first window.
+func (s *Server) bootstrap(ctx context.Context) error {
 	for !s.clock.Known() {
 		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return err
@@ -89,7 +89,7 @@ func (s *Server) found(ctx context.Context) error {
 		case head.Current != nil:
 			return nil
 		case head.Cluster == "":
-			step = &state.Found{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
+			step = &state.Bootstrap{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
 		case head.Aggregators == nil:
 			step = &state.SetAggregators{Aggregators: s.members(head)}
 		case head.Next == nil:
@@ -110,13 +110,13 @@ func (s *Server) found(ctx context.Context) error {
 
 func (s *Server) newWindows() *window.Node {
 	return window.New(window.Config{
-		Mesh: s.mesh, Reports: s.shard, Store: s.store, Clock: s.clock, Uptime: &s.uptime, Published: s.metrics.published, Logger: s.Logger,
-		Ask: s.intake.Request, SendAway: s.intake.SendAway,
+		Mesh: s.mesh, Reports: s.reports, Store: s.store, Clock: s.clock, Uptime: &s.uptime, Published: s.metrics.published, Logger: s.Logger,
+		Ask: s.ingest.Request, SendAway: s.ingest.SendAway,
 		Leader: func() (id, term uint64) {
-			status := s.ledger.Status()
+			status := s.raftLog.Status()
 			return status.Leader, status.Term
 		},
-		Vote: func() uint64 { return s.ledger.Status().Vote },
+		Vote: func() uint64 { return s.raftLog.Status().Vote },
 		Commit: func(ctx context.Context, commands []state.Command) error {
 			_, err := s.commitAll(ctx, commands)
 			return err
@@ -156,8 +156,8 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 // that is added starts at the cluster's, since it must read what the log already may hold.
 func (s *Server) members(head *state.Head) []state.Aggregator {
 	var members []state.Aggregator
-	for _, m := range s.ledger.Status().Members {
-		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.Level()}
+	for _, m := range s.raftLog.Status().Members {
+		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.CommandLevel()}
 		if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
 			member.Level = head.Aggregators[i].Level
 		}

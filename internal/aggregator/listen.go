@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/api"
-	"github.com/quorvet/quorvet/internal/door"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // The ALPN names of what aggregators speak among themselves.
@@ -27,12 +27,12 @@ const dialTimeout = 3 * time.Second
 
 // listen serves the socket until ctx ends.
 func (s *Server) listen(ctx context.Context) {
-	public, private := door.NewListener(), door.NewListener()
-	for listener, handler := range map[*door.Listener]http.Handler{public: s.publicHandler(), private: s.mesh} {
+	public, private := listener.NewListener(), listener.NewListener()
+	for ln, handler := range map[*listener.Listener]http.Handler{public: s.publicHandler(), private: s.mesh} {
 		server := &http.Server{
 			Handler:                      handler,
 			BaseContext:                  func(net.Listener) context.Context { return ctx },
-			ConnContext:                  door.WithConn,
+			ConnContext:                  listener.WithConn,
 			ReadHeaderTimeout:            10 * time.Second,
 			IdleTimeout:                  2 * time.Minute,
 			DisableGeneralOptionsHandler: true,
@@ -40,17 +40,17 @@ func (s *Server) listen(ctx context.Context) {
 			HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10},
 			ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 		}
-		go func() { _ = server.Serve(listener) }() // It ends only by Close.
+		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
-	door.Serve(ctx, s.Listener, door.Config{
+	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
-		LargestReport: s.intake.LargestReport, Busy: s.intake.Gathering,
-		Routes: []door.Route{
+		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering,
+		Routes: []listener.Route{
 			{Protocol: "h2", Serve: public.Admit},
 			{Protocol: "http/1.1", Serve: public.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.intake.Gathering, Resume: true, Serve: s.intake.ServeLink},
-			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.ledger.Serve)},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
+			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(conn, identity.Identity{})
 			})},
@@ -58,10 +58,10 @@ func (s *Server) listen(ctx context.Context) {
 	})
 }
 
-// publicHandler leaves collectors' requests to the intake's limits, and screens all others.
+// publicHandler leaves collectors' requests to the ingest server's limits, and screens all others.
 func (s *Server) publicHandler() http.Handler {
-	collectors, others := http.NewServeMux(), door.Screen(s.hasToken, s.metrics.connection, s.readersHandler())
-	s.intake.Routes(collectors)
+	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.readersHandler())
+	s.ingest.Routes(collectors)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
 		if _, pattern := collectors.Handler(r); pattern == r.Method+" "+r.URL.Path {
@@ -83,7 +83,7 @@ func (s *Server) readersHandler() http.Handler {
 	mux.Handle("GET /metrics", s.metrics.handler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		switch status := s.ledger.Status(); {
+		switch status := s.raftLog.Status(); {
 		case !status.Serving:
 			http.Error(w, status.Phase, http.StatusServiceUnavailable)
 		case status.Leader == 0 || !s.ready():
@@ -97,7 +97,7 @@ func (s *Server) readersHandler() http.Handler {
 }
 
 func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
-	for _, m := range s.ledger.Status().Members {
+	for _, m := range s.raftLog.Status().Members {
 		if m.ID == id {
 			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol) })
 		}
@@ -106,7 +106,7 @@ func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
 }
 
 // dial connects to a member, and checks that it is that member which answers.
-func (s *Server) dial(ctx context.Context, m ledger.Member, protocol string) (net.Conn, error) {
+func (s *Server) dial(ctx context.Context, m raftlog.Member, protocol string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := s.Host.connect(ctx, m.Address)

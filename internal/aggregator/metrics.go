@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/quorvet/quorvet/internal/admin"
-	"github.com/quorvet/quorvet/internal/window"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/aggregator/window"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // metrics name no line and no collector, so /metrics needs no token.
@@ -57,10 +57,10 @@ func newMetrics(s *Server) *metrics {
 		})
 	}
 	gauge("serving", "1 once this aggregator has caught up.", func() float64 { return number(s.Serving()) })
-	gauge("leader", "1 on the leader.", func() float64 { return number(s.ledger.Status().Leader == s.id) })
-	gauge("term", "The log's election term.", func() float64 { return float64(s.ledger.Status().Term) })
-	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.ledger.Status().Damaged) })
-	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.intake.Links()) })
+	gauge("leader", "1 on the leader.", func() float64 { return number(s.raftLog.Status().Leader == s.id) })
+	gauge("term", "The log's election term.", func() float64 { return float64(s.raftLog.Status().Term) })
+	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.raftLog.Status().Damaged) })
+	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.ingest.Links()) })
 	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
 	gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
 		return float64(s.Folder.Credentials.Expires().Unix())
@@ -72,15 +72,15 @@ func newMetrics(s *Server) *metrics {
 		return 0
 	})
 	gauge("lines", "Lines in the inventory.", func() float64 {
-		if term := s.store.Head().Current; term != nil {
-			return float64(term.Inventory.Count())
+		if active := s.store.Head().Current; active != nil {
+			return float64(active.Inventory.Count())
 		}
 		return 0
 	})
 	gauge("change_stuck", "1 while a staged change is overdue.", func() float64 { return number(admin.Stuck(s.store.Head())) })
 	gauge("capture_probability", "The chance that liars hold half of some committee.", func() float64 {
-		if term := s.store.Head().Current; term != nil {
-			return term.Capture()
+		if active := s.store.Head().Current; active != nil {
+			return active.Capture()
 		}
 		return 0
 	})

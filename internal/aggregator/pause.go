@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // leastPause is the shortest stop of this process that counts. What came meanwhile is read within as long again.

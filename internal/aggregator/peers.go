@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // This file decides which aggregators are heard. The checks are on the connection,
@@ -40,8 +40,8 @@ func peerIdentity(id uint64) identity.Identity {
 
 // isMember also says yes while no members are known.
 func (s *Server) isMember(id uint64) bool {
-	members := s.ledger.Status().Members
-	return len(members) == 0 || slices.ContainsFunc(members, func(m ledger.Member) bool { return m.ID == id })
+	members := s.raftLog.Status().Members
+	return len(members) == 0 || slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.ID == id })
 }
 
 // guardDialled returns a new connection to a peer, which ends once that peer must not be heard.

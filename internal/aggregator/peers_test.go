@@ -13,9 +13,9 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // callAs opens a connection for calls from one aggregator to another, and returns a way to see if they are answered.
@@ -74,7 +74,7 @@ func TestAnAggregatorFromBeforeARestoreIsNotHeard(t *testing.T) {
 			t.Error("a call from the old lineage was answered")
 		}
 		status, _ := c.Aggregators[0].Status()
-		if row, _ := status.Aggregator(stale); row.Serving || row.Applied > 0 || row.Phase != ledger.PhaseSuperseded {
+		if row, _ := status.Aggregator(stale); row.Serving || row.Applied > 0 || row.Phase != raftlog.PhaseSuperseded {
 			t.Errorf("the aggregator that was left running shows as %+v", row)
 		}
 	})

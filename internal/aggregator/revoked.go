@@ -13,10 +13,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/durable"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // Each aggregator copies the revocations to a file outside its data, so
@@ -47,7 +47,7 @@ func (s *Server) mergeRevocations(ctx context.Context, head *state.Head) error {
 	if err != nil {
 		return err
 	}
-	members := memberIDs(s.ledger.Status())
+	members := memberIDs(s.raftLog.Status())
 	for _, revoke := range forgotten(kept, head) {
 		if index, err := strconv.ParseUint(revoke.Name, 10, 32); err == nil && revoke.Role == identity.Aggregator && slices.Contains(members, index+1) {
 			s.Logger.Warn("a restore has brought back an aggregator that was removed: remove it again", "index", index)

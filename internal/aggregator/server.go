@@ -1,4 +1,4 @@
-// Package aggregator is the server: it joins the door, the intake, the shard,
+// Package aggregator is the server: it joins the listener, the ingest server, the report store,
 // the log and the API, and runs the leader's duties while it leads.
 package aggregator
 
@@ -13,18 +13,18 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/door"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/intake"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/notify"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/reason"
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/suspect"
-	"github.com/quorvet/quorvet/internal/window"
+	"github.com/quorvet/quorvet/internal/aggregator/ingest"
+	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/aggregator/reason"
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/aggregator/window"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // Config describes one aggregator.
@@ -51,14 +51,14 @@ type Server struct {
 	Config
 	pauses
 	id      uint64
-	ledger  *ledger.Ledger
+	raftLog *raftlog.Log
 	store   *state.Store
 	clock   *clock.Clock
-	sockets *door.Sockets
+	sockets *listener.Sockets
 	mesh    *peer.Mesh
-	shard   *shard.Shard
-	intake  *intake.Intake
-	docket  suspect.Docket
+	reports *reports.Store
+	ingest  *ingest.Server
+	scorers suspects.Scorers
 	windows *window.Node
 	uptime  window.QuorumUptime
 	metrics *metrics
@@ -69,7 +69,7 @@ type Server struct {
 	reasons   *reason.Asker
 	// readerWhys paces the questions to collectors that readers cause.
 	readerWhys *rate.Limiter
-	// levels has the state.KnownLevel that each member last told, by id.
+	// levels has the state.KnownCommandLevel that each member last told, by id.
 	levels sync.Map
 
 	// chores run for as long as the server, and duties while it leads and has an
@@ -99,31 +99,31 @@ func Run(ctx context.Context, config Config) error {
 	for _, chore := range s.chores {
 		chores.Go(func() { chore(running) })
 	}
-	err = s.ledger.Run(ctx)
+	err = s.raftLog.Run(ctx)
 	stop()
 	chores.Wait()
 	return err
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.On(config.Host.Wall), sockets: door.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
-	s.store = state.NewStore(func(read func(ledger.Reader) error) error { return s.ledger.Read(read) })
+	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.On(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
+	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	var err error
-	s.ledger, err = ledger.Open(ledger.Config{
-		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: ledgerMembers(s.Folder), TokenPath: s.Folder.TokenPath,
+	s.raftLog, err = raftlog.Open(raftlog.Config{
+		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		Machine: s.store, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
-		Dial: func(ctx context.Context, m ledger.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
+		Dial: func(ctx context.Context, m raftlog.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", s.Data, err)
 	}
 	s.mesh = peer.NewMesh(s.id, s.dialPeer)
-	s.shard = shard.New(s.store.Head, s.clock.Now)
+	s.reports = reports.New(s.store.Head, s.clock.Now)
 	s.metrics = newMetrics(s)
-	s.intake = intake.New(intake.Config{Shard: s.shard, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.docket.SetPolling, Rehearsals: &s.admin.rehearsals})
+	s.ingest = ingest.New(ingest.Config{Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.scorers.SetPolling, WarmupReports: &s.admin.warmupReports})
 
 	s.windows = s.newWindows()
-	shard.TestifyCall.Serve(s.mesh, s.shard.Testify)
+	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
 	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead}
@@ -143,26 +143,26 @@ func open(config Config) (*Server, error) {
 }
 
 // Serving implements api.Cluster.
-func (s *Server) Serving() bool { return s.ledger.Status().Serving && !s.store.Head().Restored }
+func (s *Server) Serving() bool { return s.raftLog.Status().Serving && !s.store.Head().Restored }
 
 // Barrier implements api.Cluster.
-func (s *Server) Barrier(ctx context.Context) error { return s.ledger.Barrier(ctx) }
+func (s *Server) Barrier(ctx context.Context) error { return s.raftLog.Barrier(ctx) }
 
 // Now implements api.Cluster.
 func (s *Server) Now() time.Time { return s.clock.Now() }
 
 // Vouch implements api.Cluster.
-func (s *Server) Vouch() error { return s.ledger.Vouch() }
+func (s *Server) Vouch() error { return s.raftLog.Vouch() }
 
 // ready reports whether this aggregator can take reports.
 func (s *Server) ready() bool {
 	return s.clock.Known() && s.store.Head().Current != nil && s.Serving() && !s.windows.CutOff()
 }
 
-// sweep tidies the shard, a few times a second so that it is not done at the moment of a decision.
+// sweep tidies the report store, a few times a second so that it is not done at the moment of a decision.
 func (s *Server) sweep(ctx context.Context) {
 	for clock.Tick(ctx, 500*time.Millisecond) == nil {
-		decided := s.shard.Sweep()
+		decided := s.reports.Sweep()
 		// A storm's review takes a core, which readers and incidents need first.
 		if len(decided) > 0 && clock.Sleep(ctx, min(s.Folder.Schedule.Window/5, 2*time.Second)) != nil {
 			return
@@ -174,7 +174,7 @@ func (s *Server) sweep(ctx context.Context) {
 }
 
 // memberIDs returns the ids of all members.
-func memberIDs(status ledger.Status) []uint64 {
+func memberIDs(status raftlog.Status) []uint64 {
 	var ids []uint64
 	for _, m := range status.Members {
 		ids = append(ids, m.ID)

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/ledger"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 const submitCall peer.Method[submission, receipt] = "submit"
@@ -39,7 +39,7 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 		return nil, err
 	}
 	for began := time.Now(); time.Since(began) < leaderWait; {
-		if leader := s.ledger.Status().Leader; leader != 0 {
+		if leader := s.raftLog.Status().Leader; leader != 0 {
 			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Kind: command.Kind(), Command: encoded})
 			if err != nil {
 				return nil, err
@@ -58,7 +58,7 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
 	outcome, err := s.propose(ctx, sub.Kind, sub.Command)
-	if errors.Is(err, ledger.ErrNotLeader) {
+	if errors.Is(err, raftlog.ErrNotLeader) {
 		return receipt{NotLeader: true}, nil
 	}
 	return receipt{Outcome: outcome}, err
@@ -99,7 +99,7 @@ func encodeAll(commands []state.Command) (encoded [][]byte, err error) {
 // propose keeps out of the log any command that would stop an aggregator of an older build.
 func (s *Server) propose(ctx context.Context, kind state.Kind, command []byte, further ...[]byte) ([]byte, error) {
 	if !s.store.Head().Allows(kind) {
-		return nil, fmt.Errorf("this needs every aggregator to run a build with commands of level %d: finish the upgrade first", kind.Level())
+		return nil, fmt.Errorf("this needs every aggregator to run a build with commands of level %d: finish the upgrade first", kind.CommandLevel())
 	}
-	return s.ledger.Propose(ctx, command, further...)
+	return s.raftLog.Propose(ctx, command, further...)
 }

@@ -5,32 +5,32 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/peer"
-	"github.com/quorvet/quorvet/internal/shard"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/suspect"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 const (
 	// opinionsCall takes the caller's last decided window.
-	opinionsCall peer.Method[int64, []suspect.Opinion] = "suspects"
+	opinionsCall peer.Method[int64, []suspects.Opinion] = "suspects"
 	// reportsCall returns those of the wanted reports that an aggregator holds.
-	reportsCall peer.Method[wantedReports, []shard.Reports] = "reports for review"
+	reportsCall peer.Method[wantedReports, []reports.Batch] = "reports for review"
 )
 
 type wantedReports struct {
-	shard.Key
-	Picks []shard.Pick
+	reports.Key
+	Picks []reports.Pick
 }
 
 func (s *Server) wireSuspects() {
-	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspect.Opinion, error) {
-		return s.docket.Opinions(last), nil
+	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspects.Opinion, error) {
+		return s.scorers.Opinions(last), nil
 	})
-	reportsCall.Serve(s.mesh, func(_ context.Context, wanted wantedReports) (held []shard.Reports, _ error) {
+	reportsCall.Serve(s.mesh, func(_ context.Context, wanted wantedReports) (held []reports.Batch, _ error) {
 		for _, pick := range wanted.Picks {
-			if reports := s.shard.Fetch(wanted.Key, pick); reports.Seats != 0 {
+			if reports := s.reports.Fetch(wanted.Key, pick); reports.Seats != 0 {
 				held = append(held, reports)
 			}
 		}
@@ -39,10 +39,10 @@ func (s *Server) wireSuspects() {
 }
 
 // review scores a window's reports for suspects. Windows come in order, once they take no more.
-func (s *Server) review(ctx context.Context, key shard.Key) {
+func (s *Server) review(ctx context.Context, key reports.Key) {
 	s.fetchStrayReports(ctx, key)
-	err := s.shard.Review(key, func(term *state.Term, committee int, reports []*evidence.Report) {
-		s.docket.Observe(key.Window, term.Epoch, committee, reports, term.Merger)
+	err := s.reports.Review(key, func(active *state.ActiveEpoch, committee int, reports []*fdr.Report) {
+		s.scorers.Observe(key.Window, active.Epoch, committee, reports, active.Merger)
 	})
 	if err != nil {
 		s.Logger.Warn("cannot review a window for suspects", "window", key.Window, "error", err)
@@ -51,15 +51,15 @@ func (s *Server) review(ctx context.Context, key shard.Key) {
 
 // fetchStrayReports completes the committees of which most reports are here. Otherwise a
 // collector that reports to another aggregator would look silent, and could lie unseen.
-func (s *Server) fetchStrayReports(ctx context.Context, key shard.Key) {
+func (s *Server) fetchStrayReports(ctx context.Context, key reports.Key) {
 	head := s.store.Head()
-	term, wanted := head.TermFor(key.Window), wantedReports{Key: key}
-	if term.Number != key.Epoch { // Its epoch has just ended, and one window names nobody.
+	active, wanted := head.EpochFor(key.Window), wantedReports{Key: key}
+	if active.Number != key.Epoch { // Its epoch has just ended, and one window names nobody.
 		return
 	}
-	for committee, held := range s.shard.Held(key, term) {
-		if count := bits.OnesCount64(held); count >= term.Merger.Need() && count < term.Rule.PerLine {
-			wanted.Picks = append(wanted.Picks, shard.Pick{Committee: committee, Seats: ^held})
+	for committee, held := range s.reports.Held(key, active) {
+		if count := bits.OnesCount64(held); count >= active.Merger.Need() && count < active.Rule.PerLine {
+			wanted.Picks = append(wanted.Picks, reports.Pick{Committee: committee, Seats: ^held})
 		}
 	}
 	if len(wanted.Picks) == 0 {
@@ -67,19 +67,19 @@ func (s *Server) fetchStrayReports(ctx context.Context, key shard.Key) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(head.Schedule.Window/5, time.Second))
 	defer cancel()
-	for _, answer := range reportsCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), wanted) {
-		s.shard.Adopt(key, term, answer.Reply)
+	for _, answer := range reportsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), wanted) {
+		s.reports.Adopt(key, active, answer.Reply)
 	}
 }
 
 // Suspects implements api.Cluster. Each committee has several owners, so an
 // aggregator that does not answer is left out.
-func (s *Server) Suspects(ctx context.Context) ([]suspect.Finding, error) {
+func (s *Server) Suspects(ctx context.Context) ([]suspects.Finding, error) {
 	ctx, cancel := context.WithTimeout(ctx, pulse)
 	defer cancel()
-	var opinions []suspect.Opinion
-	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.ledger.Status()), s.store.Head().Last) {
+	var opinions []suspects.Opinion
+	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), s.store.Head().Last) {
 		opinions = append(opinions, answer.Reply...)
 	}
-	return suspect.Combine(opinions), nil
+	return suspects.Combine(opinions), nil
 }

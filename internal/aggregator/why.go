@@ -5,16 +5,16 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/reason"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/reason"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // readerWhys is about how many lines a second readers may have collectors asked.
 const readerWhys = 50
 
 func (s *Server) wireReasons() {
-	s.reasons = reason.New(s.mesh, s.intake.AskWhy)
-	s.intake.Reasons, s.readerWhys = s.reasons, rate.NewLimiter(readerWhys, readerWhys)
+	s.reasons = reason.New(s.mesh, s.ingest.AskWhy)
+	s.ingest.Reasons, s.readerWhys = s.reasons, rate.NewLimiter(readerWhys, readerWhys)
 }
 
 // Why implements api.Cluster. Readers' questions are paced, and wait for a window that is being gathered.
@@ -41,11 +41,11 @@ func (s *Server) question(window int64, line uint32, said []wire.Testimony) reas
 			q.Collectors = append(q.Collectors, testimony.Collector)
 		}
 	}
-	term := head.TermFor(window)
-	if committee, _, ok := term.Position(line); ok && said == nil && window >= term.First {
-		q.Majority = term.Merger.Need()
-		for seat, collector := range term.Committees[committee].Members {
-			if head.Excluded(term, committee)>>seat&1 == 0 {
+	active := head.EpochFor(window)
+	if committee, _, ok := active.Position(line); ok && said == nil && window >= active.First {
+		q.Majority = active.Merger.Need()
+		for seat, collector := range active.Committees[committee].Members {
+			if head.Excluded(active, committee)>>seat&1 == 0 {
 				q.Collectors = append(q.Collectors, collector)
 			}
 		}

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Config describes a collector.
@@ -43,13 +43,13 @@ type Collector struct {
 	tally    tally
 	reasons  reasons
 	started  time.Time
-	trouble  func() wire.Trouble // the uplink's
-	ask      func(wire.Handover) // likewise
-	now      func() time.Time    // likewise
+	faults   func() wire.ActiveFaults // the uplink's
+	ask      func(wire.Handover)      // likewise
+	now      func() time.Time         // likewise
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
-	roster       roster
+	lineTable    lineTable
 	doubts       doubts
 	askAt        int64 // the first window in which to ask for more baselines
 	readings     []reading
@@ -86,7 +86,7 @@ func New(config Config) (*Collector, error) {
 	config.Uplink.OnHandover = c.onHandover
 	config.Uplink.Why = c.reasons.find
 	c.uplink = uplink.New(config.Uplink)
-	c.trouble, c.ask, c.now = c.uplink.Trouble, c.uplink.Ask, c.uplink.Now
+	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.uplink.Ask, c.uplink.Now
 	return c, nil
 }
 
@@ -110,4 +110,4 @@ func (c *Collector) Run(ctx context.Context) error {
 	return c.reportWindows(ctx)
 }
 
-func (c *Collector) schedule() wire.Schedule { return c.currentRoster().assignment.Schedule() }
+func (c *Collector) schedule() wire.Schedule { return c.currentLineTable().assignment.Schedule() }

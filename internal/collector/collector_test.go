@@ -17,11 +17,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/feed"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const window = 10 * time.Second
@@ -154,7 +154,7 @@ func (b *bench) wantLast(strong, noData []uint32) wire.Report {
 	last := sent[len(sent)-1]
 	var got []uint32
 	for i, p := range last.P {
-		if p >= evidence.Strong {
+		if p >= fdr.Strong {
 			got = append(got, last.Lines[i])
 		}
 	}

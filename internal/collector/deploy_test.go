@@ -22,7 +22,7 @@ import (
 	influx "github.com/influxdata/influxdb-client-go/v2"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const deploy = "../../deploy/"

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quorvet/quorvet/internal/durable"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // The files of a collector's data folder.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 // A baseline that is learnt during a fault takes the fault for normal. So a line
@@ -57,29 +57,29 @@ type doubt struct {
 	complete  bool  // and it needs no other
 
 	// For an unsure line:
-	levels     []detect.Level // its baselines
-	relearning bool           // it looked better, and new baselines will show whether it is
-	worse      bool           // the last window was an outlier, and not for the better
+	baselines  []detect.Baseline // its baselines
+	relearning bool              // it looked better, and new baselines will show whether it is
+	worse      bool              // the last window was an outlier, and not for the better
 }
 
 // vouches reports whether a healthy verdict on the line can be believed. A line that is not in doubt has a nil d.
 func (d *doubt) vouches() bool { return d == nil || d.stage == witnessing || d.stage == learning }
 
 func clearFault(value float64) bool {
-	p, err := evidence.ParseP(value)
-	return err == nil && value > 0 && p >= evidence.Strong
+	p, err := fdr.ParseP(value)
+	return err == nil && value > 0 && p >= fdr.Strong
 }
 
-// withhold returns a window's p-values, by roster index, without those that
+// withhold returns a window's p-values, by line table index, without those that
 // cannot be trusted. The caller holds the lock.
 func (c *Collector) withhold(window int64, values []float64) []float64 {
 	if len(c.doubts) == 0 {
 		return values
 	}
 	values = slices.Clone(values)
-	cut := c.roster.cut()
+	cut := c.lineTable.cut()
 	for name, d := range c.doubts {
-		line := c.roster.index[name]
+		line := c.lineTable.index[name]
 		d.p = max(values[line], math.SmallestNonzeroFloat64)
 		outlier := d.p <= cut
 		if outlier {
@@ -99,13 +99,13 @@ func (c *Collector) reconsider(window int64) {
 	if len(c.doubts) == 0 {
 		return
 	}
-	news, judge := c.roster.news(c.trouble()), levelJudge{typical: c.typicalLevel, asked: map[string]float64{}}
+	news, judge := c.lineTable.faultNotice(c.faults()), levelJudge{typical: c.typicalLevel, asked: map[string]float64{}}
 	if news.stale {
 		return
 	}
 	var met []string
 	for name, d := range c.doubts {
-		line := c.roster.index[name]
+		line := c.lineTable.index[name]
 		switch faulty := news.faulty.Has(uint32(line)); {
 		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay:
 			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
@@ -126,15 +126,15 @@ func (c *Collector) reconsider(window int64) {
 }
 
 // resolve takes a line's last verdict into its doubt, and reports whether that ends it.
-func (c *Collector) resolve(line int, d *doubt, news *news, judge *levelJudge) (ended bool) {
+func (c *Collector) resolve(line int, d *doubt, news *faultNotice, judge *levelJudge) (ended bool) {
 	judged := d.p > 0
 	switch d.stage {
 	case learning:
 		// A line that is still coming may have a metric that has not been polled yet.
-		if !judged || news.blind.Has(uint32(line)) || line >= len(c.roster.assignment.Lines) {
+		if !judged || news.blind.Has(uint32(line)) || line >= len(c.lineTable.assignment.Lines) {
 			return false
 		}
-		if !d.inherited || d.p > c.roster.cut() {
+		if !d.inherited || d.p > c.lineTable.cut() {
 			return !c.detector.Learning(line, longestPoll)
 		}
 		// The others see the line well, so if this goes on, their baselines do not fit what this collector measures.
@@ -161,17 +161,17 @@ func (c *Collector) resolve(line int, d *doubt, news *news, judge *levelJudge) (
 
 // awaitRepair reports whether an unsure line has improved, and new baselines have borne that out.
 func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired bool) {
-	levels := slices.DeleteFunc(c.detector.Levels(line), overflowed)
+	levels := slices.DeleteFunc(c.detector.Baselines(line), overflowed)
 	switch {
-	case clearFault(d.p) && len(levels)+len(d.levels) == 0: // The fault is past a limit, and needs no baseline.
+	case clearFault(d.p) && len(levels)+len(d.baselines) == 0: // The fault is past a limit, and needs no baseline.
 		d.stage = witnessing
-	case d.relearning && judge.improved(d.levels, levels, usual) && !c.detector.Learning(line, longestPoll):
+	case d.relearning && judge.improved(d.baselines, levels, usual) && !c.detector.Learning(line, longestPoll):
 		return true
-	case !d.relearning && judge.improved(d.levels, levels, now):
+	case !d.relearning && judge.improved(d.baselines, levels, now):
 		d.relearning, d.worse = true, false
 		c.detector.Relearn(line)
-	case !d.relearning || len(levels) >= len(d.levels) && !c.detector.Learning(line, longestPoll):
-		d.levels, d.relearning = levels, false
+	case !d.relearning || len(levels) >= len(d.baselines) && !c.detector.Learning(line, longestPoll):
+		d.baselines, d.relearning = levels, false
 	}
 	return false
 }
@@ -179,11 +179,11 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 // typicalLevel returns the median baseline of a metric on the lines that have no known fault, or NaN.
 func (c *Collector) typicalLevel(metric string) float64 {
 	var all []float64
-	for line, name := range c.roster.lines {
+	for line, name := range c.lineTable.lines {
 		if !c.doubts[name].vouches() {
 			continue
 		}
-		if level, ok := levelOf(c.detector.Levels(line), metric); ok {
+		if level, ok := levelOf(c.detector.Baselines(line), metric); ok {
 			all = append(all, level.Usual)
 		}
 	}
@@ -204,9 +204,9 @@ func (d doubts) withheld() (lines int) {
 	return lines
 }
 
-// move carries the doubts from one list of lines to a new roster, and puts its
-// new lines in doubt. It returns, by the roster's index, the lines that were on that list.
-func (d doubts) move(from []string, to roster) (kept []bool) {
+// move carries the doubts from one list of lines to a new line table, and puts its
+// new lines in doubt. It returns, by the line table's index, the lines that were on that list.
+func (d doubts) move(from []string, to lineTable) (kept []bool) {
 	kept = make([]bool, len(to.lines))
 	for _, name := range from {
 		if line, stays := to.index[name]; stays {

@@ -3,7 +3,7 @@ package collector
 import (
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // savedDoubts is doubts on the disk. A line that has baselines and is not named in it is trusted.
@@ -19,9 +19,9 @@ type savedDoubts struct {
 
 type savedDoubt struct {
 	// Witness says that the collector sees the line's fault by its own means.
-	Witness    bool           `json:"witness,omitempty"`
-	Levels     []detect.Level `json:"levels,omitempty"`
-	Relearning bool           `json:"relearning,omitempty"`
+	Witness    bool              `json:"witness,omitempty"`
+	Levels     []detect.Baseline `json:"levels,omitempty"`
+	Relearning bool              `json:"relearning,omitempty"`
 }
 
 // savedDoubts shares memory with the collector. The caller holds the lock.
@@ -31,7 +31,7 @@ func (c *Collector) savedDoubts() savedDoubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			s.Doubted[name] = &savedDoubt{Witness: d.stage == witnessing && !d.inherited, Levels: d.levels, Relearning: d.relearning}
+			s.Doubted[name] = &savedDoubt{Witness: d.stage == witnessing && !d.inherited, Levels: d.baselines, Relearning: d.relearning}
 		}
 	}
 	slices.Sort(s.Untried)
@@ -48,7 +48,7 @@ func (c *Collector) restoreDoubts(s savedDoubts) {
 		case d != nil && d.Witness:
 			c.doubts[name] = &doubt{stage: witnessing}
 		case d != nil:
-			c.doubts[name] = &doubt{stage: unsure, levels: d.Levels, relearning: d.Relearning}
+			c.doubts[name] = &doubt{stage: unsure, baselines: d.Levels, relearning: d.Relearning}
 		case untried:
 			c.doubts[name] = new(doubt)
 		}

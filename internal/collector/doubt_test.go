@@ -7,21 +7,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 var l3 = []uint32{3}
 
-func (b *bench) tell(trouble wire.Trouble) {
+func (b *bench) tell(faults wire.ActiveFaults) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.trouble = func() wire.Trouble { return trouble }
+	b.faults = func() wire.ActiveFaults { return faults }
 }
 
-func troubleOf(faulty, blind []uint32) wire.Trouble {
-	return wire.Trouble(nil).Append(1, faulty, blind)
+func troubleOf(faulty, blind []uint32) wire.ActiveFaults {
+	return wire.ActiveFaults(nil).Append(1, faulty, blind)
 }
 
 // meetFaulty starts a collector while L3 is 15 under its healthy level, and the cluster knows it.
@@ -60,7 +60,7 @@ func TestARepairEndsADoubtAndIsNoAlert(t *testing.T) {
 		b.poll(5 * window)
 		b.wantLast(nil, nil)
 		for _, r := range b.sent()[from:] {
-			if slices.ContainsFunc(r.P, func(p evidence.P) bool { return p >= evidence.Strong }) {
+			if slices.ContainsFunc(r.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
 				t.Fatalf("the repair was reported as a fault: %+v", r)
 			}
 		}
@@ -92,10 +92,10 @@ func TestADoubtOutlastsAnyOtherChange(t *testing.T) {
 func TestOnlyASightingOfHealthByOthersEndsADoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
-		for _, trouble := range []wire.Trouble{
-			troubleOf(l3, nil), troubleOf(nil, l3), nil, wire.Trouble(nil).Append(2, nil, nil), {1, 200},
+		for _, faults := range []wire.ActiveFaults{
+			troubleOf(l3, nil), troubleOf(nil, l3), nil, wire.ActiveFaults(nil).Append(2, nil, nil), {1, 200},
 		} {
-			b.tell(trouble)
+			b.tell(faults)
 			b.neverPasses(3, -15)
 		}
 		b.tell(troubleOf(nil, nil))

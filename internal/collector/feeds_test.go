@@ -26,13 +26,13 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/collector"
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/feed"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The feeders keep their own batching. Windows and polls are sped up, unless -window=10s.

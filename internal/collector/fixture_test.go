@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The folder is what that release left three windows into a fault on L3. Never change it.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/feed"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // Feeds configures a collector's HTTP side.
@@ -27,11 +27,11 @@ type Feeds struct {
 func (c *Collector) Handler(feeds Feeds) http.Handler {
 	guarded := http.NewServeMux()
 	feed.Register(guarded, feeds.Naming, c)
-	guarded.HandleFunc("GET /lines", c.withRoster(func(w http.ResponseWriter, r roster) {
+	guarded.HandleFunc("GET /lines", c.withRoster(func(w http.ResponseWriter, r lineTable) {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		_, _ = w.Write(r.text())
 	}))
-	guarded.HandleFunc("GET /targets", c.withRoster(func(w http.ResponseWriter, r roster) {
+	guarded.HandleFunc("GET /targets", c.withRoster(func(w http.ResponseWriter, r lineTable) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(r.targets(feeds.Naming.Line))
 	}))
@@ -41,7 +41,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	feed.RegisterProbes(mux)
 	mux.Handle("GET /metrics", c.metricsHandler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", c.withRoster(func(w http.ResponseWriter, _ roster) {
+	mux.HandleFunc("GET /readyz", c.withRoster(func(w http.ResponseWriter, _ lineTable) {
 		if c.uplink.Linked() == 0 {
 			http.Error(w, "no link to any aggregator", http.StatusServiceUnavailable)
 			return
@@ -53,9 +53,9 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 }
 
 // withRoster answers 503 until the lines are known: an empty list would make a poller drop its targets.
-func (c *Collector) withRoster(serve func(http.ResponseWriter, roster)) http.HandlerFunc {
+func (c *Collector) withRoster(serve func(http.ResponseWriter, lineTable)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		if r := c.currentRoster(); r.assignment != nil {
+		if r := c.currentLineTable(); r.assignment != nil {
 			serve(w, r)
 		} else {
 			http.Error(w, "the collector has no assignment yet", http.StatusServiceUnavailable)
@@ -70,7 +70,7 @@ type targetGroup struct {
 }
 
 // targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
-func (r roster) targets(lineLabels []string) []targetGroup {
+func (r lineTable) targets(lineLabels []string) []targetGroup {
 	groups, addresses := make([]targetGroup, len(r.lines)), r.addresses()
 	for i, line := range r.lines {
 		groups[i] = targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}

@@ -10,9 +10,9 @@ import (
 
 	influx "github.com/influxdata/influxdb-client-go/v2"
 
-	"github.com/quorvet/quorvet/internal/feed"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func idle(t *testing.T, data string) *Collector {

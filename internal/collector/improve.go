@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // A level has moved when it differs by so many times its noise, and by such a share of its size.
@@ -20,11 +20,11 @@ type levelJudge struct {
 	asked   map[string]float64 // its answers so far
 }
 
-func now(l detect.Level) float64   { return l.Now }
-func usual(l detect.Level) float64 { return l.Usual }
+func now(l detect.Baseline) float64   { return l.Now }
+func usual(l detect.Baseline) float64 { return l.Usual }
 
 // improved reports whether some metric has moved from its old baseline for the better, and none for the worse.
-func (j *levelJudge) improved(before, after []detect.Level, value func(detect.Level) float64) (better bool) {
+func (j *levelJudge) improved(before, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
 	for _, old := range before {
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
@@ -40,7 +40,7 @@ func (j *levelJudge) improved(before, after []detect.Level, value func(detect.Le
 
 // better takes a metric that is bad in both directions to have improved if it
 // has gone at least half of the way to the other lines.
-func (j *levelJudge) better(level detect.Level, from, to float64) bool {
+func (j *levelJudge) better(level detect.Baseline, from, to float64) bool {
 	switch level.Bad {
 	case detect.High:
 		return to < from
@@ -55,15 +55,15 @@ func (j *levelJudge) better(level detect.Level, from, to float64) bool {
 	return math.Abs(to-typical) <= math.Abs(from-typical)/2
 }
 
-func levelOf(levels []detect.Level, metric string) (detect.Level, bool) {
-	i := slices.IndexFunc(levels, func(l detect.Level) bool { return l.Metric == metric })
+func levelOf(levels []detect.Baseline, metric string) (detect.Baseline, bool) {
+	i := slices.IndexFunc(levels, func(l detect.Baseline) bool { return l.Metric == metric })
 	if i < 0 {
-		return detect.Level{}, false
+		return detect.Baseline{}, false
 	}
 	return levels[i], true
 }
 
 // overflowed reports whether absurd samples have left a level that can be neither compared nor saved.
-func overflowed(l detect.Level) bool {
+func overflowed(l detect.Baseline) bool {
 	return !(math.Abs(l.Now)+math.Abs(l.Usual)+l.Noise <= math.MaxFloat64)
 }

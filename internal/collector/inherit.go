@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // The collector's side of package handover.
@@ -18,14 +18,14 @@ const askAgain, askAgainIfUnknown = 4, 32
 const never = math.MaxInt64
 
 // askForBaselines asks about the lines in doubt that are faulty or blind. The caller holds the lock.
-func (c *Collector) askForBaselines(window int64, news *news) {
+func (c *Collector) askForBaselines(window int64, news *faultNotice) {
 	if window < c.askAt {
 		return
 	}
-	for _, duty := range c.roster.assignment.Duties() {
+	for _, duty := range c.lineTable.assignment.Duties() {
 		var asked []uint32
 		for position, name := range duty.Lines {
-			if d := c.doubts[name]; d != nil && d.askAt <= window && (d.stage != learning || news.blind.Has(uint32(c.roster.index[name]))) {
+			if d := c.doubts[name]; d != nil && d.askAt <= window && (d.stage != learning || news.blind.Has(uint32(c.lineTable.index[name]))) {
 				asked = append(asked, uint32(position))
 			}
 		}
@@ -38,7 +38,7 @@ func (c *Collector) askForBaselines(window int64, news *news) {
 		for _, position := range asked {
 			doubtAt(position).askAt = c.askAt
 		}
-		c.ask(wire.Handover{Revision: c.roster.assignment.Revision, Epoch: duty.Epoch, Asked: asked})
+		c.ask(wire.Handover{Revision: c.lineTable.assignment.Revision, Epoch: duty.Epoch, Asked: asked})
 	}
 }
 
@@ -47,7 +47,7 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var lines []string // none if the message is about another assignment
-	if a := c.roster.assignment; a != nil && a.Revision == message.Revision {
+	if a := c.lineTable.assignment; a != nil && a.Revision == message.Revision {
 		for _, duty := range a.Duties() {
 			if duty.Epoch == message.Epoch {
 				lines = duty.Lines
@@ -79,12 +79,12 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		*d = doubt{stage: trying, heard: true}
 	}
 	d.askAt, d.complete = never, expected.Complete
-	line := c.roster.index[name]
-	own, worked := c.detector.Levels(line), c.detector.Worked(line)
+	line := c.lineTable.index[name]
+	own, worked := c.detector.Baselines(line), c.detector.Worked(line)
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that.
 		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
-			c.detector.Inherit(line, detect.Level{
+			c.detector.Inherit(line, detect.Baseline{
 				Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Alerting: b.Alerting, Now: b.Now,
 			})
 			d.inherited = true
@@ -100,12 +100,12 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover {
 	answer := question.Reply()
 	var last []float64
-	if n := len(c.readings); n > 0 && c.readings[n-1].roster.assignment == c.roster.assignment {
+	if n := len(c.readings); n > 0 && c.readings[n-1].lineTable.assignment == c.lineTable.assignment {
 		last = c.readings[n-1].values()
 	}
 	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool { return int64(position) >= int64(len(lines)) })
 	for _, position := range asked {
-		line := c.roster.index[lines[position]]
+		line := c.lineTable.index[lines[position]]
 		answer.Answers[position] = c.expected(line, last != nil && clearFault(last[line]))
 	}
 	for len(asked) > 0 && len(answer.Frame()) > wire.MaxHandoverSize {
@@ -120,12 +120,12 @@ func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover
 // expected returns what a new collector must be told of a line. While a fault shows, that
 // is only the metrics that show it: the others go on drifting, and are better learnt afresh.
 func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
-	if e.Complete = c.doubts[c.roster.lines[line]].vouches(); !e.Complete {
+	if e.Complete = c.doubts[c.lineTable.lines[line]].vouches(); !e.Complete {
 		return e
 	}
 	e.Worked = c.detector.Worked(line)
-	levels := c.detector.Levels(line)
-	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Level) bool { return l.Alerting })
+	levels := c.detector.Baselines(line)
+	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
 	for _, level := range levels {
 		b := wire.Baseline{
 			Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Wander: level.Wander, Step: level.Step, Strays: level.Strays, Alerting: level.Alerting, Now: level.Now,

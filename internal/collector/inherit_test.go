@@ -6,8 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // expecting has the cluster answer every question about L3 with one baseline.
@@ -114,7 +114,7 @@ func TestAnAnswerFitsItsFrame(t *testing.T) {
 		b.mu.Lock()
 		for line := range wire.MaxAsked {
 			question.Asked = append(question.Asked, uint32(line))
-			b.detector.Inherit(line, detect.Level{Metric: strings.Repeat("m", 200), Usual: 1, Noise: 1})
+			b.detector.Inherit(line, detect.Baseline{Metric: strings.Repeat("m", 200), Usual: 1, Noise: 1})
 		}
 		b.mu.Unlock()
 		if answer := b.onHandover(question); len(answer.Frame()) > wire.MaxHandoverSize || len(answer.Answers[0].Baselines) != 1 {

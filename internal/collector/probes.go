@@ -6,8 +6,8 @@ import (
 	"net"
 	"syscall"
 
-	"github.com/quorvet/quorvet/internal/probe"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Prober returns a prober of the collector's lines, for the caller to run.
@@ -23,7 +23,7 @@ type probeHost struct {
 }
 
 func (h *probeHost) Targets() (lines, addresses []string, changed bool) {
-	r := h.currentRoster()
+	r := h.currentLineTable()
 	if r.assignment == h.told {
 		return nil, nil, false
 	}
@@ -33,7 +33,7 @@ func (h *probeHost) Targets() (lines, addresses []string, changed bool) {
 
 // Reachable asks the aggregators' machines. A refusal shows the network as well as a connection does.
 func (h *probeHost) Reachable(ctx context.Context) bool {
-	addresses := h.currentRoster().assignment.Aggregators
+	addresses := h.currentLineTable().assignment.Aggregators
 	addresses = addresses[:min(len(addresses), wire.Owners)]
 	answers := make(chan bool, len(addresses))
 	for _, address := range addresses {

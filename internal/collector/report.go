@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func (c *Collector) report(window int64) {
@@ -28,12 +28,12 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	began := time.Now()
 	values := c.withhold(window, c.detector.Seal(window))
 	c.keep(window, values)
-	duty := c.roster.assignment.For(window)
+	duty := c.lineTable.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {
 		c.stats = stats{reports: c.stats.reports}
 		return wire.Report{}, false
 	}
-	findings := c.roster.findings(duty, values)
+	findings := c.lineTable.findings(duty, values)
 	c.stats = stats{
 		reports: c.stats.reports + 1, testTime: time.Since(began),
 		lines: len(duty.Lines), outliers: len(findings.Lines), noData: len(findings.NoData),
@@ -41,8 +41,8 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	return wire.Report{Epoch: duty.Epoch, Window: window, Report: findings}, true
 }
 
-// findings lists a duty's lines that are at or under its cut, or have no verdict. values is by roster index.
-func (r roster) findings(duty *wire.Duty, values []float64) (found evidence.Report) {
+// findings lists a duty's lines that are at or under its cut, or have no verdict. values is by line table index.
+func (r lineTable) findings(duty *wire.Duty, values []float64) (found fdr.Report) {
 	for position, name := range duty.Lines {
 		value := math.NaN()
 		if duty == &r.assignment.Duty {
@@ -54,7 +54,7 @@ func (r roster) findings(duty *wire.Duty, values []float64) (found evidence.Repo
 		case math.IsNaN(value):
 			found.NoData = append(found.NoData, uint32(position))
 		case value <= duty.Cut:
-			p, _ := evidence.ParseP(value) // The test gives nothing under 0.
+			p, _ := fdr.ParseP(value) // The test gives nothing under 0.
 			found.Lines, found.P = append(found.Lines, uint32(position)), append(found.P, p)
 		}
 	}

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/feed"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // Ready reports whether the collector knows its lines.
-func (c *Collector) Ready() bool { return c.currentRoster().assignment != nil }
+func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil }
 
 // Take passes samples to the test. The collector must be Ready.
 func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
@@ -73,7 +73,7 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 
 // locate fills in a series' slot, or says why it has none.
 func (c *Collector) locate(s *feed.Series) outcome {
-	line, ok := c.roster.index[s.Line]
+	line, ok := c.lineTable.index[s.Line]
 	if !ok {
 		return unassigned
 	}

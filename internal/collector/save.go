@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
-	"github.com/quorvet/quorvet/internal/uplink"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // Baselines are saved every saveWindows windows, which is the most learning that
@@ -86,7 +86,7 @@ func (c *Collector) save() error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var memoErr, doubtsErr error
-		known, memoErr = json.Marshal(memo{jsonVersion, c.roster.assignment.Aggregators, c.accepted, c.sources.contests(c.roster.lines)})
+		known, memoErr = json.Marshal(memo{jsonVersion, c.lineTable.assignment.Aggregators, c.accepted, c.sources.contests(c.lineTable.lines)})
 		doubts, doubtsErr = json.Marshal(c.savedDoubts())
 		return errors.Join(memoErr, doubtsErr, c.detector.Save(w))
 	}

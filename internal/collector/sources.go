@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // sources keeps each metric of a line to one series at a time. Another series
@@ -165,8 +165,8 @@ func (all *sources) mostlyWithin(gap time.Duration) bool {
 	return within > beyond
 }
 
-// move carries the series in use from one list of lines to a new roster.
-func (all *sources) move(from []string, to roster) {
+// move carries the series in use from one list of lines to a new line table.
+func (all *sources) move(from []string, to lineTable) {
 	all.lines = len(to.lines)
 	for metric, before := range all.byMetric {
 		if before.inUse == nil {

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 func TestASeriesKeepsItsMetricThroughAChangeOfLines(t *testing.T) {
@@ -49,7 +49,7 @@ func (b *bench) play(polls int, pollers ...poller) (alerting, blind int) {
 		time.Sleep(time.Second)
 	}
 	for _, r := range b.sent()[before:] {
-		if slices.ContainsFunc(r.P, func(p evidence.P) bool { return p >= evidence.Strong }) {
+		if slices.ContainsFunc(r.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
 			alerting++
 		}
 		blind += min(1, len(r.NoData))

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // reasonBytes is the room for reasons, for each line. It holds the last few windows of a storm, or an hour of calm.
@@ -34,10 +34,10 @@ func (c *Collector) keepReasons(r *reading) {
 		levels := c.detector.Why(v.line)
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
 			metric := strings.ToValidUTF8(l.Metric[:min(len(l.Metric), wire.MaxMetricName)], "")
-			found = append(found, wire.LineReason{Line: r.roster.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
+			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
 		}
 	}
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
-	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.roster.lines)))
+	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile.
@@ -26,9 +26,9 @@ type chore struct {
 var chores = []chore{
 	{0.9, 0.75, (*Collector).settle},
 	{0.75, 0.25, (*Collector).poll},
-	{0.2, 0.05, (*Collector).foreseeEarly},
-	{0.04, 0.02, (*Collector).foresee},
-	{0.006, 0.003, (*Collector).foresee},
+	{0.2, 0.05, (*Collector).forecastEarly},
+	{0.04, 0.02, (*Collector).forecast},
+	{0.006, 0.003, (*Collector).forecast},
 	{0, 0, (*Collector).report},
 }
 
@@ -114,13 +114,13 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 // settle does what the window before left for later.
 func (c *Collector) settle(window int64) {
 	c.mu.Lock()
-	c.detector.Settle()
+	c.detector.Learn()
 	for _, warning := range c.detector.Warnings() {
 		c.logger.Warn(warning)
 	}
 	c.uplink.SetPolling(c.detector.Interval())
 	c.reconsider(window)
-	c.rehearse()
+	c.reportWarmup()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {
 		c.config.OnIdle()
@@ -133,22 +133,22 @@ func (c *Collector) poll(window int64) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.config.Poll(window, c.roster.lines, c.detector)
+	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// foreseeEarly leaves it to the next forecast if lines are fed four times a window or more, since most would be tested again.
-func (c *Collector) foreseeEarly(window int64) {
+// forecastEarly leaves it to the next forecast if lines are fed four times a window or more, since most would be tested again.
+func (c *Collector) forecastEarly(window int64) {
 	c.mu.Lock()
 	often := c.sources.mostlyWithin(c.config.Window / 4)
 	c.mu.Unlock()
 	if !often {
-		c.foresee(window)
+		c.forecast(window)
 	}
 }
 
-func (c *Collector) foresee(window int64) {
+func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sources.replace(c.detector, c.uptime())
-	c.detector.Foresee(window)
+	c.detector.Forecast(window)
 }

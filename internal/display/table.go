@@ -15,7 +15,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/quorvet/quorvet/internal/table"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // Format is a way to print.

@@ -14,12 +14,12 @@ import (
 	"log"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // linesEach is the lines for each collector, as at full size.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // A test turns each line's samples for a window into a p-value, or NaN.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 type costCommand struct {

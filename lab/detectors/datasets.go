@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/table"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // eachRow calls do with the named columns of each row of a CSV file.

@@ -9,7 +9,7 @@ import (
 
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/lab/trial/drill"
 )
 

@@ -7,7 +7,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/mathext"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // robustZ compares a window's median with the median and MAD of the last 256, under a Gaussian tail.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
@@ -35,27 +35,27 @@ type nightCommand struct {
 // A night is one run's truth and results.
 type night struct {
 	*nightCommand
-	rule   *evidence.Rule
+	rule   *fdr.Rule
 	source telemetry.Source
 	faults []map[uint32]telemetry.Fault // by window
 
 	mu               sync.Mutex
-	candidates       [][]evidence.Candidate // by window
+	candidates       [][]fdr.Candidate // by window
 	healthy, obvious tally
 }
 
 // Run tests each line once, since its honest collectors all see the same samples,
 // and gives the merge a copy for each of them. That is the worst case for false alerts.
 func (c *nightCommand) Run() error {
-	params, err := evidence.DefaultParams(c.Lines, seats, 0.05)
+	params, err := fdr.DefaultParams(c.Lines, seats, 0.05)
 	if err != nil {
 		return err
 	}
 	n := &night{nightCommand: c, source: telemetry.Source{Seed: c.Seed, Window: windowLength, Samples: c.Samples, OneMetric: c.OneMetric || c.Demo}}
-	if n.rule, err = evidence.NewRule(params); err != nil {
+	if n.rule, err = fdr.NewRule(params); err != nil {
 		return err
 	}
-	n.candidates = make([][]evidence.Candidate, c.Windows)
+	n.candidates = make([][]fdr.Candidate, c.Windows)
 	if c.Demo {
 		err = n.plantAsInDemo()
 	} else {
@@ -122,8 +122,8 @@ func (n *night) runCommittee(committee int) {
 	}
 	d, lines := warmed(n.source, config, first, min(committeeLines, n.Lines-first))
 	random := rand.New(rand.NewPCG(n.Seed, uint64(2+committee)))
-	var honest, lying evidence.Report
-	reports := make([]*evidence.Report, seats)
+	var honest, lying fdr.Report
+	reports := make([]*fdr.Report, seats)
 	for seat := range reports {
 		if reports[seat] = &honest; random.Float64() < n.Liars {
 			reports[seat] = &lying
@@ -133,7 +133,7 @@ func (n *night) runCommittee(committee int) {
 	for window := range n.Windows {
 		faults := n.faults[window]
 		n.source.Feed(d, lines, firstWindow+int64(window), func(line uint32) telemetry.Fault { return faults[line] })
-		honest, lying = evidence.Report{}, evidence.Report{Lines: lying.Lines[:0], P: lying.P[:0]}
+		honest, lying = fdr.Report{}, fdr.Report{Lines: lying.Lines[:0], P: lying.P[:0]}
 		for position, p := range d.Close(firstWindow + int64(window)) {
 			n.report(&honest, position, p)
 			if fault, faulty := faults[lines[position]]; faulty && fault.Kind != telemetry.Fade {
@@ -146,7 +146,7 @@ func (n *night) runCommittee(committee int) {
 		view := n.rule.Merge(len(lines), reports)
 		n.mu.Lock()
 		for _, c := range view.Candidates {
-			n.candidates[window] = append(n.candidates[window], evidence.Candidate{Line: lines[c.Line], E: c.E})
+			n.candidates[window] = append(n.candidates[window], fdr.Candidate{Line: lines[c.Line], E: c.E})
 		}
 		n.mu.Unlock()
 	}
@@ -156,8 +156,8 @@ func (n *night) runCommittee(committee int) {
 	n.obvious.merge(obvious)
 }
 
-func (n *night) report(to *evidence.Report, position int, p float64) {
-	if parsed, err := evidence.ParseP(p); err != nil {
+func (n *night) report(to *fdr.Report, position int, p float64) {
+	if parsed, err := fdr.ParseP(p); err != nil {
 		to.NoData = append(to.NoData, uint32(position))
 	} else if parsed >= n.rule.Cut() {
 		to.Lines, to.P = append(to.Lines, uint32(position)), append(to.P, parsed)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // A dataset is real lines, as one collector would see them, with labelled events.

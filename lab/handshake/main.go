@@ -18,7 +18,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const rounds = 1000

@@ -15,11 +15,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/ledger"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 type past struct {
@@ -31,7 +31,7 @@ type past struct {
 // batched applies many of the product's commands for each entry of the log, so that a year takes minutes to write.
 type batched struct{ *state.Store }
 
-func (b batched) Apply(tx ledger.Tx, batch []byte) ([]byte, error) {
+func (b batched) Apply(tx raftlog.Tx, batch []byte) ([]byte, error) {
 	for len(batch) > 0 {
 		end := 4 + binary.BigEndian.Uint32(batch)
 		outcome, err := b.Store.Apply(tx, batch[4:end])
@@ -48,10 +48,10 @@ func (b batched) Apply(tx ledger.Tx, batch []byte) ([]byte, error) {
 
 // write gives aggregator 0 the history, by a backup of a scratch log, and leaves the others empty.
 func (p past) write(ctx context.Context, c *cluster.Cluster, scratch string) (first int64, alerts int, err error) {
-	var members []ledger.Member
+	var members []raftlog.Member
 	var home *folder.Aggregator
 	for _, m := range slices.Backward(c.Aggregators) {
-		members = slices.Insert(members, 0, ledger.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: true})
+		members = slices.Insert(members, 0, raftlog.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: true})
 		if home, err = folder.LoadAggregator(folder.AggregatorDir(c.Dir, m.Index)); err != nil {
 			return 0, 0, err
 		}
@@ -59,10 +59,10 @@ func (p past) write(ctx context.Context, c *cluster.Cluster, scratch string) (fi
 			return 0, 0, err
 		}
 	}
-	log, err := ledger.Open(ledger.Config{
+	log, err := raftlog.Open(raftlog.Config{
 		Dir: filepath.Join(scratch, "data"), Cluster: c.ID, ID: 1, Members: members[:1], TokenPath: filepath.Join(scratch, "token"),
 		Machine: batched{state.NewStore(nil)}, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(context.Context, ledger.Member) (net.Conn, error) { return nil, errors.New("there are no peers") },
+		Dial: func(context.Context, raftlog.Member) (net.Conn, error) { return nil, errors.New("there are no peers") },
 	})
 	if err != nil {
 		return 0, 0, err
@@ -82,11 +82,11 @@ func (p past) write(ctx context.Context, c *cluster.Cluster, scratch string) (fi
 	backup, sink := io.Pipe()
 	defer backup.Close()
 	go func() { sink.CloseWithError(log.Backup(ctx, sink)) }()
-	return first, alerts, ledger.Restore(dataDir(c, 0), backup, ledger.RestoreOptions{Cluster: c.ID, Members: members})
+	return first, alerts, raftlog.Restore(dataDir(c, 0), backup, raftlog.RestoreOptions{Cluster: c.ID, Members: members})
 }
 
 // fill draws every window's alerts anew, with e-values from the whole range, which is the worst case for storage.
-func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggregator, first int64) (total int, err error) {
+func (p past) fill(ctx context.Context, log *raftlog.Log, home *folder.Aggregator, first int64) (total int, err error) {
 	epoch, err := os.ReadFile(home.FirstEpochPath)
 	if err != nil {
 		return 0, err
@@ -95,7 +95,7 @@ func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggrega
 		return 0, err
 	}
 	commands := []state.Command{
-		&state.Found{Cluster: home.ID, Schedule: home.Schedule}, &state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: first},
+		&state.Bootstrap{Cluster: home.ID, Schedule: home.Schedule}, &state.Stage{Epoch: epoch}, &state.Activate{Epoch: 1, First: first},
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for window := first; window < first+p.windows; window++ {
@@ -106,7 +106,7 @@ func (p past) fill(ctx context.Context, log *ledger.Ledger, home *folder.Aggrega
 		}
 		total += len(alerts)
 		commands = append(commands, state.NewDecide(window, 1, alerts, nil, nil, 0),
-			&state.Settle{Window: window, NowMS: home.Schedule.Close(window).UnixMilli() + 100 + random.Int64N(600)})
+			&state.AppendRecord{Window: window, NowMS: home.Schedule.Close(window).UnixMilli() + 100 + random.Int64N(600)})
 		if len(commands) >= 2000 || window == first+p.windows-1 {
 			if err := propose(ctx, log, commands); err != nil {
 				return 0, err
@@ -128,7 +128,7 @@ func heapInUse() uint64 {
 	return memory.HeapAlloc
 }
 
-func propose(ctx context.Context, log *ledger.Ledger, commands []state.Command) error {
+func propose(ctx context.Context, log *raftlog.Log, commands []state.Command) error {
 	var batch []byte
 	for _, command := range commands {
 		encoded, err := state.Encode(command)

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/incident"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
@@ -76,11 +76,11 @@ type prober struct {
 	detector *detect.Detector
 	random   *rand.Rand
 
-	candidates []evidence.Candidate
+	candidates []fdr.Candidate
 	blind      []uint32
 }
 
-func (p *prober) probe(rule *evidence.Rule, window int64, samples int, loss func(uint32) float64) {
+func (p *prober) probe(rule *fdr.Rule, window int64, samples int, loss func(uint32) float64) {
 	metric, _ := p.detector.Metric("probe_success")
 	start := time.Unix(0, 0).Add(time.Duration(window+windowsPerDay) * windowLength)
 	times := make([]time.Time, samples)
@@ -97,23 +97,23 @@ func (p *prober) probe(rule *evidence.Rule, window int64, samples int, loss func
 			p.detector.Observe(position, metric, at, answered)
 		}
 	}
-	var report evidence.Report
+	var report fdr.Report
 	p.blind, p.candidates = p.blind[:0], p.candidates[:0]
 	for position, value := range p.detector.Close(window + windowsPerDay) {
 		if math.IsNaN(value) {
 			p.blind = append(p.blind, p.lines[position])
-		} else if parsed, _ := evidence.ParseP(value); parsed >= rule.Cut() {
+		} else if parsed, _ := fdr.ParseP(value); parsed >= rule.Cut() {
 			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, parsed)
 		}
 	}
-	reports := make([]*evidence.Report, len(p.honest))
+	reports := make([]*fdr.Report, len(p.honest))
 	for seat, honest := range p.honest {
 		if reports[seat] = &report; !honest {
-			reports[seat] = &evidence.Report{}
+			reports[seat] = &fdr.Report{}
 		}
 	}
 	for _, c := range rule.Merge(len(p.lines), reports).Candidates {
-		p.candidates = append(p.candidates, evidence.Candidate{Line: p.lines[c.Line], E: c.E})
+		p.candidates = append(p.candidates, fdr.Candidate{Line: p.lines[c.Line], E: c.E})
 	}
 }
 
@@ -159,9 +159,9 @@ func (c *carrierCommand) Run(f *fleet) error {
 	return nil
 }
 
-func rank(rule *evidence.Rule, window int64, probers []*prober) *wire.Record {
+func rank(rule *fdr.Rule, window int64, probers []*prober) *wire.Record {
 	record := &wire.Record{Summary: wire.Summary{Window: window, Status: wire.Published}}
-	var candidates []evidence.Candidate
+	var candidates []fdr.Candidate
 	for _, p := range probers {
 		candidates, record.Blind = append(candidates, p.candidates...), append(record.Blind, p.blind...)
 	}

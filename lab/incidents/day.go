@@ -8,10 +8,10 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 type dayCommand struct {
@@ -75,10 +75,10 @@ func (d *day) run(windows int, judges judges) error {
 func (d *day) decide(window int64) *wire.Record {
 	polls := polls{day: d, window: window, truths: map[int64]*world.Window{}}
 	gang := liar.Gang{Attack: liar.Invert}
-	var candidates []evidence.Candidate
-	reports := make([]*evidence.Report, d.PerLine)
+	var candidates []fdr.Candidate
+	reports := make([]*fdr.Report, d.PerLine)
 	for n, lines := range polls.hotLines() {
-		view, lie := polls.of(n, lines), (*evidence.Report)(nil)
+		view, lie := polls.of(n, lines), (*fdr.Report)(nil)
 		for seat, id := range d.epoch.Committees[n].Members {
 			if !d.liars.Has(id) {
 				reports[seat] = view.honest(id)
@@ -90,12 +90,12 @@ func (d *day) decide(window int64) *wire.Record {
 			reports[seat] = lie
 		}
 		for _, c := range d.rule.Merge(len(lines), reports).Candidates {
-			candidates = append(candidates, evidence.Candidate{Line: lines[c.Line], E: c.E})
+			candidates = append(candidates, fdr.Candidate{Line: lines[c.Line], E: c.E})
 		}
 	}
 	// A minority cannot give sight to a line without samples.
 	record := &wire.Record{Summary: wire.Summary{Window: window, Status: wire.Published}, Blind: d.story.dark(window)}
-	candidates = slices.DeleteFunc(candidates, func(c evidence.Candidate) bool {
+	candidates = slices.DeleteFunc(candidates, func(c fdr.Candidate) bool {
 		_, dark := slices.BinarySearch(record.Blind, c.Line)
 		return dark
 	})

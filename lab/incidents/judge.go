@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorvet/quorvet/internal/incident"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // judges score each policy on the same windows.

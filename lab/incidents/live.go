@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	simfleet "github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 type liveCommand struct {

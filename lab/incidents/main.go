@@ -10,8 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 )
 
@@ -50,7 +50,7 @@ func (c *allCommand) Run(f *fleet) error {
 type fleet struct {
 	options
 	epoch       *placement.Epoch
-	rule        *evidence.Rule
+	rule        *fdr.Rule
 	liars       liar.Set
 	committeeOf []int32 // by line
 }
@@ -60,7 +60,7 @@ func newFleet(o options) (*fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	rule, err := evidence.NewRule(epoch.Rule)
+	rule, err := fdr.NewRule(epoch.Rule)
 	committeeOf := make([]int32, o.Lines)
 	for n, committee := range epoch.Committees {
 		for _, line := range committee.Lines {

@@ -3,9 +3,9 @@ package main
 import (
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/lineset"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
@@ -76,7 +76,7 @@ func (c committeePolls) at(window int64) *world.Committee {
 }
 
 // honest returns a collector's report, repeating verdicts as the collector's test does.
-func (c committeePolls) honest(collector uint32) *evidence.Report {
+func (c committeePolls) honest(collector uint32) *fdr.Report {
 	window := c.window
 	if c.polling.Stagger {
 		window -= int64(collector) % c.every
@@ -89,14 +89,14 @@ func (c committeePolls) honest(collector uint32) *evidence.Report {
 }
 
 // repeat returns what a collector says between polls, from the reports of its last two.
-func repeat(report, before *evidence.Report, cut evidence.P) *evidence.Report {
-	repeated := &evidence.Report{NoData: report.NoData}
+func repeat(report, before *fdr.Report, cut fdr.P) *fdr.Report {
+	repeated := &fdr.Report{NoData: report.NoData}
 	for i, line := range report.Lines {
 		earlier := 1.0
 		if at, listed := slices.BinarySearch(before.Lines, line); listed {
 			earlier = before.P[at].Float()
 		}
-		if p, err := evidence.ParseP(detect.Repeated(report.P[i].Float(), earlier)); err == nil && p >= cut {
+		if p, err := fdr.ParseP(detect.Repeated(report.P[i].Float(), earlier)); err == nil && p >= cut {
 			repeated.Lines, repeated.P = append(repeated.Lines, line), append(repeated.P, p)
 		}
 	}

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
-	"github.com/quorvet/quorvet/internal/suspect"
 )
 
 // rival is a way to name suspects:
@@ -21,8 +21,8 @@ import (
 type rival string
 
 type scorer interface {
-	Observe(window int64, lines int, reports []*evidence.Report, rule *evidence.Rule)
-	Opinion() suspect.Opinion
+	Observe(window int64, lines int, reports []*fdr.Report, rule *fdr.Rule)
+	Opinion() suspects.Opinion
 }
 
 // scorer names a committee's collectors by their ids. The honest ones poll every
@@ -35,7 +35,7 @@ func (r rival) scorer(liars liar.Set, committee placement.Committee, every int) 
 	if r == "count" || r == "median" {
 		return &counter{names: names, relative: r == "median", past: make([][2]uint32, len(names))}
 	}
-	s := suspect.NewScorer(0, names)
+	s := suspects.NewScorer(0, names)
 	for seat, id := range committee.Members {
 		switch {
 		case r == "unsaid":
@@ -55,9 +55,9 @@ type counter struct {
 	past     [][2]uint32 // by seat and in the order of counted, a bit for each window with a departure
 }
 
-var counted = [2]suspect.Behaviour{suspect.Flooding, suspect.Hiding}
+var counted = [2]suspects.Behaviour{suspects.Flooding, suspects.Hiding}
 
-func (c *counter) Observe(_ int64, lines int, reports []*evidence.Report, rule *evidence.Rule) {
+func (c *counter) Observe(_ int64, lines int, reports []*fdr.Report, rule *fdr.Rule) {
 	for behaviour, counts := range contradictions(lines, reports, rule) {
 		limit := 0
 		if c.relative {
@@ -65,7 +65,7 @@ func (c *counter) Observe(_ int64, lines int, reports []*evidence.Report, rule *
 		}
 		for seat, count := range counts {
 			past := &c.past[seat][behaviour]
-			if *past = *past << 1 & (1<<suspect.Span - 1); count > limit {
+			if *past = *past << 1 & (1<<suspects.Span - 1); count > limit {
 				*past |= 1
 			}
 		}
@@ -74,7 +74,7 @@ func (c *counter) Observe(_ int64, lines int, reports []*evidence.Report, rule *
 
 // contradictions counts, by seat, the strong entries that a majority passed, and
 // the lines passed that a majority found strong.
-func contradictions(lines int, reports []*evidence.Report, rule *evidence.Rule) (counts [2][]int) {
+func contradictions(lines int, reports []*fdr.Report, rule *fdr.Rule) (counts [2][]int) {
 	spoken, strong := make([]uint64, lines), make([]uint64, lines)
 	var present uint64
 	for seat, r := range reports {
@@ -83,7 +83,7 @@ func contradictions(lines int, reports []*evidence.Report, rule *evidence.Rule) 
 		}
 		present |= 1 << seat
 		for i, line := range r.Lines {
-			if spoken[line] |= 1 << seat; r.P[i] >= evidence.Strong {
+			if spoken[line] |= 1 << seat; r.P[i] >= fdr.Strong {
 				strong[line] |= 1 << seat
 			}
 		}
@@ -103,10 +103,10 @@ func contradictions(lines int, reports []*evidence.Report, rule *evidence.Rule) 
 	return counts
 }
 
-func (c *counter) Opinion() (opinion suspect.Opinion) {
+func (c *counter) Opinion() (opinion suspects.Opinion) {
 	for seat, past := range c.past {
 		if behaviour := slices.IndexFunc(past[:], func(windows uint32) bool { return bits.OnesCount32(windows) >= 5 }); behaviour >= 0 {
-			opinion.Findings = append(opinion.Findings, suspect.Finding{Collector: c.names[seat], Behaviour: counted[behaviour]})
+			opinion.Findings = append(opinion.Findings, suspects.Finding{Collector: c.names[seat], Behaviour: counted[behaviour]})
 		}
 	}
 	return opinion

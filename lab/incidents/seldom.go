@@ -8,12 +8,12 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/suspect"
 )
 
 type seldomCommand struct {
@@ -26,7 +26,7 @@ type seldomCommand struct {
 }
 
 // onset is the moment at which a single fault begins. The liars have lied from the start.
-const onset = 2 * suspect.Span
+const onset = 2 * suspects.Span
 
 // trouble is the truth at each moment.
 type trouble struct {
@@ -48,7 +48,7 @@ func (c *seldomCommand) Run(f *fleet) error {
 		for _, t := range c.troubles(w, chance.Key(f.Seed)) {
 			n := c.play(f, w, t, every)
 			fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d/%d\t%d\t%d\t%d\n", every, t.name,
-				n.caught, n.liars, n.caughtHiders, n.hiders, n.honest, n.framed[suspect.Flooding], n.framed[suspect.Hiding])
+				n.caught, n.liars, n.caughtHiders, n.hiders, n.honest, n.framed[suspects.Flooding], n.framed[suspects.Hiding])
 		}
 	}
 	return table.Flush()
@@ -83,7 +83,7 @@ func (c *seldomCommand) troubles(w *world.World, key chance.Key) (all []trouble)
 
 type namings struct {
 	liars, caught, hiders, caughtHiders, honest int
-	framed                                      map[suspect.Behaviour]int
+	framed                                      map[suspects.Behaviour]int
 }
 
 func (c *seldomCommand) play(f *fleet, w *world.World, t trouble, every int64) namings {
@@ -92,7 +92,7 @@ func (c *seldomCommand) play(f *fleet, w *world.World, t trouble, every int64) n
 	for _, committee := range f.epoch.Committees[:min(c.Committees, len(f.epoch.Committees))] {
 		committees = append(committees, c.newPollers(f, committee, every))
 	}
-	for moment := range max(c.Polls*every, onset+slices.Max(c.Lasts)+2*suspect.Span*c.Moments) {
+	for moment := range max(c.Polls*every, onset+slices.Max(c.Lasts)+2*suspects.Span*c.Moments) {
 		truth := w.WindowWith(moment, f.rule.Cut(), t.faults(moment))
 		var polling sync.WaitGroup
 		for _, p := range committees {
@@ -105,7 +105,7 @@ func (c *seldomCommand) play(f *fleet, w *world.World, t trouble, every int64) n
 		}
 		polling.Wait()
 	}
-	n := namings{framed: map[suspect.Behaviour]int{}}
+	n := namings{framed: map[suspects.Behaviour]int{}}
 	for _, p := range committees {
 		for _, id := range p.Members {
 			n.count(f.liars.Has(id), gang.Role(id), p.named[strconv.Itoa(int(id))])
@@ -114,7 +114,7 @@ func (c *seldomCommand) play(f *fleet, w *world.World, t trouble, every int64) n
 	return n
 }
 
-func (n *namings) count(lies bool, role liar.Attack, named suspect.Behaviour) {
+func (n *namings) count(lies bool, role liar.Attack, named suspects.Behaviour) {
 	if !lies {
 		n.honest++
 		n.framed[named]++
@@ -131,16 +131,16 @@ type pollers struct {
 	*fleet
 	placement.Committee
 	every            int64
-	last, says, next []*evidence.Report // by seat: the last poll, the coming report, and those after it
+	last, says, next []*fdr.Report // by seat: the last poll, the coming report, and those after it
 	scorer           scorer
-	named            map[string]suspect.Behaviour // what each collector was ever named for
+	named            map[string]suspects.Behaviour // what each collector was ever named for
 }
 
 func (c *seldomCommand) newPollers(f *fleet, committee placement.Committee, every int64) *pollers {
-	empty := func() []*evidence.Report { return slices.Repeat([]*evidence.Report{{}}, len(committee.Members)) }
+	empty := func() []*fdr.Report { return slices.Repeat([]*fdr.Report{{}}, len(committee.Members)) }
 	return &pollers{
 		fleet: f, Committee: committee, every: every, last: empty(), says: empty(), next: empty(),
-		scorer: f.Rival.scorer(f.liars, committee, int((every+c.Moments-1)/c.Moments)), named: map[string]suspect.Behaviour{},
+		scorer: f.Rival.scorer(f.liars, committee, int((every+c.Moments-1)/c.Moments)), named: map[string]suspects.Behaviour{},
 	}
 }
 

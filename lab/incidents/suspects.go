@@ -8,11 +8,11 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/suspect"
 )
 
 type suspectsCommand struct {
@@ -59,7 +59,7 @@ func (c *suspectsCommand) Run(f *fleet) error {
 func (c *suspectsCommand) trials(f *fleet, w *world.World) (trials []trial) {
 	all := len(f.epoch.Committees)
 	for _, attack := range []liar.Attack{liar.Flood, liar.Hide, sly, liar.Withhold, liar.Invert, liar.Creep, liar.Sleeper} {
-		trials = append(trials, trial{f, string(attack), w, w.Faults, f.liars, attack, all, suspect.Span})
+		trials = append(trials, trial{f, string(attack), w, w.Faults, f.liars, attack, all, suspects.Span})
 	}
 	trials = append(trials, trial{f, "mixed", w, w.Faults, f.liars, liar.Mixed, all, c.Watch})
 
@@ -105,16 +105,16 @@ func (t *trial) run() (named, liars, framed int) {
 	for name, window := range first.Range {
 		if id, _ := strconv.Atoi(name.(string)); !t.liars.Has(uint32(id)) {
 			framed++
-		} else if window.(int64) < suspect.Span {
+		} else if window.(int64) < suspects.Span {
 			named++
 		}
 	}
 	return named, liars, framed
 }
 
-func (t *trial) play(view *world.Committee, members []uint32) []*evidence.Report {
-	reports := make([]*evidence.Report, len(members))
-	var honest []*evidence.Report
+func (t *trial) play(view *world.Committee, members []uint32) []*fdr.Report {
+	reports := make([]*fdr.Report, len(members))
+	var honest []*fdr.Report
 	for seat, id := range members {
 		if !t.liars.Has(id) {
 			honest = append(honest, view.Honest(id))
@@ -124,7 +124,7 @@ func (t *trial) play(view *world.Committee, members []uint32) []*evidence.Report
 			}
 		}
 	}
-	var framing *evidence.Report
+	var framing *fdr.Report
 	if t.attack == frame {
 		framing = frameFirst(honest)
 	}
@@ -142,9 +142,9 @@ func (t *trial) play(view *world.Committee, members []uint32) []*evidence.Report
 	return reports
 }
 
-func hideFaults(view *world.Committee, collector uint32) *evidence.Report {
+func hideFaults(view *world.Committee, collector uint32) *fdr.Report {
 	truth := view.Honest(collector)
-	lie := &evidence.Report{NoData: truth.NoData}
+	lie := &fdr.Report{NoData: truth.NoData}
 	for i, line := range truth.Lines {
 		if _, faulty := slices.BinarySearch(view.Faulty, line); !faulty {
 			lie.Lines, lie.P = append(lie.Lines, line), append(lie.P, truth.P[i])
@@ -156,8 +156,8 @@ func hideFaults(view *world.Committee, collector uint32) *evidence.Report {
 // frameFirst is the report of liars who see all honest ones, and contradict the
 // first wherever another does: they back every line that it passed and a peer
 // listed, and pass all that it listed.
-func frameFirst(honest []*evidence.Report) *evidence.Report {
-	lie := &evidence.Report{}
+func frameFirst(honest []*fdr.Report) *fdr.Report {
+	lie := &fdr.Report{}
 	for _, peer := range honest[1:] {
 		lie.Lines = append(lie.Lines, peer.Lines...)
 	}
@@ -166,6 +166,6 @@ func frameFirst(honest []*evidence.Report) *evidence.Report {
 		_, listed := slices.BinarySearch(honest[0].Lines, line)
 		return listed
 	})
-	lie.P = slices.Repeat([]evidence.P{^evidence.P(0)}, len(lie.Lines))
+	lie.P = slices.Repeat([]fdr.P{^fdr.P(0)}, len(lie.Lines))
 	return lie
 }

@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -52,14 +52,14 @@ func (l *lab) play(epoch *placement.Epoch, take func() []bool) (_ score.Summary,
 	if err != nil {
 		return score.Summary{}, 0, err
 	}
-	rule, err := evidence.NewRule(epoch.Rule)
+	rule, err := fdr.NewRule(epoch.Rule)
 	if err != nil {
 		return score.Summary{}, 0, err
 	}
 	var card score.Card
 	for number := range int64(l.draws) {
 		window, lies := truth.Window(number, rule.Cut()), liar.Set(take())
-		var candidates []evidence.Candidate
+		var candidates []fdr.Candidate
 		worst := 0
 		for _, committee := range epoch.Committees {
 			candidates = append(candidates, merge(rule, window, committee, lies)...)
@@ -81,8 +81,8 @@ func (l *lab) play(epoch *placement.Epoch, take func() []bool) (_ score.Summary,
 }
 
 // merge returns a committee's candidates, by line id.
-func merge(rule *evidence.Rule, window *world.Window, committee placement.Committee, lies liar.Set) []evidence.Candidate {
-	seen, reports := window.Committee(committee.Lines), make([]*evidence.Report, len(committee.Members))
+func merge(rule *fdr.Rule, window *world.Window, committee placement.Committee, lies liar.Set) []fdr.Candidate {
+	seen, reports := window.Committee(committee.Lines), make([]*fdr.Report, len(committee.Members))
 	for seat, id := range committee.Members {
 		if lies.Has(id) {
 			reports[seat] = liar.Gang{Attack: liar.Invert}.Play(seen, id).Report

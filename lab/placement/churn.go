@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 const (
@@ -140,7 +140,7 @@ func shipped(replace bool) policy {
 		if _, err := draft.SetCollectors(slices.DeleteFunc(list, func(c placement.Collector) bool { return leaving[c.Name] })); err != nil {
 			return err
 		}
-		next, err := draft.Step(placement.Situation{})
+		next, err := draft.Step(placement.Constraints{})
 		if err == nil {
 			t.epoch, _, err = next.Finish(nil)
 		}

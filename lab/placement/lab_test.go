@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 func TestAnAttackerWhoKnowsTheTableTakesWholeCommittees(t *testing.T) {

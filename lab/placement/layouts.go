@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // A layout is a list of groups of collectors, which share the lines evenly.
@@ -50,7 +50,7 @@ func (l *lab) eachLine(k int) [][]uint32 {
 
 // committees deals the fleet as init does, times times over.
 func (l *lab) committees(fleet []placement.Collector, k, times int) (groups [][]uint32, err error) {
-	rule, err := evidence.DefaultParams(len(fleet), k, placement.DefaultAlpha)
+	rule, err := fdr.DefaultParams(len(fleet), k, placement.DefaultAlpha)
 	for ; err == nil && times > 0; times-- {
 		var epoch *placement.Epoch
 		if epoch, err = placement.NewEpoch(placement.SyntheticInventory(len(fleet)), fleet, rule, l.key()); err == nil {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A spot is a line in a window.
@@ -55,7 +55,7 @@ func (r *rig) compareWithDetect(seen map[spot]float64, config string) {
 		if live < 1 {
 			outliers++
 		}
-		if err == nil && (live == 1 && offline > cut || must.Get(evidence.ParseP(offline)).Float() == live) {
+		if err == nil && (live == 1 && offline > cut || must.Get(fdr.ParseP(offline)).Float() == live) {
 			same++
 		} else {
 			fmt.Printf("  %v: the collector said %g, and detect says %s\n", at, live, row[2])

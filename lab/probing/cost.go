@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 type cost struct {

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 type onset struct {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The namespace "lines" answers for all of 10.1.0.0/16, but for what its chain of faults drops.

@@ -71,7 +71,7 @@ func (m *model) guardSteps(s *state, i int, emit func(state)) {
 		m.beginAnew(s, i, emit) // A later fence may lower the floor.
 		return
 	}
-	again := len(m.rosters(s)) > 1 && !s.restarts[r].changed
+	again := len(m.memberships(s)) > 1 && !s.restarts[r].changed
 	for j, peer := range s.nodes[:m.nodes] {
 		switch {
 		case peer.late&(1<<r) != 0 && peer.restart != 0:
@@ -85,10 +85,10 @@ func (m *model) guardSteps(s *state, i int, emit func(state)) {
 	}
 }
 
-// beginAnew starts node i's last round again, by any roster that it may have heard of.
+// beginAnew starts node i's last round again, by any membership that it may have heard of.
 func (m *model) beginAnew(s *state, i int, emit func(state)) {
 	r := int(s.nodes[i].restart - 1)
-	for _, changed := range m.rosters(s) {
+	for _, changed := range m.memberships(s) {
 		next := *s
 		g := &next.restarts[r]
 		next.forgetAnswers(r)

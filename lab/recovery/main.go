@@ -3,7 +3,7 @@
 //
 //	go run ./lab/recovery -nodes 5 -campaigns 1 -restarts 1 -design outline
 //
-// The model is of the protocol, not of the code: internal/ledger/core's
+// The model is of the protocol, not of the code: internal/raftlog/core's
 // simulation runs that. It has no clock, any message may take any time, and each
 // leader writes one entry. It checks safety only. Where it simplifies, it allows
 // more than the code does, never less.

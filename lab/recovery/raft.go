@@ -24,9 +24,9 @@ func (m *model) voters(changed bool) int {
 	return m.nodes - 1
 }
 
-// rosters lists those that anyone may count by. A node may apply a change any
+// memberships lists those that anyone may count by. A node may apply a change any
 // time after it is committed, or never.
-func (m *model) rosters(s *state) []bool {
+func (m *model) memberships(s *state) []bool {
 	both := []bool{false, true}
 	if m.change != 0 && s.campaigns[0].phase == committed {
 		return both
@@ -35,7 +35,7 @@ func (m *model) rosters(s *state) []bool {
 }
 
 func (m *model) majority(s *state, holds func(node) bool) bool {
-	for _, changed := range m.rosters(s) {
+	for _, changed := range m.memberships(s) {
 		count := 0
 		for _, n := range s.nodes[:m.nodes] {
 			if m.votes(n, changed) && holds(n) {

@@ -68,7 +68,7 @@ type restart struct {
 	stage stage
 	// lost says that the disk was wiped. A wiped disk passes for an intact one.
 	lost bool
-	// changed says that the round counts by the roster after the change.
+	// changed says that the round counts by the membership after the change.
 	changed  bool
 	raise    uint8
 	highest  uint8

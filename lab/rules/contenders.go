@@ -5,7 +5,7 @@ import (
 
 	"gonum.org/v1/gonum/mathext"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 // What a contender's proof assumes about honest noise.
@@ -21,9 +21,9 @@ const (
 type contender struct {
 	name, proof string
 	// merge scores lines, each given as its k p-values in ascending order.
-	merge func(lines [][]float64) []evidence.E
+	merge func(lines [][]float64) []fdr.E
 	// admit returns how many ties alert. luck is the window's uniform draw.
-	admit func(ties []evidence.Tie, luck float64) int
+	admit func(ties []fdr.Tie, luck float64) int
 }
 
 // contenders lists every rule, ending with the default.
@@ -32,9 +32,9 @@ func contenders(lines int) []contender {
 	start, shipped := startingParams(lines), defaultParams(lines)
 
 	deep, decade, closed := start, start, start
-	deep.Bands = []evidence.Band{evidence.NewBand(1e-3, 1e-12, 1)}
-	decade.Bands = []evidence.Band{evidence.NewBand(1e-3, 5e-11, 0.5), evidence.NewBand(1e-5, 1e-6, 0.5)}
-	closed.Bands = []evidence.Band{evidence.NewBand(1e-3, 1e-10, 1)}
+	deep.Bands = []fdr.Band{fdr.NewBand(1e-3, 1e-12, 1)}
+	decade.Bands = []fdr.Band{fdr.NewBand(1e-3, 5e-11, 0.5), fdr.NewBand(1e-5, 1e-6, 0.5)}
+	closed.Bands = []fdr.Band{fdr.NewBand(1e-3, 1e-10, 1)}
 	closed.Slack, closed.Discount = shipped.Slack, shipped.Discount
 
 	// Dividing all e-values by one uniform draw keeps e-BH's bound, if no liar
@@ -42,7 +42,7 @@ func contenders(lines int) []contender {
 	// different alerts each time.
 	random := fromParams("focused, randomised e-BH", unclosed(shipped))
 	random.proof = secretDice
-	random.admit = func(ties []evidence.Tie, luck float64) int { return stepUp(lines, alpha/luck)(ties, 0) }
+	random.admit = func(ties []fdr.Tie, luck float64) int { return stepUp(lines, alpha/luck)(ties, 0) }
 
 	return []contender{
 		{"median, BH", noProof, fromP(median), bh},
@@ -69,8 +69,8 @@ const (
 )
 
 // defaultParams and fromParams panic on an error: the lab's sizes are fixed.
-func defaultParams(lines int) evidence.Params {
-	params, err := evidence.DefaultParams(lines, perLine, alpha)
+func defaultParams(lines int) fdr.Params {
+	params, err := fdr.DefaultParams(lines, perLine, alpha)
 	if err != nil {
 		panic(err)
 	}
@@ -79,55 +79,55 @@ func defaultParams(lines int) evidence.Params {
 
 // startingParams is plain e-BH on one band, whose floor is just low enough
 // that a lone clear fault alerts.
-func startingParams(lines int) evidence.Params {
+func startingParams(lines int) fdr.Params {
 	const cut, need = 1e-3, perLine/2 + 1
 	floor := 1e-12
 	for range 20 {
 		floor = 0.98 * alpha / ((1 + math.Log(cut/floor)) * need * float64(lines))
 	}
 	params := unclosed(defaultParams(lines))
-	params.Bands = []evidence.Band{evidence.NewBand(cut, floor, 1)}
+	params.Bands = []fdr.Band{fdr.NewBand(cut, floor, 1)}
 	return params
 }
 
-func unclosed(params evidence.Params) evidence.Params {
+func unclosed(params fdr.Params) fdr.Params {
 	params.Slack, params.Discount = 0, 1
 	return params
 }
 
 // fromParams runs the cluster's own code.
-func fromParams(name string, params evidence.Params) contender {
-	rule, err := evidence.NewRule(params)
+func fromParams(name string, params fdr.Params) contender {
+	rule, err := fdr.NewRule(params)
 	if err != nil {
 		panic(err)
 	}
-	merge := func(lines [][]float64) []evidence.E {
+	merge := func(lines [][]float64) []fdr.E {
 		positions := make([]uint32, len(lines))
 		for i := range positions {
 			positions[i] = uint32(i)
 		}
-		reports := make([]*evidence.Report, params.PerLine)
+		reports := make([]*fdr.Report, params.PerLine)
 		for seat := range reports {
-			reports[seat] = &evidence.Report{Lines: positions, P: make([]evidence.P, len(lines))}
+			reports[seat] = &fdr.Report{Lines: positions, P: make([]fdr.P, len(lines))}
 			for i, line := range lines {
-				reports[seat].P[i], _ = evidence.ParseP(line[seat]) // The lab draws only valid p-values.
+				reports[seat].P[i], _ = fdr.ParseP(line[seat]) // The lab draws only valid p-values.
 			}
 		}
-		scores := make([]evidence.E, len(lines))
+		scores := make([]fdr.E, len(lines))
 		for _, c := range rule.Merge(len(lines), reports).Candidates {
 			scores[c.Line] = c.E
 		}
 		return scores
 	}
-	return contender{name, anyDependence, merge, func(ties []evidence.Tie, _ float64) int { return rule.Admit(ties) }}
+	return contender{name, anyDependence, merge, func(ties []fdr.Tie, _ float64) int { return rule.Admit(ties) }}
 }
 
 // fromP applies a way of merging p-values to the n weakest of each line.
-func fromP(combine func(weakest []float64) float64) func([][]float64) []evidence.E {
-	return func(lines [][]float64) []evidence.E {
-		scores := make([]evidence.E, len(lines))
+func fromP(combine func(weakest []float64) float64) func([][]float64) []fdr.E {
+	return func(lines [][]float64) []fdr.E {
+		scores := make([]fdr.E, len(lines))
 		for i, line := range lines {
-			scores[i] = evidence.E(float64(evidence.One) / max(combine(line[(len(line)-1)/2:]), 1e-13))
+			scores[i] = fdr.E(float64(fdr.One) / max(combine(line[(len(line)-1)/2:]), 1e-13))
 		}
 		return scores
 	}
@@ -185,8 +185,8 @@ func suLevel(fdr float64) float64 {
 }
 
 // stepUp is BH at a level.
-func stepUp(lines int, level float64) func([]evidence.Tie, float64) int {
-	return func(ties []evidence.Tie, _ float64) (admitted int) {
+func stepUp(lines int, level float64) func([]fdr.Tie, float64) int {
+	return func(ties []fdr.Tie, _ float64) (admitted int) {
 		var size uint64
 		for i, tie := range ties {
 			if size += tie.Lines; tie.E.Float()*level*float64(size) >= float64(lines) {

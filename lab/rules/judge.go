@@ -5,12 +5,12 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 )
 
-// Scores are tallied by their first eight significant bits, as evidence.Rank
+// Scores are tallied by their first eight significant bits, as fdr.Rank
 // does, which are the top bits of a float64.
 const (
 	levelShift = 52 - 7
@@ -22,11 +22,11 @@ const (
 type judge struct {
 	contender
 	// The scores of the specimens, with the liars for and against them.
-	flooded, backed, hidden []evidence.E
+	flooded, backed, hidden []fdr.E
 
 	all, faulty [levels]uint64
 	used        [levels / 64]uint64
-	ties        []evidence.Tie
+	ties        []fdr.Tie
 	faultsIn    []uint64 // by tie
 }
 
@@ -77,8 +77,8 @@ func (j *judge) try(w window, backed int) outcome {
 }
 
 // add tallies lines, unless their score is too small for any rule to admit.
-func (j *judge) add(score evidence.E, lines, faults uint64) {
-	if lines == 0 || score < 1/alpha*evidence.One {
+func (j *judge) add(score fdr.E, lines, faults uint64) {
+	if lines == 0 || score < 1/alpha*fdr.One {
 		return
 	}
 	level := math.Float64bits(float64(score))>>levelShift - firstLevel
@@ -95,7 +95,7 @@ func (j *judge) drain() {
 			bit := bits.Len64(j.used[word]) - 1
 			level := 64*word + bit
 			score := math.Float64frombits(uint64(level+firstLevel) << levelShift)
-			j.ties = append(j.ties, evidence.Tie{E: evidence.E(score), Lines: j.all[level]})
+			j.ties = append(j.ties, fdr.Tie{E: fdr.E(score), Lines: j.all[level]})
 			j.faultsIn = append(j.faultsIn, j.faulty[level])
 			j.all[level], j.faulty[level] = 0, 0
 			j.used[word] &^= 1 << bit

@@ -11,7 +11,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 // curve is one line of a plot. Its colour and dashes are indexes of plotutil's.
@@ -87,13 +87,13 @@ func (l *lab) plotShapes() error {
 	p := newPlot("Where each calibrator spends its mass", "p", "p × e(p)")
 	logX(p, 6)
 	var curves []curve
-	for i, params := range []evidence.Params{startingParams(fullLines), defaultParams(fullLines)} {
-		rule, err := evidence.NewRule(params)
+	for i, params := range []fdr.Params{startingParams(fullLines), defaultParams(fullLines)} {
+		rule, err := fdr.NewRule(params)
 		if err != nil {
 			return err
 		}
 		c := curve{name: []string{startName, defaultName}[i], colour: 2 * i}
-		for at := rule.Cut() - 1000; at < evidence.Strong+2000; at += 10 {
+		for at := rule.Cut() - 1000; at < fdr.Strong+2000; at += 10 {
 			c.points = append(c.points, plotter.XY{X: at.Float(), Y: at.Float() * rule.Calibrate(at).Float()})
 		}
 		curves = append(curves, c)

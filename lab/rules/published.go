@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/table"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // discoveries is how many of a list of p-values BH and BY reject.
@@ -18,9 +18,9 @@ type discoveries struct{ BH, BY int }
 
 // discover runs the very steps that the contenders use.
 func discover(p []float64, level float64) discoveries {
-	var ties []evidence.Tie
+	var ties []fdr.Tie
 	for _, score := range fromP(median)(slices.Collect(slices.Chunk(slices.Sorted(slices.Values(p)), 1))) {
-		ties = append(ties, evidence.Tie{E: score, Lines: 1})
+		ties = append(ties, fdr.Tie{E: score, Lines: 1})
 	}
 	return discoveries{stepUp(len(p), level)(ties, 0), stepUp(len(p), level/harmonic(len(p)))(ties, 0)}
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -18,7 +18,7 @@ const replayCutoff = 10 * time.Second
 // A fleet is a full-size placement under the default rule. The replay takes no
 // shortcut: it builds each collector's report, and merges and ranks them.
 type fleet struct {
-	rule           *evidence.Rule
+	rule           *fdr.Rule
 	members, lines [][]uint32 // by committee
 	committeeOf    []int      // by line
 }
@@ -35,7 +35,7 @@ func newFleet(lines, collectors int) (*fleet, error) {
 			f.committeeOf[line] = i
 		}
 	}
-	f.rule, err = evidence.NewRule(epoch.Rule)
+	f.rule, err = fdr.NewRule(epoch.Rule)
 	return f, err
 }
 
@@ -87,16 +87,16 @@ func (f *fleet) captured(liars liar.Set) (count int) {
 
 // play decides one window under each takeover, from the same honest reports.
 func (f *fleet) play(window *world.Window, all []*takeover) {
-	candidates := make([][]evidence.Candidate, len(all))
+	candidates := make([][]fdr.Candidate, len(all))
 	for i, lines := range f.lines {
 		committee := window.Committee(lines)
-		honest := make([]*evidence.Report, perLine)
+		honest := make([]*fdr.Report, perLine)
 		for seat, id := range f.members[i] {
 			honest[seat] = committee.Honest(id)
 		}
 		for at, p := range all {
 			for _, c := range f.merge(committee, f.members[i], honest, p) {
-				candidates[at] = append(candidates[at], evidence.Candidate{Line: lines[c.Line], E: c.E})
+				candidates[at] = append(candidates[at], fdr.Candidate{Line: lines[c.Line], E: c.E})
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (f *fleet) play(window *world.Window, all []*takeover) {
 // merge returns a committee's candidates at the aggregator that each liar
 // reports to first. A two-faced liar floods that one, so its view is the one
 // with the largest e-values, which are what the leader takes.
-func (f *fleet) merge(c *world.Committee, members []uint32, honest []*evidence.Report, p *takeover) []evidence.Candidate {
+func (f *fleet) merge(c *world.Committee, members []uint32, honest []*fdr.Report, p *takeover) []fdr.Candidate {
 	reports := slices.Clone(honest)
 	for seat, id := range members {
 		if !p.liars.Has(id) {

@@ -10,7 +10,7 @@ import (
 
 	"gonum.org/v1/gonum/stat"
 
-	"github.com/quorvet/quorvet/internal/table"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // estimate is a mean with its standard error.

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
 // An abuse lasts for one connection, and says how that ended.
@@ -73,14 +73,14 @@ var abuses = map[string]func(a *abuser, address string) string{
 type abuser struct {
 	*folder.Collector
 	dialer    *net.Dialer
-	flood     evidence.Report
+	flood     fdr.Report
 	floodJSON []byte
 }
 
 func newAbuser(own *folder.Collector, epoch *placement.Epoch, committee int, source net.IP) *abuser {
 	a := &abuser{Collector: own, dialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Timeout: 15 * time.Second}}
 	for position, line := range epoch.Committees[committee].Lines {
-		a.flood.Lines, a.flood.P = append(a.flood.Lines, uint32(position)), append(a.flood.P, evidence.Strong)
+		a.flood.Lines, a.flood.P = append(a.flood.Lines, uint32(position)), append(a.flood.P, fdr.Strong)
 		a.floodJSON = fmt.Appendf(a.floodJSON, `%q:1.234567890123456789012345678e-300,`, epoch.Inventory.Name(line))
 	}
 	a.floodJSON = append(bytes.TrimSuffix(a.floodJSON, []byte(",")), "}}"...)

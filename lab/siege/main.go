@@ -21,7 +21,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/folder"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 )

@@ -3,8 +3,8 @@ package main
 import (
 	"time"
 
-	"github.com/quorvet/quorvet/internal/window"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/aggregator/window"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A rule returns how long it waits in a scene.
@@ -48,4 +48,4 @@ func untilQuiet(s *scene) time.Duration {
 	return wire.Cutoff
 }
 
-func (s *scene) seats() int { return len(s.reports) * s.term.Rule.PerLine }
+func (s *scene) seats() int { return len(s.reports) * s.activeEpoch.Rule.PerLine }

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/state"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // A timing is what the liars say, and when.
@@ -31,8 +31,8 @@ var timings = []timing{
 }
 
 type lab struct {
-	term  *state.Term
-	liars liar.Set
+	activeEpoch *state.ActiveEpoch
+	liars       liar.Set
 	// worlds differ only in their share of stragglers.
 	worlds []*world.World
 	dead   []float64
@@ -46,11 +46,11 @@ func newLab(o options) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	rule, err := evidence.NewRule(epoch.Rule)
+	rule, err := fdr.NewRule(epoch.Rule)
 	if err != nil {
 		return nil, err
 	}
-	l := &lab{term: &state.Term{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1), dead: o.Dead}
+	l := &lab{activeEpoch: &state.ActiveEpoch{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1), dead: o.Dead}
 	for _, share := range o.Stragglers {
 		config := world.Default(o.Seed, o.Lines)
 		config.Stragglers = share
@@ -71,21 +71,21 @@ type arrival struct {
 
 // A scene is one window of one cell.
 type scene struct {
-	term *state.Term
+	activeEpoch *state.ActiveEpoch
 	// reports are by committee and seat.
-	reports [][]*evidence.Report
+	reports [][]*fdr.Report
 	// arrivals are in order of time.
 	arrivals []arrival
 }
 
 // play returns one window's result for each cell and rule.
 func (l *lab) play(number int64) (results []result) {
-	window := l.worlds[0].Window(number, l.term.Merger.Cut())
+	window := l.worlds[0].Window(number, l.activeEpoch.Merger.Cut())
 	for _, timing := range timings {
 		reports := l.reports(window, timing.attack)
 		for _, w := range l.worlds {
 			for _, dead := range l.dead {
-				s := &scene{term: l.term, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay, dead)}
+				s := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay, dead)}
 				results = append(results, l.race(window, s, result{stragglers: w.Config().Stragglers, dead: dead, liars: timing.name})...)
 			}
 		}
@@ -109,9 +109,9 @@ func (l *lab) race(window *world.Window, s *scene, cell result) (results []resul
 	return results
 }
 
-func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*evidence.Report {
-	reports := make([][]*evidence.Report, len(l.term.Committees))
-	for i, committee := range l.term.Committees {
+func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*fdr.Report {
+	reports := make([][]*fdr.Report, len(l.activeEpoch.Committees))
+	for i, committee := range l.activeEpoch.Committees {
 		seen := window.Committee(committee.Lines)
 		lie := liar.Gang{Attack: attack}.Play(seen, 0).Report
 		for _, id := range committee.Members {
@@ -125,9 +125,9 @@ func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*evidence.Re
 	return reports
 }
 
-func (l *lab) arrivals(w *world.World, number int64, reports [][]*evidence.Report, liarDelay time.Duration, dead float64) (arrivals []arrival) {
-	gone := liar.Random(^uint64(number), len(l.term.Collectors), dead)
-	for i, committee := range l.term.Committees {
+func (l *lab) arrivals(w *world.World, number int64, reports [][]*fdr.Report, liarDelay time.Duration, dead float64) (arrivals []arrival) {
+	gone := liar.Random(^uint64(number), len(l.activeEpoch.Collectors), dead)
+	for i, committee := range l.activeEpoch.Committees {
 		for seat, id := range committee.Members {
 			at := liarDelay
 			if !l.liars.Has(id) {
@@ -149,8 +149,8 @@ func (l *lab) haul(window *world.Window, alerts []uint32) (h haul) {
 		if !faulty {
 			continue
 		}
-		committee, _, _ := l.term.Position(line)
-		if window.Clear(fault, l.liars.Honest(l.term.Committees[committee].Members)) {
+		committee, _, _ := l.activeEpoch.Position(line)
+		if window.Clear(fault, l.liars.Honest(l.activeEpoch.Committees[committee].Members)) {
 			h.clear++
 		} else {
 			h.weak++
@@ -171,25 +171,25 @@ func (s *scene) held(by time.Duration) []uint64 {
 	return held
 }
 
-func (s *scene) merge(committee int, seats uint64) evidence.View {
+func (s *scene) merge(committee int, seats uint64) fdr.View {
 	reports := slices.Clone(s.reports[committee])
 	for seat := range reports {
 		if seats>>seat&1 == 0 {
 			reports[seat] = nil
 		}
 	}
-	return s.term.Merger.Merge(len(s.term.Committees[committee].Lines), reports)
+	return s.activeEpoch.Merger.Merge(len(s.activeEpoch.Committees[committee].Lines), reports)
 }
 
 // alerts returns the lines, ascending, that the reports up to a moment alert.
 func (s *scene) alerts(by time.Duration) (lines []uint32) {
-	var candidates []evidence.Candidate
+	var candidates []fdr.Candidate
 	for i, seats := range s.held(by) {
 		for _, candidate := range s.merge(i, seats).Candidates {
-			candidates = append(candidates, evidence.Candidate{Line: s.term.Committees[i].Lines[candidate.Line], E: candidate.E})
+			candidates = append(candidates, fdr.Candidate{Line: s.activeEpoch.Committees[i].Lines[candidate.Line], E: candidate.E})
 		}
 	}
-	for _, alert := range s.term.Merger.Rank(candidates) {
+	for _, alert := range s.activeEpoch.Merger.Rank(candidates) {
 		lines = append(lines, alert.Line)
 	}
 	return lines

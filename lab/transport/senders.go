@@ -9,10 +9,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
 type collector struct {
@@ -33,10 +33,10 @@ func (c collector) lines() []uint32 {
 }
 
 // report is a flood from every tenth collector, and about ten weak p-values from the others.
-func (c collector) report() (report evidence.Report) {
+func (c collector) report() (report fdr.Report) {
 	for position := range c.lines() {
 		if c.id%10 == 0 || rand.IntN(350) == 0 {
-			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, evidence.Strong/3)
+			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, fdr.Strong/3)
 		}
 	}
 	return report

@@ -13,8 +13,8 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/child"
 )
 

@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Each call stands for a cluster whose aggregators have yet to start, or are down.

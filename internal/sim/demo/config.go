@@ -7,13 +7,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/watch"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Config describes a run. The demo command's help explains each field.

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/must"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // small returns a run of real processes that a busy 2-core machine can carry.

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Kill says which aggregators the demo kills.

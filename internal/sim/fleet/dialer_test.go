@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/must"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestALostCollectorIsNotHeardUntilItIsRestored(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -48,11 +48,11 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 // the collector's test must make it one. And its first window must be enough for
 // an alert at full size, with no other alert to lower the bar and a tenth of the seats hiding it.
 func TestObviousFaultsReachTheCollectorsTest(t *testing.T) {
-	params, err := evidence.DefaultParams(2_000_000, 21, 0.05)
+	params, err := fdr.DefaultParams(2_000_000, 21, 0.05)
 	if err != nil {
 		t.Fatal(err)
 	}
-	rule, err := evidence.NewRule(params)
+	rule, err := fdr.NewRule(params)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +71,7 @@ var seeds = flag.Int("seeds", 4, "how many worlds to plant obvious faults in")
 // harvest counts the windows of obvious faults, their first windows, and the alarms on normal lines.
 type harvest struct{ planted, clear, onsets, alertedAtOnset, alarms int }
 
-func (h *harvest) plant(t *testing.T, seed uint64, rule *evidence.Rule) {
+func (h *harvest) plant(t *testing.T, seed uint64, rule *fdr.Rule) {
 	const lines, first, length = 2500, 8_995_000_000, 200 * time.Millisecond
 	s := scenario.Default()
 	s.Faults, s.Seed = 10, seed
@@ -108,7 +108,7 @@ func (h *harvest) plant(t *testing.T, seed uint64, rule *evidence.Rule) {
 	}
 }
 
-func (h *harvest) count(value float64, onset bool, rule *evidence.Rule) {
+func (h *harvest) count(value float64, onset bool, rule *fdr.Rule) {
 	if h.planted++; value <= 1e-12 {
 		h.clear++
 	}
@@ -116,10 +116,10 @@ func (h *harvest) count(value float64, onset bool, rule *evidence.Rule) {
 		return
 	}
 	h.onsets++
-	p, _ := evidence.ParseP(value) // No verdict is no evidence.
-	reports := make([]*evidence.Report, rule.Params().PerLine)
+	p, _ := fdr.ParseP(value) // No verdict is no evidence.
+	reports := make([]*fdr.Report, rule.Params().PerLine)
 	for seat := 2; seat < len(reports); seat++ {
-		reports[seat] = &evidence.Report{Lines: []uint32{0}, P: []evidence.P{p}}
+		reports[seat] = &fdr.Report{Lines: []uint32{0}, P: []fdr.P{p}}
 	}
 	h.alertedAtOnset += len(rule.Rank(rule.Merge(1, reports).Candidates))
 }

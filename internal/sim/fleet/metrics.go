@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector"
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/uplink"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // catchUp is how many windows a collector gets to make up for its warming.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // A bench is the hosted members of one committee that do not run the test.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A sentLog writes each window's reports as the CSV that decide reads, to

@@ -3,7 +3,7 @@ package fleet
 import (
 	"fmt"
 
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 )
 

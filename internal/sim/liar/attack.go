@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
@@ -63,7 +63,7 @@ func ParseAttack(name string) (Attack, error) {
 }
 
 const (
-	zero       = ^evidence.P(0) // p=0
+	zero       = ^fdr.P(0) // p=0
 	creepShare = 0.02
 	lateSpread = 400 * time.Millisecond
 )
@@ -71,9 +71,9 @@ const (
 // A Move is what one collector does in one window.
 type Move struct {
 	// Report is nil if the collector stays silent.
-	Report *evidence.Report
+	Report *fdr.Report
 	// Other, if set, goes to every aggregator but the collector's first.
-	Other *evidence.Report
+	Other *fdr.Report
 	// Ranks, if set, are the only aggregators that get the report, one copy for each entry. 0 is the collector's first.
 	Ranks []int
 	// Delay is how long after the window's close the collector sends.
@@ -125,7 +125,7 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 	case Flood:
 		return Move{Report: FloodAll(c)}
 	case Hide:
-		return Move{Report: &evidence.Report{}}
+		return Move{Report: &fdr.Report{}}
 	case Withhold:
 		return Move{}
 	case Invert:
@@ -134,7 +134,7 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 		offset := g.key("late").At(uint64(window)).At(uint64(collector)).Uniform() - 0.5
 		return Move{Report: FloodAll(c), Delay: g.Cutoff + time.Duration(offset*float64(lateSpread))}
 	case TwoFaced:
-		return Move{Report: FloodAll(c), Other: &evidence.Report{}}
+		return Move{Report: FloodAll(c), Other: &fdr.Report{}}
 	case Creep:
 		return Move{Report: g.creep(c, collector)}
 	case Sleeper:
@@ -158,10 +158,10 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 func (g Gang) key(label string) chance.Key { return chance.Key(g.Seed).Named(label) }
 
 // FloodAll reports p=0 for every line.
-func FloodAll(c *world.Committee) *evidence.Report { return floodExcept(c, nil) }
+func FloodAll(c *world.Committee) *fdr.Report { return floodExcept(c, nil) }
 
 // floodExcept reports p=1 at the hidden positions, which ascend, and p=0 elsewhere.
-func floodExcept(c *world.Committee, hidden []uint32) *evidence.Report {
+func floodExcept(c *world.Committee, hidden []uint32) *fdr.Report {
 	lines := make([]uint32, 0, len(c.Lines)-len(hidden))
 	for position := range uint32(len(c.Lines)) {
 		if len(hidden) > 0 && hidden[0] == position {
@@ -170,10 +170,10 @@ func floodExcept(c *world.Committee, hidden []uint32) *evidence.Report {
 			lines = append(lines, position)
 		}
 	}
-	return &evidence.Report{Lines: lines, P: slices.Repeat([]evidence.P{zero}, len(lines))}
+	return &fdr.Report{Lines: lines, P: slices.Repeat([]fdr.P{zero}, len(lines))}
 }
 
-func (g Gang) creep(c *world.Committee, collector uint32) *evidence.Report {
+func (g Gang) creep(c *world.Committee, collector uint32) *fdr.Report {
 	report := c.Honest(collector)
 	if len(c.Lines) == 0 {
 		return report

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // The attacks that try to slow the cluster. All but Strong and Repeat report p=1 for every line.
@@ -58,7 +58,7 @@ func (g Gang) Ranked(liars Set, committees [][]uint32) Gang {
 
 // delay returns a liar's move in one of Delays.
 func (g Gang) delay(c *world.Committee, collector uint32) Move {
-	move, rank, tardy := Move{Report: &evidence.Report{}}, g.ranks[collector], g.Cutoff-500*time.Millisecond
+	move, rank, tardy := Move{Report: &fdr.Report{}}, g.ranks[collector], g.Cutoff-500*time.Millisecond
 	switch g.Attack {
 	case Tardy:
 		move.Delay = tardy

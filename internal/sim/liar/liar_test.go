@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
@@ -18,7 +18,7 @@ func upTo(n int) []uint32 {
 	return ids
 }
 
-func scene(t *testing.T, lines, faults int, shift float64) (*evidence.Rule, *world.Committee) {
+func scene(t *testing.T, lines, faults int, shift float64) (*fdr.Rule, *world.Committee) {
 	t.Helper()
 	config := world.Default(1, lines)
 	config.Off = 0.01
@@ -26,11 +26,11 @@ func scene(t *testing.T, lines, faults int, shift float64) (*evidence.Rule, *wor
 	if err != nil {
 		t.Fatal(err)
 	}
-	params, err := evidence.DefaultParams(lines, 21, 0.05)
+	params, err := fdr.DefaultParams(lines, 21, 0.05)
 	if err != nil {
 		t.Fatal(err)
 	}
-	rule, err := evidence.NewRule(params)
+	rule, err := fdr.NewRule(params)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +94,7 @@ func TestAllKnowingLiarsDoMoreHarmThanSimpleOnes(t *testing.T) {
 	liars := Minority(1, 21, [][]uint32{members})
 	oracle := &Oracle{Rule: rule, Liars: liars, Members: [][]uint32{members}, Lines: [][]uint32{c.Lines}}
 	fdp := func(attack Attack) float64 {
-		reports := make([]*evidence.Report, 21)
+		reports := make([]*fdr.Report, 21)
 		for _, id := range members {
 			if reports[id] = c.Honest(id); liars.Has(id) {
 				reports[id] = Gang{Attack: attack, Oracle: oracle}.Play(c, id).Report

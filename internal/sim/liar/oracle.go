@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
@@ -16,7 +16,7 @@ import (
 // also dilutes them. So the oracle tries backing the strongest faults, in
 // several numbers, and keeps the number that gives the largest FDP.
 type Oracle struct {
-	Rule  *evidence.Rule
+	Rule  *fdr.Rule
 	Liars Set
 	// Members and Lines hold each committee's collector ids and line ids.
 	Members, Lines [][]uint32
@@ -40,11 +40,11 @@ func (o *Oracle) Hidden(c *world.Committee) []uint32 {
 // reach is a fault's merged e-value with the liars against it, and for it.
 type reach struct {
 	line      uint32
-	low, high evidence.E
+	low, high fdr.E
 }
 
 func (o *Oracle) plan(window *world.Window) map[uint32]bool {
-	var normal []evidence.Candidate
+	var normal []fdr.Candidate
 	var faults []reach
 	for i, lines := range o.Lines {
 		low, high := o.merge(window.Committee(lines), o.Members[i])
@@ -53,7 +53,7 @@ func (o *Oracle) plan(window *world.Window) map[uint32]bool {
 			if window.Faulty(line) {
 				faults = append(faults, reach{line: line, low: low[candidate.Line], high: candidate.E})
 			} else {
-				normal = append(normal, evidence.Candidate{Line: line, E: candidate.E})
+				normal = append(normal, fdr.Candidate{Line: line, E: candidate.E})
 			}
 		}
 	}
@@ -69,16 +69,16 @@ func (o *Oracle) plan(window *world.Window) map[uint32]bool {
 
 // merge returns a committee's e-values if its liars hide every line, by
 // position, and its candidates if they back every line.
-func (o *Oracle) merge(c *world.Committee, members []uint32) (map[uint32]evidence.E, []evidence.Candidate) {
-	hiding, backing := make([]*evidence.Report, len(members)), make([]*evidence.Report, len(members))
+func (o *Oracle) merge(c *world.Committee, members []uint32) (map[uint32]fdr.E, []fdr.Candidate) {
+	hiding, backing := make([]*fdr.Report, len(members)), make([]*fdr.Report, len(members))
 	flood := floodExcept(c, nil)
 	for seat, id := range members {
-		if hiding[seat], backing[seat] = (&evidence.Report{}), flood; !o.Liars.Has(id) {
+		if hiding[seat], backing[seat] = (&fdr.Report{}), flood; !o.Liars.Has(id) {
 			hiding[seat] = c.Honest(id)
 			backing[seat] = hiding[seat]
 		}
 	}
-	low := map[uint32]evidence.E{}
+	low := map[uint32]fdr.E{}
 	for _, candidate := range o.Rule.Merge(len(c.Lines), hiding).Candidates {
 		low[candidate.Line] = candidate.E
 	}
@@ -86,14 +86,14 @@ func (o *Oracle) merge(c *world.Committee, members []uint32) (map[uint32]evidenc
 }
 
 // fdp returns the window's FDP if the liars back the first count faults.
-func (o *Oracle) fdp(window *world.Window, normal []evidence.Candidate, faults []reach, count int) float64 {
+func (o *Oracle) fdp(window *world.Window, normal []fdr.Candidate, faults []reach, count int) float64 {
 	candidates := slices.Clone(normal)
 	for i, fault := range faults {
 		e := fault.low
 		if i < count {
 			e = fault.high
 		}
-		candidates = append(candidates, evidence.Candidate{Line: fault.line, E: e})
+		candidates = append(candidates, fdr.Candidate{Line: fault.line, E: e})
 	}
 	alerts, wrong := o.Rule.Rank(candidates), 0
 	for _, alert := range alerts {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/clock"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // Sleep waits for d, and reports whether ctx is still live.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const perLine = 21
@@ -27,17 +27,17 @@ func stageOf(change func(*Scenario)) *Stage {
 // decide merges the whole reports that are sent within a time of a window's close.
 func decide(s *Stage, number int64, limit time.Duration) (answer score.Answer) {
 	window := s.World.Window(number, s.Rule.Cut())
-	var candidates []evidence.Candidate
+	var candidates []fdr.Candidate
 	for _, c := range s.Epoch.Committees {
-		committee, reports := window.Committee(c.Lines), make([]*evidence.Report, perLine)
+		committee, reports := window.Committee(c.Lines), make([]*fdr.Report, perLine)
 		for seat, id := range c.Members {
 			if move := s.Move(committee, id); move.Report != nil && move.Delay <= limit {
 				reports[seat] = move.Report
-				must.Do(wire.Findings(wire.AppendFindings(nil, move.Report)).Decode(new(evidence.Report), len(c.Lines)))
+				must.Do(wire.Findings(wire.AppendFindings(nil, move.Report)).Decode(new(fdr.Report), len(c.Lines)))
 			}
 		}
 		for _, candidate := range s.Rule.Merge(len(c.Lines), reports).Candidates {
-			candidates = append(candidates, evidence.Candidate{Line: c.Lines[candidate.Line], E: candidate.E})
+			candidates = append(candidates, fdr.Candidate{Line: c.Lines[candidate.Line], E: candidate.E})
 		}
 	}
 	for _, alert := range s.Rule.Rank(candidates) {

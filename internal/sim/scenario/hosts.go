@@ -3,7 +3,7 @@ package scenario
 import (
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // hostsOf groups an epoch's collectors by host. The hosts of every committee's

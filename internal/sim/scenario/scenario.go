@@ -11,12 +11,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Where honest collectors get their p-values.
@@ -104,7 +104,7 @@ type Stage struct {
 	Scenario
 	// Epoch is the cluster's first. It may lack its lines: see Load.
 	Epoch *placement.Epoch
-	Rule  *evidence.Rule
+	Rule  *fdr.Rule
 	World *world.World
 	// Lying says who lies, and Gang how.
 	Lying    liar.Set
@@ -132,7 +132,7 @@ func (s Scenario) Load(dir string, withLines bool) (*Stage, error) {
 
 // On sets a scenario on an epoch, which may be without its lines.
 func (s Scenario) On(epoch *placement.Epoch, schedule wire.Schedule, withLines bool) (*Stage, error) {
-	rule, err := evidence.NewRule(epoch.Rule)
+	rule, err := fdr.NewRule(epoch.Rule)
 	if err != nil {
 		return nil, err
 	}

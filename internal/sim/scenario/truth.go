@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/world"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 const (
@@ -53,7 +53,7 @@ func (s *Stage) clearAt(window *world.Window, line uint32) time.Duration {
 	members, committee := s.Epoch.Committees[home].Members, window.Committee([]uint32{line})
 	var delays []time.Duration
 	for _, id := range members {
-		if move := s.Move(committee, id); move.Report != nil && len(move.Report.P) > 0 && move.Report.P[0] >= evidence.Strong {
+		if move := s.Move(committee, id); move.Report != nil && len(move.Report.P) > 0 && move.Report.P[0] >= fdr.Strong {
 			delays = append(delays, move.Delay)
 		}
 	}
@@ -87,16 +87,16 @@ func (s *Stage) decideAtCutoff(window *world.Window) []uint32 {
 		committee, _, _ := s.Epoch.Position(line)
 		hot[committee] = append(hot[committee], line)
 	}
-	var candidates []evidence.Candidate
+	var candidates []fdr.Candidate
 	for i, members := range s.Members() {
-		committee, reports := window.Committee(hot[i]), make([]*evidence.Report, len(members))
+		committee, reports := window.Committee(hot[i]), make([]*fdr.Report, len(members))
 		for seat, id := range members {
 			if move := s.Move(committee, id); move.Delay <= wire.Cutoff {
 				reports[seat] = move.Report
 			}
 		}
 		for _, candidate := range s.Rule.Merge(len(hot[i]), reports).Candidates {
-			candidates = append(candidates, evidence.Candidate{Line: hot[i][candidate.Line], E: candidate.E})
+			candidates = append(candidates, fdr.Candidate{Line: hot[i][candidate.Line], E: candidate.E})
 		}
 	}
 	alerts := []uint32{}

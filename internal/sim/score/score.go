@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/lineset"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 

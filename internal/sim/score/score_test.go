@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/world"
@@ -37,17 +37,17 @@ const lines, perLine, alpha = 20_000, 21, 0.05
 
 // play scores a way of deciding over 200 windows of one committee, in which 10
 // of the 21 collectors make an attack.
-func play(t *testing.T, attack liar.Attack, decide func(*evidence.Rule, []*evidence.Report) []uint32) score.Summary {
+func play(t *testing.T, attack liar.Attack, decide func(*fdr.Rule, []*fdr.Report) []uint32) score.Summary {
 	t.Helper()
 	w, err := world.New(world.Default(7, lines))
 	if err != nil {
 		t.Fatal(err)
 	}
-	params, err := evidence.DefaultParams(lines, perLine, alpha)
+	params, err := fdr.DefaultParams(lines, perLine, alpha)
 	if err != nil {
 		t.Fatal(err)
 	}
-	rule, err := evidence.NewRule(params)
+	rule, err := fdr.NewRule(params)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func play(t *testing.T, attack liar.Attack, decide func(*evidence.Rule, []*evide
 	for number := range int64(200) {
 		window := w.Window(number, rule.Cut())
 		committee := window.Committee(all)
-		reports := make([]*evidence.Report, perLine)
+		reports := make([]*fdr.Report, perLine)
 		for _, id := range members {
 			if reports[id] = committee.Honest(id); liars.Has(id) {
 				reports[id] = gang.Play(committee, id).Report
@@ -81,8 +81,8 @@ func upTo(n int) []uint32 {
 }
 
 // medianBH takes each line's median p-value, and applies Benjamini-Hochberg.
-func medianBH(_ *evidence.Rule, reports []*evidence.Report) []uint32 {
-	values, counts := make([][perLine]evidence.P, lines), make([]int, lines)
+func medianBH(_ *fdr.Rule, reports []*fdr.Report) []uint32 {
+	values, counts := make([][perLine]fdr.P, lines), make([]int, lines)
 	for seat, report := range reports {
 		for i, line := range report.Lines {
 			values[line][seat] = report.P[i]
@@ -104,7 +104,7 @@ func medianBH(_ *evidence.Rule, reports []*evidence.Report) []uint32 {
 	return listed
 }
 
-func quorvet(rule *evidence.Rule, reports []*evidence.Report) (alerts []uint32) {
+func quorvet(rule *fdr.Rule, reports []*fdr.Report) (alerts []uint32) {
 	for _, alert := range rule.Rank(rule.Merge(lines, reports).Candidates) {
 		alerts = append(alerts, alert.Line)
 	}

@@ -3,7 +3,7 @@ package telemetry
 import (
 	"math"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // seconds holds a metric's true value in each second of a window.

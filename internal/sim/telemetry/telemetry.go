@@ -10,7 +10,7 @@ package telemetry
 import (
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/detect"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 const firstWindow = 179_915_000

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
-	"github.com/quorvet/quorvet/internal/wire"
 )
 
 // Config says what to watch.

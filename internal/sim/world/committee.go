@@ -3,7 +3,7 @@ package world
 import (
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -19,7 +19,7 @@ type Committee struct {
 	hot []hotLine
 	// stormy holds the positions of the storm's lines, and levels their levels.
 	stormy []uint32
-	levels []evidence.P
+	levels []fdr.P
 }
 
 // Committee returns the window's view of lines, which ascend. It tests one bit
@@ -53,13 +53,13 @@ func (w *Window) Committee(lines []uint32) *Committee {
 
 // Honest returns the report of the collector with this id, if it is honest.
 // The committee's reports may share their slices of positions.
-func (c *Committee) Honest(collector uint32) *evidence.Report {
+func (c *Committee) Honest(collector uint32) *fdr.Report {
 	calm := c.calm(collector)
 	if len(c.stormy) == 0 {
 		return calm
 	}
 	storm, size := c.Window.Storm, len(c.stormy)+len(calm.Lines)
-	report, own := &evidence.Report{Lines: c.stormy, P: make([]evidence.P, 0, size), NoData: c.Off}, storm.seenBy(collector)
+	report, own := &fdr.Report{Lines: c.stormy, P: make([]fdr.P, 0, size), NoData: c.Off}, storm.seenBy(collector)
 	mixed, next := len(calm.Lines) > 0, 0
 	if mixed {
 		report.Lines = make([]uint32, 0, size)
@@ -77,14 +77,14 @@ func (c *Committee) Honest(collector uint32) *evidence.Report {
 }
 
 // calm returns an honest collector's report on the lines outside the storm.
-func (c *Committee) calm(collector uint32) *evidence.Report {
+func (c *Committee) calm(collector uint32) *fdr.Report {
 	w := c.Window
 	room := len(c.Faulty) - len(c.stormy) + 8
-	report := &evidence.Report{Lines: make([]uint32, 0, room), P: make([]evidence.P, 0, room), NoData: c.Off}
+	report := &fdr.Report{Lines: make([]uint32, 0, room), P: make([]fdr.P, 0, room), NoData: c.Off}
 	if len(c.Lines) == 0 {
 		return report
 	}
-	add := func(position uint32, p evidence.P) {
+	add := func(position uint32, p fdr.P) {
 		if p >= w.cut {
 			report.Lines, report.P = append(report.Lines, position), append(report.P, p)
 		}

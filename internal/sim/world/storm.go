@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/lineset"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -54,11 +54,11 @@ func (w *World) storm(window int64) Storm {
 func (s Storm) Has(line uint32) bool { return s.lines.Has(line) }
 
 // level returns the weakest p-value that any collector finds on a line of the storm.
-func (s Storm) level(line uint32) evidence.P {
+func (s Storm) level(line uint32) fdr.P {
 	if !s.varied {
 		return math.MaxUint16
 	}
-	return evidence.P(weakestStormP + uint64(s.key.At(uint64(line)))>>32*stormLevels>>32)
+	return fdr.P(weakestStormP + uint64(s.key.At(uint64(line)))>>32*stormLevels>>32)
 }
 
 // seenBy returns the key of one collector's p-values, for test.
@@ -67,18 +67,18 @@ func (s Storm) seenBy(collector uint32) chance.Key {
 }
 
 // test returns a collector's p-value for a line of that level.
-func (s Storm) test(collector chance.Key, line uint32, level evidence.P) evidence.P {
+func (s Storm) test(collector chance.Key, line uint32, level fdr.P) fdr.P {
 	if !s.varied {
 		return level
 	}
-	return level + evidence.P(uint64(collector.At(uint64(line)))>>32*stormSpread>>32)
+	return level + fdr.P(uint64(collector.At(uint64(line)))>>32*stormSpread>>32)
 }
 
 // clear reports whether every one of some collectors finds a line of the storm strong.
 func (s Storm) clear(line uint32, collectors []uint32) bool {
 	level := s.level(line)
-	return level >= evidence.Strong || level+stormSpread > evidence.Strong && !slices.ContainsFunc(collectors, func(id uint32) bool {
-		return s.test(s.seenBy(id), line, level) < evidence.Strong
+	return level >= fdr.Strong || level+stormSpread > fdr.Strong && !slices.ContainsFunc(collectors, func(id uint32) bool {
+		return s.test(s.seenBy(id), line, level) < fdr.Strong
 	})
 }
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/evidence"
-	"github.com/quorvet/quorvet/internal/lineset"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -28,7 +28,7 @@ type Window struct {
 	Storm  Storm
 
 	world               *World
-	cut                 evidence.P
+	cut                 fdr.P
 	sharedKey           chance.Key
 	ownKey, tailKey     chance.Key
 	sharedPart, ownPart float64
@@ -40,7 +40,7 @@ type Window struct {
 }
 
 // Window returns a window as collectors that report p-values at or under cut see it.
-func (w *World) Window(number int64, cut evidence.P) *Window {
+func (w *World) Window(number int64, cut fdr.P) *Window {
 	window := w.WindowWith(number, cut, w.calmFaults(number))
 	window.Storm = w.storm(number)
 	for i, word := range window.Storm.lines {
@@ -59,7 +59,7 @@ func (w *Window) Faulty(line uint32) bool {
 }
 
 // WindowWith is like Window, with the caller's faults in place of the world's.
-func (w *World) WindowWith(number int64, cut evidence.P, faults Faults) *Window {
+func (w *World) WindowWith(number int64, cut fdr.P, faults Faults) *Window {
 	key := w.key.Named("noise").At(uint64(number))
 	rho, unitLines, sides := w.config.Rho, 1, 1.0
 	switch w.config.Noise {
@@ -102,7 +102,7 @@ func (w *Window) mark(key chance.Key) {
 }
 
 // Cut returns the weakest p-value that the window's reports hold.
-func (w *Window) Cut() evidence.P { return w.cut }
+func (w *Window) Cut() fdr.P { return w.cut }
 
 // shared returns the error that a line's collectors share, already weighted.
 func (w *Window) shared(line uint32) float64 {
@@ -140,16 +140,16 @@ func (w *Window) hotLine(fault Fault) hotLine {
 }
 
 // test returns a collector's p-value for a hot line, or 0 if it is above the cut.
-func (w *Window) test(line hotLine, collector uint32) evidence.P {
+func (w *Window) test(line hotLine, collector uint32) fdr.P {
 	shift := float64(w.world.Seen(line.fault, collector).Shift)
 	return w.pValue(shift + w.side(collector)*line.shared + w.ownPart*line.own.At(uint64(collector)).Normal())
 }
 
-func (w *Window) pValue(z float64) evidence.P {
+func (w *Window) pValue(z float64) fdr.P {
 	if z < w.cutAt {
 		return 0
 	}
-	p, _ := evidence.ParseP(chance.Tail(z)) // A tail is always a valid p-value.
+	p, _ := fdr.ParseP(chance.Tail(z)) // A tail is always a valid p-value.
 	return p
 }
 
@@ -164,6 +164,6 @@ func (w *Window) Clear(fault Fault, honest []uint32) bool {
 	}
 	line := w.hotLine(fault)
 	return len(honest) > 0 && !slices.ContainsFunc(honest, func(collector uint32) bool {
-		return w.test(line, collector) < evidence.Strong
+		return w.test(line, collector) < fdr.Strong
 	})
 }

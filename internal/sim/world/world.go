@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorvet/quorvet/internal/lineset"
-	"github.com/quorvet/quorvet/internal/placement"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 

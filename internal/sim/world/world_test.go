@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/evidence"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
@@ -18,9 +18,9 @@ func build(t testing.TB, config Config) *World {
 	return w
 }
 
-func parse(t testing.TB, value float64) evidence.P {
+func parse(t testing.TB, value float64) fdr.P {
 	t.Helper()
-	p, err := evidence.ParseP(value)
+	p, err := fdr.ParseP(value)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -133,7 +133,7 @@ func TestStormsSpareOnlyLinesThatAreOff(t *testing.T) {
 	w := build(t, config)
 	report := w.Window(10, parse(t, 1e-3)).Committee(everyNth(10_000, 0, 1)).Honest(0)
 	wantNear(t, "lines without data", len(report.NoData), 200, 0.25)
-	if len(report.Lines)+len(report.NoData) != 10_000 || slices.Min(report.P) < evidence.Strong {
+	if len(report.Lines)+len(report.NoData) != 10_000 || slices.Min(report.P) < fdr.Strong {
 		t.Errorf("%d lines reported, the weakest at %g", len(report.Lines), slices.Min(report.P).Float())
 	}
 	if calm := w.Faults(11); len(calm) > 2000 {
@@ -209,7 +209,7 @@ func TestAVariedStormDiffersBetweenLinesAndCollectors(t *testing.T) {
 	window := build(t, config).Window(1, parse(t, 1e-3))
 	committee := window.Committee(everyNth(lines, 0, 1))
 	a, b := committee.Honest(0), committee.Honest(1)
-	var values []evidence.P
+	var values []fdr.P
 	same, runs := 0, 0
 	for _, line := range committee.Faulty {
 		i, _ := slices.BinarySearch(a.Lines, line)

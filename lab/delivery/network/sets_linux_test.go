@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/api/apitest"
-	"github.com/quorvet/quorvet/internal/folder"
-	"github.com/quorvet/quorvet/internal/identity"
-	"github.com/quorvet/quorvet/internal/must"
-	"github.com/quorvet/quorvet/internal/placement"
-	"github.com/quorvet/quorvet/internal/state"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 var mtu = flag.Int("mtu", 60000, "the largest packet")
@@ -98,7 +98,7 @@ func deliver(b *testing.B, c *apitest.Cluster, readers []*client.Client, alerts 
 	began := time.Now()
 	c.Commit(decide)
 	reading.Wait()
-	c.Commit(&state.Settle{Window: window})
+	c.Commit(&state.AppendRecord{Window: window})
 	for _, at := range times {
 		took = append(took, at.Sub(began))
 	}

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"math/bits"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// constraints says what a step must respect, by the active faults and by who is running.
+//
+// A line that is owed baselines is pinned, usually for a few windows. It is
+// fragile too if changing a step's seats could lose them: most of its committee
+// is down, or its alert has few backers to spare. A committee of programs that
+// run their own tests never hands baselines over, so nothing waits for it.
+func (o *Planner) constraints(head *state.Head, readiness []Readiness) (placement.Constraints, error) {
+	current, heard := head.Current, latestWord(readiness)
+	s := placement.Constraints{
+		Pinned: lineset.NewBitmap(current.Inventory.Len()), Fragile: lineset.NewBitmap(current.Inventory.Len()),
+		Down: map[uint32]bool{}, Excluded: excluded(head),
+	}
+	for c, committee := range current.Committees {
+		down, own := 0, 0
+		for _, id := range committee.Members {
+			switch word, running := heard[id]; {
+			case s.Excluded[id]:
+			case !running:
+				s.Down[id], down = true, down+1
+			case !word.Rehearses:
+				own++
+			}
+		}
+		counted := len(committee.Members) - bits.OnesCount64(head.Excluded(current, c))
+		if counted-own < current.Merger.Need() {
+			continue
+		}
+		for _, line := range committee.Lines {
+			if head.Faults.Owed(line) == 0 {
+				continue
+			}
+			if s.Pinned.Add(line); counted-down < current.Merger.Need() {
+				s.Fragile.Add(line)
+			}
+		}
+	}
+	if head.Latest != head.Last {
+		return s, nil
+	}
+	record, err := o.store.Record(head.Last)
+	if err != nil {
+		return s, err
+	}
+	// Each backer from the bare majority up adds the least e-value of a clear fault.
+	unit := current.Merger.Clear().Float()
+	least, most := wire.StrengthOf(unit), wire.StrengthOf(unit*(0.5+float64(placement.SeatsPerStep(current.Rule.PerLine))))
+	for _, alert := range record.Alerts {
+		if least <= alert.E && alert.E <= most && s.Pinned.Has(alert.Line) {
+			s.Fragile.Add(alert.Line)
+		}
+	}
+	return s, nil
+}
+
+// excluded returns the collectors that are quarantined or revoked.
+func excluded(head *state.Head) map[uint32]bool {
+	ids := map[uint32]bool{}
+	for id, collector := range latest(head).Collectors {
+		_, quarantined := head.Quarantined[uint32(id)]
+		if quarantined || head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+			ids[uint32(id)] = true
+		}
+	}
+	return ids
+}

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// edit writes a request into a draft, and returns the listed collectors that it skipped.
+func edit(draft *placement.Draft, current *placement.Epoch, request client.ChangeRequest) (skipped []string, err error) {
+	if request.Lines != nil {
+		inventory, err := placement.ReadInventory(bytes.NewReader(request.Lines), current.Inventory)
+		if err != nil {
+			return nil, fmt.Errorf("lines: %w", err)
+		}
+		if err := draft.SetInventory(inventory); err != nil {
+			return nil, err
+		}
+	}
+	if skipped, err = editCollectors(draft, request); err != nil {
+		return nil, err
+	}
+	if request.Trust {
+		draft.Trust()
+	}
+	if request.PerLine != 0 {
+		err = draft.Widen(request.PerLine)
+	}
+	if request.Rotate {
+		err = errors.Join(err, draft.Rotate(placement.NewKey(), request.Batch))
+	}
+	for _, c := range request.Evacuate {
+		err = errors.Join(err, draft.Evacuate(c))
+	}
+	if request.Force {
+		draft.Force()
+	}
+	return skipped, err
+}
+
+func editCollectors(draft *placement.Draft, request client.ChangeRequest) (skipped []string, err error) {
+	edits := len(request.Enrol)+len(request.Remove) > 0
+	switch {
+	case request.Collectors != nil && edits:
+		return nil, errors.New("give either the whole list of collectors, or some to enrol and remove")
+	case request.Collectors != nil:
+		list, err := placement.ReadCollectors(bytes.NewReader(request.Collectors))
+		if err != nil {
+			return nil, fmt.Errorf("collectors: %w", err)
+		}
+		return draft.SetCollectors(list)
+	case !edits:
+		return nil, nil
+	}
+	list, err := editedRoster(draft.Roster(), request)
+	if err == nil {
+		skipped, err = draft.SetCollectors(list)
+	}
+	if len(skipped) > 0 {
+		return nil, fmt.Errorf("the name %q has been used, and cannot be enrolled again", skipped[0])
+	}
+	return nil, err
+}
+
+func editedRoster(roster []placement.Collector, request client.ChangeRequest) ([]placement.Collector, error) {
+	stays := make(map[string]bool, len(roster))
+	for _, c := range roster {
+		stays[c.Name] = true
+	}
+	for _, name := range request.Remove {
+		if _, enrolled := stays[name]; !enrolled {
+			return nil, fmt.Errorf("collector %.200q is not enrolled, or is already leaving", name)
+		}
+		stays[name] = false
+	}
+	for _, e := range request.Enrol {
+		c, err := placement.NewCollector(e.Name, e.Host)
+		if err != nil {
+			return nil, err
+		}
+		if _, enrolled := stays[c.Name]; enrolled {
+			return nil, fmt.Errorf("collector %q is already enrolled", c.Name)
+		}
+		if c.Succeeds = e.Replaces; c.Succeeds != "" {
+			stays[c.Succeeds] = false
+		}
+		roster, stays[c.Name] = append(roster, c), true
+	}
+	return slices.DeleteFunc(roster, func(c placement.Collector) bool { return !stays[c.Name] }), nil
+}

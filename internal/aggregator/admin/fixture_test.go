@@ -1,0 +1,137 @@
+package admin_test
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A fixture is a zip of what a killed aggregator left in data/, a backup, and
+// answers.json. Every later build must open both and give the same answers.
+// Never change one: TestRecordAFixture adds another.
+type fixture struct {
+	Cluster string
+	// Bodies are by path.
+	Bodies    map[string]string
+	Incidents []client.Incident
+	// Log, if present, holds every command that led to the data.
+	Log [][]byte
+}
+
+func TestEveryFixtureStillOpens(t *testing.T) {
+	archives := must.Get(filepath.Glob("testdata/*.zip"))
+	if len(archives) == 0 {
+		t.Fatal("there is no fixture")
+	}
+	for _, path := range archives {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, dir := must.Get(zip.OpenReader(path)), t.TempDir()
+			defer archive.Close()
+			must.Do(os.CopyFS(dir, archive))
+			var f fixture
+			must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
+			f.check(t, filepath.Join(dir, "data"), nil)
+
+			backup := must.Get(archive.Open("backup"))
+			defer backup.Close()
+			must.Do(raftlog.Restore(filepath.Join(dir, "restored"), backup, raftlog.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
+			f.check(t, filepath.Join(dir, "restored"), nil)
+			if f.Log != nil {
+				f.check(t, filepath.Join(dir, "replayed"), f.Log)
+			}
+		})
+	}
+}
+
+// archived is an aggregator that decides nothing more.
+type archived struct {
+	api.Cluster
+	now time.Time
+}
+
+func (archived) Serving() bool                 { return true }
+func (archived) Barrier(context.Context) error { return nil }
+func (a archived) Now() time.Time              { return a.now }
+
+// check opens a data folder, which may be new, and applies some commands first.
+func (f fixture) check(t *testing.T, data string, commands [][]byte) {
+	token := filepath.Join(t.TempDir(), "token")
+	must.Do(os.WriteFile(token, nil, 0o600))
+	var log *raftlog.Log
+	store := state.NewStore(func(read func(raftlog.Reader) error) error { return log.Read(read) })
+	log = must.Get(raftlog.Open(raftlog.Config{
+		Dir: data, Cluster: f.Cluster, ID: 1, Machine: store, Members: []raftlog.Member{{ID: 1, Voter: true}}, TokenPath: token,
+		Dial: func(context.Context, raftlog.Member) (net.Conn, error) {
+			return nil, errors.New("it is the only member")
+		},
+	}))
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = log.Run(ctx); stop() })
+	defer running.Wait()
+	defer stop()
+	must.Get(log.Lead(ctx))
+	must.Do(log.Barrier(ctx))
+	if commands != nil {
+		must.Get(log.Propose(ctx, commands[0], commands[1:]...))
+	}
+
+	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
+	checkFaults(t, store)
+
+	key := identity.NewTokenKey()
+	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
+	get := func(path string, role identity.Role) string {
+		request, answer := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+key.Issue(identity.Identity{Role: role, Name: string(role)}))
+		handler.ServeHTTP(answer, request)
+		return answer.Body.String()
+	}
+	for path, want := range f.Bodies {
+		if got := get(path, identity.Operator); got != want {
+			t.Fatalf("%s: %s is\n%s\nand was\n%s", data, path, got, want)
+		}
+	}
+	for _, want := range f.Incidents {
+		var got client.Incident
+		must.Do(json.Unmarshal([]byte(get("/v1/incidents/"+string(must.Get(json.Marshal(want.ID))), identity.Operator)), &got))
+		if got.ID != want.ID || got.Kind != want.Kind || got.Title != want.Title {
+			t.Errorf("%s: the incident %+v was %+v", data, got, want)
+		}
+	}
+	if got := get("/v1/windows/latest", identity.Reader); !strings.Contains(got, "revoked") {
+		t.Errorf("%s: a revoked token got %s", data, got)
+	}
+}
+
+// checkFaults wants the line that stayed collapsed to be faulty, and no other but those that alerted lately by chance.
+func checkFaults(t *testing.T, store *state.Store) {
+	head, faulty := store.Head(), map[string]bool{"line-150": true}
+	for window := head.Last - state.RecoveryWindows + 1; window <= head.Last; window++ {
+		for _, alert := range must.Get(store.Record(window)).Alerts {
+			faulty[head.Current.Inventory.Name(alert.Line)] = true
+		}
+	}
+	for line := range uint32(head.Current.Inventory.Len()) {
+		if name := head.Current.Inventory.Name(line); head.Faults.Has(line) != faulty[name] {
+			t.Errorf("%s has an active fault: %v", name, head.Faults.Has(line))
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// massRetirement is the share of lines whose retirement suggests a file that was cut short.
+const massRetirement = 0.1
+
+// preview says where a change ends whose first step is next.
+func preview(head *state.Head, next *placement.Epoch, constraints placement.Constraints) (client.ChangePlan, error) {
+	end, steps, err := next.Finish(constraints.Excluded)
+	if err != nil {
+		return client.ChangePlan{}, err
+	}
+	d, line := placement.Compare(head.Current.Epoch, end), end.Inventory.Name
+	plan := client.ChangePlan{
+		Steps:      1 + steps,
+		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
+		LinesMoved: names(slices.Concat(d.LinesMoved, d.LinesEvacuated), line), LinesRewired: names(d.LinesRewired, line),
+		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
+		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
+	}
+	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, constraints), line)
+	plan.Committees = watching(end)
+	plan.Spares -= plan.Committees * plan.PerLine
+	before := latest(head)
+	for _, c := range end.Collectors[min(len(before.Collectors), len(end.Collectors)):] {
+		if !c.Retired {
+			plan.Enrolled = append(plan.Enrolled, c.Name)
+		}
+	}
+	for id, c := range end.Collectors {
+		if _, _, seated := end.Seat(uint32(id)); c.Doubtful && !seated {
+			plan.Doubtful++
+		}
+	}
+	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
+		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
+	}
+	return plan, nil
+}
+
+// alertsAtRisk returns the faulty lines that go to collectors who will not be told their baselines.
+func alertsAtRisk(d placement.Difference, forced bool, faults *state.ActiveFaults, constraints placement.Constraints) []uint32 {
+	lines := slices.Clone(d.LinesEvacuated)
+	for _, line := range d.LinesMoved {
+		if forced && constraints.Pinned.Has(line) {
+			lines = append(lines, line)
+		}
+	}
+	return slices.DeleteFunc(lines, func(line uint32) bool { return !faults.Has(line) })
+}
+
+// risks lists what an operator must accept, beyond what was accepted for the epoch before.
+func risks(before, end *placement.Epoch) (risks []string) {
+	retired := 0
+	for id := range uint32(min(before.Inventory.Len(), end.Inventory.Len())) {
+		if before.Inventory.Active(id) && !end.Inventory.Active(id) {
+			retired++
+		}
+	}
+	if all := before.Inventory.Count(); retired > 1 && float64(retired) > massRetirement*float64(all) {
+		risks = append(risks, fmt.Sprintf("it retires %d of %d lines", retired, all))
+	}
+	if lost := end.Inventory.AddressesLost(before.Inventory); lost > 1 && float64(lost) > massRetirement*float64(before.Inventory.Count()) {
+		risks = append(risks, fmt.Sprintf("it takes away the addresses of %d lines, which collectors then cannot probe", lost))
+	}
+	was, will := staying(before), staying(end)
+	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
+		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
+	}
+	if !before.Change.Unfinished && watching(end) > watching(before) {
+		was.Lines = watching(before) // Its spares were to form no committee, and a fleet has no more of those than lines.
+	}
+	old, _ := was.Size(max(before.Rule.PerLine, before.Change.PerLine), before.Compromised) // A fleet that is in use has a size.
+	if size, err := will.Size(end.Rule.PerLine, end.Compromised); err == nil && size.Capture > max(placement.SafeCapture, 1.05*old.Capture) {
+		risk := fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture)
+		if safe, err := will.SafeSize(end.Compromised); err == nil && safe.PerLine > size.PerLine {
+			risk += fmt.Sprintf(", which `apply --per-line %d` would keep at %.3g%%", safe.PerLine, 100*safe.Capture)
+		}
+		risks = append(risks, risk)
+	}
+	return risks
+}
+
+func staying(e *placement.Epoch) placement.Fleet {
+	return placement.FleetOf(slices.DeleteFunc(slices.Clone(e.Collectors), func(c placement.Collector) bool { return c.Leaving }), e.Rule.Lines)
+}
+
+// watching counts the committees that have lines.
+func watching(e *placement.Epoch) (count int) {
+	for _, committee := range e.Committees {
+		if len(committee.Lines) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// closed counts the committees that were closed for want of collectors.
+func closed(e *placement.Epoch) (count int) {
+	for _, committee := range e.Committees {
+		if committee.Closed && !committee.Evacuated {
+			count++
+		}
+	}
+	return count
+}

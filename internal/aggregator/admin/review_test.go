@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func newHead(t *testing.T, collectors int) (*state.Head, placement.Constraints) {
+	t.Helper()
+	epoch, err := placement.Synthetic(280, collectors, 7, placement.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	head := &state.Head{Current: &state.ActiveEpoch{Epoch: epoch}, Faults: new(state.ActiveFaults)}
+	head.Schedule.Window = 10 * time.Second
+	return head, placement.Constraints{}
+}
+
+func stageFor(t *testing.T, head *state.Head, request client.ChangeRequest) client.ChangePlan {
+	t.Helper()
+	next, plan, err := propose(head, request, placement.Constraints{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	head.Next = &state.ActiveEpoch{Epoch: next}
+	return plan
+}
+
+// answers has every collector report its warm-up, with no verdict for the lines that cold picks.
+func answers(head *state.Head, cold func(collector, line uint32) bool) (all []Readiness) {
+	for _, committee := range head.Next.Committees {
+		for _, id := range committee.Members {
+			var report fdr.Report
+			for position, line := range committee.Lines {
+				if cold(id, line) {
+					report.NoData = append(report.NoData, uint32(position))
+				}
+			}
+			all = append(all, Readiness{Collector: id, Rehearses: true, Window: 1, Findings: wire.AppendFindings(nil, &report)})
+		}
+	}
+	return all
+}
+
+func TestASuccessorIsAwaitedUntilItIsWarm(t *testing.T) {
+	head, constraints := newHead(t, 14)
+	stageFor(t, head, client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}})
+	const heir = 14
+	old := func(rest ...Readiness) []Readiness {
+		warm := slices.DeleteFunc(answers(head, func(_, _ uint32) bool { return false }), func(r Readiness) bool { return r.Collector == heir })
+		return append(warm, rest...)
+	}
+	leaver := Readiness{Collector: 0}
+	for name, c := range map[string]struct {
+		heard []Readiness
+		wait  bool
+	}{
+		"not running":                {old(leaver), true},
+		"without samples":            {append(answers(head, func(id, _ uint32) bool { return id == heir }), leaver), true},
+		"rehearsing an older epoch":  {old(leaver, Readiness{Collector: heir, Rehearses: true}), true},
+		"sending garbage":            {old(leaver, Readiness{Collector: heir, Rehearses: true, Findings: []byte{255}}), true},
+		"warm":                       {append(answers(head, func(_, _ uint32) bool { return false }), leaver), false},
+		"reporting in JSON":          {old(leaver, Readiness{Collector: heir}), false},
+		"absent, as the leaver also": {old(), false},
+	} {
+		head.Last = 1 << 30 // No amount of time ends the wait.
+		if got := reviewStaged(head, constraints, c.heard).mustWait(head); got != c.wait {
+			t.Errorf("%s: waits %v", name, got)
+		}
+	}
+}
+
+func TestAMinorityCannotKeepLinesFromMoving(t *testing.T) {
+	head, constraints := newHead(t, 14)
+	var request client.ChangeRequest
+	for _, name := range strings.Split("a b c d e f g", " ") {
+		request.Enrol = append(request.Enrol, client.Enrolment{Name: name})
+	}
+	moved := stageFor(t, head, request).LinesMoved.Count
+	for claiming, want := range map[uint32]int{2: 0, 3: moved} {
+		r := reviewStaged(head, constraints, answers(head, func(id, _ uint32) bool { return id >= 14 && id < 14+claiming }))
+		if head.Last = 0; len(r.cold) != want || r.mustWait(head) != (want > 0) {
+			t.Errorf("%d of 7 are cold: %d of %d lines are, and it waits %v", claiming, len(r.cold), moved, r.mustWait(head))
+		}
+		if head.Last = Patience * DefaultWarmUp; r.mustWait(head) {
+			t.Errorf("%d of 7 are cold: it waits for ever", claiming)
+		}
+	}
+}
+
+func TestRisksAreNamed(t *testing.T) {
+	for want, request := range map[string]client.ChangeRequest{
+		"it retires 279 of 280 lines": {Lines: []byte("line\nline-0\n")},
+		"it leaves 7 of 28":           {Collectors: []byte("collector\ncollector-0\ncollector-1\ncollector-2\ncollector-3\ncollector-4\ncollector-5\ncollector-6\n")},
+		"raises the chance":           {Enrol: []client.Enrolment{{Name: "a"}, {Name: "b"}, {Name: "c"}}},
+	} {
+		head, _ := newHead(t, 28)
+		if risks := strings.Join(stageFor(t, head, request).Risks, "; "); !strings.Contains(risks, want) {
+			t.Errorf("got %q, want %q", risks, want)
+		}
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	head, constraints := newHead(t, 14)
+	for want, request := range map[string]client.ChangeRequest{
+		"no change":        {},
+		"cannot be combin": {Cancel: true, Rotate: true},
+		"lines: row 3":     {Lines: []byte("line\na\na\n")},
+		"already enrolled": {Enrol: []client.Enrolment{{Name: "collector-1"}}},
+		"name a folder":    {Enrol: []client.Enrolment{{Name: "../x"}}},
+		"is not enrolled":  {Remove: []string{"nobody"}},
+		"no committee 9":   {Evacuate: []int{9}},
+		"would be left":    {Evacuate: []int{0, 1}},
+	} {
+		if _, _, err := propose(head, request, constraints); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestLinesThatAreBeingLearntAreWaitedForLongerButNotForEver(t *testing.T) {
+	head, constraints := newHead(t, 14)
+	stageFor(t, head, enrolling(7))
+	heard := answers(head, func(_, _ uint32) bool { return false })
+	lines := len(head.Next.Committees[2].Lines)
+	learning := fdr.Report{P: make([]fdr.P, lines)}
+	for position := range uint32(lines) {
+		learning.Lines = append(learning.Lines, position)
+	}
+	for i := 14; i < len(heard); i++ {
+		heard[i].Findings = wire.AppendFindings(nil, &learning)
+	}
+	for warmUps, want := range map[int64]bool{Patience: true, learningPatience - 2: true, learningPatience: false} {
+		if head.Last = warmUps * DefaultWarmUp; reviewStaged(head, constraints, heard).mustWait(head) != want {
+			t.Errorf("after %d warm-ups, want it to wait: %v", warmUps, want)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+func (s *server) accept(c *call) (any, error) {
+	var change client.Acceptance
+	if c.decode(&change); c.invalid != nil {
+		return nil, c.invalid
+	}
+	inventory := s.Store.Head().Current.Inventory
+	command := &state.Accept{Mark: s.mark(c, change.Reason)}
+	for _, name := range change.Lines {
+		id, ok := inventory.Lookup(name)
+		if !ok || !inventory.Active(id) {
+			return nil, refuse(http.StatusNotFound, "there is no line %.80q, so nothing was accepted", name)
+		}
+		command.Lines = append(command.Lines, id)
+	}
+	if _, err := s.submit(c, command); err != nil {
+		return nil, err
+	}
+	s.Logger.Info("an operator accepted a change", "operator", c.who.Name, "lines", len(change.Lines), "reason", change.Reason)
+	return struct{}{}, nil
+}

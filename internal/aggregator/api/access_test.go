@@ -1,0 +1,129 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide(nil, nil)
+	reader := newCaller(t, c, 0, identity.Reader)
+	bearer := func(token string) caller { return reader.with("Authorization", "Bearer "+token) }
+	certified := func(dir string) caller {
+		node := reader.with("Authorization", "")
+		node.tls = node.tls.Clone()
+		node.tls.Certificates = []tls.Certificate{must.Get(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))}
+		return node
+	}
+	former := identity.Identity{Role: identity.Operator, Name: "former"}
+	c.Commit(&state.Revoke{Role: former.Role, Name: former.Name})
+	strangers := []caller{
+		bearer(""),
+		bearer(strings.Replace(c.Token(identity.Reader), "reader", "operator", 1)),
+		bearer(identity.NewTokenKey().Issue(former)),
+		bearer(c.Tokens.Issue(former)),
+		bearer(c.Token(identity.Collector)),
+		certified(folder.CollectorDir(c.Dir, "collector-0")),
+		certified(folder.AggregatorDir(c.Dir, 1)),
+	}
+	for route, tag := range api.Routes() {
+		method, path, _ := strings.Cut(regexp.MustCompile(`\{.*?\}`).ReplaceAllString(route, "1"), " ")
+		if tag == "public" {
+			strangers[0].expect(200, method, path, "")
+			continue
+		}
+		for _, stranger := range strangers {
+			stranger.expect(401, method, path, "{}")
+		}
+		if code, _ := reader.do(method, path, "{}"); code == http.StatusUnauthorized || (code == http.StatusForbidden) != (tag == "operator") {
+			t.Errorf("%s is for %ss, and a reader got %d", route, tag, code)
+		}
+	}
+}
+
+func TestARevokedOperatorCannotUseAReplicaThatIsBehind(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Replicas[0].Set(apitest.Behind)
+	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	newCaller(t, c, 0, identity.Operator).expect(401, http.MethodPost, "/v1/quarantine?stale=true", `{"collectors":["collector-1"]}`)
+	same(t, "quarantined", len(c.Head().Quarantined), 0)
+}
+
+func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide(nil, nil)
+	replica, ana := c.Replicas[0], newCaller(t, c, 0, identity.Operator)
+	window := fmt.Sprint("/v1/windows/", c.Head().Latest)
+	replica.Set(apitest.CutOff)
+	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	ana.get(200, window)
+
+	replica.LongAlone.Store(true)
+	for _, path := range []string{window, window + "/blind", "/v1/chain", "/v1/incidents?stale=true", "/v1/committees?stale=true", "/v1/backup?stale=true"} {
+		if body := ana.get(503, path); !strings.Contains(body, "which tokens are revoked") {
+			t.Errorf("%s: %s", path, body)
+		}
+	}
+	ana.get(200, "/v1/status")
+
+	replica.Set(apitest.Behind)
+	ana.get(401, window)
+	newCaller(t, c, 0, identity.Reader).get(200, window)
+}
+
+func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide(apitest.Lines(0, 48), nil)
+	c.Track()
+	operator := newCaller(t, c, 0, identity.Operator)
+	for _, bad := range []struct {
+		code                     int
+		method, path, body, says string
+	}{
+		{400, "GET", "/v1/windows/seven", "", "whole number"},
+		{400, "GET", "/v1/windows/-1", "", "whole number"},
+		{400, "GET", "/v1/windows/9223372036854775807", "", "whole number"},
+		{400, "GET", "/v1/windows/latest?wait=1h", "", "60s"},
+		{400, "GET", "/v1/windows?limit=0", "", "from 1 to 10000"},
+		{400, "GET", "/v1/windows?from=yesterday", "", "a time such as"},
+		{400, "GET", "/v1/windows?from=2027-01-02T00:00:00Z&to=2027-01-01T00:00:00Z", "", "before"},
+		{400, "GET", "/v1/incidents?state=open,shut", "", "one of"},
+		{400, "GET", "/v1/silences?all=perhaps", "", "true or false"},
+		{400, "GET", "/v1/history", "", "line must be given"},
+		{404, "GET", "/v1/history?line=nonesuch", "", "no line"},
+		{404, "GET", "/v1/incidents/99/lines", "", "no incident 99"},
+		{404, "GET", "/v1/nonesuch", "", "no such path"},
+		{405, "DELETE", "/v1/silences", "", "GET or POST"},
+		{400, "POST", "/v1/incidents/1/notes", `{"txet":"a"}`, "unknown field"},
+		{400, "POST", "/v1/incidents/1/notes", `{"text":"a"}{}`, "more after"},
+		{409, "POST", "/v1/incidents/1/notes", `{"text":" "}`, "a note needs"},
+		{413, "POST", "/v1/incidents/1/notes", `{"text":"` + strings.Repeat("a", 1<<20) + `"}`, "over"},
+		{400, "POST", "/v1/silences", `{"seconds":60,"reason":"r"}`, "name a place"},
+		{400, "POST", "/v1/silences", `{"everything":true,"reason":"r"}`, "until or seconds"},
+		{400, "POST", "/v1/silences", `{"everything":true,"seconds":60}`, "reason"},
+		{400, "POST", "/v1/silences", `{"place":{"node":"typo"},"seconds":60,"reason":"r"}`, "no line of the inventory"},
+		{409, "POST", "/v1/silences", `{"everything":true,"until":"2001-01-01T00:00:00Z","reason":"r"}`, "future"},
+		{404, "POST", "/v1/silences/4/lift", "", "no silence 4"},
+		{400, "POST", "/v1/quarantine", `{"collectors":[]}`, "at least one"},
+		{404, "POST", "/v1/quarantine", `{"collectors":["collector-1","nobody"]}`, "no collector"},
+	} {
+		if body := operator.expect(bad.code, bad.method, bad.path, bad.body); !strings.Contains(body, bad.says) {
+			t.Errorf("%s %s: %s does not say %q", bad.method, bad.path, body, bad.says)
+		}
+	}
+	same(t, "quarantined", len(c.Head().Quarantined), 0)
+	same(t, "silences", operator.get(200, "/v1/silences?all=true"), `{"items":[]}`+"\n")
+}

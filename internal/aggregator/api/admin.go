@@ -1,0 +1,196 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const (
+	changesPath = "/v1/changes"
+	// maxInventoryBytes bounds a change's JSON. Gzipped, 20 million lines take a third of it.
+	maxInventoryBytes = 256 << 20
+	// adminTimeout allows for a large inventory, or a new aggregator that has a long history to fetch.
+	adminTimeout = 4 * time.Minute
+)
+
+// Admin is what the administrative routes need of the aggregator. A
+// state.Refusal or an admin.Invalid says that nothing was changed.
+type Admin interface {
+	Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error)
+	Progress(ctx context.Context) (client.ChangeProgress, error)
+	ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// adminRoutes are the operations that change the fleet, the inventory and the membership.
+func (s *server) adminRoutes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	return []route{
+		{post, changesPath, operators, fresh, s.change},
+		{get, changesPath, operators, fresh, s.progress},
+		{get, "/v1/committees", operators, fresh, s.committees},
+		{post, "/v1/revocations", operators, fresh, s.revoke},
+		{post, "/v1/aggregators", operators, fresh, s.changeMembers},
+		{get, "/v1/retention", operators, fresh, s.retention},
+		{post, "/v1/retention", operators, fresh, s.retain},
+		{get, "/v1/backup", operators, fresh, s.backup},
+	}
+}
+
+// outcome tells a change that was refused from one that may have been made.
+func outcome(err error) error {
+	if _, invalid := errors.AsType[admin.Invalid](err); invalid {
+		return refuse(http.StatusBadRequest, "%v", err)
+	}
+	if err != nil && !isRefusal(err) {
+		return refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+	}
+	return err
+}
+
+func (s *server) change(c *call) (any, error) {
+	var request client.ChangeRequest
+	if c.decode(&request); c.invalid != nil {
+		return nil, c.invalid
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	defer cancel()
+	plan, err := s.Admin.Change(ctx, request, s.mark(c, ""))
+	if err == nil && plan.Epoch == 0 && !request.DryRun { // Asking for things as they are overtakes an older request too.
+		_, err = s.Cluster.Submit(ctx, &state.Touch{Topic: new(state.Stage).Kind()})
+	}
+	return plan, outcome(err)
+}
+
+func (s *server) progress(c *call) (any, error) { return s.Admin.Progress(c.Context()) }
+
+func (s *server) committees(c *call) (any, error) {
+	head := s.Store.Head()
+	var watching []int
+	for index, committee := range head.Current.Committees {
+		if len(committee.Lines) > 0 {
+			watching = append(watching, index)
+		}
+	}
+	return pageAt(c, watching, func(index int) client.Committee {
+		committee := head.Current.Committees[index]
+		return client.Committee{Index: index, Lines: len(committee.Lines), Members: convert(committee.Members, func(id uint32) client.Member {
+			return seated(head, id)
+		})}
+	})
+}
+
+func seated(head *state.Head, id uint32) client.Member {
+	collector := head.Current.Collectors[id]
+	member := client.Member{Name: collector.Name, Host: collector.Host, State: "seated"}
+	switch _, quarantined := head.Quarantined[id]; {
+	case head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}):
+		member.State = "revoked"
+	case quarantined:
+		member.State = "quarantined"
+	case collector.Leaving:
+		member.State = "leaving"
+	case collector.Doubtful:
+		member.State = "doubtful"
+	}
+	return member
+}
+
+func (s *server) revoke(c *call) (any, error) {
+	var request client.Revocation
+	c.decode(&request)
+	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Operator)
+	switch {
+	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
+		c.reject("give a role and a name; the name and the reason must each fit in 255 bytes")
+	case c.who == identity.Identity{Role: role, Name: request.Name}:
+		c.reject("a token cannot revoke itself: use another operator's")
+	}
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	if role == identity.Collector {
+		if err := s.mayRevoke(request); err != nil {
+			return nil, err
+		}
+	}
+	_, err := s.submit(c, &state.Revoke{Role: role, Name: request.Name, Mark: s.mark(c, request.Reason)})
+	return struct{}{}, err
+}
+
+// mayRevoke refuses a collector that is unknown, or that a committee cannot do without.
+func (s *server) mayRevoke(request client.Revocation) error {
+	head, known, blinded := s.Store.Head(), false, 0
+	for _, active := range []*state.ActiveEpoch{head.Current, head.Next} {
+		if active == nil {
+			continue
+		}
+		if id, ok := active.CollectorID(request.Name); ok {
+			known, blinded = true, max(blinded, blindedBy(head, active, []uint32{id}, nil))
+		}
+	}
+	if !known {
+		return refuse(http.StatusNotFound, "there is no collector %q, or it has retired", request.Name)
+	}
+	if blinded > request.AcceptBlindLines {
+		conflict := refuse(http.StatusConflict, "this would leave %d lines with too few collectors to alert", blinded)
+		conflict.BlindLines = blinded
+		return conflict
+	}
+	return nil
+}
+
+func (s *server) changeMembers(c *call) (any, error) {
+	var step client.Membership
+	c.decode(&step)
+	if choice(c, "action", step.Action, "add", "promote", "remove") == "" || step.Index < 0 || step.Index > 1<<20 {
+		c.reject("give an action and an aggregator's index")
+	}
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	defer cancel()
+	return struct{}{}, outcome(s.Admin.ChangeMembers(ctx, step, s.mark(c, "")))
+}
+
+func (s *server) retention(*call) (any, error) {
+	return client.Retention{Windows: s.Store.Head().Retention}, nil
+}
+
+func (s *server) retain(c *call) (any, error) {
+	var request client.Retention
+	if c.decode(&request); c.invalid != nil {
+		return nil, c.invalid
+	}
+	_, err := s.submit(c, &state.Retain{Windows: request.Windows, Mark: s.mark(c, "")})
+	return request, err
+}
+
+func (s *server) backup(c *call) (any, error) { return backupStream{s, c}, nil }
+
+type backupStream struct {
+	*server
+	call *call
+}
+
+func (b backupStream) send(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := b.Admin.Backup(b.call.Context(), b); err != nil {
+		b.Logger.Warn("backup failed", "error", err)
+		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+	}
+}
+
+func (b backupStream) Write(p []byte) (int, error) {
+	allow(b.call.writer, partTimeout)
+	return b.call.writer.Write(p)
+}

@@ -1,0 +1,108 @@
+// Package api is the HTTPS interface for readers and operators. openapi.yaml
+// and docs/api.md describe it.
+//
+// A replica may be behind, so it serves a window that it has at once, and says
+// anything about the present ("not decided", "latest") only after a barrier.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/console"
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// Cluster is what the API needs of the aggregator that it runs in.
+type Cluster interface {
+	// Serving reports whether this node has recovered, so that its state may be read. It is cheap.
+	Serving() bool
+	// Barrier returns once this node has applied all that was committed before the call.
+	Barrier(ctx context.Context) error
+	// Submit commits a command, from any node, and returns what state.Outcome
+	// makes of its result. After any error but a state.Refusal it may yet commit.
+	// It passes the command through state.Guard.
+	Submit(ctx context.Context, command state.Command) ([]byte, error)
+	// JustWoke reports whether this process was stopped until a moment ago.
+	JustWoke() bool
+	// Now is the cluster's time.
+	Now() time.Time
+	// Status describes the cluster, even while this node recovers. The API fills
+	// in what the state holds: the schedule, windows, epoch, sizes and chance of capture.
+	Status(ctx context.Context) client.Status
+	// Evidence returns what each of a line's collectors said in a recent window,
+	// in seat order, or nothing if the reports are no longer held.
+	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
+	// Why returns the reason that a majority of them give for what they said, or none.
+	Why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// Suspects returns the collectors that depart from their committees, worst first.
+	Suspects(ctx context.Context) ([]suspects.Finding, error)
+	// Vouch declares that the voters which answer this node hold all that was committed.
+	Vouch() error
+}
+
+// Verifier says whom a token was issued to.
+type Verifier interface {
+	Verify(token string) (identity.Identity, error)
+}
+
+// Config joins the API to an aggregator.
+type Config struct {
+	Store   *state.Store
+	Cluster Cluster
+	Admin   Admin
+	Tokens  Verifier
+	// InContact reports whether this replica has lacked nothing committed at some
+	// moment within a limit. If nil, it is taken to.
+	InContact func(limit time.Duration) bool
+	Logger    *slog.Logger
+}
+
+type server struct {
+	Config
+	bodies bodyCache
+	// history lets one walk through old windows run at a time, so that such
+	// walks leave the other cores to the window being decided.
+	history chan struct{}
+}
+
+// New returns the handler of the API and the console. Long polls end when
+// their request's context does.
+func New(config Config) http.Handler {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &server{Config: config, history: make(chan struct{}, 1)}
+	mux := http.NewServeMux()
+	methods := map[string][]string{}
+	for _, r := range s.routes() {
+		mux.Handle(r.method+" "+r.path, s.handler(r))
+		methods[r.path] = append(methods[r.path], r.method)
+	}
+	unrouted := http.NewServeMux()
+	for path, allowed := range methods {
+		unrouted.Handle(path, wrongMethod(allowed))
+	}
+	unrouted.HandleFunc("/", noSuchPath)
+	mux.Handle("/v1/", unrouted)
+	mux.Handle("/", console.Handler())
+	return mux
+}
+
+// readingHistory runs a long read when its turn comes.
+func readingHistory[T any](ctx context.Context, s *server, read func() (T, error)) (T, error) {
+	select {
+	case s.history <- struct{}{}:
+		defer func() { <-s.history }()
+		return read()
+	case <-ctx.Done():
+		var none T
+		return none, unavailable("this aggregator is busy reading history")
+	}
+}

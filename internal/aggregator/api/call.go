@@ -1,0 +1,171 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const (
+	defaultPage = 100
+	maxPage     = 10_000
+	maxWait     = time.Minute
+	// maxChangeBytes bounds the JSON of a POST.
+	maxChangeBytes = 1 << 20
+	changeTimeout  = 10 * time.Second
+)
+
+// call is a request, and who sent it. The methods that read a parameter return
+// the default for a bad one and set invalid, which a handler checks once.
+type call struct {
+	*http.Request
+	writer  http.ResponseWriter
+	query   url.Values
+	token   string
+	who     identity.Identity
+	invalid error
+	// content is a POST's body, and received is when it was read, before its barrier.
+	content  []byte
+	received time.Time
+}
+
+func (c *call) reject(format string, args ...any) {
+	if c.invalid == nil {
+		c.invalid = refuse(http.StatusBadRequest, format, args...)
+	}
+}
+
+func (c *call) whole(name, text string, least, most int64) int64 {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || n < least || n > most {
+		if most == maxNumber {
+			c.reject("%s must be a whole number, %d or more, not %.40q", name, least, text)
+		} else {
+			c.reject("%s must be a whole number from %d to %d, not %.40q", name, least, most, text)
+		}
+		return least
+	}
+	return n
+}
+
+// maxNumber leaves room to add one.
+const maxNumber = math.MaxInt64 - 1
+
+// pathNumber reads a number from the path.
+func (c *call) pathNumber(name string) int64 { return c.whole(name, c.PathValue(name), 0, maxNumber) }
+
+// number reads an optional number from the query.
+func (c *call) number(name string, otherwise int64) int64 {
+	if c.query.Get(name) == "" {
+		return otherwise
+	}
+	return c.whole(name, c.query.Get(name), 0, maxNumber)
+}
+
+func (c *call) limit() int {
+	if c.query.Get("limit") == "" {
+		return defaultPage
+	}
+	return int(c.whole("limit", c.query.Get("limit"), 1, maxPage))
+}
+
+func (c *call) flag(name string) bool {
+	text := c.query.Get(name)
+	set, err := strconv.ParseBool(text)
+	if text != "" && err != nil {
+		c.reject("%s must be true or false, not %.40q", name, text)
+	}
+	return set
+}
+
+// time reads an optional time. It is zero if absent.
+func (c *call) time(name string) time.Time {
+	text := c.query.Get(name)
+	t, err := time.Parse(time.RFC3339, text)
+	if text != "" && err != nil {
+		c.reject("%s must be a time such as 2027-01-05T12:00:00Z, not %.40q", name, text)
+	}
+	return t
+}
+
+// wait reads how long a poll may last, and gives the answer that much longer.
+func (c *call) wait() time.Duration {
+	text := c.query.Get("wait")
+	if text == "" {
+		return 0
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil {
+		wait, err = time.ParseDuration(text + "s")
+	}
+	if err != nil || wait < 0 || wait > maxWait {
+		c.reject("wait must be a duration from 0s to %.0fs, such as 20s, not %.40q", maxWait.Seconds(), text)
+		return 0
+	}
+	allow(c.writer, wait+partTimeout)
+	return wait
+}
+
+// receive reads a POST's body. Only then does the server notice if the sender has gone.
+func (c *call) receive() (err error) {
+	limit, timeout := int64(maxChangeBytes), changeTimeout
+	if c.URL.Path == changesPath {
+		limit, timeout = maxInventoryBytes, adminTimeout
+	}
+	control := http.NewResponseController(c.writer)
+	_ = control.SetReadDeadline(time.Now().Add(timeout))
+	c.content, err = io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
+	}
+	if err != nil {
+		return refuse(http.StatusBadRequest, "the body cannot be read: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	return nil
+}
+
+// decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
+func (c *call) decode(change any) {
+	if err := decodeStrictly(c.content, change); err != nil {
+		c.reject("the body is not the JSON that this path takes: %v", err)
+	}
+}
+
+func decodeStrictly(text []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("there is more after the object")
+	}
+	return nil
+}
+
+// period reads the optional times from and to.
+func (c *call) period() (from, to time.Time) {
+	from, to = c.time("from"), c.time("to")
+	if !to.IsZero() && to.Before(from) {
+		c.reject("to is before from")
+	}
+	return from, to
+}
+
+// choice checks that a parameter's value, unless empty, is one of the options.
+func choice[T ~string](c *call, name, value string, options ...T) T {
+	if value != "" && !slices.Contains(options, T(value)) {
+		c.reject("%s must be one of %v, not %.40q", name, options, value)
+	}
+	return T(value)
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// This file fixes the bytes of a window for ever: replicas of different
+// versions must serve the same ones. So it uses no encoder that could change
+// with a Go release, and a new member needs a new path.
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
+// alertDocument is the answer to GET /v1/windows/{number}.
+func alertDocument(record *wire.Record, schedule wire.Schedule, lines *placement.Inventory) document {
+	heading := fmt.Appendf(windowHeading(record.Window, schedule), `"status":"%s","epoch":%d,"alert_count":%d,`+
+		`"blind_lines":%d,"degraded_lines":%d,"latency_ms":%d,"previous":"%s","digest":"%s",`,
+		record.Status, record.Epoch, record.AlertLines,
+		record.BlindLines, record.DegradedLines, record.LatencyMS, record.Previous, record.Digest)
+	return alertList(heading, len(record.Alerts), lines, func(i int) wire.Alert { return record.Alerts[i] })
+}
+
+// lateDocument is the answer to GET /v1/windows/{number}/late.
+func lateDocument(list *wire.LateList, schedule wire.Schedule, lines *placement.Inventory) document {
+	heading := fmt.Appendf(windowHeading(list.Window, schedule), `"status":"%s","complete":%t,"alert_count":%d,"previous":"%s","digest":"%s",`,
+		list.Status, list.Complete, len(list.Alerts), list.Previous, list.Digest)
+	return alertList(heading, len(list.Alerts), lines, func(i int) wire.Alert { return list.Alerts[i] })
+}
+
+// setHeading begins both forms of GET /v1/windows/{number}/set.
+func setHeading(set *wire.Set, schedule wire.Schedule) []byte {
+	return fmt.Appendf(windowHeading(set.Window, schedule), `"epoch":%d,"alert_count":%d,"blind_lines":%d,"undecided_lines":%d,"degraded_lines":%d,`,
+		set.Epoch, set.AlertLines, set.BlindLines, set.UndecidedLines, set.DegradedLines)
+}
+
+func windowHeading(window int64, schedule wire.Schedule) []byte {
+	return fmt.Appendf(nil, `{"window":%d,"start":"%s","end":"%s",`, window, schedule.Start(window).Format(timeLayout), schedule.End(window).Format(timeLayout))
+}
+
+func alertList(heading []byte, count int, lines *placement.Inventory, at func(i int) wire.Alert) document {
+	return document{head: append(heading, `"alerts":[`...), items: count, appendItem: func(dst []byte, i int) []byte {
+		alert := at(i)
+		dst = appendString(append(dst, `{"line":`...), lines.Name(alert.Line))
+		return append(dst, alertEndings[alert.E]...)
+	}}
+}
+
+// alertEndings holds what follows an alert's name, for each Strength.
+var alertEndings = func() (endings [256]string) {
+	for e := range endings {
+		endings[e] = `,"e":` + strconv.FormatUint(wire.Strength(e).Value(), 10) + "}"
+	}
+	return endings
+}()
+
+// lineList is the answer to GET /v1/windows/{number}/blind, and to /undecided.
+func lineList(window int64, all bool, ids []uint32, lines *placement.Inventory) document {
+	head := fmt.Appendf(nil, `{"window":%d,"all":%t,"lines":[`, window, all)
+	return document{head: head, items: len(ids), appendItem: func(dst []byte, i int) []byte {
+		return appendString(dst, lines.Name(ids[i]))
+	}}
+}
+
+// appendString quotes UTF-8 text, escaping only what JSON requires.
+func appendString(dst []byte, s string) []byte {
+	dst = append(dst, '"')
+	start := 0
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c < ' ':
+			dst, start = fmt.Appendf(append(dst, s[start:i]...), `\u%04x`, c), i+1
+		case c == '"' || c == '\\':
+			dst, start = append(append(dst, s[start:i]...), '\\'), i
+		}
+	}
+	return append(append(dst, s[start:]...), '"')
+}

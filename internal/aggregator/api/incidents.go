@@ -1,0 +1,160 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// liveStates is the value of ?state= that stands for open and recovering.
+const liveStates incident.State = "live"
+
+func (s *server) incidents(c *call) (any, error) {
+	limit := c.limit()
+	q := state.IncidentQuery{
+		States:   c.states(),
+		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Outage),
+		Severity: choice(c, "severity", c.query.Get("severity"), incident.Warning, incident.Critical),
+		Search:   strings.TrimSpace(c.query.Get("search")),
+		Now:      s.Cluster.Now(),
+	}
+	worstFirst := choice(c, "order", c.query.Get("order"), "newest", "worst") == "worst"
+	if !worstFirst {
+		q.Before, q.Limit = incident.ID(c.number("cursor", 0)), limit+1
+	}
+	q.From, q.To = c.period()
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	if c.query.Get("line") != "" {
+		line, err := s.line(c)
+		if err != nil {
+			return nil, err
+		}
+		q.Line = &line
+	}
+	if lines := s.Store.Head().Current.Inventory; q.Search != "" {
+		if line, ok := findLine(lines, q.Search); ok {
+			q.Search = lines.Name(line)
+		}
+	}
+	found, _, err := s.Store.Incidents(q)
+	if worstFirst && err == nil {
+		slices.SortFunc(found, incident.WorstFirst)
+		return pageAt(c, found, publicIncident)
+	}
+	return page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) }), err
+}
+
+func (c *call) states() (states []incident.State) {
+	for name := range strings.SplitSeq(c.query.Get("state"), ",") {
+		switch chosen := choice(c, "state", name, liveStates, incident.Open, incident.Recovering, incident.Resolved, incident.Merged); chosen {
+		case "":
+		case liveStates:
+			states = append(states, incident.Open, incident.Recovering)
+		default:
+			states = append(states, chosen)
+		}
+	}
+	return states
+}
+
+func publicIncident(i incident.Incident) client.Incident {
+	return client.Incident{
+		ID: uint64(i.ID), Title: i.Headline(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
+		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
+		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak,
+		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
+		Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),
+		Acknowledged: (*client.Stamp)(i.Acknowledged), SilencedBy: i.SilencedBy,
+		Notes: convert(i.Notes, func(n incident.Note) client.Note { return client.Note{Stamp: client.Stamp(n.Stamp), Text: n.Text} }),
+	}
+}
+
+// onIncident gives a handler the incident that the path names.
+func (s *server) onIncident(handle func(*call, *incident.Incident) (any, error)) func(*call) (any, error) {
+	return func(c *call) (any, error) {
+		id := incident.ID(c.pathNumber("id"))
+		if c.invalid != nil {
+			return nil, c.invalid
+		}
+		i, err := s.Store.Incident(id, s.Cluster.Now())
+		if errors.Is(err, state.ErrNoIncident) {
+			return nil, refuse(http.StatusNotFound, "there is no incident %d", id)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return handle(c, i)
+	}
+}
+
+func showIncident(_ *call, i *incident.Incident) (any, error) { return publicIncident(*i), nil }
+
+// incidentLines has a line's id as its cursor, which holds while the incident grows.
+func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
+	after, limit := c.number("cursor", -1), c.limit()
+	now, ever, err := s.Store.IncidentLines(i.ID)
+	if err != nil {
+		return nil, err
+	}
+	if c.flag("affected") {
+		ever = now
+	}
+	from := sort.Search(len(ever), func(i int) bool { return int64(ever[i]) > after })
+	ids := page(ever[from:], limit, func(last uint32) int64 { return int64(last) })
+	lines := s.Store.Head().Current.Inventory
+	return client.Page[client.IncidentLine]{Next: ids.Next, Items: convert(ids.Items, func(id uint32) client.IncidentLine {
+		_, affected := slices.BinarySearch(now, id)
+		return client.IncidentLine{Line: lines.Name(id), Affected: affected}
+	})}, c.invalid
+}
+
+func (s *server) incidentEvents(c *call, i *incident.Incident) (any, error) {
+	events, err := s.Store.IncidentEvents(i.ID)
+	if err != nil {
+		return nil, err
+	}
+	return pageDown(c, events, func(e incident.Event) int64 { return int64(e.Seq) }, publicEvent)
+}
+
+func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
+	kept, err := s.Store.OpeningEvidence(i.ID)
+	if err != nil {
+		return nil, err
+	}
+	return pageAt(c, kept, func(e state.LineEvidence) client.Evidence { return s.publicEvidence(c, i.Window, e) })
+}
+
+func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {
+	return s.annotate(c, &state.Acknowledge{Incident: i.ID, Stamp: c.stamp()})
+}
+
+func (s *server) addNote(c *call, i *incident.Incident) (any, error) {
+	var note struct {
+		Text string `json:"text"`
+	}
+	if c.decode(&note); c.invalid != nil {
+		return nil, c.invalid
+	}
+	return s.annotate(c, &state.AddNote{Incident: i.ID, Note: incident.Note{Stamp: c.stamp(), Text: note.Text}})
+}
+
+// annotate commits a command, and answers with the incident as it then stands.
+func (s *server) annotate(c *call, command state.Command) (any, error) {
+	if _, err := s.submit(c, command); err != nil {
+		return nil, err
+	}
+	return s.onIncident(showIncident)(c)
+}
+
+func (c *call) stamp() incident.Stamp {
+	return incident.Stamp{By: c.who.Name, At: c.received.UTC().Truncate(time.Millisecond)}
+}

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func (s *server) late(c *call) (any, error) {
+	answer, err := s.windowDocument(c, "late", (*state.Head).LateAbsent, func(number int64) (document, error) {
+		list, err := s.Store.Late(number)
+		if err != nil {
+			return document{}, err
+		}
+		head := s.Store.Head()
+		return lateDocument(list, head.Schedule, head.Current.Inventory), nil
+	})
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, refuse(http.StatusNotFound, "the late alerts of window %s are not final yet", c.PathValue("number"))
+	}
+	return answer, err
+}
+
+// lateSoFar serves a window's late alerts before they are final, once there are more than some number.
+func (s *server) lateSoFar(c *call) (any, error) {
+	number, after, wait := c.pathNumber("number"), c.number("after", 0), c.wait()
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	var list *wire.LateList
+	var failed error
+	var seen [3]int64
+	_, err := s.await(c, wait, func(h *state.Head) bool {
+		if now := [3]int64{int64(h.LateSeq) + 1, h.Decided(), h.Final}; now != seen {
+			seen = now
+			list, failed = s.Store.Late(number)
+		}
+		if failed != nil {
+			return !errors.Is(failed, state.ErrUndecided)
+		}
+		return list.Final || int64(len(list.Alerts)) > after
+	})
+	if err = cmp.Or(err, s.explainPart(number, failed, (*state.Head).LateAbsent)); err != nil {
+		return nil, err
+	}
+	// The list only grows, so its length tells its contents.
+	key := bodyKey{fmt.Sprint("late so far ", len(list.Alerts), list.Final), number, negotiate(c.Request)}
+	return s.windowBody(c, key, func() (document, error) {
+		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,`, number, list.Final)
+		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), nil
+	})
+}

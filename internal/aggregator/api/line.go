@@ -1,0 +1,179 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// historyBudget is how long one page of a line's history may search.
+const historyBudget = 250 * time.Millisecond
+
+// line looks up the line that the query names. A name is never part of a path, where "/" and ".." have meanings.
+func (s *server) line(c *call) (uint32, error) {
+	name := c.query.Get("line")
+	if name == "" {
+		c.reject("line must be given")
+	}
+	if c.invalid != nil {
+		return 0, c.invalid
+	}
+	id, ok := findLine(s.Store.Head().Current.Inventory, name)
+	if !ok {
+		return 0, refuse(http.StatusNotFound, "there is no line %.200q", name)
+	}
+	return id, nil
+}
+
+// findLine forgives spaces around a name, and its case unless two lines differ only in that.
+func findLine(lines *placement.Inventory, typed string) (uint32, bool) {
+	name := strings.TrimSpace(typed)
+	for _, exact := range []string{typed, name} {
+		if id, ok := lines.Lookup(exact); ok {
+			return id, true
+		}
+	}
+	found := ""
+	for id := range uint32(lines.Len()) {
+		if other := lines.Name(id); other != found && strings.EqualFold(other, name) {
+			if found != "" {
+				return 0, false
+			}
+			found = other
+		}
+	}
+	return lines.Lookup(found)
+}
+
+func placeOf(lines *placement.Inventory, id uint32) client.Place {
+	p := lines.Place(id)
+	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: lines.Name(id)}
+}
+
+func (s *server) lineHistory(c *call) (any, error) {
+	from, to := c.windows(s.Store.Head().Schedule)
+	limit := c.limit()
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	head := s.Store.Head()
+	lines := head.Current.Inventory
+	history := client.History{Place: placeOf(lines, line), Retired: !lines.Active(line), From: max(from, head.Oldest), Through: min(to-1, head.Last)}
+	history.Items = []client.Spell{}
+	return readingHistory(c.Context(), s, func() (any, error) {
+		deadline := time.Now().Add(historyBudget)
+		err := s.Store.Sightings(lines.Namesakes(line), history.From, history.Through+1, func(seen state.Sighting) bool {
+			history.Items = extendSpells(history.Items, seen, head.Schedule)
+			resume := seen.Window
+			if len(history.Items) > limit {
+				history.Items, resume = history.Items[:limit], seen.Window+1
+			} else if time.Now().Before(deadline) || seen.Window == history.From {
+				return true
+			}
+			history.From, history.Next = resume, fmt.Sprint(resume)
+			return false
+		})
+		return history, err
+	})
+}
+
+// extendSpells adds the next older window to a list of spells.
+func extendSpells(spells []client.Spell, seen state.Sighting, schedule wire.Schedule) []client.Spell {
+	if !seen.Alert && !seen.Blind {
+		return spells
+	}
+	spell := client.Spell{State: "blind", Undecided: seen.Undecided, Through: seen.Window, End: schedule.End(seen.Window)}
+	if seen.Alert { // An undecided line can only have alerted late.
+		spell.State, spell.Late, spell.Undecided = "alert", seen.Undecided, false
+	}
+	if n := len(spells); n == 0 || !spell.Precedes(spells[n-1]) {
+		spells = append(spells, spell)
+	}
+	last := &spells[len(spells)-1]
+	last.From, last.Start, last.PeakE = seen.Window, schedule.Start(seen.Window), max(last.PeakE, seen.E.Value())
+	return spells
+}
+
+// evidence prefers what the log keeps, so that an opening window always reads the same.
+func (s *server) evidence(c *call) (any, error) {
+	window := c.number("window", s.Store.Head().Latest)
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.explain(window, s.Store.Head().Absent(window)); err != nil {
+		return nil, err
+	}
+	ids := s.Store.Head().Current.Inventory.Namesakes(line)
+	e, err := s.keptEvidence(window, ids)
+	for _, id := range ids { // At most one was in the window's inventory.
+		if err == nil && len(e.Testimonies) == 0 {
+			if e.Testimonies, err = s.Cluster.Evidence(c.Context(), window, id); len(e.Testimonies) > 0 {
+				e.Reason = s.Cluster.Why(c.Context(), window, id, e.Testimonies)
+			}
+		}
+	}
+	if e.Line = line; err == nil && len(e.Testimonies) == 0 {
+		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
+	}
+	return s.publicEvidence(c, window, e), err
+}
+
+// keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.
+func (s *server) keptEvidence(window int64, ids []uint32) (none state.LineEvidence, _ error) {
+	opened := s.Store.Head().Schedule.End(window)
+	incidents, _, err := s.Store.Incidents(state.IncidentQuery{Line: &ids[0], From: opened, To: opened.Add(time.Millisecond)})
+	if err != nil {
+		return none, err
+	}
+	for _, i := range incidents {
+		if i.Window != window {
+			continue
+		}
+		kept, err := s.Store.OpeningEvidence(i.ID)
+		if err != nil {
+			return none, err
+		}
+		if at := slices.IndexFunc(kept, func(e state.LineEvidence) bool { return slices.Contains(ids, e.Line) }); at >= 0 {
+			return kept[at], nil
+		}
+	}
+	return none, nil
+}
+
+func publicReason(r wire.Reason) client.Reason {
+	if !r.Valid() {
+		return client.Reason{}
+	}
+	return client.Reason{Metric: r.Metric, Value: &r.Value, Expected: &r.Expected, Why: r.String()}
+}
+
+var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.NoData, wire.Missing, wire.Quarantined}
+
+// publicEvidence orders testimonies by what they say, which tells a reader nothing of seats.
+func (s *server) publicEvidence(c *call, window int64, e state.LineEvidence) client.Evidence {
+	epoch := s.Store.Head().Current
+	said := slices.SortedStableFunc(slices.Values(e.Testimonies), func(a, b wire.Testimony) int {
+		return cmp.Or(cmp.Compare(slices.Index(verdictOrder, a.Verdict), slices.Index(verdictOrder, b.Verdict)), cmp.Compare(b.P, a.P))
+	})
+	return client.Evidence{Line: epoch.Inventory.Name(e.Line), Window: window, Reason: publicReason(e.Reason), Testimonies: convert(said, func(t wire.Testimony) client.Testimony {
+		public := client.Testimony{Verdict: string(t.Verdict)}
+		if t.Verdict == wire.Outlier {
+			public.P = t.P.Float()
+		}
+		if c.who.Role == identity.Operator {
+			public.Collector = epoch.Collectors[t.Collector].Name
+		}
+		return public
+	})}
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+const jsonType = "application/json"
+
+// sender is an answer that writes itself.
+type sender interface{ send(http.ResponseWriter) }
+
+var errRecovering = unavailable("this aggregator is recovering")
+
+func refuse(code int, format string, args ...any) *client.Error {
+	return &client.Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func unavailable(reason string) error { return refuse(http.StatusServiceUnavailable, "%s", reason) }
+
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[state.Refusal](err)
+	return refused
+}
+
+// refusal turns a handler's error into its answer. An error that no handler
+// chose is this replica's own trouble, so the caller is sent to another.
+func (s *server) refusal(c *call, err error) *client.Error {
+	if chosen, ok := errors.AsType[*client.Error](err); ok {
+		return chosen
+	}
+	if errors.Is(err, state.ErrOvertaken) {
+		return refuse(http.StatusPreconditionFailed, "%v", err)
+	}
+	if isRefusal(err) {
+		return refuse(http.StatusConflict, "%v", err)
+	}
+	if c.Context().Err() == nil {
+		s.Logger.Warn("request failed", "route", c.Pattern, "error", err)
+	}
+	if c.Method == http.MethodPost { // A 503 would invite the change to be sent again.
+		return refuse(http.StatusInternalServerError, "%v", err)
+	}
+	return refuse(http.StatusServiceUnavailable, "this aggregator cannot answer: %v", err)
+}
+
+func respond(w http.ResponseWriter, answer any) {
+	header := w.Header()
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	if s, ok := answer.(sender); ok {
+		s.send(w)
+		return
+	}
+	header.Set("Content-Type", jsonType)
+	allow(w, partTimeout)
+	if refusal, ok := answer.(*client.Error); ok {
+		switch refusal.Code {
+		case http.StatusUnauthorized:
+			header.Set("WWW-Authenticate", `Bearer realm="quorvet"`)
+		case http.StatusServiceUnavailable:
+			header.Set("Retry-After", "1")
+		}
+		w.WriteHeader(refusal.Code)
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(answer) // It fails only if the caller has gone.
+}
+
+func noSuchPath(w http.ResponseWriter, _ *http.Request) {
+	respond(w, refuse(http.StatusNotFound, "there is no such path: see /v1/openapi.yaml"))
+}
+
+func wrongMethod(allowed []string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		respond(w, refuse(http.StatusMethodNotAllowed, "this path takes %s", strings.Join(allowed, " or ")))
+	}
+}

@@ -1,0 +1,227 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// access is who may use a route. An operator may do all that a reader may.
+type access byte
+
+const (
+	operators access = iota
+	readers
+	anyone
+)
+
+// need is what a route needs of this replica.
+type need byte
+
+const (
+	// fresh routes run after a barrier, unless a GET asks for ?stale=true.
+	fresh need = iota
+	// recovered routes run on whatever this replica has applied.
+	recovered
+	// running routes answer during recovery too.
+	running
+)
+
+// route is one operation of openapi.yaml; a test holds the two together. What
+// handle returns is sent as JSON, unless it is a sender.
+type route struct {
+	method, path string
+	access       access
+	need         need
+	handle       func(*call) (any, error)
+}
+
+func (s *server) routes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	return slices.Concat([]route{
+		{get, "/v1/windows/latest", readers, recovered, s.window},
+		{get, "/v1/windows/{number}", readers, recovered, s.window},
+		{get, "/v1/windows/{number}/set", readers, recovered, s.set},
+		{get, "/v1/windows/{number}/summary", readers, recovered, s.summary},
+		{get, "/v1/windows/{number}/undecided", readers, recovered, s.undecided},
+		{get, "/v1/windows/{number}/late", readers, recovered, s.late},
+		{get, "/v1/windows/{number}/late/so-far", readers, recovered, s.lateSoFar},
+		{get, "/v1/names/{page}", readers, recovered, s.names},
+		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
+		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},
+		{get, "/v1/windows/{number}/lines", readers, recovered, s.windowLines},
+		{get, "/v1/windows", readers, fresh, s.summaries},
+		{get, "/v1/chain", readers, recovered, s.chain},
+
+		{get, "/v1/incidents", readers, fresh, s.incidents},
+		{get, "/v1/incidents/{id}", readers, fresh, s.onIncident(showIncident)},
+		{get, "/v1/incidents/{id}/lines", readers, fresh, s.onIncident(s.incidentLines)},
+		{get, "/v1/incidents/{id}/events", readers, fresh, s.onIncident(s.incidentEvents)},
+		{get, "/v1/incidents/{id}/evidence", readers, fresh, s.onIncident(s.incidentEvidence)},
+		{post, "/v1/incidents/{id}/acknowledge", operators, fresh, s.onIncident(s.acknowledge)},
+		{post, "/v1/incidents/{id}/notes", operators, fresh, s.onIncident(s.addNote)},
+		{get, "/v1/events", readers, fresh, s.events},
+		{get, "/v1/silences", readers, fresh, s.silences},
+		{post, "/v1/silences", operators, fresh, s.addSilence},
+		{post, "/v1/silences/{id}/lift", operators, fresh, s.liftSilence},
+
+		{get, "/v1/history", readers, fresh, s.lineHistory},
+		{get, "/v1/evidence", readers, fresh, s.evidence},
+		{get, "/v1/suspects", operators, fresh, s.suspects},
+		{get, "/v1/quarantine", operators, fresh, s.quarantined},
+		{post, "/v1/quarantine", operators, fresh, s.quarantine},
+		{post, "/v1/release", operators, fresh, s.release},
+
+		{get, "/v1/status", readers, running, s.status},
+		{get, "/v1/position", operators, fresh, s.position},
+		{get, "/v1/me", readers, running, me},
+		{post, "/v1/vouch", operators, running, s.vouch},
+		{post, "/v1/accept", operators, fresh, s.accept},
+		{get, "/v1/openapi.yaml", anyone, running, openAPI},
+	}, s.adminRoutes())
+}
+
+// handler checks who is asking and that this replica may answer, then runs the route.
+func (s *server) handler(r route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		c := &call{Request: request, writer: w, query: request.URL.Query()}
+		answer, err := s.run(r, c)
+		if err != nil {
+			answer = s.refusal(c, err)
+		}
+		respond(w, answer)
+	})
+}
+
+func (s *server) run(r route, c *call) (any, error) {
+	if r.access != anyone {
+		if err := s.authenticate(c, r.access); err != nil {
+			return nil, err
+		}
+	}
+	if r.need != running {
+		if err := s.mayServe(c); err != nil {
+			return nil, err
+		}
+	}
+	if c.Method == http.MethodPost {
+		return s.runChange(r, c)
+	}
+	if r.need == fresh {
+		if err := s.freshen(c); err != nil {
+			return nil, err
+		}
+	}
+	return r.handle(c)
+}
+
+// RevocationBound is how long after its revocation a token can still read from a
+// replica that is cut off. Such a replica cannot tell that from an outage, in
+// which readers still want history, so the bound outlasts a reboot.
+const RevocationBound = 10 * time.Minute
+
+// mayServe refuses all readers of a replica that is recovering, or that may have missed a revocation for too long.
+func (s *server) mayServe(c *call) error {
+	switch {
+	case !s.Cluster.Serving():
+		return errRecovering
+	case s.InContact == nil || s.InContact(RevocationBound):
+		return nil
+	case s.barrier(c.Context()) != nil:
+		return unavailable(fmt.Sprintf("this aggregator has reached no majority for %.0f minutes, so it cannot know which tokens are revoked; "+
+			"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day", RevocationBound.Minutes()))
+	}
+	return s.unrevoked(c)
+}
+
+func (s *server) freshen(c *call) error {
+	if c.Method == http.MethodPost || !c.flag("stale") {
+		if err := s.catchUp(c); err != nil {
+			return err
+		}
+	}
+	if s.Store.Head().Current == nil {
+		return unavailable("the cluster is starting")
+	}
+	if err := s.showPosition(c); err != nil {
+		return err
+	}
+	return c.stillWanted()
+}
+
+func (s *server) authenticate(c *call, allowed access) error {
+	scheme, token, _ := strings.Cut(c.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return refuse(http.StatusUnauthorized, "send a reader's or an operator's token as Authorization: Bearer TOKEN")
+	}
+	c.token = strings.TrimSpace(token)
+	if err := s.unrevoked(c); err != nil {
+		return err
+	}
+	switch {
+	case c.who.Role == identity.Operator, c.who.Role == identity.Reader && allowed == readers:
+		return nil
+	case allowed == readers:
+		return refuse(http.StatusForbidden, "this needs a reader's or an operator's token")
+	}
+	return refuse(http.StatusForbidden, "this needs an operator's token")
+}
+
+// unrevoked checks the caller's token against the present keys and revocations.
+func (s *server) unrevoked(c *call) (err error) {
+	if c.who, err = s.Tokens.Verify(c.token); err != nil {
+		return refuse(http.StatusUnauthorized, "%v", err)
+	}
+	if s.Store.Head().IsRevoked(c.who) {
+		return refuse(http.StatusUnauthorized, "the token of %s %q is revoked", c.who.Role, c.who.Name)
+	}
+	return nil
+}
+
+// barrierTimeout outlasts an election, and still lets a reader move on quickly.
+const barrierTimeout = 1500 * time.Millisecond
+
+func (s *server) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if s.Cluster.Barrier(ctx) != nil {
+		return unavailable("this aggregator cannot reach a majority")
+	}
+	return nil
+}
+
+// catchUp passes a barrier, which may bring news of the caller's revocation.
+func (s *server) catchUp(c *call) error {
+	if err := s.barrier(c.Context()); err != nil {
+		return err
+	}
+	return s.unrevoked(c)
+}
+
+const submitTimeout = 5 * time.Second
+
+// submit commits an operator's command. Its route has passed a barrier, so a
+// 503 tells the client that nothing was sent, and a 504 that something was.
+func (s *server) submit(c *call, command state.Command) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), submitTimeout)
+	defer cancel()
+	result, err := s.Cluster.Submit(ctx, command)
+	if err == nil {
+		err = s.Cluster.Barrier(ctx) // So that the answer, read here, shows the change.
+	}
+	if err != nil && !isRefusal(err) {
+		return nil, refuse(http.StatusGatewayTimeout, "the change may or may not have been committed: %v", err)
+	}
+	return result, err
+}
+
+// mark says who is acting, and when.
+func (s *server) mark(c *call, reason string) state.Mark {
+	return state.Mark{By: c.who.Name, AtMS: s.Cluster.Now().UnixMilli(), Reason: reason}
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// maxWholeSet is the largest compact set that is never split. It fits TCP's first window, where packets are large.
+const maxWholeSet = 48 << 10
+
+// set serves a window's alerts from the moment that this replica has applied them.
+func (s *server) set(c *call) (any, error) {
+	part, parts := c.number("part", 0), c.number("parts", 1)
+	if part >= parts || parts > maxPage {
+		c.reject("part must be under parts, which is from 1 to %d", maxPage)
+	}
+	number, err := s.findWindow(c, (*state.Head).SetAbsent, latestSet)
+	if err != nil {
+		return nil, err
+	}
+	if !strings.Contains(c.Header.Get("Accept"), client.CompactSetType) {
+		return s.windowBody(c, bodyKey{"set", number, negotiate(c.Request)}, func() (document, error) { return s.setDocument(number) })
+	}
+	whole, err := s.sharedBody(c, bodyKey{resource: "compact set", number: number}, func() (*body, error) { return s.compactSet(number) })
+	if err != nil {
+		return nil, err
+	}
+	head, packed := whole.parts[0], whole.parts[1]
+	if size := int64(len(packed)); size > maxWholeSet {
+		packed = packed[size*part/parts : size*(part+1)/parts]
+	}
+	c.writer.Header().Set(client.NamesHeader, namesVersion(s.Store.Head()))
+	return &body{mediaType: client.CompactSetType, parts: [][]byte{head, packed}, size: len(head) + len(packed)}, nil
+}
+
+// latestSet is latestRecord for sets.
+func latestSet(h *state.Head) int64 {
+	if h.Decided() > h.Last {
+		return h.Decided()
+	}
+	return latestRecord(h)
+}
+
+func (s *server) setDocument(number int64) (document, error) {
+	set, err := s.Store.Set(number)
+	if err != nil {
+		return document{}, err
+	}
+	head := s.Store.Head()
+	lines, strengths, _, err := wire.CutAlerts(set.Packed, head.Current.Inventory.Len())
+	return alertList(setHeading(set, head.Schedule), len(lines), head.Current.Inventory, func(i int) wire.Alert {
+		return wire.Alert{Line: lines[i], E: wire.Strength(strengths[i])}
+	}), err
+}
+
+// compactSet is a line of JSON, and then the alerts as they were committed.
+func (s *server) compactSet(number int64) (*body, error) {
+	set, err := s.Store.Set(number)
+	if err != nil {
+		return nil, err
+	}
+	head := fmt.Appendf(setHeading(set, s.Store.Head().Schedule), `"bytes":%d,"crc32":%d}`+"\n", len(set.Packed), crc32.ChecksumIEEE(set.Packed))
+	return &body{parts: [][]byte{head, set.Packed}, size: len(head) + len(set.Packed)}, nil
+}
+
+func (s *server) undecided(c *call) (any, error) {
+	return s.windowDocument(c, "undecided", (*state.Head).SetAbsent, func(number int64) (document, error) {
+		lines, err := s.Store.Undecided(number)
+		if err != nil {
+			return document{}, err
+		}
+		all, err := s.isEveryLine(number, len(lines))
+		return lineList(number, all, lines, s.Store.Head().Current.Inventory), err
+	})
+}
+
+// isEveryLine reports whether so many blind lines are a window's whole inventory. It decodes an old epoch only if they may be.
+func (s *server) isEveryLine(number int64, count int) (bool, error) {
+	possible := count > 0
+	err := s.Store.Summaries(number, number+1, false, func(summary wire.Summary) bool {
+		possible = possible && summary.AllBlind
+		return false
+	})
+	if err != nil || !possible {
+		return false, err
+	}
+	set, err := s.Store.Set(number)
+	if err != nil {
+		return false, err
+	}
+	epoch, err := s.Store.Epoch(set.Epoch)
+	return err == nil && count == epoch.Inventory.Count(), err
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	_ "embed"
+	"net/http"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+func (s *server) status(c *call) (any, error) {
+	status := s.Cluster.Status(c.Context())
+	if head := s.Store.Head(); head.Current != nil {
+		describe(&status, head)
+	}
+	return status, nil
+}
+
+// describe adds to a status what the state holds.
+func describe(status *client.Status, head *state.Head) {
+	epoch := head.Current
+	status.Cluster = head.Cluster
+	status.WindowMS, status.LagMS = head.Schedule.Window.Milliseconds(), head.Schedule.Lag.Milliseconds()
+	if head.Latest != 0 {
+		status.FirstWindow, status.LastWindow = nextHeld(head, 0), head.Latest
+	}
+	status.Epoch, status.Lines = epoch.Number, epoch.Inventory.Count()
+	status.PerLine, status.Quarantined = epoch.Rule.PerLine, 0
+	for id := range head.Quarantined {
+		if !epoch.Collectors[id].Retired {
+			status.Quarantined++
+		}
+	}
+	status.Committees, status.Collectors = 0, 0
+	for _, committee := range epoch.Committees {
+		if len(committee.Lines) > 0 {
+			status.Committees++
+			status.Collectors += len(committee.Members)
+		}
+	}
+	status.Compromised, status.CaptureProbability = epoch.Compromised, epoch.Capture()
+	if admin.Stuck(head) {
+		status.Warnings = append(status.Warnings, "A change is waiting for collectors that are not ready: see quorvet changes.")
+	}
+}
+
+func me(c *call) (any, error) {
+	return client.Identity{Name: c.who.Name, Role: string(c.who.Role)}, nil
+}
+
+func (s *server) vouch(c *call) (any, error) {
+	if err := s.Cluster.Vouch(); err != nil {
+		return nil, refuse(http.StatusConflict, "%v", err)
+	}
+	s.Logger.Warn("an operator vouched for the surviving disks", "operator", c.who.Name)
+	return struct{}{}, nil
+}
+
+//go:embed openapi.yaml
+var specification yamlFile
+
+type yamlFile []byte
+
+func (f yamlFile) send(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(f) // It fails only if the caller has gone.
+}
+
+func openAPI(*call) (any, error) { return specification, nil }

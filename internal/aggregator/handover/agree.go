@@ -1,0 +1,86 @@
+package handover
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// variationRatio is how far the members' estimates of a metric's variation may differ and still agree.
+	variationRatio = 4
+	// fewStrays is a share of stray samples under which they need not agree.
+	fewStrays = 0.01
+	// levelShare is the share of a level by which they may differ on it, however small the noise.
+	levelShare = 0.001
+)
+
+// agree returns what a majority of a committee expects of a line. answers has
+// the complete ones, and majority is how many members make one.
+//
+// Any majority holds an honest member. So a level that a majority lie close to
+// is close to an honest one, and a metric that a majority leave out is one that
+// an honest member needs no baseline for. The result is complete only if each
+// metric is settled in one of those ways.
+func agree(answers []wire.Expected, majority int) wire.Expected {
+	offered, worked := make([][]wire.Baseline, len(answers)), map[string]int{}
+	for i, answer := range answers {
+		offered[i] = answer.Baselines
+		for _, metric := range slices.Compact(slices.Sorted(slices.Values(answer.Worked))) {
+			worked[metric]++
+		}
+	}
+	baselines := fdr.ByName(offered, func(b wire.Baseline) string { return b.Metric })
+	result := wire.Expected{Complete: len(answers) >= majority}
+	carried := func(votes int) bool {
+		result.Complete = result.Complete && max(votes, len(answers)-votes) >= majority
+		return votes >= majority
+	}
+	for _, metric := range slices.Sorted(maps.Keys(worked)) {
+		if carried(worked[metric]) {
+			result.Worked = append(result.Worked, metric)
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(baselines)) {
+		if carried(len(baselines[metric])) {
+			baseline, agreed := middle(baselines[metric], majority)
+			if result.Complete = result.Complete && agreed; baseline.Valid() {
+				result.Baselines = append(result.Baselines, baseline)
+			}
+		}
+	}
+	return result
+}
+
+// middle returns the median of one metric's baselines, and whether a majority is
+// close to it. Members differ when the level depends on where it is measured
+// from, as a round trip does. The noise then grows to cover that.
+func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool) {
+	agreed = true
+	// variation returns a bound on some honest member's estimate. It agrees if another's is not much under that, or under floor.
+	variation := func(floor float64, value func(wire.Baseline) float64) (most, least float64) {
+		values := fdr.Ascending(offered, value)
+		most, least = values[majority-1], max(values[len(values)-majority], floor)
+		agreed = agreed && most <= variationRatio*least
+		return most, least
+	}
+	usual, spread := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Usual })
+	now, _ := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Now })
+	m := wire.Baseline{Metric: offered[0].Metric, Usual: usual, Now: now}
+	noise, near := variation(levelShare*math.Abs(m.Usual), func(b wire.Baseline) float64 { return b.Noise })
+	wander, _ := variation(near, func(b wire.Baseline) float64 { return b.Wander })
+	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
+	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
+	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
+	alerting := 0
+	for _, b := range offered {
+		if b.Alerting {
+			alerting++
+		}
+	}
+	m.Alerting = 2*alerting > len(offered)
+	return m, agreed && spread <= near
+}

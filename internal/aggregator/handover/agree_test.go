@@ -1,0 +1,68 @@
+package handover
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func says(usual, noise float64) wire.Expected {
+	return wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: usual, Noise: noise, Alerting: true}}}
+}
+
+// However few honest members answer, a complete result is close to what they say. If a majority do, it is complete.
+func TestLiarsCannotChooseWhatIsExpected(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		majority := rapid.IntRange(2, 11).Draw(t, "majority")
+		liars := rapid.IntRange(0, majority-1).Draw(t, "liars")
+		honest := rapid.IntRange(0, 2*majority-1-liars).Draw(t, "honest")
+		var answers []wire.Expected
+		for range honest {
+			answers = append(answers, says(rapid.Float64Range(29.9, 30.1).Draw(t, "usual"), rapid.Float64Range(0.25, 0.4).Draw(t, "noise")))
+		}
+		lie := rapid.Custom(func(t *rapid.T) wire.Baseline {
+			return wire.Baseline{
+				Metric: rapid.SampledFrom([]string{"snr", "snr", "other"}).Draw(t, "metric"),
+				Usual:  rapid.SampledFrom([]float64{-1e30, 3, 29, 30, 1e30}).Draw(t, "usual"), Noise: rapid.SampledFrom([]float64{0, 0.3, 1, 1e30}).Draw(t, "noise"),
+				Wander: rapid.SampledFrom([]float64{0, 1e30}).Draw(t, "wander"), Step: rapid.SampledFrom([]float64{0, 1e30}).Draw(t, "step"), Strays: rapid.SampledFrom([]float64{0, 1}).Draw(t, "strays"),
+			}
+		})
+		shared := rapid.SliceOfN(lie, 0, 3).Draw(t, "shared lie")
+		for range liars {
+			answers = append(answers, wire.Expected{Complete: true, Baselines: rapid.OneOf(rapid.Just(shared), rapid.SliceOfN(lie, 0, 3)).Draw(t, "lie")})
+		}
+		got := agree(answers, majority)
+		if !got.Complete {
+			if honest >= majority {
+				t.Fatalf("liars spoilt a majority's answer: %+v", got)
+			}
+			return
+		}
+		if len(got.Baselines) != 1 || got.Baselines[0].Metric != "snr" || math.Abs(got.Baselines[0].Usual-30) > 0.5 || got.Baselines[0].Noise < 0.25 ||
+			max(got.Baselines[0].Noise, got.Baselines[0].Wander, got.Baselines[0].Step, 10*got.Baselines[0].Strays) > 1.6 {
+			t.Fatalf("%+v", got)
+		}
+	})
+}
+
+func TestLevelsThatDependOnThePollerAreCoveredButNotComplete(t *testing.T) {
+	got := agree([]wire.Expected{says(8, 0.2), says(10, 0.2), says(11, 0.2), says(13, 0.2), says(30, 0.2)}, 3)
+	want := []wire.Baseline{{Metric: "snr", Usual: 11, Noise: 2, Wander: 2, Alerting: true}}
+	if got.Complete || !slices.Equal(got.Baselines, want) {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAProbeHasWorkedIfAMajoritySaysSo(t *testing.T) {
+	honest, liar := wire.Expected{Complete: true, Worked: []string{"ping"}}, wire.Expected{Complete: true, Worked: []string{"link", "link", "link"}}
+	if got := agree([]wire.Expected{honest, liar, honest, liar, honest}, 3); !got.Complete || !slices.Equal(got.Worked, honest.Worked) {
+		t.Errorf("%+v", got)
+	}
+	if got := agree([]wire.Expected{honest, liar, honest, liar}, 3); got.Complete || got.Worked != nil {
+		t.Errorf("with one honest member away: %+v", got)
+	}
+}

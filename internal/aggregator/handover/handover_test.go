@@ -1,0 +1,88 @@
+package handover
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// rig is an exchange on one replica with two committees of five, in the first of which line is faulty.
+type rig struct {
+	*Exchange
+	t       *testing.T
+	replica *statetest.Replica
+	members []uint32
+	line    uint32
+}
+
+func newRig(t *testing.T) *rig {
+	epoch := must.Get(placement.Synthetic(100, 10, 5, placement.Key{}))
+	r := &rig{t: t, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, 1000), members: epoch.Committees[0].Members, line: epoch.Committees[0].Lines[0]}
+	r.Exchange = New(Config{
+		Store: r.replica.Store, Logger: slog.New(slog.DiscardHandler), Yield: context.Context.Err,
+		Submit: func(_ context.Context, command state.Command) ([]byte, error) { return r.replica.Commit(command) },
+	})
+	go r.Run(t.Context())
+	return r
+}
+
+// play decides enough windows for the line to be asked about. The first seats give the answers, and the rest none.
+func (r *rig) play(answers ...wire.Expected) {
+	for range 2*calm.every + answerWindows + 2 {
+		window := r.replica.Head().Last + 1
+		time.Sleep(10 * time.Second)
+		r.replica.Must(r.t, state.NewDecide(window, 1, []wire.Alert{{Line: r.line, E: 255}}, nil, nil, 0), &state.AppendRecord{Window: window})
+		synctest.Wait()
+		for seat, expected := range answers {
+			if question := r.Question(r.replica.Head(), r.members[seat]); question != nil {
+				answer := question.Reply()
+				answer.Answers[0] = expected
+				r.Take(r.replica.Head(), r.members[seat], *answer)
+				r.Take(r.replica.Head(), r.members[seat], *answer)
+			}
+		}
+	}
+}
+
+func (r *rig) told(collector uint32) (wire.Expected, bool) {
+	head := r.replica.Head()
+	answer := r.Take(head, collector, wire.Handover{Revision: head.Revision, Epoch: 1, Asked: []uint32{0, 1 << 31}})
+	expected, ok := answer.Answers[0]
+	return expected, ok
+}
+
+func TestALineStaysOwedWhileSilentMembersCouldMakeAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, known, unknown := newRig(t), says(30, 0.3), wire.Expected{}
+		r.play(known, known, unknown, unknown)
+		if got, ok := r.told(r.members[4]); ok {
+			t.Fatalf("two members settled it: %+v", got)
+		}
+		r.play(known, known, unknown, unknown, known)
+		if got, _ := r.told(r.members[2]); !got.Complete || got.Baselines[0].Usual != 30 {
+			t.Errorf("a majority gave %+v", got)
+		}
+		if got, ok := r.told(r.replica.Head().Current.Committees[1].Members[0]); ok {
+			t.Errorf("another committee is told %+v", got)
+		}
+	})
+}
+
+func TestALineThatNoMajorityKnowsHoldsNothingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, known, unknown := newRig(t), says(30, 0.3), wire.Expected{}
+		r.replica.Must(t, &state.Quarantine{Collectors: r.members[:1]})
+		r.play(known, known, known, unknown, unknown)
+		if got, ok := r.told(r.members[4]); !ok || got.Complete || r.replica.Head().Faults.Owed(r.line) > 0 {
+			t.Errorf("it is settled as %+v (%v)", got, ok)
+		}
+	})
+}

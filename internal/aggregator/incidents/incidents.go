@@ -1,0 +1,263 @@
+// Package incidents is the leader's work on incidents. It follows the committed
+// windows, off their latency path, and commits what each did to the incidents.
+package incidents
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// Retention is how long an incident and its evidence are kept after it ends.
+	Retention = 90 * 24 * time.Hour
+	// A new leader goes again through the windows since the last command. These
+	// bound their number, and the work that they took.
+	checkpoint = 30
+	mostWork   = 200 * time.Millisecond
+	// fewLines is the most that can be gone through for a late alert while a window is gathered.
+	fewLines = 100_000
+)
+
+// Runner does the work, for one term of leadership at a time.
+type Runner struct {
+	Store *state.Store
+	// Commit returns once the Store shows a command, or with its Refusal.
+	Commit func(ctx context.Context, command state.Command) ([]byte, error)
+	// Evidence returns what a line's collectors said in a recent window, if that is known.
+	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
+	// Why returns what a majority of them give as the reason, or none. said is their Evidence, or nil for a window just decided.
+	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// Holds is told which pages should wait for their reasons.
+	Holds *Holds
+	// Yield, if set, returns once no window needs the processor, or with ctx's error.
+	Yield  func(ctx context.Context) error
+	Policy incident.Policy
+	Logger *slog.Logger
+}
+
+// Run returns when ctx ends or anything fails. Each call starts from what is
+// committed, so a change is neither lost nor made twice.
+func (r *Runner) Run(ctx context.Context) error {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := pass{Runner: r, fetches: &fetches}
+	return p.follow(ctx)
+}
+
+func (r *Runner) yield(ctx context.Context) error {
+	if r.Yield == nil {
+		return ctx.Err()
+	}
+	return r.Yield(ctx)
+}
+
+// pass is a Tracker, and how much of its work is committed.
+type pass struct {
+	*Runner
+	fetches *sync.WaitGroup // of evidence and reasons
+
+	tracker   *incident.Tracker
+	schedule  wire.Schedule
+	epoch     *placement.Epoch // the last one used
+	committed int64
+	lateSeq   uint64           // the last late news whose changes are committed
+	late      []state.LateNews // the news since, as far as it was read
+	work      time.Duration    // on the windows since
+}
+
+func (p *pass) follow(ctx context.Context) error {
+	head, err := p.Store.Await(ctx, func(head *state.Head) bool { return head.Current != nil })
+	if err != nil {
+		return err
+	}
+	if err := p.resume(ctx, head); err != nil {
+		return err
+	}
+	for window := max(p.committed+1, head.Oldest); ; window++ {
+		if err := p.followLate(ctx, window); err != nil {
+			return err
+		}
+		if err := p.yield(ctx); err != nil {
+			return err
+		}
+		if err := p.step(ctx, window); err != nil {
+			return err
+		}
+	}
+}
+
+// resume rebuilds the Tracker that made the committed changes.
+func (p *pass) resume(ctx context.Context, head *state.Head) error {
+	if err := p.yield(ctx); err != nil {
+		return err
+	}
+	tracking, err := p.Store.Tracking()
+	if err != nil {
+		return err
+	}
+	p.schedule, p.committed, p.lateSeq = head.Schedule, tracking.Through, tracking.LateSeq
+	p.tracker = incident.NewTracker(p.Policy, head.Schedule)
+
+	var recent []incident.Incident // The last leader may not have kept their evidence.
+	for _, saved := range tracking.Saved {
+		if head.Last-saved.Window < incident.Reopen {
+			recent = append(recent, saved.Incident)
+		}
+	}
+	p.fetches.Go(func() { p.keepEvidence(ctx, recent) })
+	p.fetches.Go(func() { p.explainAgain(ctx, recent) })
+
+	windows, err := p.memory()
+	if err != nil {
+		return err
+	}
+	for _, window := range slices.Backward(windows) {
+		if err := cmp.Or(p.recall(window), p.yield(ctx)); err != nil {
+			return err
+		}
+	}
+	p.tracker.Restore(tracking.Next, tracking.Saved)
+	return p.remember(ctx, head.Current.Inventory)
+}
+
+func (p *pass) recall(window int64) error {
+	w, err := p.read(window)
+	if w.Record == nil || err != nil {
+		return err
+	}
+	late, err := p.Store.Late(window)
+	if gone(err) {
+		return p.tracker.Recall(w, nil, p.epoch)
+	} else if err != nil {
+		return err
+	}
+	return p.tracker.Recall(w, late.Alerts, p.epoch)
+}
+
+// remember gives the Tracker its long memory, with each window in its own inventory.
+func (p *pass) remember(ctx context.Context, current *placement.Inventory) error {
+	var firsts []wire.Summary // of each epoch
+	end := p.committed + 1
+	err := p.Store.Summaries(p.committed-incident.LongMemory, end, false, func(summary wire.Summary) bool {
+		if len(firsts) == 0 || firsts[len(firsts)-1].Epoch != summary.Epoch {
+			firsts = append(firsts, summary)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for i, first := range firsts {
+		epoch, err := p.Store.Epoch(first.Epoch)
+		if err = cmp.Or(err, p.yield(ctx)); err != nil {
+			return err
+		}
+		// Ids are never reused, so no line has come or gone since an inventory of the same sizes.
+		lines := epoch.Inventory.Count()
+		if i == len(firsts)-1 || lines == current.Count() && epoch.Inventory.Len() == current.Len() {
+			return p.rememberWindows(ctx, first.Window, end, lines)
+		}
+		if err := p.rememberWindows(ctx, first.Window, firsts[i+1].Window, lines); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rememberWindows takes the windows in [from, to), whose inventory has so many lines.
+func (p *pass) rememberWindows(ctx context.Context, from, to int64, lines int) error {
+	ordinary := func(alerts int) bool { return incident.Ordinary(alerts, lines) }
+	err := p.Store.AlertedLines(from, to, ordinary, func(window int64, alerts []uint32) bool {
+		p.tracker.Remember(window, alerts, lines)
+		return ctx.Err() == nil
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// memory lists the windows that the Tracker must recall, newest first.
+func (p *pass) memory() (windows []int64, err error) {
+	published := 0
+	err = p.Store.Summaries(0, p.committed+1, true, func(summary wire.Summary) bool {
+		if summary.Status == wire.Published {
+			published++
+		} else if len(windows) >= incident.Memory {
+			return true
+		}
+		windows = append(windows, summary.Window)
+		return published < incident.Memory
+	})
+	return windows, err
+}
+
+func gone(err error) bool { return errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) }
+
+// read returns a window and sets p.epoch to its epoch. A window that was lost or has expired has no Record.
+func (p *pass) read(window int64) (w incident.Window, err error) {
+	if w.Record, err = p.Store.Record(window); err == nil {
+		w.Undecided, err = p.Store.OnlyUndecided(window)
+	}
+	switch {
+	case gone(err):
+		return incident.Window{}, nil
+	case err == nil && (p.epoch == nil || p.epoch.Number != w.Epoch):
+		p.epoch, err = p.Store.Epoch(w.Epoch)
+	}
+	return w, err
+}
+
+func (p *pass) step(ctx context.Context, window int64) error {
+	began := time.Now()
+	w, err := p.read(window)
+	if w.Record == nil || err != nil {
+		return err
+	}
+	read := time.Since(began)
+	changes, err := p.tracker.Step(w, p.epoch)
+	tracked := time.Since(began)
+	p.work += tracked
+	if err != nil || len(changes) == 0 && window-p.committed < checkpoint && p.work < mostWork {
+		return err
+	}
+	if err := p.commit(ctx, p.lateSeq, changes); err != nil {
+		return err
+	}
+	p.Logger.Debug("incidents changed", "window", window, "alerts", len(w.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
+	return nil
+}
+
+// commit saves the changes since the last commit, which reach through the Tracker's last window and some late news.
+func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Change) error {
+	window := max(p.committed, p.tracker.Last())
+	command := state.NewTrack(p.committed, window, changes)
+	command.AfterLate, command.Late = p.lateSeq, lateSeq
+	if window/incident.Reopen != p.committed/incident.Reopen {
+		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
+	}
+	var opened []incident.Incident
+	committed := make(chan struct{})
+	for _, change := range changes {
+		if slices.Contains(change.Events, incident.EventOpened) {
+			opened = append(opened, change.Incident)
+			p.hold(ctx, change.Incident, committed)
+		}
+	}
+	if _, err := p.Commit(ctx, command); err != nil {
+		return err
+	}
+	close(committed)
+	p.committed, p.lateSeq, p.work = window, lateSeq, 0
+	p.fetches.Go(func() { p.keepEvidence(ctx, opened) })
+	return nil
+}

@@ -1,0 +1,109 @@
+// Package incidentstest plays windows to an in-memory cluster that tracks
+// incidents. Use it within a testing/synctest bubble.
+package incidentstest
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Schedule is every Cluster's.
+var Schedule = wire.Schedule{Window: 10 * time.Second}
+
+// Cluster is a replica of ten synthetic nodes' lines, and a runner for it.
+type Cluster struct {
+	*statetest.Replica
+	Runner incidents.Runner
+	t      *testing.T
+}
+
+// New returns a cluster whose first window is the present one, and that has no leader yet.
+func New(t *testing.T) *Cluster {
+	epoch, err := placement.Synthetic(9600, 3, 3, placement.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{Replica: statetest.New(t, Schedule, epoch, Schedule.At(time.Now())), t: t}
+	c.Runner = incidents.Runner{
+		Store: c.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
+		Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
+		Evidence: func(_ context.Context, _ int64, line uint32) ([]wire.Testimony, error) {
+			return []wire.Testimony{{Collector: line, Verdict: wire.Outlier}}, nil
+		},
+		Why:   func(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return wire.Reason{} },
+		Holds: incidents.NewHolds(),
+	}
+	return c
+}
+
+// Go runs work until stop is called or the test ends.
+func (c *Cluster) Go(work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	go work(ctx)
+	synctest.Wait()
+	return func() {
+		cancel()
+		synctest.Wait()
+	}
+}
+
+// Lead runs a copy of the runner, again after each failure, as an aggregator does.
+func (c *Cluster) Lead() (stop func()) {
+	runner := c.Runner
+	return c.Go(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			_ = runner.Run(ctx) // The tests look at what was committed.
+		}
+	})
+}
+
+// Play decides the next windows as they close, with clear faults on some lines.
+func (c *Cluster) Play(windows int, faulty ...uint32) {
+	for range windows {
+		c.Decide(faulty, nil, nil)
+	}
+}
+
+// Undecided decides the next window with some lines undecided, and returns its number.
+func (c *Cluster) Undecided(lines ...uint32) int64 { return c.Decide(nil, nil, lines) }
+
+// Decide decides the next window as it closes, and returns its number.
+func (c *Cluster) Decide(faulty, blind, undecided []uint32) int64 {
+	window := c.Head().Last + 1
+	time.Sleep(time.Until(Schedule.Close(window)))
+	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0),
+		&state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
+	synctest.Wait()
+	return window
+}
+
+// Late makes some undecided lines late alerts, and leaves the window's list open.
+func (c *Cluster) Late(window int64, faulty ...uint32) {
+	c.Must(c.t, state.NewLate(window, clearFaults(faulty), false, false))
+	synctest.Wait()
+}
+
+func clearFaults(lines []uint32) (alerts []wire.Alert) {
+	for _, line := range lines {
+		alerts = append(alerts, wire.Alert{Line: line, E: wire.StrengthOf(1e10)})
+	}
+	return alerts
+}
+
+// Lines returns count line ids from first, a step apart.
+func Lines(first, count, step int) (lines []uint32) {
+	for n := range count {
+		lines = append(lines, uint32(first+n*step))
+	}
+	return lines
+}

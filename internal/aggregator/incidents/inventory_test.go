@@ -1,0 +1,59 @@
+package incidents_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// grow adds so many lines, and plays the last window without them.
+func grow(t *testing.T, c *incidentstest.Cluster, added int, faulty []uint32) {
+	current := c.Head().Current.Epoch
+	var file strings.Builder
+	file.WriteString("line,region,node,port\n")
+	for _, id := range current.Inventory.ActiveIDs() {
+		place := current.Inventory.Place(id)
+		fmt.Fprintf(&file, "%s,%s,%s,%s\n", current.Inventory.Name(id), place.Region, place.Node, place.Port)
+	}
+	for n := range added {
+		fmt.Fprintf(&file, "added-%d,,,\n", n)
+	}
+	c.Must(t, statetest.ChangeLines(c.Head(), file.String())...)
+	c.Play(1, faulty...)
+}
+
+// So many lines that begin to alert together have a common cause in the small inventory, and not in the large one.
+func TestANewLeaderJudgesPastWindowsByTheirOwnInventory(t *testing.T) {
+	play := func(failover bool) (events []incident.Event) {
+		synctest.Test(t, func(t *testing.T) {
+			c, broken := incidentstest.New(t), incidentstest.Lines(100, 60, 150)
+			with := func(lines ...uint32) []uint32 { return slices.Sorted(slices.Values(slices.Concat(broken, lines))) }
+			stop := c.Lead()
+			c.Play(40, broken...)
+			broken = with(incidentstest.Lines(500, 10, 960)...)
+			for range 2 {
+				c.Play(100, broken...)
+				c.Play(1, with(incidentstest.Lines(101, 120, 75)...)...)
+			}
+			grow(t, c, 60_000, broken)
+			if c.Play(100, broken...); failover {
+				stop()
+				c.Lead()
+			}
+			c.Play(1, with(101)...)
+			events = must.Get(c.Events(0, 10_000))
+		})
+		return events
+	}
+	if got, want := play(true), play(false); !reflect.DeepEqual(got, want) {
+		t.Errorf("the last event is %+v, and without a failover %+v", got[len(got)-1], want[len(want)-1])
+	}
+}

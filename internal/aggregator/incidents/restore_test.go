@@ -1,0 +1,36 @@
+package incidents_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestARestoreIssuesNoNumberTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		stop := c.Lead()
+		c.Play(3, port...)
+		backup := c.Restarted(t)
+		// The second round restores the same backup again.
+		for round := range 2 {
+			c.Play(3, incidentstest.Lines(4800+960*round, 48, 1)...)
+			stop()
+			seen, lost := must.Get(c.LastEvent()), must.Get(c.Tracking()).Next-1
+
+			c.Replica = backup.Restarted(t)
+			c.Runner.Store = c.Store
+			now := incidentstest.Schedule.At(time.Now())
+			c.Must(t, &state.Restore{}, &state.Renumber{Through: now}, &state.Resume{Through: now})
+			stop = c.Lead()
+			c.Play(1, 9000)
+			if news := must.Get(c.Events(seen, 10)); len(news) == 0 || news[0].Incident <= lost {
+				t.Fatalf("round %d: after event %d and incident %d, a new fault gave %+v", round, seen, lost, news)
+			}
+		}
+	})
+}

@@ -1,0 +1,32 @@
+package ingest
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestAnAddressIsAssignedAsSoonAsItIsStaged(t *testing.T) {
+	r := newRig(t)
+	head, rows := r.replica.Head(), "line,address\n"
+	for _, id := range head.Current.Inventory.ActiveIDs() {
+		name := head.Current.Inventory.Name(id)
+		rows += fmt.Sprintln(name+",", map[string]string{r.own: "192.0.2.7:80"}[name])
+	}
+	r.replica.Must(t, statetest.ChangeLines(head, rows)[0])
+
+	var got wire.Assignment
+	_, answer := r.request(r.me, http.MethodGet, "/v1/assignment", "")
+	must.Do(json.Unmarshal([]byte(answer), &got))
+	want := make([]string, len(got.Lines))
+	want[slices.Index(got.Lines, r.own)] = "192.0.2.7:80"
+	if !slices.Equal(got.Addresses, want) {
+		t.Errorf("got %.300s", answer)
+	}
+}

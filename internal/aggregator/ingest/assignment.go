@@ -1,0 +1,85 @@
+package ingest
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// assignment returns what the caller is to do, less the last decided window.
+func (c caller) assignment() *wire.Assignment {
+	h := c.head
+	a := &wire.Assignment{
+		Duty: *c.duty(h.Current), Revision: h.Revision,
+		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
+		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
+	}
+	if h.Next != nil {
+		a.Next = c.duty(h.Next)
+	}
+	return a
+}
+
+func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
+	duty := &wire.Duty{Epoch: active.Number, FirstWindow: active.First, Cut: active.Merger.Cut().Float(), Lines: []string{}}
+	committee := c.committee(active)
+	if committee >= 0 {
+		duty.Lines = make([]string, 0, len(active.Committees[committee].Lines))
+		for _, line := range active.Committees[committee].Lines {
+			duty.Lines = append(duty.Lines, active.Inventory.Name(line))
+		}
+		// A new address counts as soon as it is staged, since the old one may be dead already.
+		duty.Addresses = cmp.Or(c.head.Next, active).Inventory.Addresses(active.Committees[committee].Lines)
+		duty.Accepted = c.head.Acceptances(active.Committees[committee].Lines)
+	}
+	for _, id := range c.head.Owners(max(0, committee)) {
+		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))
+	}
+	return duty
+}
+
+// framesKept is how long after the last fetch the frames are dropped. They are as large as a third of the epoch.
+const framesKept = 20 * time.Second
+
+// assignments keeps the frames of one revision while a fleet fetches it, since a committee's members all get the same.
+type assignments struct {
+	mu       sync.Mutex
+	revision uint64
+	frames   map[[2]int]func() ([]byte, error) // by committee, in this epoch and the next
+	expiry   *time.Timer
+	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
+	building sync.Mutex
+}
+
+func (a *assignments) forget() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.frames = nil
+}
+
+func (a *assignments) frame(c caller) ([]byte, error) {
+	key := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}
+	a.mu.Lock()
+	if a.frames == nil || a.revision != c.head.Revision {
+		a.revision, a.frames = c.head.Revision, map[[2]int]func() ([]byte, error){}
+	}
+	if a.expiry == nil {
+		a.expiry = time.AfterFunc(framesKept, a.forget)
+	}
+	a.expiry.Reset(framesKept)
+	frame := a.frames[key]
+	if frame == nil {
+		frame = sync.OnceValues(func() ([]byte, error) {
+			a.building.Lock()
+			defer a.building.Unlock()
+			body, err := wire.EncodeAssignment(c.assignment())
+			return wire.Frame(wire.KindAssignment, body), err
+		})
+		a.frames[key] = frame
+	}
+	a.mu.Unlock()
+	return frame()
+}

@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// backlog is a real uplink that reports a fault on all its lines in every window, and one aggregator's ingest server.
+type backlog struct {
+	rig
+	schedule wire.Schedule
+	first    int64
+}
+
+// newBacklog starts a collector that cannot connect before a moment.
+func newBacklog(t *testing.T, reachable time.Time) *backlog {
+	epoch := must.Get(placement.Synthetic(3500, 3, 3, placement.Key{}))
+	b := &backlog{schedule: wire.Schedule{Window: 10 * time.Second}}
+	b.first = b.schedule.At(time.Now())
+	b.rig = rig{t: t, replica: statetest.New(t, b.schedule, epoch, b.first), authority: must.Get(identity.NewAuthority("test"))}
+	b.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "only"}}})
+	b.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
+	b.own, b.reports = epoch.Inventory.Name(0), reports.New(b.replica.Head, time.Now)
+	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
+	server := b.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}).ServerTLS(wire.ReportProtocol)
+	link := uplink.New(uplink.Config{Credentials: b.credentials(b.me), Seeds: []string{"only"}, Dial: func(context.Context, string, string) (net.Conn, error) {
+		if time.Now().Before(reachable) {
+			return nil, errors.New("down")
+		}
+		near, far := net.Pipe()
+		go in.ServeLink(tls.Server(far, server), b.me)
+		return near, nil
+	}})
+	go link.Run(t.Context())
+	go b.report(link, len(epoch.Committees[0].Lines))
+	t.Cleanup(func() { time.Sleep(time.Minute) })
+	return b
+}
+
+func (b *backlog) report(link *uplink.Uplink, lines int) {
+	var storm fdr.Report
+	for line := range uint32(lines) {
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+	}
+	for w := b.first; b.t.Context().Err() == nil; w++ {
+		time.Sleep(time.Until(b.schedule.Close(w)))
+		link.Send(wire.Report{Epoch: 1, Window: w, Report: storm})
+	}
+}
+
+// The reports of the outage are over twice what an aggregator will hold at once.
+func TestAStormDuringAnOutageLosesNoReport(t *testing.T) {
+	for _, c := range []struct{ outage, unlinked int64 }{{80, 0}, {80, 80}, {400, 0}, {400, 200}} { // in windows
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBacklog(t, time.Now().Add(time.Duration(c.unlinked)*10*time.Second))
+				last := b.first + c.outage - 1
+				for time.Now().Before(b.schedule.Close(last)) {
+					time.Sleep(time.Second)
+					b.reports.Sweep()
+				}
+				var lost []int64
+				for w := max(b.first, last-b.schedule.Horizon()+1); w <= last+10; w++ {
+					if !b.await(w, b.schedule.Close(max(w, last)).Add(wire.Cutoff)) {
+						lost = append(lost, w-b.first)
+					}
+					b.replica.Must(t, &state.Lose{Through: w})
+				}
+				if len(lost) > 0 {
+					t.Errorf("windows %v had no report by their cutoff", lost)
+				}
+			})
+		})
+	}
+}
+
+// await reports whether a window's report has come by its cutoff.
+func (b *backlog) await(window int64, cutoff time.Time) bool {
+	for b.said(window).Verdict == wire.Missing && time.Now().Before(cutoff) {
+		time.Sleep(100 * time.Millisecond)
+		b.reports.Sweep()
+	}
+	return b.said(window).Verdict != wire.Missing
+}

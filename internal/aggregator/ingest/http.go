@@ -1,0 +1,186 @@
+package ingest
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/listener"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const (
+	// smallBody is the size up to which a collector may send several JSON reports at a time.
+	smallBody = 8 << 10
+	// bodyTimeout is how long a JSON report may take to arrive.
+	bodyTimeout = wire.Cutoff
+	// refusalTimeout is how long a caller may leave a refusal unread.
+	refusalTimeout = 2 * time.Second
+	// maxInFlight is how many requests a collector may have under way. HTTP/2 would allow hundreds.
+	maxInFlight = 16
+)
+
+// The prices of HTTPS requests in processor time, for listener.Spend and listener.Compute.
+const (
+	requestCost = 40 * time.Microsecond
+	// parsedByteCost is for each byte of a JSON report, and reportedLineCost for each line of its sender.
+	parsedByteCost   = 50 * time.Nanosecond
+	reportedLineCost = 2 * time.Nanosecond
+	// namedLineCost is for each line whose name is looked at.
+	namedLineCost = 150 * time.Nanosecond
+)
+
+// compute does some of a request's work, once the processor has time for it.
+func compute(r *http.Request, price time.Duration, work func()) *wire.Refusal {
+	return tooBusy(listener.Compute(r.Context(), price, work))
+}
+
+func tooBusy(err error) *wire.Refusal {
+	if err == nil {
+		return nil
+	}
+	return wire.Refuse(0, http.StatusTooManyRequests, "%v", err)
+}
+
+// Routes adds the collectors' HTTPS routes. Their server must use listener.WithConn.
+func (in *Server) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/assignment", in.route(in.getAssignment))
+	mux.HandleFunc("POST /v1/reports", in.route(func(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
+		return in.answered(in.postReport(w, r, c))
+	}))
+}
+
+func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) *wire.Refusal) http.HandlerFunc {
+	serve := func(w http.ResponseWriter, r *http.Request) *wire.Refusal {
+		if refusal := tooBusy(listener.Spend(r.Context(), requestCost)); refusal != nil {
+			return refusal
+		}
+		who, certified := identity.Peer(*r.TLS)
+		if !certified {
+			return wire.Refuse(0, http.StatusUnauthorized, "present a collector's certificate")
+		}
+		if who.Role != identity.Collector {
+			return wire.Refuse(0, http.StatusForbidden, "this is for collectors' certificates only")
+		}
+		c, refusal := in.recognise(who)
+		if refusal != nil {
+			return refusal
+		}
+		defer c.meter.inFlight.Add(-1)
+		if c.meter.inFlight.Add(1) > maxInFlight {
+			return wire.Refuse(0, http.StatusTooManyRequests, "send at most %d requests at a time", maxInFlight)
+		}
+		return handle(w, r, c)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		refusal := serve(w, r)
+		if refusal == nil {
+			return
+		}
+		if refusal.Retryable() {
+			w.Header().Set("Retry-After", "1")
+		}
+		// Closing spares the server from reading the rest of the body, and
+		// brings a caller in a loop under the limit on connections.
+		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly {
+			w.Header().Set("Connection", "close")
+		}
+		reply(w, refusal.Code, map[string]string{"error": refusal.Reason})
+	}
+}
+
+func reply(w http.ResponseWriter, code int, body any) {
+	timeout := bodyTimeout
+	if code >= http.StatusBadRequest {
+		timeout = refusalTimeout
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout))
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body)
+}
+
+func (c caller) pay(price int) *wire.Refusal {
+	if c.meter.AllowN(time.Now(), price) {
+		return nil
+	}
+	return tooManyRequests()
+}
+
+func tooManyRequests() *wire.Refusal {
+	return wire.Refuse(0, http.StatusTooManyRequests,
+		"too many requests: a collector may send %d large or %d small ones a window", perWindow/largest, perWindow)
+}
+
+func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
+	if refusal := c.pay(largest); refusal != nil {
+		return refusal
+	}
+	var assignment *wire.Assignment
+	if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { assignment = c.assignment() }); refusal != nil {
+		return refusal
+	}
+	in.seen(c)
+	assignment.Decided = c.head.Final
+	in.nameFaulty(c, assignment)
+	reply(w, http.StatusOK, assignment)
+	return nil
+}
+
+func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
+	if refusal := c.pay(1); refusal != nil {
+		return refusal
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return wire.Refuse(0, http.StatusUnsupportedMediaType, "send reports uncompressed")
+	}
+	if r.ContentLength < 0 || r.ContentLength > smallBody {
+		if !c.meter.uploading.TryLock() {
+			return wire.Refuse(0, http.StatusTooManyRequests, "send one large report at a time")
+		}
+		defer c.meter.uploading.Unlock()
+	}
+	body, refusal := c.readReport(w, r)
+	if refusal != nil {
+		return refusal
+	}
+	var answer *receipt
+	taken, price := in.Reports.Taken(c.id), time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost
+	if busy := compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
+		return busy
+	}
+	// Parsing that brings no new report is charged by its size, up to the price of the largest.
+	if in.Reports.Taken(c.id) == taken {
+		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
+	}
+	if refusal == nil {
+		reply(w, http.StatusAccepted, answer)
+	}
+	return refusal
+}
+
+// readReport returns the body of a JSON report, if it is within the caller's limits.
+func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wire.Refusal) {
+	// The exact limit takes a walk through every name, which a short report does not need.
+	limit := jsonOverhead + jsonPerLine*c.mostLines()
+	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
+		if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit = c.jsonLimit() }); refusal != nil {
+			return nil, refusal
+		}
+	}
+	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes, with reasons for at most %d lines", limit, whyLines)
+	if r.ContentLength > int64(limit) {
+		return nil, tooLarge
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	body, err := io.ReadAll(listener.Bulk(r.Context(), http.MaxBytesReader(w, r.Body, int64(limit))))
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, wire.Refuse(0, http.StatusRequestTimeout, "the report did not arrive whole within %v", bodyTimeout)
+	}
+	return body, c.pay(cost(len(body), limit) - 1)
+}

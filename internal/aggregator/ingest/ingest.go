@@ -1,0 +1,173 @@
+// Package ingest is what collectors talk to: assignments out and reports in,
+// as frames or as JSON. A collector is whoever its certificate names, and every
+// limit here is per collector.
+package ingest
+
+import (
+	"math"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// A collector's requests are metered in sixteenths of its largest report. A
+// small report or a ping costs one, and an assignment costs sixteen.
+const (
+	largest = 16
+	// perWindow is what a collector regains in a window, or in 10 s if that is shorter.
+	perWindow = 4 * largest
+	burst     = 16 * largest
+)
+
+// Config joins an ingest server to its aggregator.
+type Config struct {
+	Reports *reports.Store
+	Head    func() *state.Head
+	Now     func() time.Time
+	// Ready reports whether this aggregator has caught up, knows the time, has an epoch, and is not cut off.
+	Ready func() bool
+	// Answered is told the HTTP status of each report, whichever way it came.
+	Answered func(code int)
+	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.
+	Polling func(collector uint32, windows int)
+	// WarmupReports, Handovers and Reasons may be nil.
+	WarmupReports WarmupReports
+	Handovers     Handovers
+	Reasons       Reasons
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	Config
+	links       atomic.Int64
+	meters      sync.Map // collector name to *meter
+	assignments assignments
+	statuses    statuses
+	directory   directory
+	largest     atomic.Pointer[largestReport]
+}
+
+type meter struct {
+	*rate.Limiter
+	// uploading is held while a large JSON report is in memory.
+	uploading sync.Mutex
+	inFlight  atomic.Int32
+}
+
+// New returns an ingest server.
+func New(config Config) *Server { return &Server{Config: config} }
+
+// Links returns how many collectors' frame connections are open.
+func (in *Server) Links() int { return int(in.links.Load()) }
+
+// largestReport is the answer of LargestReport at one revision of the assignments.
+type largestReport struct {
+	revision uint64
+	size     int
+}
+
+// LargestReport returns the size of the largest binary report that any collector may send.
+func (in *Server) LargestReport() int {
+	head := in.Head()
+	if known := in.largest.Load(); known != nil && known.revision == head.Revision {
+		return known.size
+	}
+	lines := 0
+	for active := range head.Epochs {
+		for _, committee := range active.Committees {
+			lines = max(lines, len(committee.Lines))
+		}
+	}
+	in.largest.Store(&largestReport{head.Revision, wire.MaxReportSize(lines)})
+	return wire.MaxReportSize(lines)
+}
+
+// Gathering reports whether a window is in its lull, or about to be: its
+// reports and its decision then need the processor more than spare links do.
+func (in *Server) Gathering() bool {
+	head, now := in.Head(), in.Now()
+	if head.Current == nil { // An empty disk has no schedule yet.
+		return false
+	}
+	lull := head.Schedule.Lull()
+	window := head.Schedule.LastClosed(now.Add(lull / 10))
+	return window > head.Decided() && now.Before(head.Schedule.Close(window).Add(lull))
+}
+
+// caller is an enrolled collector, as of one head.
+type caller struct {
+	id    uint32
+	head  *state.Head
+	meter *meter
+	// retired says that it is heard only until its last windows are final.
+	retired bool
+}
+
+func (in *Server) recognise(who identity.Identity) (caller, *wire.Refusal) {
+	if !in.Ready() {
+		return caller{}, notServing()
+	}
+	head := in.Head()
+	c, enrolled := caller{head: head}, false
+	for active := range head.Epochs {
+		if id, ok := active.CollectorID(who.Name); ok {
+			c.id, c.retired, enrolled = id, active.Number < head.Current.Number, true
+		}
+	}
+	if !enrolled || head.IsRevoked(who) {
+		return caller{}, wire.Refuse(0, http.StatusForbidden, "collector %q is not enrolled, or is revoked", who.Name)
+	}
+	m, ok := in.meters.Load(who.Name)
+	if !ok {
+		refill := rate.Every(min(head.Schedule.Window, 10*time.Second) / perWindow)
+		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst)})
+	}
+	c.meter = m.(*meter)
+	return c, nil
+}
+
+// committee returns the caller's committee in an epoch, or -1.
+func (c caller) committee(active *state.ActiveEpoch) int {
+	if active != nil {
+		if committee, _, seated := active.Seat(c.id); seated {
+			return committee
+		}
+	}
+	return -1
+}
+
+// mostLines returns the longest of the caller's lists of lines, in the epochs that take reports.
+func (c caller) mostLines() (lines int) {
+	for active := range c.head.Epochs {
+		if committee := c.committee(active); committee >= 0 {
+			lines = max(lines, len(active.Committees[committee].Lines))
+		}
+	}
+	return lines
+}
+
+// cost prices a body of the given size, out of a limit.
+func cost(size, limit int) int { return min(largest, 1+largest*size/max(limit, 4096)) }
+
+func (in *Server) polling(c caller, windows uint64) {
+	if in.Polling != nil {
+		in.Polling(c.id, int(min(windows, math.MaxUint16)))
+	}
+}
+
+func (in *Server) answered(refusal *wire.Refusal) *wire.Refusal {
+	code := http.StatusAccepted
+	if refusal != nil {
+		code = refusal.Code
+	}
+	in.Answered(code)
+	return refusal
+}

@@ -1,0 +1,178 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// jsonReport is the body of POST /v1/reports. P stays raw until the report is
+// known to be admissible, and is then read token by token, since floods are large.
+type jsonReport struct {
+	Epoch       *uint64        `json:"epoch"`
+	Window      *int64         `json:"window"`
+	P           jsontext.Value `json:"p"`
+	NoData      []string       `json:"no_data"`
+	PollWindows uint64         `json:"poll_windows"`
+	Why         jsontext.Value `json:"why"`
+}
+
+// Repeated lines are found by their position, which is cheaper than the library's check.
+var repeats = jsontext.AllowDuplicateNames(true)
+
+const (
+	jsonOverhead = 4096
+	jsonPerLine  = 40
+)
+
+// jsonLimit is the largest JSON report of the caller: the overhead, room for reasons, and for each
+// line its share and its name. A byte that encoders may escape counts as six.
+func (c caller) jsonLimit() (limit int) {
+	for active := range c.head.Epochs {
+		committee, size := c.committee(active), 0
+		if committee < 0 {
+			continue
+		}
+		for _, line := range active.Committees[committee].Lines {
+			size += jsonPerLine
+			for _, b := range []byte(active.Inventory.Name(line)) {
+				if size++; b < '0' && b != '-' && b != '.' || b == '<' || b == '>' || b == '\\' || b > '~' {
+					size += 5
+				}
+			}
+		}
+		limit = max(limit, size)
+	}
+	return limit + jsonOverhead + whyRoom(c.mostLines())
+}
+
+// receipt answers a JSON report that was taken.
+type receipt struct {
+	Window  int64 `json:"window"`
+	Decided int64 `json:"decided"`
+	// Warning says why its reasons were left out. A fault in them must not cost the report.
+	Warning string `json:"warning,omitempty"`
+}
+
+func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
+	report, err := parseJSON(body)
+	if err != nil {
+		return nil, wire.Refuse(0, http.StatusBadRequest, "bad report: %v", err)
+	}
+	key := reports.Key{Window: *report.Window, Epoch: *report.Epoch}
+	active, committee, _, refusal := in.Reports.Admit(c.id, key)
+	if refusal != nil {
+		return nil, refusal
+	}
+	position := func(name string) (uint32, bool) {
+		line, known := active.Inventory.Lookup(name)
+		position, own := slices.BinarySearch(active.Committees[committee].Lines, line)
+		return uint32(position), known && own
+	}
+	findings, err := report.findings(len(active.Committees[committee].Lines), position, active.Merger.Cut())
+	if err != nil {
+		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
+	}
+	in.polling(c, report.PollWindows)
+	taken := &receipt{Window: key.Window, Decided: c.head.Final}
+	if refusal := in.Reports.Take(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
+		return taken, refusal
+	}
+	if reasons, err := parseReasons(report.Why, position); err != nil {
+		taken.Warning = fmt.Sprintf(`the report was taken without its "why": %v`, err)
+	} else {
+		in.Reasons.Tell(c.id, len(active.Collectors), key.Window, reasons)
+	}
+	return taken, nil
+}
+
+func notAssigned(line string) error {
+	return fmt.Errorf("line %.80q is not assigned to this collector", line)
+}
+
+// parseJSON refuses unknown fields: a misspelt "p" would otherwise read as all clear.
+func parseJSON(body []byte) (*jsonReport, error) {
+	var report jsonReport
+	if err := json.Unmarshal(body, &report, repeats, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%.200s", err.Error())
+	}
+	if report.Epoch == nil || report.Window == nil {
+		return nil, errors.New(`it needs "epoch" and "window"`)
+	}
+	return &report, nil
+}
+
+// findings encodes the report. position finds a name among the caller's lines.
+func (r *jsonReport) findings(lines int, position func(name string) (uint32, bool), cut fdr.P) (wire.Findings, error) {
+	type claim struct {
+		tested, noData bool
+		p              fdr.P
+	}
+	claims := make([]claim, lines)
+	enter := func(name string, c claim) error {
+		at, own := position(name)
+		switch {
+		case !own:
+			return notAssigned(name)
+		case claims[at].tested:
+			return fmt.Errorf("line %q has two p-values, or both a p-value and no data", name)
+		}
+		claims[at] = c
+		return nil
+	}
+	if err := r.eachP(func(name string, p fdr.P) error { return enter(name, claim{tested: true, p: p}) }); err != nil {
+		return nil, err
+	}
+	for _, name := range r.NoData {
+		if err := enter(name, claim{noData: true}); err != nil {
+			return nil, err
+		}
+	}
+	var report fdr.Report
+	for at, c := range claims {
+		if c.noData {
+			report.NoData = append(report.NoData, uint32(at))
+		} else if c.tested && c.p >= cut {
+			report.Lines, report.P = append(report.Lines, uint32(at)), append(report.P, c.p)
+		}
+	}
+	return wire.AppendFindings(nil, &report), nil
+}
+
+// eachP visits the members of P, which parseJSON has found to be valid JSON.
+func (r *jsonReport) eachP(visit func(name string, p fdr.P) error) error {
+	if len(r.P) == 0 || r.P.Kind() == 'n' {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(r.P), repeats)
+	if start, _ := decoder.ReadToken(); start.Kind() != '{' {
+		return errors.New(`"p" must be an object of lines and their p-values`)
+	}
+	for decoder.PeekKind() == '"' {
+		key, _ := decoder.ReadToken()
+		name := key.String()
+		raw, _ := decoder.ReadValue()
+		value, err := strconv.ParseFloat(string(raw), 64)
+		if err != nil {
+			return fmt.Errorf(`line %.80q: %.40s is not a p-value; a line without one goes under "no_data"`, name, raw)
+		}
+		p, err := fdr.ParseP(value)
+		if err != nil {
+			return fmt.Errorf("line %.80q: %w", name, err)
+		}
+		if err := visit(name, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package ingest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// link is one collector's frame connection.
+type link struct {
+	*Server
+	conn net.Conn
+	who  identity.Identity
+	// id and meter were looked up at this revision of the assignments.
+	id       atomic.Uint32
+	meter    *meter
+	revision uint64
+	// limit is the size of the largest frame that it may send.
+	limit  int
+	unlist func()
+	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
+	owed, spare atomic.Bool
+	// sending guards the write deadline.
+	sending sync.Mutex
+	asked   questions
+	whys    whys
+}
+
+// idler is a connection that needs no goroutine while it waits. See the listener's frames.
+type idler interface {
+	Idle(resume func()) bool
+}
+
+// ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it. It may return sooner.
+func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
+	l := &link{Server: in, conn: conn, who: who}
+	c, refusal := l.caller()
+	if refusal != nil {
+		l.refuse(refusal)
+		conn.Close()
+		return
+	}
+	in.links.Add(1)
+	in.Reports.Hear(c.id)
+	in.polling(c, 0)
+	l.sendStatus()
+	l.limit, l.unlist = wire.MaxReportSize(c.mostLines()), in.directory.add(c.id, l)
+	_ = l.expect() // If it fails, so will the read.
+	l.serve()
+}
+
+// expect sets the deadline for the next frame.
+func (l *link) expect() error { return l.conn.SetReadDeadline(time.Now().Add(wire.IdleTimeout)) }
+
+// serve answers frames until the link ends or is idle.
+func (l *link) serve() {
+	for idler, parks := l.conn.(idler); !parks || !idler.Idle(l.serve); {
+		// A connection that is closed takes no deadline, although its buffer may still hold frames.
+		if err := cmp.Or(l.serveFrame(), l.expect()); err != nil {
+			l.end(err)
+			return
+		}
+	}
+}
+
+func (l *link) end(why error) {
+	if refusal, ok := errors.AsType[*wire.Refusal](why); ok {
+		l.refuse(l.answered(refusal))
+	}
+	l.unlist()
+	l.conn.Close()
+	l.links.Add(-1)
+}
+
+// caller is recognise, less the look-ups by name while their answers cannot have changed.
+func (l *link) caller() (caller, *wire.Refusal) {
+	if head := l.Head(); l.meter != nil && l.revision == head.Revision && l.Ready() && !head.IsRevoked(l.who) {
+		return caller{id: l.id.Load(), head: head, meter: l.meter}, nil
+	}
+	c, refusal := l.recognise(l.who)
+	if refusal == nil {
+		l.id.Store(c.id)
+		if l.meter, l.revision = c.meter, c.head.Revision; c.retired {
+			l.meter = nil // Its leave ends with no new revision.
+		}
+	}
+	return c, refusal
+}
+
+// serveFrame reads and answers a frame. An error ends the link.
+func (l *link) serveFrame() error {
+	kind, body, err := wire.ReadFrame(l.conn, l.limit)
+	if errors.Is(err, wire.ErrTooLarge) {
+		return wire.Refuse(0, http.StatusRequestEntityTooLarge, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	c, refusal := l.caller()
+	if refusal != nil {
+		return refusal
+	}
+	price := cost(len(body), l.limit)
+	if kind == wire.KindFetch {
+		price = largest
+	}
+	// One link cannot run up a window's debt, but a stream of new ones could.
+	if c.meter.Tokens() < -perWindow {
+		return tooManyRequests()
+	}
+
+	acknowledge := kind != wire.KindFetch
+	if kind != wire.KindWhy {
+		l.spare.Store(kind == wire.KindSparePing)
+	}
+	switch kind {
+	case wire.KindReport, wire.KindCopy:
+		taken := l.Reports.Taken(c.id)
+		if err = l.take(c, body); l.Reports.Taken(c.id) > taken {
+			price = 0 // There is one for each window, and an outage's backlog must not delay the next.
+			acknowledge = kind == wire.KindReport
+		}
+	case wire.KindWarmupReport:
+		err = l.takeWarmupReport(c, body)
+	case wire.KindHandover:
+		acknowledge, price, err = false, max(price, largest/4), l.handOver(c, body)
+	case wire.KindWhy:
+		if acknowledge, err = false, l.answerWhy(c, body); l.whys.answer() {
+			price = 0 // Questions must not slow a collector's reports.
+		}
+	case wire.KindSparePing:
+	case wire.KindPing:
+		l.Reports.Hear(c.id)
+		l.seen(c)
+		if windows, n := binary.Uvarint(body); n > 0 {
+			l.polling(c, windows)
+		}
+	case wire.KindFetch:
+		l.seen(c)
+		var frame []byte
+		if frame, err = l.assignments.frame(c); err == nil {
+			l.send(frame)
+		}
+	default:
+		err = wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
+	}
+	if acknowledge {
+		l.statuses.owe(l)
+	}
+	if err == nil && price > 0 {
+		// A collector over its rate is read more slowly, which loses nothing.
+		time.Sleep(c.meter.ReserveN(time.Now(), price).Delay())
+	}
+	l.limit = wire.MaxReportSize(c.mostLines())
+	return err
+}
+
+func (l *link) take(c caller, body []byte) error {
+	epoch, window, findings, err := wire.SplitReport(body)
+	if err != nil {
+		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+	}
+	refusal := l.answered(l.Reports.Take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
+	if refusal != nil && refusal.Code != http.StatusConflict {
+		l.refuse(refusal)
+	}
+	return nil
+}
+
+func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }
+
+// send closes a connection that does not take the frame in time, which ends its reader.
+func (l *link) send(frame []byte) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	_ = l.conn.SetWriteDeadline(time.Now().Add(2 * wire.LinkTimeout))
+	if _, err := l.conn.Write(frame); err != nil {
+		l.conn.Close()
+	}
+	_ = l.conn.SetWriteDeadline(time.Time{}) // Left to expire, it would wake a thread.
+}

@@ -1,0 +1,71 @@
+package ingest
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// statusBatch is for how long links join one batch. Waking costs a process more than a Status does.
+const statusBatch = wire.StatusDelay / 5
+
+// statuses has the links that are owed a Status, and whose batch is still open.
+type statuses struct {
+	mu    sync.Mutex
+	batch *[]*link
+	until time.Time
+}
+
+// owe has a Status sent within wire.StatusDelay, unless one is due already.
+func (s *statuses) owe(l *link) {
+	if !l.owed.CompareAndSwap(false, true) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := time.Now(); !now.Before(s.until) {
+		batch := new([]*link)
+		s.batch, s.until = batch, now.Add(statusBatch)
+		time.AfterFunc(wire.StatusDelay, func() {
+			s.mu.Lock()
+			links := *batch
+			*batch = nil
+			s.mu.Unlock()
+			sendStatuses(links)
+		})
+	}
+	*s.batch = append(*s.batch, l)
+}
+
+// sendStatuses needs only one goroutine, unless a collector that does not read holds it up. The rest then get one each.
+func sendStatuses(links []*link) {
+	var taken atomic.Int64
+	next := func() *link {
+		if i := taken.Add(1) - 1; i < int64(len(links)) {
+			return links[i]
+		}
+		return nil
+	}
+	rescue := time.AfterFunc(statusBatch, func() {
+		for l := next(); l != nil; l = next() {
+			go l.sendStatus()
+		}
+	})
+	defer rescue.Stop()
+	for l := next(); l != nil; l = next() {
+		l.sendStatus()
+	}
+}
+
+func (l *link) sendStatus() {
+	l.owed.Store(false)
+	head := l.Head()
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.Revision}
+	if !l.spare.Load() {
+		status.Faults = notice(head, l.id.Load())
+	}
+	l.send(wire.Frame(wire.KindStatus, status.Encode()))
+	l.ask(head)
+}

@@ -1,0 +1,129 @@
+package listener
+
+import (
+	"container/heap"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// sharedPerCore is the part of each core that all callers together may use beyond their allowances.
+	sharedPerCore = 0.4
+	// sharedBurst is how much of that can be saved up. It is small, since it is spent all at once.
+	sharedBurst = 5 * time.Millisecond
+	// longestWait is how long work may wait for the shared budget. A report is of no use after it.
+	longestWait = 10 * time.Second
+)
+
+// A budget bounds the processor time that untrusted callers can take, whatever they send.
+//
+// Each piece of work is priced, and charged to the caller's account before it is
+// done. While the account's recent use is within its allowance, which covers one
+// report, the work goes ahead at once. Any other work waits for a budget that all
+// share, and the caller that has used least goes first. So liars cost what honest
+// collectors do plus a fixed part of the machine, and wait behind honest ones.
+// Since waiting work is not runnable, the log's heartbeats never queue behind it.
+//
+// The comparison with other designs is in journal/cpu-budget.md.
+type budget struct {
+	cores    float64
+	halfLife time.Duration // of an account's use
+
+	mu      sync.Mutex
+	credit  time.Duration
+	counted time.Time
+	queue   waiters
+	timer   *time.Timer
+}
+
+// An account is one caller's recent use of the processor.
+type account struct {
+	mu      sync.Mutex
+	used    time.Duration
+	counted time.Time
+}
+
+func newBudget(window time.Duration) *budget {
+	b := &budget{cores: sharedPerCore * float64(runtime.GOMAXPROCS(0)), halfLife: min(window, 10*time.Second) / 4, counted: time.Now()}
+	b.timer = time.AfterFunc(0, func() { b.release(0) })
+	return b
+}
+
+// charge adds to an account's use, and returns the total.
+func (b *budget) charge(a *account, cost time.Duration) time.Duration {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	left := math.Exp2(-float64(now.Sub(a.counted)) / float64(b.halfLife))
+	a.used, a.counted = max(0, time.Duration(left*float64(a.used))+cost), now
+	return a.used
+}
+
+// wait takes a cost from the shared budget for a caller that has used so much. It returns false if it gives up.
+func (b *budget) wait(used, cost time.Duration) bool {
+	w := &waiter{used: used, cost: cost, admitted: make(chan struct{})}
+	b.mu.Lock()
+	heap.Push(&b.queue, w)
+	b.mu.Unlock()
+	b.release(0)
+	select {
+	case <-w.admitted:
+		return true
+	case <-time.After(longestWait):
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if w.index < 0 {
+		return true
+	}
+	heap.Remove(&b.queue, w.index)
+	return false
+}
+
+// release adds a refund, which may be negative, to the shared budget, and admits as many waiters as it then covers.
+func (b *budget) release(refund time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	b.credit, b.counted = min(sharedBurst, b.credit+refund+time.Duration(b.cores*float64(now.Sub(b.counted)))), now
+	for b.credit > 0 && len(b.queue) > 0 {
+		w := heap.Pop(&b.queue).(*waiter)
+		b.credit -= w.cost
+		close(w.admitted)
+	}
+	if len(b.queue) > 0 {
+		b.timer.Reset(max(time.Millisecond, time.Duration(float64(-b.credit)/b.cores)))
+	}
+}
+
+type waiter struct {
+	used, cost time.Duration
+	admitted   chan struct{}
+	index      int // in the queue, or -1 once admitted
+}
+
+// waiters is a heap, with the least use on top.
+type waiters []*waiter
+
+func (q *waiters) Len() int           { return len(*q) }
+func (q *waiters) Less(i, j int) bool { return (*q)[i].used < (*q)[j].used }
+
+func (q *waiters) Swap(i, j int) {
+	s := *q
+	s[i], s[j] = s[j], s[i]
+	s[i].index, s[j].index = i, j
+}
+
+func (q *waiters) Push(w any) {
+	w.(*waiter).index = len(*q)
+	*q = append(*q, w.(*waiter))
+}
+
+func (q *waiters) Pop() any {
+	last := len(*q) - 1
+	w := (*q)[last]
+	w.index, (*q)[last], *q = -1, nil, (*q)[:last]
+	return w
+}

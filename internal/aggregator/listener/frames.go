@@ -1,0 +1,79 @@
+package listener
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+// errIdle says that a read would wait. It is temporary, so a TLS connection survives it.
+var errIdle = &net.OpError{Op: "read", Err: syscall.EAGAIN}
+
+// A parkable is a socket that can wait for bytes without a goroutine.
+type parkable interface {
+	net.Conn
+	// peek sets whether Read fails with errIdle where it would wait.
+	peek(on bool)
+	// park calls resume on a new goroutine once Read has bytes or an error, or soon after its deadline.
+	park(resume func())
+}
+
+// frames is a collector's link. It charges for each frame, since one TLS record can hold thousands.
+type frames struct {
+	net.Conn
+	meter *meter
+	// socket is nil if the link must keep a goroutine.
+	socket parkable
+	// peeked has what Idle has read, in buffer, and err how that failed.
+	peeked []byte
+	buffer [8]byte
+	err    error
+}
+
+func (f *frames) Read(b []byte) (int, error) {
+	if err := f.meter.spend(frameReadCost); err != nil {
+		return 0, err
+	}
+	if len(f.peeked) > 0 {
+		n := copy(b, f.peeked)
+		f.peeked = f.peeked[n:]
+		return n, nil
+	}
+	if f.err != nil {
+		return 0, f.err
+	}
+	return f.Conn.Read(b)
+}
+
+// Idle reports whether Read would wait. If so the caller must return, and resume takes its place when there is news.
+func (f *frames) Idle(resume func()) bool {
+	if f.socket == nil || len(f.peeked) > 0 {
+		return false
+	}
+	f.socket.peek(true)
+	n, err := f.Conn.Read(f.buffer[:])
+	f.socket.peek(false)
+	if f.peeked = f.buffer[:n]; !errors.Is(err, errIdle) {
+		f.err = err
+	} else if n == 0 {
+		f.socket.park(resume)
+		return true
+	}
+	return false
+}
+
+// frames hands a collector's socket to the poller, if it is a real one, and returns its link.
+func (d *server) frames(c *conn, secure net.Conn) *frames {
+	f := &frames{Conn: secure, meter: &c.meter}
+	if socket, ok := c.Conn.(*net.TCPConn); ok {
+		poller := d.poller()
+		d.connections.mu.Lock() // Whoever closes c has taken it first.
+		defer d.connections.mu.Unlock()
+		if _, open := d.connections.open[c]; open {
+			if f.socket = poller.adopt(socket); f.socket != nil {
+				c.Conn = f.socket
+			}
+		}
+	}
+	return f
+}

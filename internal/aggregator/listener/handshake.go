@@ -1,0 +1,175 @@
+package listener
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// handshakeTimeout is allowed for the client's hello, and again once the handshake has had its turn.
+const handshakeTimeout = 10 * time.Second
+
+const httpsHint = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n" +
+	"This is a Quorvet aggregator, which speaks only TLS: use https:// instead of http://.\n"
+
+// A refusal is why a connection is turned away, as Config.Refused is told it.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// greet shakes hands with a new connection, and passes it to its route.
+func (d *server) greet(c *conn) {
+	spent := false
+	secure := tls.Server(c, &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true, // Or each connection would make a key that it never uses.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			began := time.Now()
+			if err := d.queue(c, hello.SupportedProtos); err != nil {
+				return nil, err
+			}
+			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+			// A client that gives up after a long wait for its turn is not to blame.
+			spent = time.Since(began) < time.Second
+			return d.servers[c.route], nil
+		},
+	})
+	_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+	err := secure.Handshake()
+	c.leaveLane()
+
+	who, known := identity.Peer(secure.ConnectionState())
+	reason, _ := errors.AsType[refusal](err)
+	switch role := d.Routes[c.route].Role; {
+	case reason != "":
+	case isPlainHTTP(err):
+		reason = "plain_http"
+		c.hint()
+	case err != nil:
+		reason = "handshake"
+	case role != "" && who.Role != role:
+		reason = "role"
+	case known && !d.connections.identify(c, who):
+		reason = "too_often"
+	}
+	if good := known && reason == ""; good || spent {
+		d.connections.settle(c.debtor, good)
+	}
+	if reason != "" {
+		d.Refused(string(reason))
+		c.Close()
+		return
+	}
+	_ = c.SetDeadline(time.Time{})
+	var served net.Conn = secure
+	if d.Routes[c.route].Role == identity.Collector {
+		forgetCertificates(secure)
+		served = d.frames(c, secure)
+	}
+	c.owed.Store(0)
+	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))
+	// A new goroutine, since the handshake has grown this one's stack for good.
+	go d.Routes[c.route].Serve(served, who)
+}
+
+// forgetCertificates frees the parsed certificates of a connection whose handshake is over. They are
+// a third of a link's memory, and most of its pointers. crypto/tls has no call for this, but
+// shares its slices with ConnectionState, and a TLS 1.3 server never reads them again.
+func forgetCertificates(secure *tls.Conn) {
+	state := secure.ConnectionState()
+	clear(state.PeerCertificates)
+	clear(state.VerifiedChains)
+}
+
+// tariffOf returns how a connection is charged once its handshake is over. All of
+// a collector's connections have one account. An unauthenticated caller has no allowance.
+func (d *server) tariffOf(who identity.Identity, route Route) *tariff {
+	switch who.Role {
+	case identity.Aggregator:
+		return nil
+	case identity.Collector:
+		return &tariff{budget: d.budget, account: d.connections.accountOf(who), allowance: d.collectorAllowance, http: route.Role == ""}
+	default:
+		return &tariff{budget: d.budget, account: new(account), allowance: func() time.Duration { return 0 }, http: true}
+	}
+}
+
+func (d *server) collectorAllowance() time.Duration {
+	if d.LargestReport == nil {
+		return baseAllowance
+	}
+	return baseAllowance + time.Duration(d.LargestReport())*reportByteAllowance
+}
+
+// queue picks the route of a client that has offered some protocols, and waits
+// for its turn at the key exchange.
+func (d *server) queue(c *conn, protocols []string) error {
+	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
+	route := d.Routes[c.route]
+	if route.Role == identity.Collector && !d.connections.roomForCollector() {
+		return refusal("out_of_files")
+	}
+	closed := func() bool { return route.Open != nil && !route.Open() }
+	lane, full := d.lanes[c.route], refusal("busy")
+	if !d.connections.inCredit(c.debtor) {
+		lane, full = d.slow, "noisy_address"
+	}
+	timeout := time.After(laneWait)
+	var entered bool
+	switch {
+	case lane == d.slow && closed(): // It would hold up the other routes.
+	case slices.Contains(protocols, wire.SpareHint):
+		entered = lane.enterLast(timeout, route.Hold)
+	default:
+		entered = lane.enter(timeout)
+	}
+	if entered {
+		c.lane, c.turn = lane, lane.begin
+	}
+	for entered && closed() {
+		entered = pause(timeout)
+	}
+	entered = entered && d.affordHandshake(route)
+	switch {
+	case closed():
+		return refusal("closed")
+	case !entered:
+		return full
+	case c.abandoned():
+		return refusal("abandoned")
+	}
+	return nil
+}
+
+// affordHandshake waits for the shared budget while a window needs the processor. Nobody
+// is known before a handshake, so it has no allowance. Those on peers' routes go first.
+func (d *server) affordHandshake(route Route) bool {
+	used := handshakeCost
+	if route.Role == identity.Aggregator {
+		used = 0
+	}
+	return d.Busy == nil || !d.Busy() || d.budget.wait(used, handshakeCost)
+}
+
+func isPlainHTTP(err error) bool {
+	record, ok := errors.AsType[tls.RecordHeaderError](err)
+	method, _, _ := strings.Cut(string(record.RecordHeader[:]), " ")
+	return ok && record.Conn != nil && slices.Contains([]string{"GET", "HEAD", "POST", "PUT", "DELET", "OPTIO", "PATCH"}, method)
+}
+
+// hint tells a client of plain HTTP what to do. It reads on for a moment, since
+// closing a socket with a request unread resets it, and can lose the answer.
+func (c *conn) hint() {
+	_ = c.SetDeadline(time.Now().Add(time.Second))
+	_, _ = io.WriteString(c, httpsHint)
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil {
+		_, _ = io.CopyN(io.Discard, c, 64<<10)
+	}
+}

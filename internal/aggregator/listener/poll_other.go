@@ -1,0 +1,15 @@
+//go:build !linux
+
+package listener
+
+import (
+	"context"
+	"net"
+)
+
+// Without epoll, each link keeps a goroutine.
+type poller struct{}
+
+func startPoller(context.Context) *poller { return nil }
+
+func (*poller) adopt(*net.TCPConn) parkable { return nil }

@@ -1,0 +1,45 @@
+package notify_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// longAcknowledged resolves an incident that was acknowledged for longer than the default repeat interval.
+func longAcknowledged(t *testing.T, noDelete bool, then func(m *manager, failOver func())) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		managers["a"].noDelete = noDelete
+		c.Lead()
+		stop := c.Go(n.Lead)
+		c.Play(1, port...)
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+		c.Play(4*360, port...)
+		c.Play(22)
+		then(managers["a"], func() {
+			stop()
+			c.Go(n.Lead)
+		})
+	})
+}
+
+func TestALongAcknowledgedAlertFiresForOneMoreFlushEvenThroughAFailover(t *testing.T) {
+	longAcknowledged(t, false, func(m *manager, failOver func()) {
+		m.expectSilences(t)
+		failOver()
+		time.Sleep(5 * time.Minute)
+		m.expect(t, []string{critical}, critical)
+		time.Sleep(time.Minute)
+		m.expect(t, nil, critical)
+	})
+}
+
+func TestAnAlertEndsThoughItsSilenceCannotBeLifted(t *testing.T) {
+	longAcknowledged(t, true, func(m *manager, _ func()) { m.expect(t, nil, critical) })
+}

@@ -1,0 +1,192 @@
+package notify_test
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+)
+
+type alert struct {
+	Labels, Annotations         map[string]string
+	StartsAt, EndsAt, UpdatedAt time.Time
+	Receivers                   []struct{ Name string }
+}
+
+func (a alert) firing() bool { return a.EndsAt.After(time.Now()) }
+
+// name is an alert's identity, within one cluster.
+func (a alert) name() string {
+	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"])
+}
+
+type ackSilence struct {
+	ID, CreatedBy    string
+	Matchers         []struct{ Name, Value string }
+	StartsAt, EndsAt time.Time
+	Status           struct{ State string }
+}
+
+// manager stands in for one Alertmanager. It pages when an alert that is not firing starts to.
+type manager struct {
+	mu          sync.Mutex
+	status      int  // 0 takes alerts, and -1 never answers
+	postOnly    bool // as behind a proxy that allows nothing else
+	noDelete    bool
+	oneReceiver bool // and not one for each severity
+	alerts      map[string]alert
+	silences    []ackSilence
+	pages       []string
+	posted      int // alerts
+}
+
+// network is a transport to managers, by host name.
+type network map[string]*manager
+
+func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	switch status := n[r.URL.Host].serve(answer, r); {
+	case status < 0:
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	case status > 0:
+		answer.WriteHeader(status)
+	}
+	return answer.Result(), nil
+}
+
+func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var err error
+	switch call := r.Method + " " + strings.TrimPrefix(r.URL.Path, "/api/v2/"); {
+	case m.status != 0:
+		return m.status
+	case call == "POST alerts":
+		return m.take(r.Body)
+	case m.postOnly, m.noDelete && r.Method == http.MethodDelete:
+		return http.StatusForbidden
+	case call == "GET alerts":
+		err = json.NewEncoder(w).Encode(m.firing())
+	case call == "GET silences":
+		err = json.NewEncoder(w).Encode(m.silences)
+	case call == "POST silences":
+		h := ackSilence{ID: rand.Text()}
+		err = json.NewDecoder(r.Body).Decode(&h)
+		h.StartsAt = time.Now()
+		m.silences = append(m.silences, h)
+	default:
+		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
+			m.silences[i].EndsAt, m.silences[i].Status.State = time.Now(), "expired"
+		}
+	}
+	if err != nil {
+		return http.StatusBadRequest
+	}
+	return 0
+}
+
+func (m *manager) take(body io.Reader) int {
+	var alerts []alert
+	if err := json.NewDecoder(body).Decode(&alerts); err != nil || len(alerts) > 256 {
+		return http.StatusUnprocessableEntity
+	}
+	for _, a := range alerts {
+		if a.StartsAt.IsZero() || a.EndsAt.Before(a.StartsAt) {
+			return http.StatusBadRequest
+		}
+		old := m.alerts[a.name()]
+		if a.UpdatedAt = time.Now(); a.firing() && !old.firing() {
+			m.pages = append(m.pages, a.name())
+		}
+		if a.firing() && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
+			a.EndsAt = old.EndsAt
+		}
+		if a.Receivers = []struct{ Name string }{{a.Labels["severity"]}}; m.oneReceiver {
+			a.Receivers[0].Name = "all"
+		}
+		m.alerts[a.name()] = a
+		m.posted++
+	}
+	return 0
+}
+
+func (m *manager) firing() []alert {
+	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing() })
+}
+
+// expectSilences checks the silences in force, each as its matchers' values.
+func (m *manager) expectSilences(t *testing.T, want ...string) {
+	t.Helper()
+	synctest.Wait()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var got []string
+	for _, h := range m.silences {
+		if h.Status.State == "expired" {
+			continue
+		}
+		var values []string
+		for _, matcher := range h.Matchers {
+			values = append(values, matcher.Value)
+		}
+		got = append(got, strings.Join(values, " "))
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the silences are %q, want %q", got, want)
+	}
+}
+
+// with runs f while no request is being served.
+func (m *manager) with(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f()
+}
+
+func (m *manager) answer(status int) {
+	m.with(func() { m.status = status })
+}
+
+// expect checks what is firing, and every page so far.
+func (m *manager) expect(t *testing.T, firing []string, pages ...string) {
+	t.Helper()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var got []string
+	for _, a := range m.firing() {
+		got = append(got, a.name())
+	}
+	if slices.Sort(got); !slices.Equal(got, firing) || !slices.Equal(m.pages, pages) {
+		t.Fatalf("firing %q after pages %q, want %q after %q", got, m.pages, firing, pages)
+	}
+}
+
+// newNotifier returns a notifier for a cluster, and the managers that it sends to.
+func newNotifier(t *testing.T, c *incidentstest.Cluster, hosts ...string) (*notify.Notifier, network) {
+	managers := network{}
+	n := &notify.Notifier{
+		Cluster: "test", Schedule: incidentstest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause,
+		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
+	}
+	for i, host := range hosts {
+		managers[host] = &manager{alerts: map[string]alert{}}
+		if err := n.Targets[i].UnmarshalText([]byte("http://" + host + "/")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return n, managers
+}

@@ -1,0 +1,173 @@
+package notify_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+const (
+	warning  = "QuorvetFault warning 1"
+	critical = "QuorvetFault critical 1"
+	outage   = "QuorvetCannotPublish critical"
+)
+
+var port = incidentstest.Lines(48, 48, 1)
+
+// delivering runs a test on a cluster whose leader sends to one manager.
+func delivering(t *testing.T, test func(*testing.T, *incidentstest.Cluster, *manager)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		test(t, c, managers["a"])
+	})
+}
+
+func silence(d time.Duration, place incident.Place) state.Command {
+	now := time.Now()
+	return &state.AddSilence{Silence: incident.Silence{Place: place, From: now, Until: now.Add(d), Created: incident.Stamp{At: now}}}
+}
+
+func TestAnIncidentPagesOnceAsItGrowsAndResolves(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(1, port[0])
+		m.expect(t, []string{warning}, warning)
+		c.Play(1, port...)
+		c.Play(2000, incidentstest.Lines(0, 960, 1)...)
+		m.expect(t, []string{critical}, warning, critical)
+		c.Play(18)
+		m.expect(t, nil, warning, critical)
+	})
+}
+
+func TestAFlappingSourcePagesOnce(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		for range 10 {
+			c.Play(3, port...)
+			c.Play(14)
+		}
+		if m.expect(t, []string{critical}, critical); m.alerts[critical].Annotations["flapping"] != "true" {
+			t.Errorf("%v", m.alerts[critical])
+		}
+	})
+}
+
+func TestAStormPagesOnce(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(3, incidentstest.Lines(0, 9600, 1)...)
+		m.expect(t, []string{critical}, critical)
+	})
+}
+
+func TestAFailoverNeitherLosesNorDoublesAPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		stop := c.Go(n.Lead)
+		c.Play(1, port...)
+		stop()
+		c.Play(60, append(port, 5000)...) // The leader died before it sent the second.
+		managers["a"].expect(t, []string{critical}, critical)
+		c.Go(n.Lead)
+		const second = "QuorvetFault warning 2"
+		managers["a"].expect(t, []string{critical, second}, critical, second)
+	})
+}
+
+func TestALeaderThatCannotReachAMajoritySendsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		n.Barrier = func(context.Context) error { return errors.New("no majority") }
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(5, port...)
+		managers["a"].expect(t, nil)
+	})
+}
+
+func TestADeadReceiverHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "hung", "failing", "well")
+		managers["hung"].answer(-1)
+		managers["failing"].answer(http.StatusServiceUnavailable)
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(1, port...)
+		managers["well"].expect(t, []string{critical}, critical) // No time has passed.
+		managers["hung"].answer(0)
+		managers["failing"].answer(0)
+		c.Play(2, port...)
+		for _, m := range managers {
+			m.expect(t, []string{critical}, critical)
+		}
+	})
+}
+
+func TestMaintenanceUnderASilenceNeverPages(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(3*time.Minute, incident.Place{Node: "node-0"}))
+		c.Play(10, port...)
+		c.Play(30) // The silence ends while the incident is recovering.
+		if m.expect(t, nil); len(m.alerts) > 0 {
+			t.Errorf("it was told of %v", m.alerts)
+		}
+	})
+}
+
+func TestASilenceHoldsOnlyItsPlaceAndTime(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		const elsewhere = "QuorvetFault warning 2"
+		c.Play(1, port...)
+		time.Sleep(time.Second)
+		c.Must(t, silence(time.Minute, incident.Place{Node: "node-0"}))
+		c.Play(6, append(port, 5000)...)
+		m.expect(t, []string{elsewhere}, critical, elsewhere)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		m.expect(t, []string{critical, elsewhere}, critical, elsewhere, critical)
+	})
+}
+
+func TestAnOutagePagesOnceWithoutALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		for range 3 {
+			c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
+		}
+		c.Play(20)
+		time.Sleep(25 * time.Second) // The next window can still be published.
+		managers["a"].expect(t, nil)
+		time.Sleep(5 * time.Second)
+		managers["a"].expect(t, []string{outage}, outage)
+
+		time.Sleep(10 * time.Minute)
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(70)
+		managers["a"].expect(t, []string{outage}, outage)
+		c.Play(20)
+		managers["a"].expect(t, nil, outage)
+	})
+}
+
+func TestABadAddressIsRefused(t *testing.T) {
+	for _, address := range []string{"", "alerts:9093", "ftp://alerts", "http://", "http://user:secret@bad host"} {
+		if err := new(notify.Target).UnmarshalText([]byte(address)); err == nil {
+			t.Errorf("%q was taken", address)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package reason
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// digits is how many a reason keeps. More would show only the rounding in a collector's arithmetic.
+const digits = 6
+
+// agree returns the reason that a majority of a committee give, or none. Of several
+// metrics it takes the one that most name, and then the one that most name first.
+func agree(answers Answers, majority int) (best wire.Reason) {
+	said := slices.Collect(maps.Values(answers))
+	first := map[string]int{}
+	for _, reasons := range said {
+		if len(reasons) > 0 {
+			first[reasons[0].Metric]++
+		}
+	}
+	named := fdr.ByName(said, func(r wire.Reason) string { return r.Metric })
+	for _, metric := range slices.Sorted(maps.Keys(named)) {
+		votes, most := len(named[metric]), len(named[best.Metric])
+		if votes < majority || votes < most || votes == most && first[metric] <= first[best.Metric] {
+			continue
+		}
+		if reason, sound := middle(named[metric], majority); sound {
+			best = reason.Rounded(digits)
+		}
+	}
+	return best
+}
+
+// middle returns the medians of one metric's reasons, and whether they are sound. They are if
+// there are too many for a minority to hold the middle, or else if a majority lie near them.
+func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
+	value, valueSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Value })
+	expected, expectedSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Expected })
+	near := max(valueSpread, expectedSpread) <= max(math.Abs(value), math.Abs(expected))/3
+	return wire.Reason{Metric: reasons[0].Metric, Value: value, Expected: expected}, near || len(reasons) >= 2*majority-1
+}

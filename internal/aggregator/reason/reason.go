@@ -1,0 +1,168 @@
+// Package reason finds out why a line alerted: the metric, its value and what was expected.
+//
+// Reports carry no reasons, so a window costs nothing more. Collectors keep theirs, and are
+// asked only when an incident opens or somebody reads a line's evidence:
+//
+//  1. The aggregator that wants to know asks the committee's owners.
+//  2. Each asks the members that are linked to it. For a JSON reporter, which cannot
+//     be asked, it answers from what came with the report.
+//  3. The first takes what a majority say (agree.go).
+//
+// Neither waits long for the rest once a majority agree, so a silent liar costs little time.
+package reason
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// patience is how long an owner waits for its collectors, and grace how long anybody does once a majority agree.
+	patience = 500 * time.Millisecond
+	grace    = 30 * time.Millisecond
+	// toldBytes bounds the reasons that are held for all JSON reporters. Each has an equal share.
+	toldBytes = 64 << 20
+)
+
+const call peer.Method[Question, Answers] = "why"
+
+// Question asks some of a line's collectors why it was an outlier in a window.
+type Question struct {
+	Window     int64
+	Line       string
+	Collectors []uint32
+	// Majority is how many of the line's whole committee make one.
+	Majority int
+}
+
+// Answers is keyed by collector. One that answered that it has no reason has an empty list.
+type Answers map[uint32][]wire.Reason
+
+// Send passes a frame to those of the collectors that are linked here, and returns them. It must not block.
+type Send func(frame []byte, collectors []uint32) (linked []uint32)
+
+// Asker is one aggregator's part. It is safe for concurrent use.
+type Asker struct {
+	mesh *peer.Mesh
+	send Send
+
+	mu     sync.Mutex
+	lastID uint64
+	open   map[uint64]*inquiry
+	told   map[uint32]*wire.RecentReasons // by collector
+}
+
+// An inquiry is a question to this aggregator's collectors.
+type inquiry struct {
+	awaited map[uint32]bool
+	replies chan Answers // has room for all
+}
+
+// New returns an Asker. Call it before the mesh is in use.
+func New(mesh *peer.Mesh, send Send) *Asker {
+	a := &Asker{mesh: mesh, send: send, open: map[uint64]*inquiry{}, told: map[uint32]*wire.RecentReasons{}}
+	call.Serve(mesh, a.askCollectors)
+	return a
+}
+
+// Ask puts a question through some aggregators, and returns the majority's reason, or none.
+func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.Reason {
+	if len(q.Collectors) < q.Majority {
+		return wire.Reason{}
+	}
+	replies := make(chan Answers, len(aggregators))
+	for _, id := range aggregators {
+		go func() {
+			// A call that is cancelled loses its connection, so those that are not needed run on.
+			limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
+			defer cancel()
+			answers, _ := call.Call(limited, a.mesh, id, q) // The others may know enough.
+			replies <- answers
+		}()
+	}
+	return agree(q.collect(ctx, Answers{}, replies, len(aggregators)), q.Majority)
+}
+
+func (a *Asker) askCollectors(ctx context.Context, q Question) (Answers, error) {
+	answers, open := Answers{}, &inquiry{awaited: map[uint32]bool{}, replies: make(chan Answers, len(q.Collectors))}
+	a.mu.Lock()
+	a.lastID++
+	id := a.lastID
+	a.open[id] = open
+	for _, collector := range a.send(wire.Why{ID: id, Window: q.Window, Line: q.Line}.Frame(), q.Collectors) {
+		open.awaited[collector] = true
+	}
+	for _, collector := range q.Collectors {
+		if told := a.told[collector]; told != nil && !open.awaited[collector] {
+			if reasons, held := told.Find(q.Window, q.Line); held {
+				answers[collector] = reasons
+			}
+		}
+	}
+	awaited := len(open.awaited)
+	a.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers = q.collect(ctx, answers, open.replies, awaited)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.open, id)
+	return answers, nil
+}
+
+// collect adds so many replies to the answers. It stops sooner when more would change little, or ctx ends.
+func (q Question) collect(ctx context.Context, answers Answers, replies <-chan Answers, awaited int) Answers {
+	var enough <-chan time.Time
+	for ; awaited > 0 && len(answers) < len(q.Collectors); awaited-- {
+		if enough == nil && q.settled(answers) {
+			enough = time.After(grace)
+		}
+		select {
+		case reply := <-replies:
+			maps.Copy(answers, reply)
+		case <-enough:
+			return answers
+		case <-ctx.Done():
+			return answers
+		}
+	}
+	return answers
+}
+
+// settled reports whether a majority agree, or too many have no reason for that.
+func (q Question) settled(answers Answers) bool {
+	possible := len(q.Collectors)
+	for _, reasons := range answers {
+		if len(reasons) == 0 {
+			possible--
+		}
+	}
+	return possible < q.Majority || agree(answers, q.Majority).Valid()
+}
+
+// Answer takes a collector's answer.
+func (a *Asker) Answer(collector uint32, answer wire.Why) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	open := a.open[answer.ID]
+	if open != nil && open.awaited[collector] {
+		delete(open.awaited, collector)
+		open.replies <- Answers{collector: answer.Reasons}
+	}
+}
+
+// Tell keeps the reasons that came with a JSON report, from one of so many collectors.
+func (a *Asker) Tell(collector uint32, collectors int, window int64, reasons []wire.LineReason) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.told[collector] == nil {
+		a.told[collector] = new(wire.RecentReasons)
+	}
+	a.told[collector].Add(window, reasons, min(toldBytes/collectors, 1<<20))
+}

@@ -1,0 +1,98 @@
+package reason
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+var (
+	light = wire.Reason{Metric: "rx_power_dbm", Value: -31.2, Expected: -19.4}
+	noise = wire.Reason{Metric: "snr_margin_db", Value: 1, Expected: 20}
+	loss  = wire.Reason{Metric: "probe_success", Expected: 1}
+	wild  = wire.Reason{Metric: light.Metric, Value: 1e9, Expected: -1e9}
+	lie   = wire.Reason{Metric: "call this number", Value: 1}
+)
+
+// said returns the answers of n members who all give the same reasons.
+func said(n int, reasons ...wire.Reason) [][]wire.Reason {
+	return slices.Repeat([][]wire.Reason{reasons}, n)
+}
+
+func TestOnlyAMajorityChoosesTheReason(t *testing.T) {
+	delay := func(value float64) wire.Reason { return wire.Reason{Metric: "rtt_ms", Value: value, Expected: 1} }
+	for name, c := range map[string]struct {
+		said [][][]wire.Reason
+		want wire.Reason
+	}{
+		"liars name another metric":        {[][][]wire.Reason{said(3, light), said(2, lie)}, light},
+		"liars give other numbers":         {[][][]wire.Reason{said(3, light), said(2, wild)}, light},
+		"liars outnumber those who saw it": {[][][]wire.Reason{said(1, light), said(2, wild), said(2)}, wire.Reason{}},
+		"liars repeat themselves":          {[][][]wire.Reason{said(2, lie, lie, lie), said(2, light)}, wire.Reason{}},
+		"liars alone":                      {[][][]wire.Reason{said(2, lie)}, wire.Reason{}},
+		"each puts another metric first":   {[][][]wire.Reason{said(1, light, noise), said(1, loss, noise), said(1, noise), said(2, lie)}, noise},
+		"most put one first":               {[][][]wire.Reason{said(2, light, noise), said(3, noise, light)}, noise},
+		"all answer, from far and near":    {[][][]wire.Reason{said(2, delay(10)), said(1, delay(100)), said(2, delay(900))}, delay(100)},
+	} {
+		answers := Answers{}
+		for collector, reasons := range slices.Concat(c.said...) {
+			answers[uint32(collector)] = reasons
+		}
+		if got := agree(answers, 3); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+type member struct {
+	after   time.Duration
+	reasons []wire.Reason
+}
+
+// ask returns the reason of a committee, and how long it took.
+func ask(t *testing.T, members ...member) (reason wire.Reason, took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var a *Asker
+		a = New(peer.NewMesh(1, nil), func(frame []byte, collectors []uint32) []uint32 {
+			question, _ := wire.DecodeWhy(frame[wire.HeaderSize:])
+			for _, id := range collectors {
+				time.AfterFunc(members[id].after, func() {
+					for range 3 { // Only the first counts.
+						a.Answer(id, wire.Why{ID: question.ID, Reasons: members[id].reasons})
+						a.Answer(id+100, wire.Why{ID: question.ID, Reasons: []wire.Reason{lie}}) // Nobody asked it.
+					}
+				})
+			}
+			return collectors
+		})
+		began := time.Now()
+		reason = a.Ask(context.Background(), []uint64{1}, Question{Collectors: []uint32{0, 1, 2, 3, 4}, Majority: 3})
+		took = time.Since(began)
+		if time.Sleep(2 * time.Hour); len(a.open) > 0 {
+			t.Error("the question is still open")
+		}
+	})
+	return reason, took
+}
+
+func TestLiarsCostLittleTimeWhetherFirstOrSilent(t *testing.T) {
+	const trip = 50 * time.Millisecond
+	near, far, silent := member{0, []wire.Reason{light}}, member{trip, []wire.Reason{light}}, member{after: time.Hour}
+	if got, took := ask(t, far, far, far, silent, silent); got != light || took != trip+grace {
+		t.Errorf("with silent liars: %q after %v", got, took)
+	}
+	if got, took := ask(t, member{0, []wire.Reason{wild}}, member{0, []wire.Reason{wild}}, near, far, far); got != light || took != trip {
+		t.Errorf("with liars first: %q after %v", got, took)
+	}
+	if got, took := ask(t, member{}, member{}, member{}, silent, silent); got.Valid() || took != grace {
+		t.Errorf("when most have no reason: %q after %v", got, took)
+	}
+	if got, took := ask(t, near, near, silent, silent, silent); got.Valid() || took != patience {
+		t.Errorf("when most cannot answer: %q after %v", got, took)
+	}
+}

@@ -1,0 +1,85 @@
+package reports
+
+import (
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Pick is a mask of one committee's seats.
+type Pick struct {
+	Committee int
+	Seats     uint64
+}
+
+// Batch has those of the picked seats, by seat.
+type Batch struct {
+	Pick
+	Findings []wire.Findings
+}
+
+// Held returns, for each of a window's committees, the seats whose reports are here.
+func (s *Store) Held(key Key, active *state.ActiveEpoch) []uint64 {
+	held := make([]uint64, len(active.Committees))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[key]; w != nil {
+		for c := range w.slots {
+			held[c] = w.slots[c].seats
+		}
+	}
+	return held
+}
+
+// Grown yields a value when a report has been taken since it last did.
+func (s *Store) Grown() <-chan struct{} { return s.grown }
+
+// Fetch returns those of the picked reports that are here.
+func (s *Store) Fetch(key Key, pick Pick) Batch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var slot slot
+	if w := s.windows[key]; w != nil {
+		slot = w.slots[pick.Committee]
+	}
+	pick.Seats &= slot.seats
+	reports := Batch{Pick: pick, Findings: make([]wire.Findings, len(slot.findings))}
+	for seat, findings := range slot.findings {
+		if pick.Seats>>seat&1 == 1 {
+			reports.Findings[seat] = findings
+		}
+	}
+	return reports
+}
+
+// Adopt holds reports that were fetched from another aggregator, in the seats that are empty here.
+func (s *Store) Adopt(key Key, active *state.ActiveEpoch, fetched []Batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, reports := range fetched {
+		w := s.open(key, active)
+		for seat, findings := range reports.Findings {
+			if (reports.Seats&^w.slots[reports.Committee].seats)>>seat&1 == 1 {
+				s.put(w, reports.Committee, seat, findings)
+			}
+		}
+	}
+}
+
+// Decode passes the reports to use, by seat, with nil for a missing one. They are valid only during the call.
+func (r Batch) Decode(active *state.ActiveEpoch, use func([]*fdr.Report)) error {
+	lines := len(active.Committees[r.Committee].Lines)
+	reports := make([]*fdr.Report, active.Rule.PerLine)
+	for seat, findings := range r.Findings {
+		if r.Seats>>seat&1 == 0 {
+			continue
+		}
+		reports[seat] = scratch.Get().(*fdr.Report)
+		defer scratch.Put(reports[seat])
+		if err := findings.Decode(reports[seat], lines); err != nil {
+			return err
+		}
+	}
+	use(reports)
+	return nil
+}

@@ -1,0 +1,248 @@
+// Package reports holds the reports that have reached one aggregator. Nothing here
+// is durable: collectors keep each report until its window is final, and send it again on need.
+package reports
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// lead is how far ahead of the cluster's time a reported window may start.
+	lead = 2 * time.Second
+	// keptBytes bounds the reports of windows that are over, which are kept as evidence.
+	keptBytes = 24 << 20
+	// keptAtLeast is how long after it is over a window is kept regardless.
+	keptAtLeast = 5 * time.Second
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	head  func() *state.Head
+	now   func() time.Time
+	grown chan struct{}
+
+	mu      sync.Mutex
+	windows map[Key]*window
+	// collectors is indexed by collector id, and grows as needed.
+	collectors []account
+}
+
+// Key names one window's reports. The epoch gives meaning to seats and positions.
+type Key struct {
+	Window int64
+	Epoch  uint64
+}
+
+type account struct {
+	heardMS int64 // when it last reported, however late, or connected
+	held    int   // bytes of its reports on windows that are not over
+	taken   uint64
+}
+
+type window struct {
+	activeEpoch *state.ActiveEpoch
+	slots       []slot // by committee
+	bytes       int
+	// ended is when Sweep first saw that the window was over.
+	ended time.Time
+	// released says that its reports no longer count against their collectors' allowances.
+	released bool
+}
+
+// slot is one committee's reports. A seat's findings never change once set.
+type slot struct {
+	seats    uint64
+	findings []wire.Findings
+}
+
+// New returns an empty report store that follows a state and the cluster's time.
+func New(head func() *state.Head, now func() time.Time) *Store {
+	return &Store{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}}
+}
+
+// over returns the last window that takes no more reports. One that is final takes them until its
+// cutoff all the same, so that evidence and suspects can tell a slow collector from a silent one.
+func over(head *state.Head, now time.Time) int64 {
+	return max(head.First-1, min(head.Final, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
+}
+
+// Admit returns the epoch and committee in which a collector may report on a window.
+func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, committee, seat int, refusal *wire.Refusal) {
+	head, now := s.head(), s.now()
+	s.Hear(collector)
+	refuse := func(code int, format string, args ...any) (*state.ActiveEpoch, int, int, *wire.Refusal) {
+		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
+	}
+	active = head.EpochFor(key.Window)
+	switch current := head.Schedule.At(now.Add(lead)); {
+	case key.Window > current:
+		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
+	case key.Window <= over(head, now):
+		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
+	case key.Window < head.Schedule.LastClosed(now)-head.Schedule.Horizon():
+		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
+	case key.Epoch > active.Number: // This replica may be the one that is behind.
+		return refuse(http.StatusTooEarly, "window %d is in epoch %d, not %d", key.Window, active.Number, key.Epoch)
+	case key.Epoch < active.Number:
+		return refuse(http.StatusUnprocessableEntity, "window %d is in epoch %d, not %d: fetch the assignment", key.Window, active.Number, key.Epoch)
+	}
+	committee, seat, seated := active.Seat(collector)
+	if !seated {
+		return refuse(http.StatusUnprocessableEntity, "this collector has no lines in epoch %d", active.Number)
+	}
+	return active, committee, seat, nil
+}
+
+var scratch = sync.Pool{New: func() any { return new(fdr.Report) }}
+
+// Take holds a collector's report, and keeps findings. The first report stands:
+// the same one again is taken with no effect, and a different one is refused.
+func (s *Store) Take(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
+	active, committee, seat, refusal := s.Admit(collector, key)
+	if refusal != nil {
+		return refusal
+	}
+	lines := len(active.Committees[committee].Lines)
+	report := scratch.Get().(*fdr.Report)
+	err := findings.Decode(report, lines)
+	scratch.Put(report)
+	if err != nil {
+		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+	}
+
+	allowance := s.head().Schedule.Allowance(lines)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.open(key, active)
+	switch first := w.slots[committee].at(seat); {
+	case first != nil && bytes.Equal(first, findings):
+		return nil
+	case first != nil:
+		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
+	case !s.hasRoom(collector, allowance-len(findings)):
+		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
+	}
+	s.put(w, committee, seat, findings)
+	s.account(collector).taken++
+	return nil
+}
+
+// Taken returns how many reports a collector has had taken, repeats aside.
+func (s *Store) Taken(collector uint32) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.account(collector).taken
+}
+
+// Sweep frees the allowance of windows that are over, forgets what is no longer
+// needed, and returns the windows that have ended since the last call, in order.
+func (s *Store) Sweep() (ended []Key) {
+	head, now := s.head(), s.now()
+	if head.Current == nil {
+		return nil
+	}
+	last, horizon := over(head, now), head.Schedule.LastClosed(now)-head.Schedule.Horizon()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keys := slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
+	kept := 0
+	for _, key := range slices.Backward(keys) {
+		w := s.windows[key]
+		if key.Window > last && key.Window >= horizon {
+			continue
+		}
+		if w.ended.IsZero() {
+			w.ended = now
+			s.release(w)
+			if key.Window <= last {
+				ended = append(ended, key)
+			}
+		}
+		kept += w.bytes
+		old := now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window <= last-wire.EvidenceWindows)
+		if old || key.Window > last {
+			delete(s.windows, key)
+		}
+	}
+	slices.Reverse(ended)
+	return ended
+}
+
+// The rest needs s.mu.
+
+func (s *Store) account(collector uint32) *account {
+	if missing := int(collector) + 1 - len(s.collectors); missing > 0 {
+		s.collectors = append(s.collectors, make([]account, missing)...)
+	}
+	return &s.collectors[collector]
+}
+
+func (s *Store) open(key Key, active *state.ActiveEpoch) *window {
+	w := s.windows[key]
+	if w == nil {
+		w = &window{activeEpoch: active, slots: make([]slot, len(active.Committees))}
+		s.windows[key] = w
+	}
+	return w
+}
+
+func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
+	members, slot := w.activeEpoch.Committees[committee].Members, &w.slots[committee]
+	if slot.findings == nil {
+		slot.findings = make([]wire.Findings, len(members))
+	}
+	slot.findings[seat] = findings
+	slot.seats |= 1 << seat
+	w.bytes += len(findings) + wire.ReportOverhead
+	if !w.released {
+		s.account(members[seat]).held += len(findings) + wire.ReportOverhead
+	}
+	select {
+	case s.grown <- struct{}{}:
+	default:
+	}
+}
+
+// hasRoom reports whether a collector's reports on open windows take at most so many
+// bytes. It does not wait for Sweep: a Status may have told of a decision already.
+func (s *Store) hasRoom(collector uint32, most int) bool {
+	if s.account(collector).held > most {
+		last := over(s.head(), s.now())
+		for key, w := range s.windows {
+			if key.Window <= last {
+				s.release(w)
+			}
+		}
+	}
+	return s.account(collector).held <= most
+}
+
+func (s *Store) release(w *window) {
+	if w.released {
+		return
+	}
+	w.released = true
+	for committee, slot := range w.slots {
+		for seat, findings := range slot.findings {
+			if findings != nil {
+				s.account(w.activeEpoch.Committees[committee].Members[seat]).held -= len(findings) + wire.ReportOverhead
+			}
+		}
+	}
+}
+
+func (s slot) at(seat int) wire.Findings {
+	if s.findings == nil {
+		return nil
+	}
+	return s.findings[seat]
+}

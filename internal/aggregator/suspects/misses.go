@@ -1,0 +1,44 @@
+package suspects
+
+import "github.com/quorvet/quorvet/internal/model/lineset"
+
+// A collector that passes a faulty line may only be able to reach it when most
+// of its committee cannot. Its reports then look just like a hider's. So hiding
+// takes several separate faults passed, and none reported in between.
+const separateFaults = 3
+
+// misses is the faults that a seat has passed since it last reported one.
+type misses struct {
+	lines, counted lineset.Bitmap // all, and those that are among the separate
+	separate       int
+	// untilSeparate is the windows for which a further fault is taken for part of the last.
+	untilSeparate int
+}
+
+// note takes a seat's lists in a window. A fault is separate if nearly all report it, or if it
+// begins over two polls after the last. So one broken path counts once, however many lines it has.
+// One that has a majority only with the window's flooders may be a single poller's trouble, and does not count.
+func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, every, flooders int) {
+	m.untilSeparate = max(0, m.untilSeparate-1)
+	if p.total.faulty == 0 {
+		return
+	}
+	if common(past.faulty, past.lists[seat]) > 0 {
+		*m = misses{}
+		return
+	}
+	if len(m.lines) != len(past.faulty) {
+		m.lines, m.counted = make(lineset.Bitmap, len(past.faulty)), make(lineset.Bitmap, len(past.faulty))
+	}
+	for _, line := range past.hide(seat, noData).lines.IDs() {
+		strong := p.strong(line)
+		if strong-flooders < p.rule.Need() {
+			continue
+		}
+		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && strong >= p.most() {
+			m.counted.Add(line)
+			m.separate, m.untilSeparate = m.separate+1, 2*min(every, Span*Span)+1
+		}
+		m.lines.Add(line)
+	}
+}

@@ -1,0 +1,174 @@
+package window
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// retry is the pause after a commit that failed.
+	retry = 20 * time.Millisecond
+	// linesAtOnce is about the most lines that one commit takes from several windows of a backlog.
+	linesAtOnce = 500_000
+	// slow is the latency over which a window's times are logged as information.
+	slow = time.Second
+)
+
+// Outcome tells how a window went on its leader. The times are from its close.
+type Outcome struct {
+	Window                      int64
+	Label                       wire.Label
+	Reports, Alerts, Undecided  int
+	MostViews, Ranked, Readable time.Duration
+}
+
+// lane is a sequence of commits.
+type lane struct {
+	busy bool
+	// took is how long the last one took, and so how long the next is expected to.
+	took time.Duration
+}
+
+// commit proposes commands, if there are any, and later calls done on the goroutine that owns the tallies.
+func (all *tallies) commit(l *lane, commands []state.Command, done func(ok bool)) {
+	if l.busy = len(commands) > 0; !l.busy {
+		return
+	}
+	ctx := all.leadership
+	all.commits.Go(func() {
+		began := time.Now()
+		err := all.Commit(ctx, commands)
+		took := time.Since(began)
+		if err != nil && clock.Sleep(ctx, retry) == nil {
+			all.Logger.Warn("cannot commit a window; trying again", "error", err)
+		}
+		all.committed <- func() {
+			if l.busy = false; err == nil {
+				l.took = took
+			}
+			done(err == nil)
+		}
+	})
+}
+
+// overdue reports whether a commit that starts now cannot be expected by a window's deadline.
+func (all *tallies) overdue(schedule wire.Schedule, window int64, now time.Time) bool {
+	return now.Add(all.sets.took).Sub(schedule.Close(window)) > wire.Deadline
+}
+
+// proposeSets labels the set that is committed, if any, and adds the sets that are ranked. Only one that
+// can still be on time needs a further commit for its label, so a backlog clears in a few.
+func (all *tallies) proposeSets(head *state.Head) {
+	if all.sets.busy {
+		return
+	}
+	now, next := all.Clock.Now(), head.Last+1
+	var commands []state.Command
+	var labels []*state.AppendRecord
+	label := func() {
+		settle := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: all.overdue(head.Schedule, next, now)}
+		commands, labels, next = append(commands, settle), append(labels, settle), next+1
+	}
+	if head.Pending {
+		label()
+	}
+	if gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1; gone >= next {
+		through := min(gone, next-1+state.MaxAbandoned)
+		all.Logger.Warn("deferring windows whose reports are gone", "from", next, "through", through)
+		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
+	}
+	for lines := 0; lines < linesAtOnce; label() {
+		t := all.windows[keyOf(head, next)]
+		if t == nil || t.phase != ranked {
+			break
+		}
+		set, closed := t.set, head.Schedule.Close(next)
+		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded))
+		lines += set.Alerts + len(set.Blind)
+		all.outcomes[next] = &Outcome{
+			Window: next, Reports: set.Reports, Alerts: set.Alerts, Undecided: len(set.Undecided),
+			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed),
+		}
+		if now.Sub(closed) <= wire.Deadline {
+			break
+		}
+	}
+	all.commit(&all.sets, commands, func(ok bool) {
+		if ok {
+			all.report(head.Schedule, labels)
+		} else {
+			clear(all.outcomes)
+		}
+	})
+}
+
+// report notes that the proposed sets are readable, and tells of those that are now labelled.
+func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord) {
+	for window, o := range all.outcomes {
+		o.Readable = cmp.Or(o.Readable, all.Clock.Now().Sub(schedule.Close(window)))
+	}
+	for _, settle := range labels {
+		label, o := settle.Label(schedule), all.outcomes[settle.Window]
+		if label == wire.Deferred {
+			all.Logger.Warn("window deferred", "window", settle.Window)
+		}
+		if delete(all.outcomes, settle.Window); o == nil { // An earlier leader's set.
+			continue
+		}
+		level := slog.LevelDebug
+		if o.Label = label; o.Readable > slow {
+			level = slog.LevelInfo
+		}
+		all.Published(*o)
+		all.Logger.Log(context.Background(), level, "window readable", "window", o.Window, "reports", o.Reports, "alerts", o.Alerts, "undecided", o.Undecided,
+			"most_views_ms", o.MostViews.Milliseconds(), "ranked_ms", o.Ranked.Milliseconds(), "readable_ms", o.Readable.Milliseconds())
+	}
+}
+
+// proposeLateLists commits the late alerts that are new, and makes the finished lists final, in order.
+func (all *tallies) proposeLateLists(head *state.Head) {
+	if all.lateLists.busy {
+		return
+	}
+	now, inOrder := all.Clock.Now(), true
+	var commands []state.Command
+	proposed := map[*tally][]wire.Alert{}
+	for _, window := range head.Open {
+		t := all.windows[keyOf(head, window)]
+		if inOrder = inOrder && t.phase == finished; !inOrder && len(t.late) == 0 {
+			continue
+		}
+		slices.SortFunc(t.late, func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
+		closed := head.Schedule.Close(window)
+		command := state.NewLate(window, t.late, inOrder, inOrder && t.complete(closed, all.couldHold(head, closed)))
+		command.NowMS, command.Deferred = now.UnixMilli(), all.overdue(head.Schedule, window, now)
+		commands, proposed[t], t.late = append(commands, command), t.late, nil
+	}
+	all.commit(&all.lateLists, commands, func(ok bool) {
+		for t, alerts := range proposed {
+			if !ok {
+				t.late = append(t.late, alerts...)
+			}
+		}
+	})
+}
+
+// couldHold returns the aggregators that may have taken reports since a close. One that
+// had been silent for two outages by then is down, or has no leader and refuses them.
+func (n *Node) couldHold(head *state.Head, closed time.Time) (ids []uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range head.Aggregators {
+		if closed.Sub(later(n.peers[a.ID].at, n.started)) < 2*Outage {
+			ids = append(ids, a.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,164 @@
+package window
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// holderTick is the least time between a holder's steps. An old window is stepped less often.
+const holderTick = 4 * time.Millisecond
+
+// viewsAtOnce is how many views go in one note, so that a storm's first are sent while the rest are merged.
+const viewsAtOnce = 32
+
+// holders drives this aggregator's holder of each unfinished window. One goroutine owns it.
+type holders struct {
+	*Node
+	windows map[reports.Key]*holder
+	// leader has been sent the deliveries of this term of the log.
+	leader, term uint64
+	// ledTerm is the last term that was seen to have a leader.
+	ledTerm uint64
+}
+
+func (n *Node) hold(ctx context.Context) {
+	all := holders{Node: n, windows: map[reports.Key]*holder{}}
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		head, changed := n.Store.Watch()
+		for range len(n.requests) {
+			all.take(head, <-n.requests)
+		}
+		pause := all.step(head)
+		timer.Reset(pause)
+		var grown <-chan struct{}
+		if len(all.windows) > 0 && pause > 2*holderTick {
+			grown = n.Reports.Grown()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-n.requests:
+			all.take(head, r)
+		case <-grown:
+			_ = clock.Sleep(ctx, holderTick) // Others may be right behind.
+		case <-changed:
+		case <-timer.C:
+		}
+	}
+}
+
+func (all *holders) holder(head *state.Head, key reports.Key) *holder {
+	if all.windows[key] == nil {
+		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self)
+	}
+	return all.windows[key]
+}
+
+func (all *holders) take(head *state.Head, r *request) {
+	if all.follow(); unfinished(head, r.Key) {
+		all.holder(head, r.Key).take(r, all.Clock.Now())
+	}
+}
+
+// follow notes a change of leader, and reports whether there is one. Deliveries
+// go to a candidate along with this aggregator's vote, so that it has them when it wins.
+func (all *holders) follow() (hasLeader bool) {
+	leader, term := all.Leader()
+	if hasLeader = leader != 0; hasLeader {
+		all.ledTerm = term
+	} else if term > all.ledTerm && all.Vote != nil {
+		leader = all.Vote()
+	}
+	if leader != all.leader || term != all.term {
+		all.leader, all.term = leader, term
+		for _, h := range all.windows {
+			h.newLeader()
+		}
+	}
+	return hasLeader
+}
+
+// step steps every window, and returns how long that holds if nothing happens.
+func (all *holders) step(head *state.Head) time.Duration {
+	now, at := all.Clock.Now(), all.moments(head, all.follow())
+	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
+		all.holder(head, keyOf(head, window))
+	}
+	pause := untilNextClose(head.Schedule, now)
+	for key, h := range all.windows {
+		if !unfinished(head, key) {
+			delete(all.windows, key)
+			continue
+		}
+		m, before := at(key.Window), h.phase
+		all.do(head, key, h, h.step(m, all.Reports.Held(key, h.activeEpoch)))
+		if before == collecting && h.phase != collecting {
+			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
+			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
+				"half_ms", ms(h.arrivals.reached(0.5)), "most_ms", ms(h.arrivals.reached(0.9)), "stopped_ms", ms(now), "merged_ms", ms(all.Clock.Now()))
+		}
+		if h.waiting() {
+			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
+		}
+	}
+	return pause
+}
+
+func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores) {
+	var collectors []uint32
+	for _, pick := range todo.ask {
+		for seat, collector := range h.activeEpoch.Committees[pick.Committee].Members {
+			if pick.Seats>>seat&1 == 1 {
+				collectors = append(collectors, collector)
+			}
+		}
+	}
+	if len(collectors) > 0 {
+		all.Ask(key.Window, collectors)
+	}
+	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() {
+		return
+	}
+	for len(todo.merge) > viewsAtOnce {
+		all.send(head, all.leader, note{Delivery: &delivery{Key: key, Views: all.merge(key, h, todo.merge[:viewsAtOnce])}})
+		todo.merge = todo.merge[viewsAtOnce:]
+	}
+	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers}
+	for _, pick := range todo.fetch {
+		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))
+	}
+	all.send(head, all.leader, note{Delivery: last})
+}
+
+func (all *holders) merge(key reports.Key, h *holder, picks []reports.Pick) []packedView {
+	views := make([]packedView, len(picks))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, pick := range picks {
+		c := &h.committees[pick.Committee]
+		if views[i] = c.view; c.view.Pick == pick && c.view.Counted == c.counted {
+			continue
+		}
+		group.Go(func() error {
+			held, lines := all.Reports.Fetch(key, pick), len(h.activeEpoch.Committees[pick.Committee].Lines)
+			return held.Decode(h.activeEpoch, func(reports []*fdr.Report) {
+				c.view = pack(held.Pick, c.counted, h.activeEpoch.Merger.MergeAwaiting(lines, reports, count(c.counted&^held.Seats)))
+				views[i] = c.view
+			})
+		})
+	}
+	if err := group.Wait(); err != nil { // That view is an earlier one, or empty.
+		all.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
+	}
+	return views
+}

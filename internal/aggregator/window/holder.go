@@ -1,0 +1,206 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+const (
+	// settle, and an eighth of the window's age, is how long the rest of a committee's reports have after most have come.
+	settle = 25 * time.Millisecond
+	// answerTime is the least that collectors have to answer a request.
+	answerTime = 120 * time.Millisecond
+)
+
+// holderPhase says which committees a holder delivers to the leader. Each phase adds to the one before, but for the last.
+type holderPhase int
+
+const (
+	// collecting delivers those that have all their reports.
+	collecting holderPhase = iota
+	// nearlyAllIn delivers those that lack at most a tenth.
+	nearlyAllIn
+	// ripe delivers all, and again whenever a report comes.
+	ripe
+	// setDecided delivers only those that the leader wants, for their late alerts.
+	setDecided
+)
+
+// holder is one aggregator's part in one window: it says when to merge which
+// committee, and what to ask of collectors. It has no I/O and no clock.
+type holder struct {
+	self        uint64
+	activeEpoch *state.ActiveEpoch
+	phase       holderPhase
+	committees  []holding
+	arrivals    Arrivals
+	// start is when the reports were due, as of the last step.
+	start time.Time
+
+	// request is the time of the leader's last one, until it is answered. It came
+	// at requested, and replies counts the reports of wanted committees since.
+	request, requested time.Time
+	replies            Arrivals
+}
+
+// holding is a holder's knowledge of one committee. Each mask has a bit for each seat.
+type holding struct {
+	owners  []uint64
+	counted uint64
+	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
+	told, merged uint64
+	// toAsk are the collectors that should be asked for their reports, and asked those that have been.
+	toAsk, asked uint64
+	fetch        uint64
+	wanted       bool
+	majorityAt   time.Time
+	// view is the last one that was merged here. It is kept for the next leader.
+	view packedView
+}
+
+// moment is what a step sees of the world.
+type moment struct {
+	now time.Time
+	// start is the window's close, or the end of an outage since then, after which collectors send again.
+	start time.Time
+	// decided says that the window's set is committed.
+	decided bool
+	// silent reports whether an aggregator has missed its heartbeats.
+	silent func(id uint64) bool
+}
+
+// chores is what a holder's step leaves to be done.
+type chores struct {
+	ask, held, merge, fetch []reports.Pick
+	answers                 time.Time
+}
+
+func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64) *holder {
+	h := &holder{self: self, activeEpoch: active, committees: make([]holding, len(active.Committees))}
+	for i := range h.committees {
+		h.committees[i] = holding{owners: head.Owners(i), counted: countedSeats(head, active, i)}
+	}
+	return h
+}
+
+// countedSeats returns those whose reports count. A committee without lines, or with too few to alert, has none.
+func countedSeats(head *state.Head, active *state.ActiveEpoch, committee int) uint64 {
+	seats := (1<<active.Rule.PerLine - 1) &^ head.Excluded(active, committee)
+	if len(active.Committees[committee].Lines) == 0 || count(seats) < active.Merger.Need() {
+		return 0
+	}
+	return seats
+}
+
+// newLeader forgets what the last one was told.
+func (h *holder) newLeader() {
+	for i := range h.committees {
+		c := &h.committees[i]
+		c.told, c.merged, c.fetch = 0, 0, 0
+	}
+}
+
+// take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
+func (h *holder) take(r *request, now time.Time) {
+	h.request, h.requested, h.replies = r.At, now, Arrivals{}
+	for _, w := range r.Wants {
+		c := &h.committees[w.Committee]
+		c.wanted, c.counted, c.told, c.merged, c.fetch = true, w.Counted, 0, w.Merged, w.Fetch
+		c.toAsk |= w.Ask
+	}
+}
+
+// waiting reports whether time alone can give the holder something to do.
+func (h *holder) waiting() bool { return h.phase != setDecided || !h.request.IsZero() }
+
+// step takes the seats whose reports are here, for each committee.
+func (h *holder) step(m moment, held []uint64) (todo chores) {
+	h.advance(m, held)
+	if !h.request.IsZero() && m.now.Sub(h.requested) >= answerTime && h.replies.quiet(h.requested) {
+		todo.answers, h.request = h.request, time.Time{}
+	}
+	add := func(picks *[]reports.Pick, committee int, seats uint64) {
+		if seats != 0 {
+			*picks = append(*picks, reports.Pick{Committee: committee, Seats: seats})
+		}
+	}
+	for i := range h.committees {
+		c := &h.committees[i]
+		seats := held[i] & c.counted
+		// A holder in mid-rush is slow to hear its peers, and must not add to its own load.
+		if (h.phase == nearlyAllIn || h.phase == ripe) && h.standsIn(c, m) {
+			c.toAsk = c.counted
+		}
+		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
+		add(&todo.fetch, i, c.fetch&seats)
+		c.asked, c.fetch = c.asked|c.toAsk, c.fetch&^seats
+		if !h.due(c, seats, m, !todo.answers.IsZero()) {
+			continue
+		}
+		if seats != c.told {
+			add(&todo.held, i, seats)
+			c.told = seats
+		}
+		if majority(seats, c.counted) && count(seats) > count(c.merged) {
+			add(&todo.merge, i, seats)
+			c.merged = seats
+		}
+	}
+	return todo
+}
+
+// advance notes the arrivals, and moves to the phase that they call for.
+func (h *holder) advance(m moment, held []uint64) {
+	if m.start.Sub(h.start) > Outage/2 {
+		h.phase = collecting
+	}
+	h.start = m.start
+	var got, expected, replies int
+	for i := range h.committees {
+		c := &h.committees[i]
+		seats := held[i] & c.counted
+		if c.majorityAt.IsZero() && majority(seats, c.counted) {
+			c.majorityAt = m.now
+		}
+		if !c.majorityAt.IsZero() || len(c.owners) > 0 && c.owners[0] == h.self {
+			got, expected = got+count(seats), expected+count(c.counted)
+		}
+		if c.wanted {
+			replies += count(seats)
+		}
+	}
+	h.arrivals.Observe(m.now, got)
+	h.replies.Observe(m.now, replies)
+	switch {
+	case m.decided:
+		h.phase = setDecided
+	case h.arrivals.Ripe(expected, m.start):
+		h.phase = max(h.phase, ripe)
+	case expected > 0 && h.arrivals.NearlyAll(expected):
+		h.phase = max(h.phase, nearlyAllIn)
+	}
+}
+
+// standsIn reports whether a committee has owners before this one, and all of them are silent.
+func (h *holder) standsIn(c *holding, m moment) bool {
+	rank := slices.Index(c.owners, h.self)
+	return rank > 0 && !slices.ContainsFunc(c.owners[:rank], func(id uint64) bool { return !m.silent(id) })
+}
+
+// due reports whether the leader should now have what is here of a committee.
+func (h *holder) due(c *holding, seats uint64, m moment, answering bool) bool {
+	missing := count(c.counted &^ seats)
+	switch {
+	case h.phase == setDecided:
+		return c.wanted
+	case missing == 0, h.phase >= nearlyAllIn && 10*missing <= count(c.counted), c.wanted && answering:
+		return true
+	case h.phase < ripe && !c.wanted:
+		return false
+	}
+	// A standby's reports come in a rush of their own.
+	return !majority(seats, c.counted) || m.now.Sub(c.majorityAt) >= settle+c.majorityAt.Sub(m.start)/8
+}

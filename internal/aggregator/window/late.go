@@ -1,0 +1,74 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// reopen starts the search for late alerts, among the lines that the committed set left undecided.
+func (t *tally) reopen(undecided []uint32) {
+	t.phase, t.set, t.calledAt = open, nil, time.Time{}
+	named := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+	named.Add(undecided...)
+	for i := range t.committees {
+		c := &t.committees[i]
+		c.doubts = positions(t.activeEpoch.Committees[i].Lines, undecided, named)
+		if c.view != nil && len(c.doubts) > 0 {
+			t.resolve(i, c.view)
+		}
+		c.view, c.wanted, c.fetching = nil, false, false
+	}
+}
+
+// positions returns where some lines, given both as a list and as a bitmap, come among a committee's.
+func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
+	if len(lines) < len(among)/16 {
+		for _, line := range lines {
+			if position, ok := slices.BinarySearch(among, line); ok {
+				found = append(found, uint32(position))
+			}
+		}
+		return found
+	}
+	for position, line := range among {
+		if named.Has(line) {
+			found = append(found, uint32(position))
+		}
+	}
+	return found
+}
+
+// resolve ends the doubts that a view settles. Only a clear fault's e-value makes a late alert:
+// such lines pass in any number, and leave the set passing. docs/statistics.md has the proof.
+func (t *tally) resolve(committee int, v *view) {
+	c, clear, candidates := &t.committees[committee], t.activeEpoch.Merger.Clear().LogE(), t.candidates(committee, v)
+	c.doubts = slices.DeleteFunc(c.doubts, func(position uint32) bool {
+		if i, found := slices.BinarySearch(candidates, position); found && v.level(i) >= clear {
+			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(i)]})
+			return true
+		}
+		_, undecided := slices.BinarySearch(v.undecided, position)
+		return !undecided
+	})
+}
+
+// complete reports whether a finished list can lack no clear fault whose honest reports
+// came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
+// aggregator which could have taken others has told of all that it took. closed is the window's close.
+func (t *tally) complete(closed time.Time, couldHold []uint64) bool {
+	doubt := false
+	for i := range t.committees {
+		if c := &t.committees[i]; len(c.doubts) > 0 {
+			if doubt = true; c.known&^c.merged != 0 && majority(c.known, c.counted) {
+				return false
+			}
+		}
+	}
+	return !doubt || !slices.ContainsFunc(couldHold, func(id uint64) bool {
+		a := t.holders[id]
+		return a == nil || a.answers.Before(t.calledAt) || a.started.After(closed)
+	})
+}

@@ -1,0 +1,116 @@
+package window
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// tallyTick is the least time between steps that only time calls for. An old window is stepped less often.
+const tallyTick = 10 * time.Millisecond
+
+// tallies drives the tally of each unfinished window. It takes deliveries on every aggregator,
+// since holders can hear of an election before its winner may act. One goroutine owns it.
+type tallies struct {
+	*Node
+	windows map[reports.Key]*tally
+	// leadership is nil or over on a follower.
+	leadership context.Context
+	// sets and lateLists each have one commit under way at most, so neither holds up the other.
+	sets, lateLists lane
+	commits         sync.WaitGroup
+	// committed has what to do about each commit that has ended.
+	committed chan func()
+	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.
+	outcomes map[int64]*Outcome
+}
+
+func (n *Node) lead(ctx context.Context) {
+	all := tallies{Node: n, windows: map[reports.Key]*tally{}, committed: make(chan func(), 2), outcomes: map[int64]*Outcome{}}
+	defer all.commits.Wait()
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		head, changed := n.Store.Watch()
+		for range len(n.deliveries) {
+			all.take(<-n.deliveries)
+		}
+		for key := range all.windows {
+			if !unfinished(head, key) {
+				delete(all.windows, key)
+			}
+		}
+		if timer.Stop(); all.leadership != nil && all.leadership.Err() == nil {
+			timer.Reset(all.step(head))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case all.leadership = <-n.leading:
+		case d := <-n.deliveries:
+			all.take(d)
+		case done := <-all.committed:
+			done()
+		case <-changed:
+		case <-timer.C:
+		}
+	}
+}
+
+func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
+	if all.windows[key] == nil {
+		all.windows[key] = newTally(head, key, all.self)
+	}
+	return all.windows[key]
+}
+
+func (all *tallies) take(d delivered) {
+	head, _ := all.Store.Watch()
+	key := d.Delivery.Key
+	if !unfinished(head, key) {
+		return
+	}
+	t := all.tally(head, key)
+	all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
+	if err := t.take(d.from, d.Started, d.Delivery); err != nil {
+		all.Logger.Error("cannot read a view", "aggregator", d.from-1, "window", key.Window, "error", err)
+	}
+}
+
+// step steps every window, proposes what is ready, and returns how long that holds if nothing happens.
+func (all *tallies) step(head *state.Head) time.Duration {
+	now, at := all.Clock.Now(), all.moments(head, true)
+	members := make([]uint64, len(head.Aggregators))
+	for i, a := range head.Aggregators {
+		members[i] = a.ID
+	}
+	pause := untilNextClose(head.Schedule, now)
+	advance := func(t *tally) {
+		m := at(t.key.Window)
+		if r := t.step(m, members, head.Faults.Has); r != nil {
+			all.broadcast(head, note{Request: r})
+		}
+		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
+	}
+	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
+		advance(all.tally(head, keyOf(head, window)))
+	}
+	all.proposeSets(head)
+	for _, window := range head.Open {
+		t := all.tally(head, keyOf(head, window))
+		if t.phase < open {
+			undecided, err := all.Store.Undecided(window)
+			if err != nil {
+				all.Logger.Warn("cannot read the undecided lines", "window", window, "error", err)
+				continue
+			}
+			t.reopen(undecided)
+		}
+		advance(t)
+	}
+	all.proposeLateLists(head)
+	return pause
+}

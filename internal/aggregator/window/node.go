@@ -1,0 +1,246 @@
+// Package window is the path from a window's close to its committed set, and on to its final late list.
+//
+// A calm window takes five hops:
+//
+//  1. Each collector sends its report to the first owner of its committee.
+//  2. Whoever holds most of a committee's reports merges them, and delivers the
+//     view to the leader unasked: at once if none is missing, and otherwise when
+//     the rush of reports is over ([Arrivals]).
+//  3. With a view of every committee, the leader ranks them and proposes the set.
+//  4. A majority acknowledges it.
+//  5. Readers have it. Its label follows in a second commit.
+//
+// Nothing waits for a line in doubt. The set names it undecided, its committee's
+// holders go on delivering views until the cutoff, and one that shows a clear fault
+// makes a late alert.
+//
+// Until the set is committed, all aggregators exchange quick heartbeats. If an owner
+// falls silent, the next asks its collectors for their reports, with or without a leader.
+// For whatever else is lacking, the leader sends a request: holders then ask the
+// collectors, and send on any reports that are split between them.
+//
+// Two step functions make every decision: [holder] on each aggregator, and [tally]
+// on the leader. [Node] gives them the time, the network and the log.
+package window
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// Heartbeats go this often while a young window is undecided, and otherwise at the idle rate.
+	quickBeat, idleBeat = 25 * time.Millisecond, time.Second
+	// silence is the least time without a heartbeat that counts. It allows for a lost packet.
+	silence = 110 * time.Millisecond
+)
+
+// Store is the replicated state.
+type Store interface {
+	Watch() (*state.Head, <-chan struct{})
+	Undecided(window int64) ([]uint32, error)
+}
+
+// Config joins a Node to its aggregator.
+type Config struct {
+	Mesh    *peer.Mesh
+	Reports *reports.Store
+	Store   Store
+	Clock   *clock.Clock
+	Uptime  *QuorumUptime
+	// Leader returns the leader, or 0 while none is known, and the log's term.
+	Leader func() (id, term uint64)
+	// Vote, if set, returns whom this aggregator has voted for in that term, or 0.
+	Vote func() uint64
+	// Ask asks those of the collectors that are linked here for a window's report. It must not block.
+	Ask func(window int64, collectors []uint32)
+	// SendAway is called while the node is cut off. It must not block.
+	SendAway func()
+	// Commit returns once the commands are applied here, in order. It fails if the last is refused.
+	Commit func(context.Context, []state.Command) error
+	// Published is told of each window that this node has led to its label.
+	Published func(Outcome)
+	Logger    *slog.Logger
+}
+
+// Node is one aggregator's part in every window. It is safe for concurrent use.
+type Node struct {
+	Config
+	self       uint64
+	notes      sender
+	requests   chan *request
+	deliveries chan delivered
+	leading    chan context.Context
+
+	mu      sync.Mutex
+	started time.Time
+	peers   map[uint64]heartbeat
+	// leaderless is how long this node has listened in vain for a leader.
+	leaderless time.Duration
+}
+
+type sender interface {
+	Send(to uint64, n note)
+	Close()
+}
+
+type heartbeat struct {
+	at      time.Time
+	decided int64
+}
+
+type delivered struct {
+	from uint64
+	note
+}
+
+// New returns a node. Call it before the mesh is in use.
+func New(config Config) *Node {
+	n := &Node{
+		Config: config, self: config.Mesh.Self(), peers: map[uint64]heartbeat{},
+		requests: make(chan *request, 256), deliveries: make(chan delivered, 1024), leading: make(chan context.Context),
+	}
+	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
+	return n
+}
+
+// Run does the node's work until ctx ends.
+func (n *Node) Run(ctx context.Context) {
+	defer n.notes.Close()
+	for head, _ := n.Store.Watch(); !n.Clock.Known() || head.Current == nil || head.Restored; head, _ = n.Store.Watch() {
+		if clock.Sleep(ctx, quickBeat) != nil {
+			return
+		}
+	}
+	n.mu.Lock()
+	n.started = n.Clock.Now()
+	n.mu.Unlock()
+	var loops sync.WaitGroup
+	loops.Go(func() { n.beat(ctx) })
+	loops.Go(func() { n.hold(ctx) })
+	loops.Go(func() { n.lead(ctx) })
+	loops.Wait()
+}
+
+// Lead has the node decide windows until leading ends.
+func (n *Node) Lead(leading context.Context) error {
+	select {
+	case n.leading <- leading:
+	case <-leading.Done():
+	}
+	<-leading.Done()
+	return nil
+}
+
+// CutOff reports whether this node has had no leader for an Outage. Reports are then better off elsewhere.
+func (n *Node) CutOff() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.leaderless >= Outage
+}
+
+// receive never blocks: what there is no room for is asked for again.
+func (n *Node) receive(from uint64, note note) {
+	leader, _ := n.Leader()
+	n.mu.Lock()
+	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Decided}); from == leader {
+		n.leaderless = 0
+	}
+	n.mu.Unlock()
+	if note.Request != nil {
+		offer(n.requests, note.Request)
+	}
+	if note.Delivery != nil {
+		offer(n.deliveries, delivered{from, note})
+	}
+}
+
+func offer[T any](queue chan<- T, item T) {
+	select {
+	case queue <- item:
+	default:
+	}
+}
+
+func (n *Node) send(head *state.Head, to uint64, note note) {
+	n.mu.Lock()
+	note.Decided, note.Started = head.Decided(), n.started
+	n.mu.Unlock()
+	n.notes.Send(to, note)
+}
+
+func (n *Node) broadcast(head *state.Head, note note) {
+	for _, a := range head.Aggregators {
+		n.send(head, a.ID, note)
+	}
+}
+
+// beat sends the heartbeats. They also make TCP resend a lost note within a round trip, and not after its timeout.
+func (n *Node) beat(ctx context.Context) {
+	for ctx.Err() == nil {
+		head, _ := n.Store.Watch()
+		n.broadcast(head, note{})
+		now := n.Clock.Now()
+		newest := head.Schedule.LastClosed(now)
+		pause := min(clock.UntilTick(idleBeat), head.Schedule.Close(newest+1).Sub(now)+quickBeat)
+		if newest > head.Decided() {
+			pause = min(pause, max(quickBeat, now.Sub(head.Schedule.Close(newest))/16))
+		}
+		_ = clock.Sleep(ctx, pause) // The loop's condition sees its error.
+		n.mu.Lock()
+		n.leaderless += pause // A longer sleep was this machine's own stall.
+		n.mu.Unlock()
+		if n.CutOff() {
+			n.SendAway()
+		}
+	}
+}
+
+// moments returns what the steps of each window see now.
+func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) moment {
+	now, resumed := n.Clock.Now(), time.Time{}
+	if hasLeader {
+		resumed = now.Add(-n.Uptime.Extend(0))
+	}
+	return func(window int64) moment {
+		closed, decided := head.Schedule.Close(window), window <= head.Decided()
+		silent := map[uint64]bool{}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, a := range head.Aggregators {
+			last, missed := n.peers[a.ID], false
+			if !decided && last.decided < window {
+				missed = now.Sub(later(last.at, closed)) > silence+now.Sub(closed)/8
+			}
+			silent[a.ID] = a.ID != n.self && (missed || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
+		}
+		return moment{now: now, start: later(closed, resumed), decided: decided, silent: func(id uint64) bool { return silent[id] }}
+	}
+}
+
+// newestActive returns the last window to work on. A backlog is taken a few windows at a time, which bounds the memory.
+func newestActive(head *state.Head, now time.Time) int64 {
+	return min(head.Schedule.LastClosed(now), head.Decided()+int64(max(4, wire.Deadline/head.Schedule.Window))+1)
+}
+
+// unfinished reports whether a key names a window whose set or late list is still to be committed.
+func unfinished(head *state.Head, key reports.Key) bool {
+	return key.Window > head.Final && head.EpochFor(key.Window).Number == key.Epoch
+}
+
+func keyOf(head *state.Head, window int64) reports.Key {
+	return reports.Key{Window: window, Epoch: head.EpochFor(window).Number}
+}
+
+// untilNextClose is capped, since the cluster's clock may be set meanwhile.
+func untilNextClose(schedule wire.Schedule, now time.Time) time.Duration {
+	return min(clock.UntilTick(time.Second), schedule.Close(schedule.LastClosed(now)+1).Sub(now))
+}

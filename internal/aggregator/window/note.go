@@ -1,0 +1,111 @@
+package window
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// note is all that aggregators tell each other about windows. Any note may be lost.
+// One with neither a delivery nor a request is a heartbeat.
+type note struct {
+	// Decided is the last window whose set the sender has applied.
+	Decided int64
+	// Started is when the sender began to take reports.
+	Started  time.Time
+	Delivery *delivery
+	Request  *request
+}
+
+// delivery goes from a holder to the leader.
+type delivery struct {
+	reports.Key
+	// Held has the seats that the holder has, for the committees in which that is news.
+	Held  []reports.Pick
+	Views []packedView
+	// Reports are those that a request fetched.
+	Reports []reports.Batch
+	// Answers is the time of the last request to which the holder has nothing to add.
+	Answers time.Time
+}
+
+// request goes from the leader to every holder. It stands until the window's late list is final.
+type request struct {
+	reports.Key
+	At    time.Time
+	Wants []want
+}
+
+// want is what the leader lacks of one committee. Each mask has a bit for each seat.
+type want struct {
+	Committee int
+	// Counted are the seats that are not excluded, and Merged those of the leader's view.
+	Counted, Merged uint64
+	// Ask are the collectors to ask for their reports, and Fetch the reports to send on as they are.
+	Ask, Fetch uint64
+}
+
+// packedView is the merge of some of a committee's reports, as it is sent.
+type packedView struct {
+	reports.Pick
+	Counted  uint64
+	Degraded int
+	// Lists has the candidates, two bytes of level for each, and then the blind, undecided and contested lines.
+	Lists []byte
+}
+
+// view is a packedView, unpacked. Its lists ascend by position.
+type view struct {
+	seats                       uint64
+	degraded                    int
+	blind, undecided, contested []uint32
+	// candidates is a packed set, and levels has two bytes for each.
+	candidates, levels []byte
+}
+
+func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
+	positions := make([]uint32, len(v.Candidates))
+	for i, c := range v.Candidates {
+		positions[i] = c.Line
+	}
+	lists := lineset.AppendPacked(make([]byte, 0, 64+5*len(positions)/2), positions)
+	for _, c := range v.Candidates {
+		lists = binary.LittleEndian.AppendUint16(lists, uint16(c.E.LogE()))
+	}
+	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested} {
+		lists = lineset.AppendPacked(lists, list)
+	}
+	return packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Lists: lists}
+}
+
+// unpack decodes a view of a committee with so many lines.
+func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
+	v := &view{seats: p.Seats, degraded: p.Degraded}
+	candidates, rest, err := lineset.DecodePacked(*scratch, p.Lists, lines)
+	if err != nil || len(rest) < 2*len(candidates) {
+		return nil, errors.Join(errors.New("malformed view"), err)
+	}
+	*scratch, v.candidates = candidates, p.Lists[:len(p.Lists)-len(rest)]
+	v.levels, rest = rest[:2*len(candidates)], rest[2*len(candidates):]
+	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested} {
+		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// level returns that of the view's candidate with the given index.
+func (v *view) level(i int) fdr.LogE {
+	return fdr.LogE(binary.LittleEndian.Uint16(v.levels[2*i:]))
+}
+
+func count(seats uint64) int { return bits.OnesCount64(seats) }
+
+// majority reports whether seats are most of the counted ones. Fewer make no useful view.
+func majority(seats, counted uint64) bool { return 2*count(seats) > count(counted) }

@@ -1,0 +1,112 @@
+package window
+
+import (
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// rankedSet is a window's outcome. Its lists ascend by line id.
+type rankedSet struct {
+	// Packed encodes the alerts, of which there are so many.
+	Packed []byte
+	Alerts int
+	// Blind lines have too few verdicts, and Undecided ones could be made clear faults by absent reports. A line can be both.
+	Blind, Undecided []uint32
+	Degraded         int
+	// Reports is how many reports it rests on.
+	Reports int
+}
+
+// strengths has the e-value that readers get for each level.
+var strengths = sync.OnceValue(func() (table *[fdr.LogEs]wire.Strength) {
+	table = new([fdr.LogEs]wire.Strength)
+	for level := range table {
+		table[level] = wire.StrengthOf(fdr.LogE(level).E().Float())
+	}
+	return table
+})
+
+// rank takes the global step over the best views.
+func (t *tally) rank(faulty func(line uint32) bool) *rankedSet {
+	var counts fdr.Histogram
+	for i := range t.committees {
+		if v := t.committees[i].view; v != nil {
+			for j := range len(v.levels) / 2 {
+				counts[v.level(j)]++
+			}
+		}
+	}
+	least, alerts := t.activeEpoch.Merger.Threshold(&counts)
+	alerted, strength := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), strengths()
+	t.eachView(func(v *view, lines, candidates []uint32) {
+		for j, position := range candidates {
+			if v.level(j) >= least {
+				alerted.Add(lines[position])
+			}
+		}
+	})
+	// This is what wire.AppendAlerts would write.
+	packed, places := alerted.AppendPacked(nil), alerted.Positions()
+	packed = append(make([]byte, 0, len(packed)+alerts+4096), packed...)
+	values := packed[len(packed):][:alerts]
+	t.eachView(func(v *view, lines, candidates []uint32) {
+		for j, position := range candidates {
+			if level := v.level(j); level >= least {
+				values[places.Of(lines[position])] = byte(strength[level])
+			}
+		}
+	})
+	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
+	t.nameTheRest(set, alerted, faulty)
+	return set
+}
+
+// eachView visits the best views, with their committees' lines and their candidates' positions.
+func (t *tally) eachView(visit func(v *view, lines, candidates []uint32)) {
+	for i := range t.committees {
+		if v := t.committees[i].view; v != nil {
+			visit(v, t.activeEpoch.Committees[i].Lines, t.candidates(i, v))
+		}
+	}
+}
+
+// candidates returns the positions of a view's, which hold until the next call. A storm's would take much memory.
+func (t *tally) candidates(committee int, v *view) []uint32 {
+	t.scratch, _, _ = lineset.DecodePacked(t.scratch, v.candidates, len(t.activeEpoch.Committees[committee].Lines)) // unpack has checked them.
+	return t.scratch
+}
+
+// nameTheRest lists the lines that do not alert, and must not pass for healthy.
+func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap, faulty func(line uint32) bool) {
+	blind, undecided := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+	for i := range t.committees {
+		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
+		if c.view == nil {
+			blind.Add(lines...)
+			if set.Degraded += len(lines); c.counted != 0 {
+				undecided.Add(lines...)
+			}
+			continue
+		}
+		set.Degraded, set.Reports = set.Degraded+c.view.degraded, set.Reports+count(c.view.seats)
+		for _, position := range c.view.blind {
+			blind.Add(lines[position])
+		}
+		for _, position := range c.view.undecided {
+			if line := lines[position]; !alerted.Has(line) {
+				undecided.Add(line)
+			}
+		}
+		// Liars could otherwise end a fault that few members can still judge.
+		for _, position := range c.view.contested {
+			if line := lines[position]; !alerted.Has(line) && !undecided.Has(line) && faulty(line) {
+				blind.Add(line)
+			}
+		}
+	}
+	set.Blind, set.Undecided = blind.IDs(), undecided.IDs()
+	set.Degraded = max(set.Degraded, len(set.Blind)+len(lineset.Without(set.Undecided, set.Blind)))
+}

@@ -1,0 +1,298 @@
+package window
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The times in these tests are synctest's, so they are exact.
+const (
+	seats      = 7
+	need       = 4
+	committees = 20
+	hop        = 15 * time.Millisecond
+	never      = time.Hour
+)
+
+// rig is five nodes one hop apart, their collectors, and one copy of the state for all.
+type rig struct {
+	t *testing.T
+	*statetest.Replica
+	activeEpoch *state.ActiveEpoch
+	schedule    wire.Schedule
+	window      int64
+	nodes       map[uint64]*Node
+	// leader is 0 while there is none, and trip is how long its commits take.
+	leader, elections, trip atomic.Uint64
+
+	mu      sync.Mutex
+	depose  context.CancelFunc
+	frozen  map[uint64]bool
+	slow    map[uint64]time.Duration // added to each of its notes
+	lose    func(from, to uint64, n note) bool
+	reports map[sent]wire.Findings // that collectors would send again
+	asked   map[sent][]uint64      // by whom, before they had a report
+	asks    int
+	// decided and alerted have when each set and each late alert was committed.
+	decided map[int64]time.Time
+	alerted map[uint32]time.Time
+}
+
+type sent struct {
+	window    int64
+	collector uint32
+}
+
+func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 0, play)
+}
+
+// scenarioOn starts a cluster that has not decided the windows of the last outage, which is then the time since it had a leader.
+func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play func(t *testing.T, r *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{
+			t: t, schedule: schedule, window: schedule.At(time.Now().Add(-outage)), nodes: map[uint64]*Node{},
+			frozen: map[uint64]bool{}, slow: map[uint64]time.Duration{}, reports: map[sent]wire.Findings{}, asked: map[sent][]uint64{},
+			decided: map[int64]time.Time{}, alerted: map[uint32]time.Time{},
+		}
+		r.Replica = statetest.New(t, schedule, must.Get(placement.Synthetic(50*committees, seats*committees, seats, placement.Key{})), r.window)
+		r.activeEpoch = r.Head().Current
+		r.trip.Store(uint64(2 * hop))
+		ctx, stop := context.WithCancel(t.Context())
+		for id := uint64(1); id <= 5; id++ {
+			r.nodes[id] = r.newNode(ctx, id)
+		}
+		for _, node := range r.nodes {
+			go node.Run(ctx)
+		}
+		r.elect(1)
+		play(t, r)
+		r.elect(0)
+		stop()
+		time.Sleep(2 * never)
+	})
+}
+
+func (r *rig) newNode(ctx context.Context, id uint64) *Node {
+	now := clock.New()
+	now.Observe(1, time.Now(), time.Now(), 1)
+	n := New(Config{
+		Mesh: peer.NewMesh(id, nil), Reports: reports.New(r.Head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),
+		Leader:    func() (uint64, uint64) { return r.leader.Load(), r.elections.Load() },
+		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
+		Commit:    r.commit,
+		Published: func(Outcome) {}, SendAway: func() {}, Logger: slog.New(slog.DiscardHandler),
+	})
+	wires := wires{rig: r, from: id, queues: map[uint64]chan func(){}}
+	for to := uint64(1); to <= 5; to++ {
+		queue := make(chan func(), 10_000)
+		wires.queues[to] = queue
+		go func() {
+			for {
+				select {
+				case deliver := <-queue:
+					deliver()
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+	}
+	n.notes = wires
+	return n
+}
+
+type wires struct {
+	*rig
+	from   uint64
+	queues map[uint64]chan func()
+}
+
+func (wires) Close() {}
+
+func (w wires) Send(to uint64, n note) {
+	w.mu.Lock()
+	lost, due := w.frozen[w.from] || w.frozen[to] || w.lose != nil && w.lose(w.from, to, n), time.Now().Add(hop+w.slow[w.from])
+	w.mu.Unlock()
+	if to == w.from {
+		w.nodes[to].receive(to, n)
+	} else if !lost {
+		w.queues[to] <- func() {
+			time.Sleep(time.Until(due))
+			w.nodes[to].receive(w.from, n)
+		}
+	}
+}
+
+func (r *rig) locked(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+}
+
+func (r *rig) elect(id uint64) {
+	r.locked(func() {
+		if r.depose != nil {
+			r.depose()
+		}
+		r.leader.Store(id)
+		if r.elections.Add(1); id != 0 {
+			ctx, depose := context.WithCancel(r.t.Context())
+			r.depose = depose
+			go r.nodes[id].Lead(ctx) //nolint:errcheck // It has none.
+		}
+	})
+}
+
+func (r *rig) commit(ctx context.Context, commands []state.Command) (err error) {
+	if err := clock.Sleep(ctx, time.Duration(r.trip.Load())); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, command := range commands {
+		if _, err = r.Commit(command); errors.As(err, new(state.Refusal)) {
+			r.t.Errorf("%T: %v", command, err)
+		}
+		switch c := command.(type) {
+		case *state.Decide:
+			r.decided[c.Window] = time.Now()
+		case *state.Late:
+			for _, alert := range must.Get(r.Late(c.Window)).Alerts {
+				if r.alerted[alert.Line].IsZero() {
+					r.alerted[alert.Line] = time.Now()
+				}
+			}
+		}
+	}
+	return err
+}
+
+func (r *rig) closed() time.Time { return r.schedule.Close(r.window) }
+
+// at does something at a time after the close.
+func (r *rig) at(after time.Duration, do func()) {
+	time.AfterFunc(time.Until(r.closed().Add(after)), do)
+}
+
+func (r *rig) freeze(after time.Duration, ids ...uint64) {
+	r.at(after, func() {
+		r.locked(func() {
+			for _, id := range ids {
+				r.frozen[id] = true
+			}
+		})
+	})
+}
+
+func (r *rig) owners(committee int) []uint64 { return r.Head().Owners(committee)[:wire.Owners] }
+
+func (r *rig) line(committee int, position uint32) uint32 {
+	return r.activeEpoch.Committees[committee].Lines[position]
+}
+
+func strong(positions ...uint32) fdr.Report {
+	return fdr.Report{Lines: positions, P: slices.Repeat([]fdr.P{fdr.Strong}, len(positions))}
+}
+
+func (r *rig) deliver(to uint64, s sent, findings wire.Findings) {
+	time.AfterFunc(hop, func() { _ = r.nodes[to].Reports.Take(s.collector, reports.Key{Window: s.window, Epoch: 1}, findings) })
+}
+
+// post sends a seat's report to some aggregators and no others, as a program that reports in JSON might.
+func (r *rig) post(committee, seat int, after time.Duration, report fdr.Report, to ...uint64) {
+	s := sent{r.window, r.activeEpoch.Committees[committee].Members[seat]}
+	r.at(after, func() {
+		for _, id := range to {
+			r.deliver(id, s, wire.AppendFindings(nil, &report))
+		}
+	})
+}
+
+// send sends a seat's report to its first owner, and to any other that asks.
+func (r *rig) send(committee, seat int, after time.Duration, report fdr.Report) {
+	s := sent{r.window, r.activeEpoch.Committees[committee].Members[seat]}
+	r.at(after, func() {
+		r.locked(func() {
+			r.reports[s] = wire.AppendFindings(nil, &report)
+			for _, id := range append(r.asked[s], r.owners(committee)[0]) {
+				r.deliver(id, s, r.reports[s])
+			}
+		})
+	})
+}
+
+func (r *rig) ask(id uint64, window int64, collectors []uint32) {
+	r.locked(func() {
+		for _, collector := range collectors {
+			s := sent{window, collector}
+			if committee, _, _ := r.activeEpoch.Seat(collector); r.frozen[id] || !slices.Contains(r.owners(committee), id) {
+				continue
+			}
+			if r.asks++; r.reports[s] != nil {
+				r.deliver(id, s, r.reports[s])
+			} else {
+				r.asked[s] = append(r.asked[s], id)
+			}
+		}
+	})
+}
+
+// prompt has every seat of the committees from first on report at the close.
+func (r *rig) prompt(first int, report fdr.Report) {
+	for committee := first; committee < committees; committee++ {
+		for seat := range seats {
+			r.send(committee, seat, 0, report)
+		}
+	}
+}
+
+// result is what became of a window.
+type result struct {
+	*wire.Record
+	took      time.Duration
+	undecided []uint32
+	late      *wire.LateList
+	// final is how long after the close the late list was.
+	final time.Duration
+}
+
+func (r *rig) result() (got result) {
+	must.Get(r.Await(r.t.Context(), func(h *state.Head) bool { return h.Final >= r.window && h.Last >= r.window }))
+	r.locked(func() {
+		got = result{
+			Record: must.Get(r.Record(r.window)), took: r.decided[r.window].Sub(r.closed()), final: time.Since(r.closed()),
+			undecided: must.Get(r.Undecided(r.window)), late: must.Get(r.Late(r.window)),
+		}
+	})
+	return got
+}
+
+func lines(alerts []wire.Alert) (ids []uint32) {
+	for _, alert := range alerts {
+		ids = append(ids, alert.Line)
+	}
+	return ids
+}
+
+// found returns the lines that alerted, in the set or late.
+func (got result) found() []uint32 {
+	return slices.Sorted(slices.Values(lines(slices.Concat(got.Alerts, got.late.Alerts))))
+}

@@ -1,0 +1,141 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// seeds is how many windows give a baseline its first estimate, by their median.
+	seeds = 5
+	// levelMemory is how many windows the level is averaged over: few enough to follow a daily cycle.
+	levelMemory = 24
+	// noiseMemory is how many windows the noise is averaged over.
+	noiseMemory = 256
+	// anchorMemory is how long a stated tolerance remembers a level, so that a slow decay uses it up.
+	anchorMemory = time.Hour
+	// smoothing is how many values the slow part of the noise outlasts.
+	smoothing = 5
+	// trustedSteps is how many windows must have had a step for the smallest to be believed.
+	trustedSteps = 5
+	// clip is the most, in standard deviations, that one value tells the baseline.
+	clip = 3
+	// A level that has moved becomes the baseline after settleAfter windows if the move is
+	// tolerated. An improvement waits up to patience, so that its end does not look like a fault.
+	settleAfter = 3
+	patience    = 360
+	// meanToSigma turns a Gaussian's mean distance from its centre into its standard deviation.
+	meanToSigma = 1.2533
+)
+
+// A baseline is what is usual for one series. A window's level is the median of its values.
+type baseline struct {
+	Level      float64 // over the last levelMemory windows
+	Anchor     float64 // over the last anchorMemory
+	Noise      float64 // standard deviation of a value
+	Smooth     float64 // distance from Level over the last smoothing values
+	Wander     float64 // standard deviation of Smooth
+	Step       float64 // smallest difference between two values in a row; 0 if there was none
+	Last       float64 // the last window's level
+	Seeds      [seeds]float64
+	Zeros      float32 // share of the values that are exactly 0
+	Fractional bool    // some value was not a whole number
+	Varied     bool    // some value was neither 0 nor 1
+	Rejoined   uint8   // windows in Seeds since the series came back near Level
+	Steps      uint8   // windows that had a step, up to trustedSteps
+	Age        uint16  // windows learnt from, up to patience
+	Away       uint16  // windows in a row in which the level was far from Level
+}
+
+// seed takes one of the first windows, whose values are sorted.
+func (b *baseline) seed(sorted []float64) {
+	b.Seeds[b.Age] = b.Last
+	if b.Age++; b.Age < seeds {
+		return
+	}
+	slices.Sort(b.Seeds[:])
+	median := b.Seeds[seeds/2]
+	for i, level := range b.Seeds {
+		b.Seeds[i] = math.Abs(level - median)
+	}
+	slices.Sort(b.Seeds[:])
+	b.move(median)
+	b.Wander, b.Seeds = 2*b.Seeds[seeds/2], [seeds]float64{}
+	b.Noise = max(b.Wander, sorted[len(sorted)*2/3]-sorted[len(sorted)/3])
+}
+
+// rejoin takes one of the windows after a fault or a silence. Their median becomes the level.
+func (b *baseline) rejoin() {
+	b.Seeds[b.Rejoined] = b.Last
+	if b.Rejoined = (b.Rejoined + 1) % seeds; b.Rejoined == 0 {
+		slices.Sort(b.Seeds[:])
+		b.move(b.Seeds[seeds/2])
+	}
+}
+
+func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Away = to, to, 0 }
+
+// learn takes a healthy window, which came so long after the one before. It reports whether the level jumped.
+func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time.Duration) (jumped bool) {
+	move := b.Last - b.Level
+	tolerated := -y.tolerance[low] <= move && move <= y.tolerance[high] && math.Abs(b.Last-b.Anchor) <= 2*y.tolerance[high]
+	improved := m.config.Bad == High && move < 0 || m.config.Bad == Low && move > 0
+	usual := max(y.wander, y.noise/math.Sqrt(float64(len(values))))
+	if far := math.Abs(move) > 4*usual+y.step; !far || !tolerated && !improved && b.Age >= WarmUp {
+		b.Away = 0
+	} else if b.Away++; tolerated && b.Away >= settleAfter {
+		b.Level, b.Away = b.Last, 0
+		return true
+	} else if b.Away >= max(b.Age, settleAfter) && improved {
+		b.move(b.Last)
+		return true
+	} else if !tolerated && improved {
+		return false
+	}
+
+	b.Age = min(b.Age+1, patience)
+	trusted := 0.0
+	if b.Age <= 2*WarmUp { // A slow series may not have shown its noise yet, so a tolerated move counts in full.
+		trusted = y.tolerance[low]
+	}
+	age, limit := float64(b.Age), max(clip*usual, trusted)
+	b.Level += min(max(move, -limit), limit) / min(age, levelMemory)
+	b.Anchor += (b.Level - b.Anchor) * max(min(float64(elapsed)/float64(anchorMemory), 1), oneIf(b.Age <= WarmUp))
+	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level {
+		return false // A decay is under way, and is not noise.
+	}
+	distance, zeros, farthest := 0.0, 0.0, max(clip*y.noise, trusted)
+	for _, v := range values {
+		if d := math.Abs(v - y.level); d < farthest {
+			distance += d
+		} else {
+			distance += farthest
+		}
+		zeros += oneIf(v == 0)
+	}
+	gain := 1.5 / min(age, 1.5*noiseMemory) // Faster than a plain mean, to shake off a poor first guess.
+	b.Zeros += float32((zeros/float64(len(values)) - float64(b.Zeros)) / min(age-seeds, noiseMemory))
+	b.Noise += (meanToSigma*distance/float64(len(values)) - b.Noise) * gain
+	b.Smooth += (min(max(move, -limit), limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
+	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
+	return false
+}
+
+// learnStep notes the smallest difference between values in a row, the first of which follows before.
+func (b *baseline) learnStep(before float64, values []float64) {
+	if b.Steps == trustedSteps && b.Step < b.Noise/16 { // It is too fine to matter.
+		return
+	}
+	least := MaxValue
+	for _, v := range values {
+		if step := math.Abs(v - before); step < least && step > 0 {
+			least = step
+		}
+		before = v
+	}
+	if least < MaxValue {
+		b.Step, b.Steps = min(cmp.Or(b.Step, least), least), min(b.Steps+1, trustedSteps)
+	}
+}

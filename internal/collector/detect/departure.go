@@ -1,0 +1,280 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// An excursion lasts while its size is as rare as unusualAt. From grossAt, its size alone keeps it alerting.
+	unusualAt = 1e-3
+	grossAt   = 1e-16
+	// deadScore is how many standard deviations away a value of exactly zero is, at least.
+	deadScore = 200
+	// A tail of loneAfter samples says whether single ones spike.
+	loneAfter = 2000
+)
+
+// An excursion is what a series remembers of one side of its baseline.
+type excursion struct {
+	Recent  recent
+	Pending lesson
+	// Harmful says that the last samples outside the bound were mostly past the tolerance too.
+	Harmful bool
+	Move    float32 // how far they were from the baseline
+}
+
+// testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
+func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) float64 {
+	b, sorted := &s.Baseline, buffers.sorted[:0]
+	for _, v := range values {
+		if s.Reader.Counter || !noReading(v) {
+			sorted = append(sorted, v)
+		}
+		b.Fractional = b.Fractional || v != math.Trunc(v)
+		b.Varied = b.Varied || v != 0 && v != 1
+	}
+	sortValues(sorted)
+	buffers.sorted = sorted
+	previous, read := b.Last, len(sorted) > 0
+	if read {
+		b.Last = (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
+	}
+	if b.Age < seeds {
+		if read {
+			b.seed(sorted)
+		}
+		return 0
+	}
+	t := sideTest{series: s, m: m, values: values, teaches: at.teaches, buffers: buffers}
+	t.measure(m, s)
+	warm, p := b.Age >= WarmUp, 1.0
+	silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
+	if read && t.rejoins(previous, silent) {
+		b.rejoin()
+		s.Departed, s.Inherited = false, false
+		s.endExcursions()
+		return oneIf(warm && !m.restless)
+	}
+	b.Rejoined = 0
+	for _, side := range m.sides {
+		if found := t.test(side); found < p && warm {
+			p, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
+		}
+	}
+	s.Inherited = s.Inherited && p <= suspectAt
+	if p <= alertAt && !s.Departed {
+		s.Alerts = min(s.Alerts+1, restlessAlerts+1)
+	}
+	s.Alerts *= 1 - 1.0/restlessMemory
+	s.Departed = p <= alertAt || s.Departed && p <= suspectAt
+	if p > suspectAt && read && !at.trial && b.learn(m, &t.reference, sorted, elapsed) {
+		s.endExcursions()
+	}
+	return p * oneIf(warm && !m.restless)
+}
+
+// endExcursions drops what was counted against a level that has moved.
+func (s *series) endExcursions() {
+	for side := range s.Sides {
+		s.Sides[side] = excursion{Pending: lesson{Spoilt: true}}
+		s.Counts[side] = count{History: s.Counts[side].History}
+	}
+}
+
+// A sideTest compares one window's values with a series' baseline.
+type sideTest struct {
+	reference
+	series  *series
+	m       *metric
+	values  []float64
+	teaches bool
+	buffers *scratch
+
+	// These are of the side in hand.
+	side, outside int
+	doubtful      float64 // samples past the nearer bound
+	glitch        bool    // a value may stand for no reading
+}
+
+// rejoins reports whether a series is back near its baseline after a fault or a long
+// silence. It may have drifted meanwhile, and a repair seldom restores the very same level.
+func (t *sideTest) rejoins(previous float64, silent bool) bool {
+	s, b := t.series, &t.series.Baseline
+	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+		return false
+	}
+	distance, within := math.Abs(b.Last-b.Level), 2*max(t.tolerance[low], wanderMargin*t.wander)
+	if !t.m.stated() {
+		within = max(within, 5*t.tolerance[low])
+	}
+	switch {
+	case distance > within || b.Rejoined > 0:
+		return distance <= within
+	case distance <= wanderMargin*t.wander/2+t.step:
+		return false
+	}
+	return !s.Departed || distance < math.Abs(previous-b.Level)/3
+}
+
+// test joins the count and the size test of one side.
+func (t *sideTest) test(side int) float64 {
+	s, c := t.series, &t.series.Counts[side]
+	t.side, t.outside, t.doubtful, t.glitch = side, 0, 0, false
+	if side == low && t.mostlyZero { // Nothing is under its usual value.
+		return 1
+	}
+	if !t.teaches && c.idle() && t.harmless() {
+		return 1
+	}
+	t.grade()
+	found := s.Sides[side].Recent.add(t.buffers.rungs)
+	if s.Baseline.Age < WarmUp/2 {
+		return 1
+	}
+	counted := c.test(t.buffers.badness, t.doubtful, t.law)
+	if !s.Sides[side].Harmful {
+		counted = 1
+	}
+	sized, rarest := t.size(found)
+	if !t.events && !t.m.errors && 5*t.outside < len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2 {
+		// The level shows a repair, whatever the window began with.
+		if counted = 1; s.Departed {
+			sized = 1
+		}
+	}
+	if sized <= grossAt {
+		c.withdraw()
+	}
+	p := min(2*counted, 2*sized, 1)
+	if t.teaches {
+		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
+		tails, pending := &t.m.tails[side], &s.Sides[side].Pending
+		// The first few steps of a slow series are measured against a noise that is only a guess.
+		guessed := !t.events && s.Baseline.Steps < trustedSteps && found[0] > rungOf(wanderMargin) && s.Baseline.Age < patience
+		if pending.Spoilt = pending.Spoilt || alerting || guessed || c.History.Barred > 0; !pending.Spoilt {
+			tails.Samples += float64(len(t.values))
+		}
+		if alerting || rarest <= unusualAt || c.Run > 0 {
+			pending.hold(found)
+		} else {
+			tails.learn(pending, found, !t.m.stated())
+		}
+	} else {
+		s.Sides[side].Pending = lesson{Spoilt: true}
+	}
+	return p
+}
+
+// harmless is the short cut for most windows: one whose worst value is within both the bound
+// and the tolerance has a p-value of 1. Only the series' history needs to hear of it.
+func (t *sideTest) harmless() bool {
+	sorted, doubtful := t.buffers.sorted, 0.0
+	if len(sorted) < len(t.values) || t.series.Baseline.Age < WarmUp {
+		return false
+	}
+	for i := range sorted {
+		v := sorted[i]
+		if t.side == high {
+			v = sorted[len(sorted)-1-i]
+		}
+		move := signs[t.side] * (v - t.anchor)
+		bad, doubt := t.judge(v, move)
+		if bad > 0 || move > t.tolerance[t.side] {
+			return false
+		}
+		if doubtful += doubt; doubt == 0 {
+			break
+		}
+	}
+	t.series.Counts[t.side].History.add(len(sorted), doubtful)
+	t.series.Sides[t.side] = excursion{}
+	return true
+}
+
+// judge returns how much a value is outside the bound, and outside the nearer one, from 0 to 1.
+func (t *sideTest) judge(v, move float64) (bad, doubt float64) {
+	switch {
+	case t.dead(v):
+		return 1, 1
+	case move > 0.6*t.stated+t.least && move > t.nearer-t.step:
+		bad, doubt = t.past(move, t.bound)*oneIf(move > t.stated+t.least), t.past(move, t.nearer)
+	}
+	// The noise of rare events depends on a few of them, but their share does not.
+	if t.mostlyZero && v > 0 && t.side == high && !t.m.config.Tolerance.Stated && t.m.role == noRole {
+		doubt = 1
+	}
+	return bad, doubt
+}
+
+// dead reports whether a value is nothing at all, which is worse than very little, however noisy the series.
+func (t *sideTest) dead(v float64) bool {
+	return v == 0 && t.side == low && t.level > max(t.noise, t.tolerance[low], 20*t.step)
+}
+
+// grade fills the buffers with how bad each value is, and with its rung.
+func (t *sideTest) grade() {
+	s, sign := t.series, signs[t.side]
+	badness, rungs := t.buffers.badness[:0], append(t.buffers.rungs[:0], s.Sides[t.side].Recent[:]...)
+	perNoise, harmful, moved := 1/t.noise, 0, 0.0
+	for _, v := range t.values {
+		move, z := sign*(v-t.anchor), sign*(v-t.level)*perNoise
+		if !s.Reader.Counter && noReading(v) && math.Abs(z) > wanderMargin {
+			move, z, t.glitch = MaxValue, MaxValue, true
+		} else if t.dead(v) {
+			z, t.glitch = max(z, deadScore), true
+		}
+		bad, doubt := t.judge(v, move)
+		if bad > 0 {
+			t.outside, moved = t.outside+1, moved+sign*(v-t.level)
+			harmful += int(oneIf(move > t.tolerance[t.side]+t.least))
+		}
+		badness, rungs, t.doubtful = append(badness, bad), append(rungs, rungOf(z)), t.doubtful+doubt
+	}
+	if t.buffers.badness, t.buffers.rungs = badness, rungs; t.outside > 0 {
+		s.Sides[t.side].Harmful, s.Sides[t.side].Move = 2*harmful >= t.outside, float32(moved/float64(t.outside))
+	}
+}
+
+// law is the stated one, loosened to the series' own share of samples outside its bound.
+func (t *sideTest) law() law {
+	share, h := t.m.allowed(), &t.series.Counts[t.side].History
+	if t.m.habits[t.side].strays || h.Healthy.Bad > 0 {
+		share = max(share, h.share(!t.m.stated()))
+	}
+	null := t.m.law(t.side, share, t.series.Reader.Interval)
+	if t.bound > t.stated+t.noise { // Noise that is mostly slow stays outside a bound of its own making for long.
+		null[bursting] = max(null[bursting], min(2.5*t.wander/t.noise-1.4, 0.9))
+	}
+	return null
+}
+
+// size returns the p-value of the runs that are past the tolerance, and the chance of the rarest run of any size.
+func (t *sideTest) size(found peaks) (p, rarest float64) {
+	m, tails, samples := t.m, &t.m.tails[t.side], float64(len(t.values))
+	// One sample may be a glitch. It counts only if it is all that there is, and something says that healthy ones do not spike.
+	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter)
+	kept := t.stated > 2*t.noise && m.role == noRole && !m.habits[t.side].strays &&
+		(m.config.Tolerance.Stated || !t.events && t.series.Counts[t.side].History.Healthy.Bad == 0)
+	drift, perNoise, margin := signs[t.side]*(t.level-t.anchor), 1/t.noise, 2*t.noise
+	p, rarest = 1, 1
+	for span, rung := range found {
+		move := (heightOf(int(rung))-origin)*t.noise - t.step
+		chance := float64(tails.chance[span][rungOf(move*perNoise)]) * samples
+		if margin /= 2; chance < rarest {
+			rarest = chance
+		}
+		if span == 0 && !lone || move+drift <= t.tolerance[t.side]+margin {
+			continue
+		}
+		if kept {
+			chance = statedChance(1<<span, move+drift, &t.reference) * samples
+		}
+		if chance*spans < p {
+			if p = chance * spans; t.outside == 0 {
+				t.series.Sides[t.side].Move = float32(move)
+			}
+		}
+	}
+	return p, rarest
+}

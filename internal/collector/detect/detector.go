@@ -1,0 +1,210 @@
+// Package detect is the collector's test: it turns raw samples into one
+// p-value for each line and window. It does no I/O and reads no clock.
+//
+// Healthy is stated, not learnt. A healthy line is outside its bound in at most
+// 1% of its samples, and in brief bursts. The bound is a limit, or the line's
+// baseline and a tolerance. A sample passes through these steps:
+//
+//   - buffer.go holds it until its window closes, then sorts and deduplicates.
+//   - counter.go turns a counter's totals into rates.
+//   - limit.go compares it with its limit, and departure.go with its baseline.
+//   - count.go weighs the samples outside a bound against the stated law. common.go
+//     loosens that law where healthy lines are noisier, and never tightens it.
+//   - size.go weighs how far out they are, so that a large fault needs few samples.
+//   - verdicts.go joins a line's metrics.
+//
+// Nothing is learnt from an excursion that alerts, so faults do not become noise.
+// forecast.go takes most of the work away from the moment of a close.
+package detect
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// WarmUp is how many windows with samples a metric of a line needs before its baseline is tested.
+	WarmUp = 20
+	// MaxMetrics is how many metrics are tested besides those that the config names.
+	MaxMetrics = 32
+)
+
+// MetricID stands for a metric's name in one Detector.
+type MetricID int
+
+// A Detector tests a set of lines. It is not safe for concurrent use.
+type Detector struct {
+	config  Config
+	lines   []string
+	metrics []*metric
+	ids     map[string]MetricID
+	unnamed int   // metrics that the config does not name exactly
+	lost    []int // see Lost
+	buffer  buffer
+	scratch scratch
+
+	verdicts verdicts
+	forecast forecast
+	sealed   *batch // whose window is closed, and not yet learnt from
+}
+
+// New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
+func New(config Config, window time.Duration) *Detector {
+	return &Detector{config: config, ids: map[string]MetricID{}, buffer: newBuffer(window)}
+}
+
+// Lines returns the lines' names by position. The caller must not change them.
+func (d *Detector) Lines() []string { return d.lines }
+
+// SetLines replaces the lines. Those that stay keep their baselines and waiting samples.
+func (d *Detector) SetLines(names []string) {
+	d.beforeChange()
+	position := make(map[string]int, len(names))
+	for i, name := range names {
+		position[name] = i
+	}
+	moved := make([]int, len(d.lines))
+	for i, name := range d.lines {
+		to, stays := position[name]
+		if !stays {
+			to = -1
+		}
+		moved[i] = to
+	}
+	for _, m := range d.metrics {
+		m.move(moved, len(names))
+	}
+	d.buffer.move(moved)
+	d.lines = slices.Clone(names)
+}
+
+// AddLine appends a line and returns its position.
+func (d *Detector) AddLine(name string) int {
+	d.lines = append(d.lines, name)
+	return len(d.lines) - 1
+}
+
+// Metric returns a metric's id, registering it if it is new. It returns false
+// for a metric that the config ignores, and for one beyond MaxMetrics.
+func (d *Detector) Metric(name string) (MetricID, bool) {
+	if id, ok := d.ids[name]; ok {
+		return id, true
+	}
+	config, named := d.config.of(name)
+	if config.Ignore || !named && d.unnamed == MaxMetrics {
+		return 0, false
+	}
+	if !named {
+		d.unnamed++
+	}
+	id := MetricID(len(d.metrics))
+	name = strings.Clone(name)
+	d.metrics = append(d.metrics, d.newMetric(name))
+	d.ids[name] = id
+	return id, true
+}
+
+// Ignores reports whether the config ignores a metric.
+func (d *Detector) Ignores(name string) bool {
+	config, _ := d.config.of(name)
+	return config.Ignore
+}
+
+// Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.
+func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
+	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue || math.IsInf(v, 0)) {
+		return Invalid
+	}
+	return d.buffer.add(uint32(line), metric, t, v)
+}
+
+// Close ends a window, and any earlier ones that are still open. It returns the
+// window's p-value for each line, NaN where there is no verdict. The slice is
+// valid until the next Close. A window that is already closed has no verdicts.
+func (d *Detector) Close(window int64) []float64 {
+	d.Learn()
+	d.conclude(window, d.buffer.close(window)...)
+	return d.verdicts.p
+}
+
+// conclude tests the batches that a window's close made due, and learns from them.
+func (d *Detector) conclude(window int64, due ...*batch) {
+	d.forecast.batch = nil
+	for _, b := range due {
+		for id, samples := range b.samples {
+			d.test(d.metrics[id], b, samples)
+		}
+		d.buffer.recycle(b)
+	}
+	v := &d.verdicts
+	v.resize(len(d.lines))
+	for line := range d.lines {
+		v.reset(line)
+	}
+	if window == d.buffer.closed {
+		for id, m := range d.metrics {
+			for line := range m.series {
+				v.add(line, MetricID(id), m, &m.series[line], (window+1)*d.buffer.length)
+			}
+		}
+	}
+	for line := range d.lines {
+		if v.finish(line); v.lines[line].waking {
+			for _, s := range d.seriesOf(line) {
+				s.forgetBaseline()
+			}
+		}
+	}
+}
+
+// test gives each line's samples of one metric, in one window, to its series.
+func (d *Detector) test(m *metric, b *batch, samples []sample) {
+	if len(samples) == 0 {
+		return
+	}
+	m.grow(len(d.lines))
+	at, turns := d.moment(b), m.turns()
+	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
+		at.teaches = (int64(line)+b.window/turnLength)%turns == 0
+		m.series[line].step(m, group, at, &d.scratch)
+	}
+	m.advance()
+}
+
+func (d *Detector) moment(b *batch) moment {
+	return moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+}
+
+// beforeChange finishes what depends on the lines and baselines as they are.
+func (d *Detector) beforeChange() {
+	d.Learn()
+	d.forecast.batch = nil
+}
+
+// seriesOf yields a line's series of each metric that has one.
+func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
+	return func(yield func(*metric, *series) bool) {
+		for _, m := range d.metrics {
+			if line < len(m.series) && !yield(m, &m.series[line]) {
+				return
+			}
+		}
+	}
+}
+
+// Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
+func (d *Detector) Clone() *Detector {
+	d.Learn()
+	clone := New(d.config, time.Duration(d.buffer.length))
+	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
+	for id, m := range d.metrics {
+		twin := new(*m)
+		twin.series = slices.Clone(m.series)
+		clone.metrics = append(clone.metrics, twin)
+		clone.ids[m.name] = MetricID(id)
+	}
+	return clone
+}

@@ -1,0 +1,101 @@
+package detect
+
+import "slices"
+
+// A forecast is the verdicts of an open window, as its samples so far give
+// them. It is worked out on copies of the series, so it teaches nothing.
+type forecast struct {
+	verdicts
+	batch *batch // nil if there is no forecast
+	seen  []int  // by metric, how many of the batch's samples it covers
+	stale []bool // by line
+}
+
+// Forecast does ahead of time what Seal would, so that Seal has only the lines
+// with later samples left to test. It changes no verdict.
+func (d *Detector) Forecast(window int64) {
+	d.Learn()
+	b := d.buffer.oldest(window)
+	if b == nil {
+		return
+	}
+	f := &d.forecast
+	if !f.markStale(b, len(d.lines)) {
+		return
+	}
+	for line, stale := range f.stale {
+		if stale {
+			f.reset(line)
+		}
+	}
+	for id, m := range d.metrics {
+		var samples []sample
+		if id < len(b.samples) {
+			samples = d.scratch.group(b.samples[id], len(d.lines), f.stale)
+		}
+		d.try(MetricID(id), m, b, samples)
+	}
+	for line, stale := range f.stale {
+		if stale {
+			f.finish(line)
+		}
+	}
+}
+
+// markStale finds the lines whose forecast does not cover b, and reports whether there are any.
+func (f *forecast) markStale(b *batch, lines int) (found bool) {
+	if found = f.batch != b || len(f.stale) != lines; found {
+		f.resize(lines)
+		f.batch, f.seen = b, f.seen[:0]
+		f.stale = slices.Grow(f.stale[:0], lines)[:lines]
+	}
+	for line := range f.stale {
+		f.stale[line] = found
+	}
+	f.seen = append(f.seen, make([]int, len(b.samples)-len(f.seen))...)
+	for id, samples := range b.samples {
+		for _, s := range samples[f.seen[id]:] {
+			f.stale[s.line], found = true, true
+		}
+		f.seen[id] = len(samples)
+	}
+	return found
+}
+
+// try adds one metric's verdicts to the forecast of each stale line. samples are those lines', in their order.
+func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample) {
+	if len(samples) > 0 {
+		m.grow(len(d.lines))
+	}
+	f, at := &d.forecast, d.moment(b)
+	at.trial = true
+	for line := range m.series {
+		if !f.stale[line] {
+			continue
+		}
+		trial := m.series[line]
+		if len(samples) > 0 && int(samples[0].line) == line {
+			var group []sample
+			group, samples = firstLine(samples)
+			trial.step(m, group, at, &d.scratch)
+		}
+		f.add(line, id, m, &trial, at.start+at.length)
+	}
+}
+
+// Seal is Close for a caller in a hurry: it leaves the learning to Learn.
+func (d *Detector) Seal(window int64) []float64 {
+	if d.Forecast(window); d.buffer.oldest(window) == nil {
+		return d.Close(window)
+	}
+	d.sealed, d.forecast.batch = d.buffer.close(window)[0], nil
+	return d.forecast.p
+}
+
+// Learn learns from the window that was sealed last. Any method that needs it done calls it.
+func (d *Detector) Learn() {
+	if b := d.sealed; b != nil {
+		d.sealed = nil
+		d.conclude(b.window, b)
+	}
+}

@@ -1,0 +1,166 @@
+package detect
+
+import (
+	"math"
+	"strings"
+	"testing"
+)
+
+// newProbes is a bench of lines that are pinged once a second.
+func newProbes(t *testing.T, lines int) *bench {
+	b := newBench(t, lines, Config{})
+	b.metric = "probe_success"
+	return b
+}
+
+func (b *bench) losing(share float64) signal {
+	return func(int, int) float64 { return 1 - b.chance(share, 1) }
+}
+
+// gilbert loses probes in bursts that start, and go on, with the given chances.
+func (b *bench) gilbert(start, stay float64) signal {
+	lost := map[int]bool{}
+	return func(line, _ int) float64 {
+		chance := start
+		if lost[line] {
+			chance = stay
+		}
+		lost[line] = b.random.Float64() < chance
+		return oneIf(!lost[line])
+	}
+}
+
+func TestLossIsFoundAndItsRepairSeen(t *testing.T) {
+	for share, windows := range map[float64]int{0.15: 30, 0.3: 10, 0.5: 5, 1: 1} {
+		b := newProbes(t, 30)
+		healthy := b.losing(0.002)
+		b.quiet(1, healthy)
+		lossy := with(b.losing(share), healthy)
+		b.within(windows, lossy)
+		if b.alert = 1e-9; b.alertsOf(200, lossy) < 180 {
+			t.Errorf("a loss of %g does not stay alerting", share)
+		}
+		b.alertsOf(windows, healthy)
+		b.quiet(200, healthy)
+	}
+}
+
+func TestLossyLinesDeafenNoOther(t *testing.T) {
+	b := newProbes(t, 90)
+	bursts := b.gilbert(0.04, 0.8)
+	crowded := func(line, second int) float64 {
+		switch line % 6 {
+		case 1:
+			return b.losing(0.3)(line, second)
+		case 2:
+			return bursts(line, second)
+		}
+		return b.losing(0.002)(line, second)
+	}
+	b.alertsOf(300, crowded)
+	b.alerting(5, with(constant(0), crowded))
+}
+
+func TestEachOutageOfAFlappingLineAlertsAndEnds(t *testing.T) {
+	b := newProbes(t, 5)
+	b.quiet(1, constant(1))
+	for _, up := range []int{1, 2, 3, 10, 100, 1, 1} {
+		b.alerting(1, with(constant(0), constant(1)))
+		b.sighted(up, constant(1))
+	}
+	across := 10*b.window + 5
+	s := func(_, second int) float64 { return oneIf(second < across || second >= across+10) }
+	b.within(2, s)
+	b.sighted(5, s)
+}
+
+func TestALineThatNeverAnsweredIsBlindAndItsRepairNoFault(t *testing.T) {
+	b := newProbes(t, 1)
+	delay, _ := b.Metric("reply_level")
+	step := func(run func(int, signal), windows int, answers, level float64) {
+		run(windows, func(line, second int) float64 {
+			b.Observe(line, delay, timeOf(second), level+b.random.NormFloat64())
+			return answers
+		})
+	}
+	step(b.blind, 100, 0, 5000)
+	step(b.blind, 1, 1, 30)
+	step(b.sighted, 100, 1, 30)
+	step(b.alerting, 3, 0, 30)
+}
+
+// The law is loose here, so that its tail can be counted. The line is as bad as it allows.
+func TestCountsAreValidAtTheEdgeOfTheLaw(t *testing.T) {
+	const windows = 300_000
+	for _, null := range []law{{0.01, 0.01, 0.03}, {0.05, 0.05, 0.5}, {0.02, 0.2, 0.8}} {
+		b, under := newBench(t, 0, Config{}), map[float64]float64{1e-1: 0, 1e-2: 0, 1e-3: 0, 1e-4: 0}
+		var c, truth count
+		badness := make([]float64, 5)
+		for range windows {
+			for i := range badness {
+				badness[i] = b.chance(null[truth.state()], 1)
+				truth.follow(badness[i])
+			}
+			p := c.test(badness, 0, func() law { return null })
+			for level := range under {
+				under[level] += oneIf(p <= level)
+			}
+		}
+		for level, got := range under {
+			if allowed := level * windows; got > allowed+3*math.Sqrt(allowed) || got < allowed/100 {
+				t.Errorf("%v: %g p-values are at most %g, where %g may be", null, got, level, allowed)
+			}
+		}
+	}
+}
+
+func TestBurstsThatMostLinesHaveAreNoiseAndAreNamed(t *testing.T) {
+	b := newProbes(t, 500)
+	bursty := b.gilbert(0.002, 0.6)
+	b.alertsOf(2, bursty)
+	b.quiet(500, bursty)
+	if warnings := b.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "probe_success") || len(b.Warnings()) > 0 {
+		t.Errorf("want one warning, once: got %q", warnings)
+	}
+	b.within(9, with(constant(0), bursty))
+}
+
+func TestALimitNeedsNoWarmUpAndSaysWhy(t *testing.T) {
+	config, err := ParseConfig([]byte("metrics: {value: {kind: gauge, bad: low, limit: 3}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := newBench(t, 2, config)
+	b.alerting(100, with(constant(2.5), constant(3)))
+	if why := b.Why(0); len(why) != 1 || why[0] != (Baseline{Metric: "value", Bad: Low, Now: 2.5, Usual: 3, Alerting: true}) {
+		t.Errorf("it alerts because of %+v", why)
+	}
+	if why := b.Why(1); why != nil {
+		t.Errorf("a line at its limit is explained by %+v", why)
+	}
+	b.quiet(100, constant(3))
+}
+
+func TestWhyGivesTheValueAndTheBaseline(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.quiet(50, b.noisy)
+	for second := 10 * b.window; second < 10*b.window+10; second++ {
+		b.Observe(0, 0, timeOf(second), 40)
+	}
+	b.Seal(int64(firstTest + b.window))
+	if why := b.Why(0)[0]; math.Abs(why.Now-40) > 0.01 || math.Abs(why.Usual-100) > 1 || !why.Alerting {
+		t.Errorf("got %+v, want 40 where 100 is usual", why)
+	}
+}
+
+func TestALinkThatGoesDownAlertsAtItsFirstPoll(t *testing.T) {
+	for name, down := range map[string]float64{"ifOperStatus": 2, "link_up": 0, "node_network_carrier": 0} {
+		b := newBench(t, 1, Config{})
+		b.metric = name
+		b.blind(3, polled(constant(down)))
+		b.next(polled(constant(1)))
+		b.sighted(1, polled(constant(1)))
+		b.alerting(3, polled(constant(down)))
+		b.sighted(3, polled(constant(1)))
+	}
+}

@@ -1,0 +1,182 @@
+package detect
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+)
+
+// Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
+// all that. The stream is a heading, and then each metric without its series,
+// followed by those in batches. gob buffers a whole value, so batches keep a
+// save from needing memory in proportion to the lines.
+const (
+	saveMagic   = "QVBASE"
+	saveVersion = 3
+	saveBatch   = 128
+)
+
+type heading struct {
+	Window time.Duration
+	Lines  []string
+	Series []int // how many each metric has
+}
+
+type savedMetric struct {
+	Name  string
+	Tails [2]tails
+}
+
+// Save writes the lines, their baselines and the tails, but no waiting samples.
+func (d *Detector) Save(w io.Writer) error {
+	d.Learn()
+	sum := crc32.NewIEEE()
+	summed := io.MultiWriter(w, sum)
+	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
+		return err
+	}
+	if err := d.encode(gob.NewEncoder(summed)); err != nil {
+		return err
+	}
+	_, err := w.Write(sum.Sum(nil))
+	return err
+}
+
+func (d *Detector) encode(encoder *gob.Encoder) error {
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
+	for _, m := range d.metrics {
+		h.Series = append(h.Series, len(m.series))
+	}
+	if err := encoder.Encode(h); err != nil {
+		return err
+	}
+	for _, m := range d.metrics {
+		if err := encoder.Encode(&savedMetric{m.name, m.tails}); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(m.series, saveBatch) {
+			if err := encoder.Encode(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Load replaces the lines and baselines with saved ones, and drops any waiting samples;
+// call SetLines afterwards. Metric ids stay as they are. A series that is given another
+// kind than it had starts afresh. On an error nothing changes.
+func (d *Detector) Load(data []byte) error {
+	h, metrics, err := d.decode(data)
+	if err != nil {
+		return fmt.Errorf("load baselines: %w", err)
+	}
+	if window := time.Duration(d.buffer.length); h.Window != window {
+		return fmt.Errorf("load baselines: they are for windows of %v, not %v", h.Window, window)
+	}
+	d.beforeChange()
+	d.lines, d.buffer = h.Lines, newBuffer(h.Window)
+	for id, m := range d.metrics {
+		d.metrics[id] = d.newMetric(m.name)
+	}
+	had := countWarm(metrics, len(d.lines))
+	for _, m := range metrics {
+		id, ok := d.Metric(m.name)
+		if !ok {
+			continue
+		}
+		for i := range m.series {
+			if s := &m.series[i]; m.config.Kind == Gauge && s.Reader.Counter || m.config.Kind == Counter && !s.Reader.Counter {
+				s.forget()
+			}
+		}
+		m.advance()
+		d.metrics[id] = m
+	}
+	d.lost = nil
+	for line, kept := range countWarm(d.metrics, len(d.lines)) {
+		if kept < had[line] {
+			d.lost = append(d.lost, line)
+		}
+	}
+	return nil
+}
+
+// Lost returns the lines of which Load dropped a warm baseline, by their positions in the saved list.
+func (d *Detector) Lost() []int { return d.lost }
+
+// countWarm returns how many of each line's metrics have warmed up.
+func countWarm(metrics []*metric, lines int) []int {
+	counts := make([]int, lines)
+	for _, m := range metrics {
+		for line := range m.series {
+			if m.series[line].Baseline.Age >= WarmUp {
+				counts[line]++
+			}
+		}
+	}
+	return counts
+}
+
+func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error) {
+	const start = len(saveMagic) + 1
+	end := len(data) - crc32.Size
+	switch {
+	case end < start || !bytes.HasPrefix(data, []byte(saveMagic)):
+		return h, nil, errors.New("this is not a baselines file")
+	case data[start-1] != saveVersion && data[start-1] != 2:
+		return h, nil, fmt.Errorf("version %d is unknown: this program reads versions 2 and %d", data[start-1], saveVersion)
+	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
+		return h, nil, errors.New("the file is damaged")
+	}
+	decoder, decodeMetric := gob.NewDecoder(bytes.NewReader(data[start:end])), d.decodeMetric
+	if data[start-1] == 2 {
+		decodeMetric = d.migrateMetric
+	}
+	if err := decoder.Decode(&h); err != nil {
+		return h, nil, err
+	}
+	for _, count := range h.Series {
+		if count < 0 || count > len(h.Lines) {
+			return h, nil, errors.New("there are more baselines than lines")
+		}
+		m, err := decodeMetric(decoder, count)
+		if err != nil {
+			return h, nil, err
+		}
+		metrics = append(metrics, m)
+	}
+	return h, metrics, nil
+}
+
+func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err error) {
+	var saved savedMetric
+	if err := decoder.Decode(&saved); err != nil {
+		return nil, err
+	}
+	m := d.newMetric(saved.Name)
+	m.tails = saved.Tails
+	m.series, err = decodeSeries[series](decoder, count)
+	return m, err
+}
+
+func decodeSeries[S any](decoder *gob.Decoder, count int) ([]S, error) {
+	all := make([]S, count)
+	for batch := range slices.Chunk(all, saveBatch) {
+		var saved []S
+		if err := decoder.Decode(&saved); err != nil {
+			return nil, err
+		}
+		if len(saved) != len(batch) {
+			return nil, errors.New("a batch of baselines has the wrong length")
+		}
+		copy(batch, saved)
+	}
+	return all, nil
+}

@@ -1,0 +1,35 @@
+package collector
+
+import (
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// faultNotice is a wire.ActiveFaults by line table index.
+type faultNotice struct {
+	faulty, blind lineset.Bitmap
+	// told is false with aggregators of a build that tells nothing.
+	told bool
+	// stale says that it is about another assignment, for the moment that a fetch takes.
+	stale bool
+}
+
+func (r lineTable) faultNotice(faults wire.ActiveFaults) *faultNotice {
+	n := &faultNotice{faulty: lineset.NewBitmap(len(r.lines)), blind: lineset.NewBitmap(len(r.lines)), told: faults != nil}
+	for _, duty := range r.assignment.Duties() {
+		faulty, blind, ok := faults.Of(duty)
+		n.stale = n.stale || n.told && !ok && len(duty.Lines) > 0
+		for _, position := range faulty {
+			n.faulty.Add(uint32(r.index[duty.Lines[position]]))
+		}
+		for _, position := range blind {
+			n.blind.Add(uint32(r.index[duty.Lines[position]]))
+		}
+	}
+	return n
+}
+
+// recovered reports whether the cluster has seen a line well. An incident may let go of one that is only blind.
+func (n *faultNotice) recovered(line int) bool {
+	return n.told && !n.stale && !n.faulty.Has(uint32(line)) && !n.blind.Has(uint32(line))
+}

@@ -1,0 +1,122 @@
+package collector
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A lineTable is the lines that a collector tests: those of the current epoch,
+// then those of a coming one, on which it is warming up. It never changes once made.
+type lineTable struct {
+	assignment *wire.Assignment // nil until the first arrives
+	lines      []string
+	index      map[string]int // of lines
+}
+
+// addresses returns where to probe each line. A line with no address has an empty one.
+func (r lineTable) addresses() []string {
+	all := make([]string, len(r.lines))
+	for _, duty := range r.assignment.Duties() {
+		for position, address := range duty.Addresses[:min(len(duty.Addresses), len(duty.Lines))] {
+			all[r.index[duty.Lines[position]]] = address
+		}
+	}
+	return all
+}
+
+func newLineTable(a *wire.Assignment) lineTable {
+	r := lineTable{assignment: a, lines: slices.Clip(a.Lines), index: make(map[string]int, len(a.Lines))}
+	for i, name := range r.lines {
+		r.index[name] = i
+	}
+	if a.Next == nil {
+		return r
+	}
+	for _, name := range a.Next.Lines {
+		if _, kept := r.index[name]; !kept {
+			r.index[name] = len(r.lines)
+			r.lines = append(r.lines, name)
+		}
+	}
+	return r
+}
+
+func (c *Collector) currentLineTable() lineTable {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lineTable
+}
+
+// adopt makes an assignment the current one. Lines that stay keep their baselines.
+func (c *Collector) adopt(a *wire.Assignment) error {
+	if window := a.Schedule().Window; window != c.config.Window {
+		return fmt.Errorf("the cluster's window is %v, and this collector's is %v", window, c.config.Window)
+	}
+	r := newLineTable(a)
+	c.mu.Lock()
+	kept := c.doubts.move(c.detector.Lines(), r)
+	starting := c.lineTable.assignment == nil
+	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
+		c.sources.move(c.detector.Lines(), r)
+		c.detector.SetLines(r.lines)
+		c.generation++
+	}
+	c.lineTable = r
+	c.accept(kept, starting)
+	revised := c.revise()
+	c.mu.Unlock()
+	for _, report := range revised {
+		c.send(report)
+	}
+
+	c.logger.Info("assigned", "epoch", a.Epoch, "lines", len(a.Lines), "coming_lines", len(r.lines)-len(a.Lines))
+	if err := c.disk.write(linesFile, r.text()); err != nil {
+		c.logger.Error("cannot write the list of lines", "error", err)
+	}
+	return nil
+}
+
+// accept acts on the acceptances that are new to this collector, for the lines that
+// it already had: one from before a line came may be about an earlier fault. The caller holds the lock.
+func (c *Collector) accept(had []bool, starting bool) {
+	done, due := c.accepted, map[int]bool{}
+	for _, duty := range c.lineTable.assignment.Duties() {
+		for _, a := range duty.Accepted {
+			c.accepted = max(c.accepted, a.Serial)
+			for _, name := range a.Lines {
+				if line, ok := c.lineTable.index[name]; ok && had[line] && a.Serial > done {
+					due[line] = true
+				}
+			}
+		}
+	}
+	for line := range due {
+		name := c.lineTable.lines[line]
+		d := c.doubts[name]
+		delete(c.doubts, name)
+		// Baselines that were saved, or inherited, before a change do not show which metric it was in.
+		if !c.detector.Accept(line) && (starting && d == nil || d != nil && d.inherited) {
+			c.detector.Relearn(line)
+			c.doubts[name] = new(doubt)
+		}
+	}
+}
+
+// cut returns the largest p-value that any of the line table's duties reports.
+func (r lineTable) cut() (cut float64) {
+	for _, duty := range r.assignment.Duties() {
+		cut = max(cut, duty.Cut)
+	}
+	return cut
+}
+
+// text lists the line table's lines, one to a row.
+func (r lineTable) text() []byte {
+	if len(r.lines) == 0 {
+		return nil
+	}
+	return []byte(strings.Join(r.lines, "\n") + "\n")
+}

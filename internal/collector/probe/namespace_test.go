@@ -1,0 +1,126 @@
+//go:build integration && linux
+
+package probe
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The targets are every address of two ranges in the namespace "lines". Of each,
+// .1 is healthy, .2 is dead and .3 loses 30%. Nothing leads out of the test's namespaces.
+const topology = `
+mount -t tmpfs none /run
+ip netns add lines
+ip link add near type veth peer far netns lines
+ip address add 10.0.0.1/30 dev near; ip address add fd00::1/64 dev near nodad; ip link set near up
+ip -n lines address add 10.0.0.2/30 dev far; ip -n lines address add fd00::2/64 dev far nodad
+ip -n lines link set far up; ip -n lines link set lo up
+ip route add 10.1.0.0/16 via 10.0.0.2; ip route add fd01::/64 via fd00::2
+for i in 1 2 3; do ip -n lines address add 10.1.0.$i/32 dev lo; ip -n lines address add fd01::$i/128 dev lo; done
+ip netns exec lines nft 'table inet faults { chain input { type filter hook input priority 0
+	tcp flags & syn == 0 accept
+	ip daddr 10.1.0.2 drop; ip6 daddr fd01::2 drop
+	ip daddr 10.1.0.3 numgen random mod 10 < 3 drop; ip6 daddr fd01::3 numgen random mod 10 < 3 drop; }; }'
+`
+
+const role = "PROBE_TEST_ROLE"
+
+func shell(t *testing.T, script string) {
+	t.Helper()
+	if output, err := exec.Command("bash", "-ec", script).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+}
+
+// TestMain runs a server in the lines' namespace, if that is its role.
+func TestMain(m *testing.M) {
+	if os.Getenv(role) != "server" {
+		os.Exit(m.Run())
+	}
+	listener := must.Get(net.Listen("tcp", ":80"))
+	fmt.Println()
+	for {
+		if conn, err := listener.Accept(); err == nil {
+			_ = conn.Close()
+		}
+	}
+}
+
+func TestRealTargets(t *testing.T) {
+	for name, c := range map[string]struct {
+		method Method
+		setUp  string
+	}{
+		"raw":          {ICMP, ""},
+		"unprivileged": {ICMP, "echo 0 0 >/proc/sys/net/ipv4/ping_group_range"},
+		"tcp":          {TCP, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if os.Getenv(role) != "" {
+				shell(t, topology+c.setUp)
+				probeRealTargets(t, c.method, name == "raw")
+				return
+			}
+			inside := exec.Command("unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", os.Args[0], "-test.run", "^"+t.Name()+"$")
+			inside.Env = append(os.Environ(), role+"=prober")
+			if output, err := inside.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, output)
+			}
+		})
+	}
+}
+
+func probeRealTargets(t *testing.T, method Method, raw bool) {
+	server := exec.Command("ip", "netns", "exec", "lines", os.Args[0])
+	server.Env = append(os.Environ(), role+"=server")
+	listening := must.Get(server.StdoutPipe())
+	must.Do(server.Start()) // It ends with the namespace.
+	must.Get(listening.Read(make([]byte, 1)))
+
+	var host recorder
+	host.aim("10.1.0.1:80", "10.1.0.2:80", "10.1.0.3:80", "10.1.0.1:81", "[fd01::1]:80", "[fd01::2]:80", "[fd01::3]:80", "[fd01::1]:81")
+	host.watch(0)
+	p := must.Get(New(Config{method, 20 * time.Millisecond, slog.Default()}, &host))
+	if ping, ok := p.transport.(*pinger); ok && ping.sockets[0].raw != raw {
+		t.Errorf("raw is %v", !raw)
+	}
+	run(t, p)
+	time.Sleep(3 * time.Second) // IPv6 finds its neighbour.
+
+	got := host.watch(6 * time.Second)
+	for i, line := range host.lines {
+		want := [...]float64{0, 1, .3, map[Method]float64{TCP: 1}[method]}[i%4]
+		tries := got.lost[line] + got.answered[line]
+		if share := float64(got.lost[line]) / float64(tries); tries < 100 || share < want-want*(1-want)-.02 || share > want+want*(1-want)+.02 {
+			t.Errorf("%s lost %d of %d, want a share of %v", line, got.lost[line], tries, want)
+		}
+		if took := got.took[line]; want < 1 && (len(took) == 0 || slices.Min(took) > .001) {
+			t.Errorf("%s took %v", line, took)
+		}
+	}
+
+	for _, step := range []struct {
+		script string
+		lost   int
+	}{
+		{"ip netns exec lines nft insert rule inet faults input drop", len(host.lines)},
+		{"ip -n lines link set far down", 0},
+		{"ip link set near down", 0},
+	} {
+		shell(t, step.script)
+		time.Sleep(2 * time.Second)
+		if got := host.watch(time.Second); len(got.lost) != step.lost || len(got.answered) > 0 {
+			t.Errorf("after %q: lost %v, answered %v", step.script, got.lost, got.answered)
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+// A recorder is a Host that counts what it is given.
+type recorder struct {
+	sync.Mutex
+	lines, addresses []string
+	changed, cutOff  bool
+	got              counts
+}
+
+// counts are by line.
+type counts struct {
+	answered, lost map[string]int
+	took           map[string][]float64
+}
+
+func (r *recorder) Targets() (lines, addresses []string, changed bool) {
+	r.Lock()
+	defer r.Unlock()
+	changed, r.changed = r.changed, false
+	return r.lines, r.addresses, changed
+}
+
+func (r *recorder) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
+	r.Lock()
+	defer r.Unlock()
+	for _, s := range samples {
+		switch {
+		case s.Metric == DurationMetric:
+			r.got.took[s.Line] = append(r.got.took[s.Line], s.Value)
+		case s.Value == 1:
+			r.got.answered[s.Line]++
+		default:
+			r.got.lost[s.Line]++
+		}
+	}
+}
+
+func (r *recorder) Reachable(context.Context) bool {
+	r.Lock()
+	defer r.Unlock()
+	return !r.cutOff
+}
+
+func (r *recorder) change(do func()) {
+	r.Lock()
+	defer r.Unlock()
+	do()
+}
+
+// aim names each line after its address.
+func (r *recorder) aim(addresses ...string) {
+	r.change(func() { r.lines, r.addresses, r.changed = addresses, addresses, true })
+}
+
+// watch returns what is given in so long from now.
+func (r *recorder) watch(d time.Duration) (got counts) {
+	fresh := func() { got, r.got = r.got, counts{map[string]int{}, map[string]int{}, map[string][]float64{}} }
+	r.change(fresh)
+	time.Sleep(d)
+	r.change(fresh)
+	return got
+}
+
+func run(t *testing.T, p *Prober) {
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+// A world is a transport to lines that answer in 30 ms, unless they are dead or the host is cut off.
+type world struct {
+	recorder
+	dead     func(netip.AddrPort) bool
+	noRoute  bool
+	pause    time.Duration // of the next collect
+	sent     []time.Time
+	to       map[netip.AddrPort]int
+	underWay map[uint64]time.Time
+}
+
+const roundTrip = 30 * time.Millisecond
+
+func newWorld(t *testing.T, lines int) *world {
+	w := &world{dead: func(netip.AddrPort) bool { return false }, to: map[netip.AddrPort]int{}, underWay: map[uint64]time.Time{}}
+	var addresses []string
+	for i := range lines {
+		addresses = append(addresses, fmt.Sprintf("10.0.%d.%d", i/250, 1+i%250))
+	}
+	w.aim(addresses...)
+	w.watch(0)
+	run(t, newProber(Config{ICMP, time.Second, slog.New(slog.DiscardHandler)}, w, w))
+	time.Sleep(3*time.Second + time.Millisecond)
+	return w
+}
+
+func (w *world) send(number uint64, to netip.AddrPort) (time.Time, error) {
+	w.Lock()
+	defer w.Unlock()
+	if w.noRoute {
+		return time.Time{}, errors.New("no route")
+	}
+	w.sent = append(w.sent, time.Now())
+	if w.to[to]++; !w.cutOff && !w.dead(to) {
+		w.underWay[number] = time.Now().Add(roundTrip)
+	}
+	return time.Now(), nil
+}
+
+func (w *world) collect(visit func(answer)) {
+	var pause time.Duration
+	w.change(func() {
+		if pause, w.pause = w.pause, 0; pause > 0 {
+			clear(w.underWay)
+		}
+		for number, due := range w.underWay {
+			if !due.After(time.Now()) {
+				visit(answer{number: number, took: roundTrip})
+				delete(w.underWay, number)
+			}
+		}
+	})
+	time.Sleep(pause)
+}
+
+func (*world) forget(uint64)              {}
+func (*world) linked(netip.AddrPort) bool { return true }
+func (*world) close()                     {}
+
+func sum(byLine map[string]int) (total int) {
+	for _, n := range byLine {
+		total += n
+	}
+	return total
+}
+
+func TestProbesAreEvenAndWithinTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1000)
+		w.change(func() { w.dead = func(to netip.AddrPort) bool { return to.Addr().String() == "10.0.0.7" } })
+		time.Sleep(time.Second)
+		got := w.watch(10 * time.Second)
+		if !maps.Equal(got.lost, map[string]int{"10.0.0.7": 10}) || sum(got.answered) != 9990 || got.took["10.0.0.8"][9] != roundTrip.Seconds() {
+			t.Errorf("lost %v and %d answered", got.lost, sum(got.answered))
+		}
+		w.change(func() { w.pause = 5 * time.Second })
+		if got := w.watch(10 * time.Second); len(got.lost) != 1 {
+			t.Errorf("a pause of the collector made %d lines lose probes", len(got.lost))
+		}
+		w.change(func() {
+			for i, at := range w.sent[150:] {
+				if at.Sub(w.sent[i]) < 100*time.Millisecond {
+					t.Fatalf("150 probes went in %v", at.Sub(w.sent[i]))
+				}
+			}
+		})
+	})
+}
+
+func TestOnlyAssignedAddressesAreProbed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 5)
+		w.aim("10.0.0.1", "", "[2001:db8::1]:80")
+		w.change(func() { clear(w.to) })
+		time.Sleep(10 * time.Second)
+		w.aim()
+		time.Sleep(10 * time.Second)
+		w.change(func() {
+			if counts := slices.Collect(maps.Values(w.to)); !slices.Equal(counts, []int{10, 10}) || w.to[netip.MustParseAddrPort("10.0.0.1:0")] == 0 {
+				t.Errorf("probed %v", w.to)
+			}
+		})
+	})
+}
+
+func TestItsOwnOutageIsNoDataAndThatOfAllItsLinesIsLoss(t *testing.T) {
+	for _, lines := range []int{1, 3, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, lines)
+			for _, own := range []*bool{&w.cutOff, &w.noRoute} {
+				for _, length := range []time.Duration{2500 * time.Millisecond, 7300 * time.Millisecond, time.Minute} {
+					w.change(func() { *own = true })
+					time.AfterFunc(length, func() { w.change(func() { *own = false }) })
+					// Only a probe that left while the last answers were on their way may count as lost.
+					if got := w.watch(length + 5*time.Second); sum(got.lost) > lines/20 || len(got.answered) != lines {
+						t.Errorf("%d lines, cut off for %v: %d probes lost, %d lines answered", lines, length, sum(got.lost), len(got.answered))
+					}
+				}
+			}
+			w.change(func() { w.dead = func(netip.AddrPort) bool { return true } })
+			if got := w.watch(10 * time.Second); len(got.lost) != lines || sum(got.lost) < 8*lines {
+				t.Errorf("of %d dead lines, %d lost %d probes", lines, len(got.lost), sum(got.lost))
+			}
+		})
+	}
+}

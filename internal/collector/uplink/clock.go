@@ -1,0 +1,80 @@
+package uplink
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// agreement is how far ahead of the median an aggregator's time may be and
+// still be put down to a quicker network.
+const agreement = 100 * time.Millisecond
+
+// A clock tells cluster time as an offset from this machine's monotonic clock,
+// which no change of its wall clock moves.
+type clock struct {
+	origin time.Time
+	offset atomic.Int64 // a time.Duration
+}
+
+func (c *clock) local() time.Time { return c.origin.Round(0).Add(time.Since(c.origin)) }
+
+func (c *clock) now() time.Time { return c.at(time.Now()) }
+
+// at returns the cluster's time at a moment of this machine's.
+func (c *clock) at(t time.Time) time.Time {
+	return c.origin.Round(0).Add(t.Sub(c.origin) + time.Duration(c.offset.Load()))
+}
+
+// offsetOf returns the offset that a timestamp implies if it took no time to arrive.
+func (c *clock) offsetOf(unixMilli int64) time.Duration {
+	return time.UnixMilli(unixMilli).Sub(c.local())
+}
+
+// offsets holds a link's latest readings. Delay only ever lowers a reading, so the largest is best.
+type offsets struct {
+	recent [4]time.Duration
+	n      int
+}
+
+func (o *offsets) add(offset time.Duration) {
+	if o.n > 0 && o.best()-offset > wire.LinkTimeout { // No delay explains that: time was set back.
+		o.n = 0
+	}
+	o.recent[o.n%len(o.recent)] = offset
+	o.n++
+}
+
+func (o *offsets) best() time.Duration { return slices.Max(o.recent[:min(o.n, len(o.recent))]) }
+
+// setClock follows the median of the links, so that one aggregator cannot move
+// the clock. The present offset breaks a tie. If the link that has just
+// answered disagrees, the others are asked again, since their readings may be a minute old.
+func (u *Uplink) setClock(answered *link) {
+	votes := make([]time.Duration, 0, 8)
+	for l := range u.links {
+		votes = append(votes, l.offsets.best())
+	}
+	slices.Sort(votes)
+	median := votes[len(votes)/2]
+	if len(votes)%2 == 0 {
+		median = min(max(time.Duration(u.clock.offset.Load()), votes[len(votes)/2-1]), median)
+	}
+	chosen := median
+	for _, vote := range votes {
+		if vote <= median+agreement {
+			chosen = vote
+		}
+	}
+	u.clock.offset.Store(int64(chosen))
+	if answered != u.preferred() || (answered.offsets.best()-chosen).Abs() <= agreement {
+		return
+	}
+	for l := range u.links {
+		if l != answered && !l.awaiting {
+			l.send(pingFrame)
+		}
+	}
+}

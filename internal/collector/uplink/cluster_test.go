@@ -1,0 +1,237 @@
+package uplink
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
+type cluster struct {
+	t      *testing.T
+	uplink *Uplink
+	tls    *tls.Config
+
+	certificate atomic.Pointer[tls.Certificate] // the collector's
+	order       []string
+
+	mu       sync.Mutex
+	nodes    map[string]*node
+	revision uint64
+	next     *wire.Duty
+	decided  int64
+	senders  int
+	fetches  int
+	seen     []uint64 // the revisions passed to OnAssignment
+}
+
+type node struct {
+	down, frozen bool
+	statuses     int
+	polling      []byte // the last ping that had a body
+	starting     bool   // it turns every hello away
+	ahead        time.Duration
+	refuse       int // the code for the next report
+	dials        int
+	hinted       []bool // whether each handshake was for a spare link
+	conns        []net.Conn
+	link         *tls.Conn // the newest
+	windows      []int64   // of the reports taken
+}
+
+var order = []string{"a", "b", "c", "d", "e"}
+
+func (c *cluster) ClientTLS(protocol string) *tls.Config {
+	return &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{protocol},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+	}
+}
+
+// start runs an Uplink, after prepare has set the scene, and gives it time to settle.
+func start(t *testing.T, prepare func(*cluster)) *cluster {
+	public, key, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().AddDate(1, 0, 0)}
+	certificate, err := x509.CreateCertificate(nil, template, template, public, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &cluster{t: t, nodes: map[string]*node{}, revision: 1, tls: &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
+	}}
+	c.resize(len(order))
+	c.certificate.Store(&tls.Certificate{})
+	if prepare != nil {
+		prepare(c)
+	}
+	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
+		c.locked(func() { c.seen = append(c.seen, a.Revision) })
+	}})
+	var running sync.WaitGroup
+	running.Go(func() { c.uplink.Run(t.Context()) })
+	t.Cleanup(func() {
+		running.Wait()
+		time.Sleep(time.Minute) // The aggregators' goroutines see their connections closed.
+	})
+	time.Sleep(10 * time.Second)
+	return c
+}
+
+// resize gives the cluster so many aggregators, named from a.
+func (c *cluster) resize(aggregators int) {
+	for i := len(c.order); i < aggregators; i++ {
+		name := string(rune('a' + i))
+		c.order, c.nodes[name] = append(c.order, name), &node{}
+	}
+}
+
+func (c *cluster) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *cluster) dial(_ context.Context, _, address string) (net.Conn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[address]
+	if n.dials++; n.down {
+		return nil, errors.New("connection refused")
+	}
+	client, server := net.Pipe()
+	n.conns = append(n.conns, server)
+	go c.serve(n, server)
+	return client, nil
+}
+
+func (c *cluster) kill(names ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range names {
+		c.nodes[name].down = true
+		for _, conn := range c.nodes[name].conns {
+			conn.Close()
+		}
+	}
+}
+
+func (c *cluster) waitWhileFrozen(n *node) {
+	for frozen := true; frozen && c.t.Context().Err() == nil; {
+		if c.locked(func() { frozen = n.frozen }); frozen {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (c *cluster) serve(n *node, raw net.Conn) {
+	defer raw.Close()
+	c.waitWhileFrozen(n)
+	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)); n.starting {
+			return nil, errors.New("starting")
+		}
+		return c.tls, nil
+	}})
+	if conn.Handshake() != nil {
+		return
+	}
+	c.locked(func() { n.link = conn })
+	status := func() {
+		c.waitWhileFrozen(n)
+		var s wire.Status
+		c.locked(func() {
+			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
+			n.statuses++
+		})
+		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
+	}
+	for status(); ; {
+		kind, body, err := wire.ReadFrame(conn, 1<<20)
+		if err != nil {
+			return
+		}
+		c.waitWhileFrozen(n)
+		answer := c.answer(n, kind, body)
+		if answer != nil {
+			_, _ = conn.Write(answer)
+		}
+		if kind != wire.KindFetch {
+			time.AfterFunc(wire.StatusDelay, status)
+		}
+	}
+}
+
+func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch kind {
+	case wire.KindPing:
+		if len(body) > 0 {
+			n.polling = body
+		}
+	case wire.KindFetch:
+		c.fetches++
+		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
+		return wire.Frame(wire.KindAssignment, body)
+	case wire.KindReport:
+		_, window, _, _ := wire.SplitReport(body)
+		if code := n.refuse; code != 0 {
+			n.refuse = 0
+			return wire.Frame(wire.KindRefusal, wire.Refuse(window, code, "no").Encode())
+		}
+		n.windows = append(n.windows, window)
+	}
+	return nil
+}
+
+// tell has an aggregator send a frame.
+func (c *cluster) tell(name string, frame []byte) {
+	var link *tls.Conn
+	c.locked(func() { link = c.nodes[name].link })
+	if _, err := link.Write(frame); err != nil {
+		c.t.Fatal(err)
+	}
+	time.Sleep(time.Millisecond)
+}
+
+func (c *cluster) send(windows ...int64) {
+	for _, w := range windows {
+		c.uplink.Send(wire.Report{Epoch: 1, Window: w})
+	}
+}
+
+func (c *cluster) wantLinks(want string) {
+	c.t.Helper()
+	c.uplink.mu.Lock()
+	defer c.uplink.mu.Unlock()
+	got := ""
+	for l := range c.uplink.links {
+		got += l.route.address
+	}
+	if got != want {
+		c.t.Fatalf("linked to %q, want %q", got, want)
+	}
+}
+
+func (c *cluster) wantWindows(name string, want ...int64) {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if got := c.nodes[name].windows; !slices.Equal(got, want) {
+		c.t.Fatalf("%s took windows %v, want %v", name, got, want)
+	}
+}

@@ -1,0 +1,112 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// This file says which links carry a report. It goes to the most preferred
+// aggregator that is linked. Another gets it if it asks, if it takes the first
+// one's place, or if the first does not acknowledge. Everything here needs u.mu.
+
+// overdue is how long after a report its acknowledgement is missed.
+const overdue = wire.StatusDelay + time.Second/2
+
+// slack puts off that moment in a large cluster, whose owners take longer to read their
+// reports. It comes out of the time that the other links then have to answer.
+func (u *Uplink) slack() time.Duration { return min(u.crowding()-1, 2) * time.Second / 2 }
+
+// preferred returns the first open link, or nil.
+func (u *Uplink) preferred() *link {
+	for l := range u.links {
+		return l
+	}
+	return nil
+}
+
+// deliver sends a new report.
+func (u *Uplink) deliver(p *pending) {
+	first := u.preferred()
+	if first == nil {
+		return
+	}
+	for l := range u.links {
+		if l == first || p.window <= l.requested {
+			p.sendOn(l)
+		}
+	}
+	answers := first.answers
+	time.AfterFunc(overdue+u.slack(), func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if first.answers != answers {
+			return
+		}
+		for l := range u.links {
+			if awaiting := l.awaiting; p.sendOn(l) && !awaiting {
+				_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - u.slack())) // It fails only if the next read will.
+			}
+		}
+	})
+}
+
+// sendOn reports whether it sent the report, which it does once on each link.
+func (p *pending) sendOn(l *link) bool {
+	if slices.Contains(p.sent, l) {
+		return false
+	}
+	p.sent = append(slices.DeleteFunc(p.sent, func(old *link) bool { return old.route.link != old }), l)
+	l.send(p.frame)
+	return true
+}
+
+// onRequest sends a window's report to an aggregator that has asked for it, now or once there is one.
+func (u *Uplink) onRequest(l *link, window int64) {
+	l.requested = max(l.requested, window)
+	for _, p := range u.pending {
+		if p.window == window {
+			p.sendOn(l)
+		}
+	}
+}
+
+// promote makes up for a link that has ended: the most preferred one that is left gets every report.
+func (u *Uplink) promote() {
+	first := u.preferred()
+	if first == nil {
+		return
+	}
+	due := u.withinAllowance()
+	for _, p := range u.pending[:due] {
+		p.sendOn(first)
+	}
+	if due < len(u.pending) {
+		first.owe(u.pending[due].window)
+		first.send(pingFrame)
+	}
+}
+
+// keepAlive pings a link that has been idle for long enough, and returns when to look again.
+func (u *Uplink) keepAlive(l *link) time.Duration {
+	interval, ping := wire.SparePingInterval, sparePingFrame
+	if l == u.preferred() {
+		interval, ping = wire.PingInterval, pingFrame
+	}
+	if left := interval - time.Since(l.written); left > 0 {
+		return min(left, wire.PingInterval)
+	}
+	l.send(ping)
+	return wire.PingInterval
+}
+
+// pingSpares pings the spare links that would soon be due. It is called when the first link answers.
+// The whole fleet's are answered together, so an aggregator is woken once and not for each ping.
+func (u *Uplink) pingSpares(first *link) {
+	for l := range u.links {
+		if l != first && time.Since(l.written) > wire.SparePingInterval-wire.PingInterval {
+			l.send(sparePingFrame)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package uplink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.reportAtTheClose()
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() { c.nodes["a"].statuses, c.nodes["b"].statuses, c.nodes["c"].statuses = 0, 0, 0 })
+		for range 30 {
+			c.reportAtTheClose()
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() {
+			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 6}, "c": {0, 6}} {
+				if n := c.nodes[name]; len(n.windows) != want[0] || n.statuses != want[1] {
+					t.Errorf("%s took %d reports and sent %d statuses, want %v", name, len(n.windows), n.statuses, want)
+				}
+			}
+		})
+	})
+}
+
+func TestARequestIsAnsweredOnceAndAsSoonAsThereIsAReport(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		c.tell("b", wire.RequestFrame(7))
+		c.tell("b", wire.RequestFrame(7))
+		c.tell("c", wire.RequestFrame(8))
+		c.send(8, 9)
+		time.Sleep(time.Millisecond)
+		c.wantWindows("a", 7, 8, 9)
+		c.wantWindows("b", 7)
+		c.wantWindows("c", 8)
+	})
+}
+
+func TestTheNextOwnerHasTheReportAsSoonAsTheFirstIsLost(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		time.Sleep(2 * wire.StatusDelay)
+		c.kill("a")
+		time.Sleep(time.Millisecond)
+		c.wantWindows("b", 7)
+		c.wantWindows("c")
+	})
+}
+
+func TestTheFirstReportOfANewDutyGoesToItsOwnOwner(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		first := c.reportAtTheClose() + 3
+		c.locked(func() {
+			c.revision, c.next = 2, &wire.Duty{Epoch: 2, FirstWindow: first, Aggregators: []string{"e", "d", "a", "b", "c"}}
+			c.decided = first - 3
+		})
+		for range 3 {
+			window := c.reportAtTheClose()
+			time.Sleep(time.Millisecond)
+			c.locked(func() { c.decided = min(window, first-1) })
+		}
+		c.wantWindows("a", first-3, first-2, first-1)
+		c.wantWindows("e", first)
+	})
+}
+
+func TestOnlyAStormsReportsAreSpread(t *testing.T) {
+	for size, want := range map[int]time.Duration{50: 0, 1700: 0, 7000: 100 * time.Millisecond, 1 << 20: wire.Cutoff / 4} {
+		var sum, last time.Duration
+		for committee := range 1000 {
+			a := wire.Assignment{Senders: 2400, Duty: wire.Duty{Lines: []string{fmt.Sprint("line-", committee)}}}
+			sum, last = sum+a.Turn(1, size), max(last, a.Turn(1, size))
+		}
+		if (last-want).Abs() > want/20 || (sum/500-want).Abs() > want/10 {
+			t.Errorf("%d bytes have turns of %v on average and %v at most, want a spread of %v", size, sum/1000, last, want)
+		}
+	}
+}
+
+func TestOwnersThatAreCutOffAreLeftAtOnce(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.send(7)
+		for _, name := range order[:3] {
+			c.locked(func() { c.nodes[name].frozen = true }) // Its handshakes wait.
+			c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, 503, "cut off").Encode()))
+		}
+		time.Sleep(time.Second)
+		c.wantWindows("d", 7)
+	})
+}
+
+func TestReportsResumeAfterARestoreToAnEarlierWindow(t *testing.T) {
+	scenario(t, func(c *cluster) { c.decided = 9000 }, func(_ *testing.T, c *cluster) {
+		c.kill(order...)
+		c.locked(func() {
+			for _, n := range c.nodes {
+				n.down = false
+			}
+			c.decided, c.revision = 100, 1<<32
+		})
+		time.Sleep(10 * time.Second)
+		c.send(101)
+		time.Sleep(time.Second)
+		c.wantWindows("a", 101)
+	})
+}
+
+func TestAReportGetsPastOwnersThatHaveAllGoneSilent(t *testing.T) {
+	for _, size := range []struct {
+		aggregators, frozen int
+		within              time.Duration
+	}{{5, 3, wire.LinkTimeout}, {20, 3, wire.LinkTimeout}, {5, 4, 7 * time.Second}, {20, 4, 7 * time.Second}} {
+		scenario(t, func(c *cluster) { c.resize(size.aggregators) }, func(_ *testing.T, c *cluster) {
+			c.reportAtTheClose()
+			time.Sleep(wire.LinkTimeout)
+			c.locked(func() {
+				for _, name := range order[:size.frozen] {
+					c.nodes[name].frozen = true
+				}
+			})
+			window := c.reportAtTheClose()
+			time.Sleep(size.within + time.Millisecond)
+			c.wantWindows(order[size.frozen], window-1, window)
+		})
+	}
+}

@@ -1,0 +1,163 @@
+package uplink
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// connectTimeout is short because TCP's own retries back off for too long.
+	connectTimeout = 3 * time.Second
+	// handshakeTimeout is long because an aggregator that is slow here is working
+	// through a whole fleet's handshakes, and starting again would add to them.
+	handshakeTimeout = 20 * time.Second
+	// maxFrame bounds a compressed assignment.
+	maxFrame = 256 << 20
+)
+
+// errHandshake marks a failure that cost the aggregator some work.
+var errHandshake = errors.New("handshake")
+
+var (
+	pingFrame      = wire.Frame(wire.KindPing, nil)
+	sparePingFrame = wire.Frame(wire.KindSparePing, nil)
+	fetchFrame     = wire.Frame(wire.KindFetch, nil)
+)
+
+// A link is one connection. Its route's goroutine reads it, and a goroutine
+// that lives only while there is something to write writes it, so a stuck link
+// holds up nothing else. Silence ends it through the read deadline.
+type link struct {
+	route *route
+	conn  *tls.Conn
+	mu    *sync.Mutex // the Uplink's
+
+	queue    [][]byte
+	writing  bool
+	awaiting bool          // an answer is due, and the read deadline is set
+	patience time.Duration // for an answer
+	ping     *time.Timer
+	written  time.Time // when a frame was last queued
+	answers  int       // Statuses so far
+
+	decided    int64  // the aggregator's
+	requested  int64  // the newest window that it has asked for
+	revision   uint64 // the aggregator's
+	resendFrom int64  // the oldest window to send again at the next Status, or 0
+	offsets    offsets
+}
+
+// connect runs one link from its dial to its end, and returns why it ended.
+func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	raw, err := u.config.Dial(dialCtx, "tcp", r.address)
+	cancel()
+	if err != nil {
+		return err
+	}
+	// Closing TLS would write, and might block.
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+
+	conn, err := u.handshake(r, raw, spare)
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
+		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errHandshake, err)
+	}
+	l := &link{route: r, conn: conn, mu: &u.mu}
+	l.ping = time.AfterFunc(time.Hour, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if r.link == l {
+			l.ping.Reset(u.keepAlive(l))
+		}
+	})
+	defer l.ping.Stop()
+	for {
+		kind, body, err := wire.ReadFrame(conn, maxFrame)
+		if err != nil {
+			return err
+		}
+		if err := u.receive(ctx, l, kind, body); err != nil {
+			return err
+		}
+	}
+}
+
+// handshake leaves a read deadline in place for the first Status.
+func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error) {
+	config := u.config.Credentials.ClientTLS(wire.ReportProtocol)
+	if spare {
+		config.NextProtos = append(config.NextProtos, wire.SpareHint)
+	}
+	slot := r.offerTicket(config)
+	conn := tls.Client(raw, config)
+	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	// A handshake needs a deep stack, which a goroutine of its own gives back.
+	done := make(chan error, 1)
+	go func() { done <- conn.Handshake() }()
+	if err := <-done; err != nil {
+		return nil, err
+	}
+	state := conn.ConnectionState()
+	slot.resumed = state.DidResume // A ticket is not read before the first frame is.
+	if state.NegotiatedProtocol != wire.ReportProtocol {
+		return nil, fmt.Errorf("the server does not speak %s", wire.ReportProtocol)
+	}
+	return conn, raw.SetWriteDeadline(time.Time{})
+}
+
+// send queues a frame that calls for an answer. The caller holds the lock.
+func (l *link) send(frame []byte) {
+	if !l.awaiting {
+		l.await(true)
+	}
+	l.post(frame)
+}
+
+// post queues a frame. The caller holds the lock.
+func (l *link) post(frame []byte) {
+	l.queue = append(l.queue, frame)
+	l.written = time.Now()
+	if !l.writing {
+		l.writing = true
+		go l.flush()
+	}
+}
+
+// await starts or stops the wait for an answer.
+func (l *link) await(due bool) {
+	var deadline time.Time
+	if l.awaiting = due; due {
+		deadline = time.Now().Add(l.patience)
+	}
+	_ = l.conn.SetReadDeadline(deadline) // It fails only if the next read will.
+}
+
+func (l *link) flush() {
+	for {
+		l.mu.Lock()
+		frames := l.queue
+		l.queue, l.writing = nil, len(frames) > 0
+		l.mu.Unlock()
+		if len(frames) == 0 {
+			return
+		}
+		for _, frame := range frames {
+			if _, err := l.conn.Write(frame); err != nil {
+				_ = l.conn.NetConn().Close()
+				return
+			}
+		}
+	}
+}

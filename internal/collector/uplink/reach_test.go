@@ -1,0 +1,36 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func TestABusyClusterIsTriedAFewAggregatorsAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tried sync.Map
+		count := func() (n int) {
+			for range tried.Range {
+				n++
+			}
+			return n
+		}
+		go New(Config{Seeds: strings.Split("abcdefghijklmnopqrst", ""), Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			tried.Store(address, true)
+			return nil, errors.New("busy")
+		}}).Run(t.Context())
+		if time.Sleep(wire.LinkTimeout - time.Millisecond); count() != 1+spares {
+			t.Fatalf("%d tried at first", count())
+		}
+		if time.Sleep(20 * wire.LinkTimeout); count() != 20 {
+			t.Fatalf("only %d tried in the end", count())
+		}
+	})
+}

@@ -1,0 +1,149 @@
+package uplink
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// restoreAfter is how long every aggregator heard from must name an older
+// revision before it is believed: the cluster was restored from a backup.
+const restoreAfter = 2 * wire.PingInterval
+
+// receive handles one frame. An error ends the link.
+func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
+	switch kind {
+	case wire.KindStatus:
+		status, err := wire.DecodeStatus(body)
+		if err == nil && u.onStatus(ctx, l, status) {
+			u.config.Logger.Info("linked to aggregator", "address", l.route.address)
+		}
+		return err
+	case wire.KindAssignment:
+		assignment, err := assignments.decode(body)
+		if err == nil {
+			u.onAssignment(l, assignment)
+		}
+		return err
+	case wire.KindHandover:
+		return u.onHandover(l, body)
+	case wire.KindWhy:
+		return u.onWhy(l, body)
+	case wire.KindRequest:
+		window, _ := binary.Varint(body)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.onRequest(l, window)
+	case wire.KindRefusal:
+		refusal, err := wire.DecodeRefusal(body)
+		if err != nil {
+			return err
+		}
+		return u.onRefusal(l, refusal)
+	}
+	return nil // A later version may send more kinds.
+}
+
+// onStatus reports whether this Status opened the link.
+func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool {
+	offset := u.clock.offsetOf(status.NowMS) + oneWayDelay(l.conn.NetConn())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if ctx.Err() != nil { // Hung up on meanwhile.
+		return false
+	}
+	opened := l.route.link == nil
+	if opened {
+		if !u.hasLink() {
+			u.linkedAt = time.Now()
+			u.stagger()
+		}
+		l.route.link, l.resendFrom = l, 1
+		l.ping.Reset(wire.PingInterval)
+		u.nudge()
+	} else {
+		l.route.failures, l.route.rebuffs = 0, 0 // Not at the opening: a link that always fails then must back off too.
+	}
+	if l.patience = wire.LinkTimeout; u.Assignment() == nil {
+		l.patience = handshakeTimeout // A fleet that starts has every committee's assignment built at once.
+	}
+	l.await(u.fetching == l)
+
+	l.offsets.add(offset)
+	u.setClock(l)
+	// Only open links count, since a restore can set the mark back.
+	l.decided, u.decided = status.Decided, status.Decided
+	for other := range u.links {
+		u.decided = max(u.decided, other.decided)
+	}
+	if status.Faults != nil && status.Decided == u.decided {
+		u.faults = status.Faults
+	}
+	u.forget(u.decided)
+	u.resend(l)
+	if l == u.preferred() {
+		u.pingSpares(l)
+	}
+	l.revision = status.Revision
+	l.answers++
+	u.fetchIfStale(l)
+	if opened {
+		l.send(u.pollingPing()) // The first Status may have queued behind handshakes: ask the time again.
+	}
+	u.renewTicket(l)
+	return opened
+}
+
+// fetchIfStale asks l for the assignment if it has a better one, and no link has been asked.
+func (u *Uplink) fetchIfStale(l *link) {
+	held := u.Assignment()
+	switch {
+	case held == nil || l.revision >= held.Revision:
+		u.behind = time.Time{}
+	case u.behind.IsZero():
+		u.behind = time.Now()
+	}
+	if u.fetching == nil && u.outdatedBy(l.revision) {
+		u.fetching = l
+		l.send(fetchFrame)
+	}
+}
+
+func (u *Uplink) outdatedBy(revision uint64) bool {
+	held := u.Assignment()
+	return held == nil || revision > held.Revision || !u.behind.IsZero() && time.Since(u.behind) >= restoreAfter
+}
+
+func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.fetching != l {
+		return
+	}
+	u.fetching = nil
+	l.send(pingFrame) // The read deadline stands until a Status lifts it.
+	if u.outdatedBy(a.Revision) {
+		u.behind = time.Time{}
+		u.assignment.Store(a)
+		u.followDuty()
+		u.nudge()
+	}
+}
+
+func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
+	if refusal.Window == 0 {
+		return fmt.Errorf("refused (%d): %w", refusal.Code, refusal)
+	}
+	if !refusal.Retryable() {
+		u.refused.Add(1)
+		u.config.Logger.Warn("report refused", "address", l.route.address, "window", refusal.Window, "code", refusal.Code, "reason", refusal.Reason)
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	l.owe(refusal.Window)
+	return nil
+}

@@ -1,0 +1,200 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// seedPatience is how long a collector with no assignment waits for one seed
+	// before it tries another as well.
+	seedPatience = 2 * time.Second
+	// spares is how many routes beyond those wanted are tried at once. A collector
+	// without any link tries one more each wire.LinkTimeout. In a large cluster
+	// that is busy, a fleet that tried them all would keep it busy for ever.
+	spares = 2
+)
+
+// A route is the way to one aggregator: idle, being dialled, or linked.
+type route struct {
+	ticket   atomic.Pointer[ticket]
+	address  string
+	link     *link              // set while linked
+	hangUp   context.CancelFunc // set while dialled or linked
+	dialled  time.Time
+	failures int // in a row
+	rebuffs  int // the last of those, that were handshakes
+	retry    time.Time
+	// retrySpare is retry for a spare link, after a handshake has failed.
+	retrySpare time.Time
+}
+
+// reconcile walks the routes in order until it has enough that work or soon
+// should, dialling those that it passes. It hangs up on the rest only when
+// enough are really linked, so a move never leaves a gap. It returns how long
+// its work holds if nothing happens.
+func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	wanted, patience := wire.Owners, wire.LinkTimeout
+	if u.Assignment() == nil {
+		wanted, patience = 1, seedPatience
+	}
+	if u.crowding() > 1 && (u.queuesSingly() || u.hasLink()) {
+		patience = longestQueue
+	}
+	now, wait := time.Now(), u.followDuty()
+	reach := wanted + spares + u.strandedFor(now)
+	if !u.stranded.IsZero() {
+		wait = min(wait, wire.LinkTimeout)
+	}
+	linked, expected := 0, 0
+	for rank, r := range u.routes {
+		switch {
+		case linked >= wanted:
+			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
+				r.close()
+			}
+		case r.link != nil:
+			linked++
+		case rank >= reach:
+			if u.stranded.IsZero() { // It was dialled for want of any link.
+				r.close()
+			}
+		case linked+expected >= wanted:
+		case r.hangUp == nil && u.delay(r, now) > 0:
+			wait = min(wait, u.delay(r, now))
+			if u.worthAwaiting(r) {
+				expected++
+			}
+		default:
+			if r.hangUp == nil {
+				u.dial(ctx, r, links)
+			}
+			if left := r.dialled.Add(patience).Sub(now); (r.failures == 0 || u.queuesSingly()) && left > 0 {
+				expected++
+				wait = min(wait, left)
+			} else if u.worthAwaiting(r) {
+				expected++
+			}
+		}
+	}
+	return wait
+}
+
+// strandedFor returns for how many timeouts there has been no link at all.
+func (u *Uplink) strandedFor(now time.Time) int {
+	if u.hasLink() {
+		u.stranded = time.Time{}
+		return 0
+	}
+	if u.stranded.IsZero() {
+		u.stranded = now
+		u.forgetBackoff()
+	}
+	return int(now.Sub(u.stranded) / wire.LinkTimeout)
+}
+
+func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
+	ctx, hangUp := context.WithCancel(ctx)
+	r.hangUp, r.dialled = hangUp, time.Now()
+	spare := !u.claimFirst(r)
+	links.Go(func() {
+		defer hangUp()
+		err := u.connect(ctx, r, spare)
+		if u.ended(ctx, r, err) {
+			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
+		}
+	})
+}
+
+// close ends a route's link or dial, if it has one.
+func (r *route) close() {
+	if r.hangUp != nil {
+		r.hangUp()
+		r.link = nil
+	}
+}
+
+// ended makes a route idle, and reports whether this is the first of a run of failures.
+func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	defer u.nudge()
+	_, refused := errors.AsType[*wire.Refusal](why)
+	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
+	if cut { // After a silence there is no time to lose: the other links may be silent too.
+		u.stagger()
+	}
+	r.link, r.hangUp = nil, nil
+	u.promote()
+	if u.first == r {
+		u.first = nil
+	}
+	if u.fetching != nil && u.fetching.route == r {
+		u.fetching = nil
+		for l := range u.links {
+			u.fetchIfStale(l)
+		}
+	}
+	// A sound link that was cut is dialled again, rather than replaced and then moved back.
+	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {
+		return false
+	}
+	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
+		u.rebuff(r)
+	} else {
+		r.rebuffs = 0
+	}
+	r.failures++
+	return r.failures == 1
+}
+
+// followDuty orders the routes for the duty of the next report, and returns how long that holds.
+// A new duty may have other owners, so it begins when the lull after the old one's last window ends.
+func (u *Uplink) followDuty() time.Duration {
+	a, holds := u.Assignment(), time.Hour
+	if a == nil {
+		return holds
+	}
+	duty, schedule := &a.Duty, a.Schedule()
+	if a.Next != nil && a.Next.FirstWindow != 0 {
+		if left := schedule.Close(a.Next.FirstWindow - 1).Add(schedule.Lull()).Sub(u.clock.now()); left > 0 {
+			holds = left
+		} else {
+			duty = a.Next
+		}
+	}
+	if duty != u.duty {
+		u.duty = duty
+		u.reorder(duty.Aggregators)
+	}
+	return holds
+}
+
+// reorder adopts an assignment's list of aggregators, keeping the links that it still names.
+func (u *Uplink) reorder(addresses []string) {
+	if len(addresses) == 0 {
+		return
+	}
+	old := u.routes
+	u.routes = make([]*route, len(addresses))
+	for i, address := range addresses {
+		if at := slices.IndexFunc(old, func(r *route) bool { return r.address == address }); at >= 0 {
+			u.routes[i] = old[at]
+			old = slices.Delete(old, at, at+1)
+		} else {
+			u.routes[i] = &route{address: address}
+		}
+	}
+	for _, r := range old {
+		r.close()
+	}
+}

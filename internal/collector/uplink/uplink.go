@@ -1,0 +1,252 @@
+// Package uplink is a collector's side of [wire.ReportProtocol]. It keeps links
+// to the aggregators that own the collector's committee, delivers reports
+// through their failures, and learns the assignment and the time from them.
+//
+// An idle Uplink costs one goroutine and one more for each link, so that a
+// process can host thousands.
+package uplink
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Credentials prove who the collector is, and check that a server is one of its aggregators.
+type Credentials interface {
+	ClientTLS(protocol string) *tls.Config
+}
+
+// Config says how to reach a cluster. Only Credentials and Seeds are required.
+type Config struct {
+	Credentials Credentials
+	// Seeds are aggregators' addresses. Once one has answered, the assignment's list replaces them.
+	Seeds []string
+	// First, if it is one of the Seeds, is tried first. The others are tried in a random order.
+	First  string
+	Logger *slog.Logger
+	// OnAssignment is called from Run with the first assignment, and again
+	// whenever it changes. No link is replaced while it runs.
+	OnAssignment func(*wire.Assignment)
+	// OnHandover is called with an aggregator's question or answer about baselines, and returns any reply.
+	// Without it, the answer is that no line needs any.
+	OnHandover func(wire.Handover) *wire.Handover
+	// Why, if set, returns why a line was an outlier in a recent window, strongest reason first. It must not block.
+	Why func(window int64, line string) []wire.Reason
+	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// An Uplink connects one collector to its cluster. It is safe for concurrent use.
+type Uplink struct {
+	config     Config
+	clock      clock
+	assignment atomic.Pointer[wire.Assignment]
+	refused    atomic.Uint64
+	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
+	wake       chan struct{} // tells Run that a link or the assignment changed
+
+	mu        sync.Mutex // guards what follows, and every route and link; never held during I/O
+	routes    []*route   // in order of preference
+	duty      *wire.Duty // that gave the order
+	pending   []*pending // the reports on windows that are not final, oldest first
+	decided   int64
+	polling   int // windows between polls
+	faults    wire.ActiveFaults
+	stranded  time.Time // since when there has been no link
+	first     *route    // the one that is being dialled for a first link
+	round     time.Time // when a collector with no link tries again
+	failed    time.Time // when a route last did
+	staggered time.Time // no spare link is dialled before this
+	linkedAt  time.Time // when the last first link opened
+	fetching  *link     // the one link that has been asked for the assignment
+	behind    time.Time // since when every Status has named an older revision than ours
+}
+
+type pending struct {
+	window int64
+	epoch  uint64
+	frame  []byte
+	sent   []*link
+}
+
+// New returns an Uplink that connects once it runs.
+func New(config Config) *Uplink {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnHandover == nil {
+		config.OnHandover = noBaselines
+	}
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
+	}
+	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1)}
+	u.clock.origin = time.Now()
+	for _, i := range rand.Perm(len(config.Seeds)) {
+		at := len(u.routes)
+		if config.Seeds[i] == config.First {
+			at = 0
+		}
+		u.routes = slices.Insert(u.routes, at, &route{address: config.Seeds[i]})
+	}
+	return u
+}
+
+// Run keeps the links up until ctx ends, and returns once they are closed.
+func (u *Uplink) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+
+	var announced *wire.Assignment
+	for {
+		timer.Reset(u.reconcile(ctx, &links))
+		if a := u.Assignment(); a != announced && u.config.OnAssignment != nil {
+			announced = a
+			u.config.OnAssignment(a)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-u.wake:
+		case <-timer.C:
+		}
+	}
+}
+
+// Assignment returns the current assignment, or nil before the first. It is
+// shared within the process, and must not be changed.
+func (u *Uplink) Assignment() *wire.Assignment { return u.assignment.Load() }
+
+// Now returns the cluster's time, which is known once there is an assignment.
+// It does not depend on this machine's wall clock.
+func (u *Uplink) Now() time.Time { return u.clock.now() }
+
+// Linked returns the number of open links.
+func (u *Uplink) Linked() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.linked()
+}
+
+func (u *Uplink) linked() (n int) {
+	for range u.links {
+		n++
+	}
+	return n
+}
+
+// Pending returns the number of reports whose windows are not known to be final.
+func (u *Uplink) Pending() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return len(u.pending)
+}
+
+// Decided returns the last window that is known to be final.
+func (u *Uplink) Decided() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.decided
+}
+
+// ActiveFaults returns the newest word on the collector's lines, or nil if its aggregators give none.
+func (u *Uplink) ActiveFaults() wire.ActiveFaults {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.faults
+}
+
+// Refused returns how many times an aggregator has refused a report for good.
+func (u *Uplink) Refused() uint64 { return u.refused.Load() }
+
+// Send delivers a report, and keeps it for other aggregators until its window is
+// final or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
+// It replaces a report on the same window under another epoch.
+func (u *Uplink) Send(report wire.Report) {
+	if send, wait := u.Prepare(report); wait > 0 {
+		time.AfterFunc(wait, send)
+	} else {
+		send()
+	}
+}
+
+// Prepare encodes a report now, and returns the rest of Send. A large report should wait for this collector's turn.
+func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
+	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
+	if a := u.Assignment(); a != nil {
+		wait = a.Turn(report.Window, len(p.frame))
+	}
+	return func() { u.submit(p) }, wait
+}
+
+func (u *Uplink) submit(report *pending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if report.window <= u.decided {
+		return
+	}
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window == report.window && p.epoch != report.epoch })
+	at := len(u.pending)
+	for at > 0 && u.pending[at-1].window > report.window {
+		at--
+	}
+	u.pending = slices.Insert(u.pending, at, report)
+	if a := u.Assignment(); a != nil {
+		u.forget(report.window - a.Schedule().Horizon())
+	}
+	due := u.withinAllowance()
+	if due == len(u.pending) || report.window < u.pending[due].window {
+		u.deliver(report)
+		return
+	}
+	if l := u.preferred(); l != nil {
+		l.owe(report.window)
+		l.send(pingFrame)
+	}
+}
+
+// SendTo sends a report once, on the open link of that rank (0 is the most
+// preferred), if there is one. No honest collector needs it.
+func (u *Uplink) SendTo(rank int, report wire.Report) {
+	frame := wire.Frame(wire.KindReport, report.Encode())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for l := range u.links {
+		if rank == 0 {
+			l.send(frame)
+		}
+		rank--
+	}
+}
+
+// forget drops the reports up to and including a window.
+func (u *Uplink) forget(window int64) {
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= window })
+}
+
+// links yields the open links in order of preference.
+func (u *Uplink) links(yield func(*link) bool) {
+	for _, r := range u.routes {
+		if r.link != nil && !yield(r.link) {
+			return
+		}
+	}
+}
+
+func (u *Uplink) nudge() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,40 @@
+package collector
+
+import (
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// longestPoll is, in windows, the longest polling interval of a metric that a
+// move waits for. It is warm within the time that the cluster allows for learning.
+const longestPoll = 90
+
+// reportWarmup says which lines of a coming epoch are not warm yet, so that the
+// cluster moves none before its new collectors are. The caller holds the lock.
+//
+// One warm metric gives a line verdicts, but a fault that another metric shows
+// would become its baseline, so the line is learning until both are warm.
+func (c *Collector) reportWarmup() {
+	next := c.lineTable.assignment.Next
+	if next == nil || next.FirstWindow != 0 || len(c.readings) == 0 {
+		return
+	}
+	last := &c.readings[len(c.readings)-1]
+	if last.lineTable.assignment != c.lineTable.assignment {
+		return
+	}
+	values := last.values()
+	var unready fdr.Report
+	for position, name := range next.Lines {
+		switch line, d := c.lineTable.index[name], c.doubts[name]; {
+		case d != nil && d.stage != learning && d.p > 0: // It is faulty and has samples. Waiting would not show it healthy.
+		case c.detector.Learning(line, longestPoll):
+			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
+		case math.IsNaN(values[line]):
+			unready.NoData = append(unready.NoData, uint32(position))
+		}
+	}
+	c.uplink.SendWarmupReport(wire.Report{Epoch: next.Epoch, Window: last.window, Report: unready})
+}

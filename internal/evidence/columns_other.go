@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package evidence
-
-func orderVectors(_, _ []P) (done int) { return 0 }
-
-func countVectors(_ []uint16, _ []P, _ P) (done int) { return 0 }

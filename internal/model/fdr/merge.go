@@ -1,0 +1,172 @@
+package fdr
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// Report is what one collector says about one window. Lines and NoData hold
+// positions in its committee's list of lines; they are ascending and disjoint.
+// A line in neither list was tested, and its p-value was above the cut.
+type Report struct {
+	Lines  []uint32
+	P      []P // P[i] belongs to Lines[i]; entries above the cut are ignored
+	NoData []uint32
+}
+
+// View is what one committee's reports say. Each list ascends by position.
+type View struct {
+	// Candidates are the lines that could alert: e is at least 1/alpha.
+	Candidates []Candidate
+	// Blind lines have fewer verdicts than an alert needs.
+	Blind []uint32
+	// Degraded counts the lines that lack a third or more of their verdicts,
+	// blind ones included.
+	Degraded int
+	// Undecided lines have too few strong reports for a clear fault, and would have enough with the awaited ones.
+	Undecided []uint32
+	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
+	Contested []uint32
+}
+
+// workspace has a merge's tables, which are reused. The first three have an entry for each line.
+type workspace struct {
+	votes, strong, noData []uint16
+	backed, rowOf         []uint32
+	cells                 []P
+	sums                  []E
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func zeroed[T any](buffer []T, size int) []T {
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	clear(buffer)
+	return buffer
+}
+
+// Merge merges the reports of one committee that has so many lines. There is
+// one report for each of the k seats, nil if it is missing. The caller has
+// checked that each is well formed, and that its positions are under lines.
+func (r *Rule) Merge(lines int, reports []*Report) View { return r.MergeAwaiting(lines, reports, 0) }
+
+// MergeAwaiting is Merge while so many of the missing reports may still come.
+func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	missing := r.count(w, lines, reports)
+	var view View
+	w.backed = w.backed[:0]
+	k, need := r.params.PerLine, r.need
+	for line, votes := range w.votes {
+		if int(votes) >= need {
+			w.backed = append(w.backed, uint32(line))
+		}
+		absent, strong := missing+int(w.noData[line]), int(w.strong[line])
+		if 3*absent >= k {
+			view.Degraded++
+		}
+		if k-absent < need {
+			view.Blind = append(view.Blind, uint32(line))
+		}
+		if strong >= need || strong+absent < need {
+			continue
+		}
+		if k-absent >= need {
+			view.Contested = append(view.Contested, uint32(line))
+		}
+		if strong+awaited >= need {
+			view.Undecided = append(view.Undecided, uint32(line))
+		}
+	}
+	if len(w.backed) > 0 {
+		view.Candidates = r.candidates(w, lines, reports)
+	}
+	return view
+}
+
+func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
+	w.votes, w.strong, w.noData = zeroed(w.votes, lines), zeroed(w.strong, lines), zeroed(w.noData, lines)
+	missing = r.params.PerLine
+	for _, report := range reports {
+		if report == nil {
+			continue
+		}
+		missing--
+		if len(report.Lines) == lines {
+			countAtLeast(w.votes, report.P, r.cut)
+			countAtLeast(w.strong, report.P, Strong)
+			continue
+		}
+		for i, line := range report.Lines {
+			w.votes[line] += atLeast(report.P[i], r.cut)
+			w.strong[line] += atLeast(report.P[i], Strong)
+		}
+		for _, line := range report.NoData {
+			w.noData[line]++
+		}
+	}
+	return missing
+}
+
+// candidates merges the lines that a majority backs: each gets the mean of its
+// Need smallest e-values. It lays the p-values out in one column for each seat,
+// and sorts all lines at once with a network, which has no branch to mispredict.
+func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidate {
+	w.rowOf = zeroed(w.rowOf, lines) // Row 0 takes the entries of all other lines.
+	for i, line := range w.backed {
+		w.rowOf[line] = uint32(i + 1)
+	}
+	rows := len(w.backed) + 1
+	w.cells = zeroed(w.cells, rows*r.params.PerLine)
+	column := func(seat int) []P { return w.cells[seat*rows:][:rows] }
+	for seat, report := range reports {
+		switch own := column(seat); {
+		case report == nil:
+		case len(report.Lines) < lines:
+			for i, line := range report.Lines {
+				own[w.rowOf[line]] = report.P[i]
+			}
+		case len(w.backed) < lines:
+			for i, line := range w.backed {
+				own[i+1] = report.P[line]
+			}
+		default:
+			copy(own[1:], report.P)
+		}
+	}
+	for _, pair := range r.network {
+		order(column(int(pair[0])), column(int(pair[1])))
+	}
+	w.sums = zeroed(w.sums, rows)
+	for seat := range r.need {
+		sums := w.sums[:rows]
+		for row, p := range column(seat) {
+			sums[row] += r.Calibrate(p)
+		}
+	}
+	candidates := make([]Candidate, 0, len(w.backed))
+	for i, line := range w.backed {
+		if e := (w.sums[i+1] / E(r.need)).rounded(); e >= r.least {
+			candidates = append(candidates, Candidate{line, e})
+		}
+	}
+	return candidates
+}
+
+// sortingNetwork lists the exchanges of Batcher's merge-exchange sort of k items.
+func sortingNetwork(k int) [][2]uint8 {
+	var pairs [][2]uint8
+	top := 1 << bits.Len(uint(k-1)) >> 1
+	for p := top; p > 0; p >>= 1 {
+		for q, match, gap := top, 0, p; gap > 0; q, match, gap = q>>1, p, q-p {
+			for i := range k - gap {
+				if i&p == match {
+					pairs = append(pairs, [2]uint8{uint8(i), uint8(i + gap)})
+				}
+			}
+		}
+	}
+	return pairs
+}

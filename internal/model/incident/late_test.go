@@ -1,0 +1,60 @@
+package incident_test
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
+func TestBeingUndecidedOpensNothing(t *testing.T) {
+	for _, lines := range [][]uint32{span(0, port), every(7, 0, 1000), span(0, 10*node)} {
+		s := newScene(t, 10*node)
+		s.play(40, seen{undecided: lines})
+		s.play(1, seen{blind: lines})
+		s.play(5, seen{undecided: lines})
+		s.expect()
+	}
+}
+
+func TestBeingUndecidedEndsNothing(t *testing.T) {
+	for name, trouble := range map[string]seen{"fault": {clear: span(0, node)}, "cut": {blind: span(0, node)}} {
+		s := newScene(t, 10*node)
+		s.play(3, trouble)
+		s.play(100, seen{undecided: span(7, 1)})
+		if i := s.saved[0]; i.State != incident.Open || i.Lines != 1 || i.Blind != 0 {
+			t.Errorf("the %s is %s, with %d lines of which %d are blind", name, i.State, i.Lines, i.Blind)
+		}
+		if s.play(18, seen{}); s.saved[0].State != incident.Resolved {
+			t.Errorf("once seen to be well, the %s is %s", name, s.saved[0].State)
+		}
+	}
+}
+
+func TestALateAlertOpensAnIncidentOfItsOwnWindow(t *testing.T) {
+	for _, age := range []int{0, 1, 50} {
+		s := newScene(t, 10*node)
+		s.play(1, seen{undecided: span(0, port)})
+		window := s.window
+		s.play(age, seen{})
+		s.late(window, span(0, port))
+		s.expect("fault open critical port region-0/node-0/port-0 48")
+		if i := s.saved[0]; i.Window != window || len(i.Sample) != 8 || s.times(1, incident.EventOpened) != 1 {
+			t.Errorf("%d windows late: %+v", age, i.Incident)
+		}
+		s.play(18, seen{})
+		s.expect("fault resolved critical port region-0/node-0/port-0 0")
+	}
+}
+
+func TestALateAlertCountsOnce(t *testing.T) {
+	s := newScene(t, 10*node)
+	for range 40 {
+		s.play(1, seen{clear: span(0, 5), undecided: span(5, port-5)})
+		s.late(s.window, span(5, 20))
+		s.late(s.window, span(25, port-25))
+	}
+	s.expect("fault open critical port region-0/node-0/port-0 48")
+	if s.commits != 3 || s.saved[0].Flapping || s.times(1, incident.EventOpened)+s.times(1, incident.EventEscalated) != 2 {
+		t.Errorf("%d commits, with the events %v", s.commits, s.events[1])
+	}
+}

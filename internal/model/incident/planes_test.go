@@ -1,0 +1,42 @@
+package incident
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+func TestPlanesAgreeWithAPastForEachLine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const most = 200
+		var p planes
+		var want [most]past
+		issued, dark := 0, map[int]bool{}
+		for range rapid.IntRange(1, 2*Memory).Draw(t, "windows") {
+			ids := rapid.IntRange(issued, min(most, issued+70)).Draw(t, "ids")
+			for _, line := range rapid.SliceOfN(rapid.IntRange(0, most), 0, 9).Draw(t, "changes") {
+				dark[line] = !dark[line]
+			}
+			marked, streaks := lineset.NewBitmap(ids), lineset.NewBitmap(ids)
+			for line := range ids {
+				if want[line] <<= 1; dark[line] {
+					marked.Add(uint32(line))
+					if want[line] |= 1; line >= issued {
+						want[line] = ^past(0)
+					}
+				}
+			}
+			p.push(marked)
+			p.backfill(marked, issued)
+			p.addStreaks(streaks, 2, 5)
+			issued = ids
+			for line, marks := range want {
+				if got := p.past(uint32(line)); got != marks || streaks.Has(uint32(line)) != (marks.streak() >= 2 && marks.streak() < 5) {
+					t.Fatalf("line %d has %032b, want %032b", line, got, marks)
+				}
+			}
+		}
+	})
+}

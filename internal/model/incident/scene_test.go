@@ -1,0 +1,174 @@
+package incident_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// The synthetic topology, in lines.
+const (
+	port   = placement.LinesPerPort
+	node   = port * placement.PortsPerNode
+	region = node * placement.NodesPerRegion
+)
+
+var schedule = wire.Schedule{Window: 10 * time.Second}
+
+func epochOf(t testing.TB, inventory *placement.Inventory) *placement.Epoch {
+	rule, err := fdr.DefaultParams(inventory.Count(), 21, 0.05)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &placement.Epoch{Number: 1, Inventory: inventory, Rule: rule}
+}
+
+// seen is what one window says.
+type seen struct {
+	clear, weak, blind, undecided []uint32
+	deferred                      bool
+}
+
+func span(first, count int) (lines []uint32) {
+	return every(1, first, count)
+}
+
+func every(step, first, count int) (lines []uint32) {
+	for n := range count {
+		lines = append(lines, uint32(first+n*step))
+	}
+	return lines
+}
+
+// scene drives a Tracker, and keeps what a store would.
+type scene struct {
+	t       testing.TB
+	epoch   *placement.Epoch
+	tracker *incident.Tracker
+	clear   wire.Strength // the least that a clear fault has
+	window  int64
+	saved   []incident.Saved // by id, from 1
+	events  map[incident.ID][]incident.EventType
+	commits int
+}
+
+// newScene starts after ten quiet windows.
+func newScene(t testing.TB, lines int) *scene {
+	s := &scene{
+		t: t, epoch: epochOf(t, placement.SyntheticInventory(lines)), window: 1000,
+		tracker: incident.NewTracker(incident.DefaultPolicy(), schedule), events: map[incident.ID][]incident.EventType{},
+	}
+	rule, err := fdr.NewRule(s.epoch.Rule)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.clear = wire.StrengthOf(rule.Clear().Float())
+	s.play(10, seen{})
+	return s
+}
+
+func (s *scene) record(w seen) incident.Window {
+	s.window++
+	record := &wire.Record{Summary: wire.Summary{Window: s.window, Status: wire.Published}}
+	if w.deferred {
+		record.Status, record.AllBlind = wire.Deferred, len(w.clear) == 0
+	}
+	alerts := map[uint32]wire.Strength{}
+	for _, line := range w.weak {
+		alerts[line] = wire.StrengthOf(float64(s.epoch.Rule.Lines))
+	}
+	for _, line := range w.clear {
+		alerts[line] = s.clear
+	}
+	record.Blind = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.blind, w.undecided))))
+	for _, line := range record.Blind {
+		delete(alerts, line)
+	}
+	for _, line := range slices.Sorted(maps.Keys(alerts)) {
+		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
+	}
+	return incident.Window{Record: record, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+}
+
+func (s *scene) play(windows int, w seen) {
+	for range windows {
+		s.step(s.record(w))
+	}
+}
+
+func (s *scene) step(record incident.Window) []incident.Change {
+	changes, err := s.tracker.Step(record, s.epoch)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return s.commit(changes)
+}
+
+// late makes some lines clear faults of a window that was already played.
+func (s *scene) late(window int64, lines []uint32) []incident.Change {
+	return s.commit(s.tracker.Late(window, s.clearAlerts(lines)))
+}
+
+func (s *scene) clearAlerts(lines []uint32) (alerts []wire.Alert) {
+	for _, line := range lines {
+		alerts = append(alerts, wire.Alert{Line: line, E: s.clear})
+	}
+	return alerts
+}
+
+func (s *scene) commit(changes []incident.Change) []incident.Change {
+	s.commits += min(1, len(changes))
+	for _, change := range changes {
+		id := change.Incident.ID
+		if int(id) == len(s.saved)+1 {
+			s.saved = append(s.saved, incident.Saved{})
+		}
+		saved := &s.saved[id-1]
+		saved.Apply(change)
+		if len(saved.Members) != saved.Lines {
+			s.t.Fatalf("incident %d says %d lines and lists %d", id, saved.Lines, len(saved.Members))
+		}
+		s.events[id] = append(s.events[id], change.Events...)
+	}
+	return changes
+}
+
+// expect compares all incidents so far, each as "kind state severity scope lines".
+func (s *scene) expect(want ...string) {
+	s.t.Helper()
+	var got []string
+	for _, i := range s.saved {
+		got = append(got, fmt.Sprintf("%s %s %s %s %d", i.Kind, i.State, i.Severity, i.Scope, i.Lines))
+	}
+	if !slices.Equal(got, want) {
+		s.t.Fatalf("incidents are\n%q, want\n%q", got, want)
+	}
+}
+
+func (s *scene) times(id incident.ID, what incident.EventType) (n int) {
+	for _, event := range s.events[id] {
+		if event == what {
+			n++
+		}
+	}
+	return n
+}
+
+// withoutLast returns the inventory that retires the last line of one.
+func withoutLast(t testing.TB, inventory *placement.Inventory) *placement.Inventory {
+	builder := placement.NewBuilder(inventory)
+	for line := range uint32(inventory.Len() - 1) {
+		if _, err := builder.Add(inventory.Name(line), inventory.Place(line)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return builder.Build()
+}

@@ -1,0 +1,117 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// Level is a tier of the topology.
+type Level string
+
+const (
+	LevelLine    Level = "line"
+	LevelPort    Level = "port"
+	LevelNode    Level = "node"
+	LevelRegion  Level = "region"
+	LevelNetwork Level = "network"
+)
+
+// Place names a part of the topology. An empty field stands for any.
+type Place struct {
+	Region string `json:"region,omitempty"`
+	Node   string `json:"node,omitempty"`
+	Port   string `json:"port,omitempty"`
+	Line   string `json:"line,omitempty"`
+}
+
+// Covers reports whether all of other lies within p.
+func (p Place) Covers(other Place) bool {
+	matches := func(want, got string) bool { return want == "" || want == got }
+	return matches(p.Region, other.Region) && matches(p.Node, other.Node) &&
+		matches(p.Port, other.Port) && matches(p.Line, other.Line)
+}
+
+// String gives the place as a path, widest first.
+func (p Place) String() string {
+	parts := []string{p.Region, p.Node, p.Port, p.Line}
+	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "/")
+}
+
+// Scope is the part of the topology that holds an incident's lines. It names
+// the groups above its level too.
+type Scope struct {
+	Level Level  `json:"level"`
+	ID    uint32 `json:"id"` // the inventory's id of the line or group
+	Place
+}
+
+// String gives the level and the path, such as "port north/n1/p7".
+func (s Scope) String() string {
+	if s.Level == LevelLine {
+		return "line " + s.Line
+	}
+	return strings.TrimSpace(string(s.Level) + " " + s.Place.String())
+}
+
+// tier is a Level as a number, from the narrowest.
+type tier uint8
+
+const (
+	tierLine tier = iota
+	tierPort
+	tierNode
+	tierRegion
+	tierNetwork
+)
+
+var tierLevels = []Level{LevelLine, LevelPort, LevelNode, LevelRegion, LevelNetwork}
+
+func (t tier) placement() placement.Level { return placement.Port + placement.Level(t-tierPort) }
+
+// site is a Scope without its names.
+type site struct {
+	tier tier
+	id   uint32
+}
+
+var network = site{tier: tierNetwork}
+
+func (s Scope) site() site { return site{tier(slices.Index(tierLevels, s.Level)), s.ID} }
+
+// topology answers questions about sites. As groups do not know their parents,
+// each question comes with a line that lies within the site.
+type topology struct{ *placement.Inventory }
+
+// above returns the next wider site that the inventory names for the line.
+func (t topology) above(s site, line uint32) site {
+	for next := s.tier + 1; next < tierNetwork; next++ {
+		if id, ok := t.Group(line, next.placement()); ok {
+			return site{next, uint32(id)}
+		}
+	}
+	return network
+}
+
+func (t topology) size(s site) int {
+	switch s.tier {
+	case tierLine:
+		return 1
+	case tierNetwork:
+		return t.Count()
+	}
+	return t.GroupSize(s.tier.placement(), placement.GroupID(s.id))
+}
+
+func (t topology) scope(s site, line uint32) Scope {
+	scope := Scope{Level: tierLevels[s.tier], ID: s.id}
+	place := t.Place(line)
+	names := []string{t.Name(line), place.Port, place.Node, place.Region}
+	for i, field := range []*string{&scope.Line, &scope.Port, &scope.Node, &scope.Region} {
+		if tier(i) >= s.tier {
+			*field = names[i]
+		}
+	}
+	return scope
+}

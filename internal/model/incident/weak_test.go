@@ -1,0 +1,123 @@
+package incident_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
+// alerting plays a window for each character: lines alert weakly at an x, besides the background.
+func (s *scene) alerting(pattern string, lines []uint32, background seen) {
+	for _, c := range pattern {
+		w := background
+		if c == 'x' {
+			w.weak = slices.Concat(w.weak, lines)
+		}
+		s.play(1, w)
+	}
+}
+
+func TestAlertsWithPausesOpenAnIncidentAtTheThird(t *testing.T) {
+	for _, pattern := range []string{"xx.x", "x.x.x", "x..x..x", "x.....xx", "x....x....x....x....x"} {
+		s := newScene(t, 10*node)
+		s.alerting(pattern[:len(pattern)-1], span(7, 1), seen{})
+		s.expect()
+		s.alerting("x", span(7, 1), seen{})
+		s.expect("fault open warning line line-7 1")
+	}
+}
+
+func TestNoiseThatLastsOrMeetsOpensNothing(t *testing.T) {
+	for _, pattern := range []string{"xxx.....x", "x.x", "x.....x", "x...........x...........x"} {
+		s := newScene(t, 10*node)
+		s.alerting(pattern, span(0, port), seen{})
+		s.expect()
+	}
+}
+
+func TestAmidManyStraysOnlySteadyAlertsCount(t *testing.T) {
+	s := newScene(t, 2*region)
+	for n, c := range "......x.x.x.x" {
+		s.alerting(string(c), span(7, 1), seen{weak: every(node/4, node+n, 790)})
+	}
+	if slices.ContainsFunc(s.saved, func(i incident.Saved) bool { return slices.Contains(i.Ever, 7) }) {
+		t.Error("the line has an incident")
+	}
+}
+
+func TestAWeakPortOpensThoughNoLineAlertsTwice(t *testing.T) {
+	s := newScene(t, 10*node)
+	for line := range 3 {
+		s.expect()
+		s.alerting(".x", span(line, 1), seen{})
+	}
+	s.expect("fault open warning port region-0/node-0/port-0 3")
+}
+
+// summarised returns a scene that has had a summary for some time, and what keeps it open.
+func summarised(t *testing.T, off ...uint32) (*scene, seen) {
+	s := newScene(t, 2*region)
+	broken := seen{clear: every(331, 5*node, 500), blind: off}
+	s.play(40, broken)
+	return s, broken
+}
+
+func TestALineThatIsAlwaysALittleBrokenStaysInTheSummary(t *testing.T) {
+	s, broken := summarised(t)
+	s.alerting("x........x........x", span(7, 1), broken)
+	s.expect("fault open critical network 501")
+	s.play(400, broken)
+	s.alerting("xxxx", span(7, 1), broken)
+	s.expect("fault open critical network 501")
+
+	s.play(40, broken)
+	broken.clear = append(broken.clear, 7)
+	s.alerting("xx.x", span(2000, 1), broken)
+	s.expect("fault open critical network 500", "fault open warning line line-7 1", "fault open warning line line-2000 1")
+}
+
+func TestALineReturnsToWhicheverSummaryHadIt(t *testing.T) {
+	s, broken := summarised(t)
+	second := every(331, 7, 100)
+	s.alerting("xxxx", second, broken)
+	broken.weak = second[1:]
+	s.play(40, broken)
+	s.alerting("xxxx", second[:1], broken)
+	s.expect("fault open critical network 500", "fault open critical network 100")
+}
+
+func TestAModemThatWasOffShowsItsOldFaultInTheSummary(t *testing.T) {
+	s, broken := summarised(t, 7)
+	s.play(1, seen{clear: append(broken.clear, 7)})
+	s.expect("fault open critical network 501")
+}
+
+func TestAModemThatWasOffJoinsTheFaultOfItsPort(t *testing.T) {
+	s, broken := summarised(t, 7)
+	broken.clear = append(broken.clear, span(0, port)...)
+	s.play(40, broken)
+	s.play(1, seen{clear: broken.clear})
+	s.expect("fault open critical network 500", "fault open critical port region-0/node-0/port-0 48")
+}
+
+func TestASummaryOpensOnceSingleLinesCrowdTheList(t *testing.T) {
+	s := newScene(t, 2*region)
+	broken := seen{clear: every(node, node, 10)}
+	s.alerting("x........x........x", every(node, 20*node, 5), broken)
+	if last := s.saved[len(s.saved)-1]; len(s.saved) != 11 || last.Scope.Level != incident.LevelNetwork || last.Lines != 5 {
+		t.Errorf("%d incidents, the last %+v", len(s.saved), last.Incident)
+	}
+}
+
+func TestLinesThatComeAndGoKeepNoStormAlive(t *testing.T) {
+	s, broken := summarised(t)
+	s.play(3, seen{clear: span(0, 2*region)})
+	s.play(7, broken)
+	for range 10 {
+		s.alerting("x......x......x.........................", span(7, 1), broken)
+	}
+	if storm := s.saved[1]; storm.State != incident.Resolved {
+		t.Errorf("the storm is %+v", storm.Incident)
+	}
+}

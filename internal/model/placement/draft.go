@@ -1,0 +1,135 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+)
+
+// Draft is the next epoch in the making. Its methods record what an operator
+// wants, and Step then moves as many seats and lines as is safe at once. What
+// is left is written in the epoch, so that a draft of that epoch carries on.
+type Draft struct {
+	current *Epoch
+	next    *Epoch
+	homes   []uint32 // each line's committee in next
+	moved   bool
+}
+
+// NewDraft starts from the staged epoch, or from the current one if staged is nil.
+func NewDraft(current, staged *Epoch) *Draft {
+	if staged == nil {
+		staged = current
+	}
+	d := &Draft{current: current, next: staged.successor(), homes: staged.homes()}
+	d.next.Change.Routine = false
+	// Force lasts only as long as the work that it was given for.
+	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
+	if d.next.Change.PerLine <= current.Rule.PerLine {
+		d.next.Change.PerLine = 0
+	}
+	return d
+}
+
+// CarryOn drafts the next step of the current epoch's unfinished work. It takes
+// the place of staged, which must be nil or [Change.Routine].
+func CarryOn(current, staged *Epoch) *Draft {
+	d := NewDraft(current, nil)
+	if d.next.Change.Routine = true; staged != nil {
+		d.next.Number = staged.Number + 1
+	}
+	return d
+}
+
+// successor returns a copy that may be changed, but for its lists of lines.
+func (e *Epoch) successor() *Epoch {
+	return &Epoch{
+		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
+		Collectors: slices.Clone(e.Collectors), Committees: cloneCommittees(e.Committees),
+		Compromised: e.Compromised, Departed: e.Departed, Change: e.Change,
+	}
+}
+
+func cloneCommittees(committees []Committee) []Committee {
+	committees = slices.Clone(committees)
+	for c := range committees {
+		committees[c].Members = slices.Clone(committees[c].Members)
+	}
+	return committees
+}
+
+// SetInventory replaces the lines with an inventory that was built on the
+// current epoch's. Lines that stay keep their committees.
+func (d *Draft) SetInventory(inventory *Inventory) error {
+	rule, err := fdr.DefaultParams(inventory.Count(), d.next.Rule.PerLine, d.next.Rule.Alpha())
+	if err != nil {
+		return err
+	}
+	homes := slices.Repeat([]uint32{nowhere}, inventory.Len())
+	for id, home := range d.current.homes() {
+		if inventory.active[id] {
+			if homes[id] = d.homes[id]; homes[id] == nowhere {
+				homes[id] = home
+			}
+		}
+	}
+	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
+	return nil
+}
+
+// Evacuate moves all of a committee's lines, whatever it says about them, and
+// retires its members.
+func (d *Draft) Evacuate(c int) error {
+	if c < 0 || c >= len(d.current.Committees) || len(d.current.Committees[c].Lines) == 0 {
+		return fmt.Errorf("there is no committee %d with lines", c)
+	}
+	committee := &d.next.Committees[c]
+	committee.Closed, committee.Evacuated, committee.Stale = true, true, 0
+	for id, collector := range d.next.Collectors {
+		if !collector.Retired && slices.Contains(d.current.Committees[c].Members, uint32(id)) {
+			d.next.Collectors[id].Leaving = true
+		}
+	}
+	return nil
+}
+
+// Trust declares that no enrolled collector is a liar who left and came back.
+func (d *Draft) Trust() {
+	for id := range d.next.Collectors {
+		d.next.Collectors[id].Doubtful = false
+	}
+}
+
+// Force lets the unfinished work go on although lines are pinned.
+func (d *Draft) Force() { d.next.Change.Forced = true }
+
+// Cancel returns an epoch that, staged in place of the given one (which may be
+// nil), leaves everything where it is and drops all unfinished work.
+func Cancel(current, staged *Epoch) *Epoch {
+	next := current.successor()
+	if staged != nil {
+		next.Number = staged.Number + 1
+	}
+	next.Change = Change{}
+	for id, collector := range next.Collectors {
+		// A successor without a seat to wait for would be a spare that was never meant.
+		next.Collectors[id].Retired = collector.Retired || collector.Succeeds != ""
+		next.Collectors[id].Leaving, next.Collectors[id].Succeeds = false, ""
+	}
+	for c := range next.Committees {
+		committee := &next.Committees[c]
+		committee.Stale, committee.Closed = 0, committee.Closed && len(committee.Lines) == 0
+	}
+	return next
+}
+
+// open returns the committees that take lines.
+func (e *Epoch) open() (open []int) {
+	for c, committee := range e.Committees {
+		if !committee.Closed {
+			open = append(open, c)
+		}
+	}
+	return open
+}

@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+)
+
+// Collector is one enrolled collector. Its id is its index in an epoch's
+// list, and neither the id nor the name is ever given to another.
+type Collector struct {
+	Name    string `json:"name"`
+	Host    string `json:"host,omitempty"` // empty: a machine of its own
+	Retired bool   `json:"retired,omitempty"`
+
+	// Leaving says that it retires as soon as its seat can be handed over.
+	Leaving bool `json:"leaving,omitempty"`
+	// Succeeds names the leaving collector whose seat it waits for.
+	Succeeds string `json:"succeeds,omitempty"`
+	// Doubtful says that it may be a liar who gave up a seat in order to draw
+	// another. No draw puts two such collectors in one committee.
+	Doubtful bool `json:"doubtful,omitempty"`
+}
+
+// machine names what an attacker must take over to control c.
+func (c Collector) machine() string {
+	if c.Host == "" {
+		return "\x00" + c.Name // No host's name has a control character.
+	}
+	return c.Host
+}
+
+// Committee is a set of collectors, all on different hosts, that watch the
+// same lines.
+type Committee struct {
+	// Members gives the collector in each seat. The seat of a retired
+	// collector is vacant.
+	Members []uint32 `json:"members"`
+	// Lines gives the line id at each position, ascending. It may be empty.
+	Lines []uint32 `json:"-"`
+
+	// Newcomers masks the seats whose members took them in this epoch.
+	Newcomers uint64 `json:"newcomers,omitempty"`
+	// Stale masks the seats that a rotation has yet to draw again.
+	Stale uint64 `json:"stale,omitempty"`
+	// Closed says that it is giving up its lines for good. It keeps its index.
+	Closed bool `json:"closed,omitempty"`
+	// Evacuated says that it was closed because its word cannot be trusted.
+	Evacuated bool `json:"evacuated,omitempty"`
+}
+
+// Change says why an epoch was made, and how the work that it began goes on.
+type Change struct {
+	What string `json:"what,omitempty"`
+	By   string `json:"by,omitempty"`
+	// Ready is the first window after its warm-up.
+	Ready int64 `json:"ready,omitempty"`
+	// WarmUp is how many windows a collector is given to learn new lines.
+	WarmUp int64 `json:"warm_up,omitempty"`
+	// Batch is how many committees a rotation touches at a time.
+	Batch int `json:"batch,omitempty"`
+	// PerLine is the size to which committees are being widened, or were in this epoch.
+	PerLine int `json:"per_line,omitempty"`
+	// Forced says that lines and seats move even while lines are pinned.
+	Forced bool `json:"forced,omitempty"`
+	// Routine says that it only carries on the work of the epoch before, so that
+	// nothing an operator asked for is lost if it is drawn again.
+	Routine bool `json:"routine,omitempty"`
+	// Unfinished says that more steps must follow this epoch.
+	Unfinished bool `json:"unfinished,omitempty"`
+}
+
+// Epoch fixes everything that deciding a window depends on. It must not be
+// changed once it is in use.
+type Epoch struct {
+	Number     uint64      `json:"number"`
+	Inventory  *Inventory  `json:"-"`
+	Collectors []Collector `json:"collectors"`
+	Committees []Committee `json:"committees"`
+	Rule       fdr.Params  `json:"rule"`
+
+	// Compromised is the share of liars that the fleet was sized for.
+	Compromised float64 `json:"compromised"`
+	// Departed counts the collectors that ever left a seat without a successor.
+	Departed int    `json:"departed,omitempty"`
+	Change   Change `json:"change,omitzero"`
+
+	key Key // draws the next change
+
+	seatsOnce sync.Once
+	seats     []slot // by collector
+	ids       map[string]uint32
+
+	linesOnce sync.Once
+	homeOf    []uint16 // the low bits of each line's committee
+}
+
+// slot is a seat in a committee.
+type slot struct {
+	committee, index uint32
+	taken            bool
+}
+
+func (e *Epoch) indexSeats() {
+	e.seats = make([]slot, len(e.Collectors))
+	for c, committee := range e.Committees {
+		for seat, id := range committee.Members {
+			e.seats[id] = slot{uint32(c), uint32(seat), !e.Collectors[id].Retired}
+		}
+	}
+	e.ids = make(map[string]uint32, len(e.Collectors))
+	for id, collector := range e.Collectors {
+		if !collector.Retired {
+			e.ids[collector.Name] = uint32(id)
+		}
+	}
+}
+
+// Seat returns where a collector sits. A spare or retired one has no seat.
+func (e *Epoch) Seat(collector uint32) (committee, seat int, ok bool) {
+	e.seatsOnce.Do(e.indexSeats)
+	if int(collector) >= len(e.seats) {
+		return 0, 0, false
+	}
+	s := e.seats[collector]
+	return int(s.committee), int(s.index), s.taken
+}
+
+// CollectorID returns the id of an enrolled collector that is not retired.
+func (e *Epoch) CollectorID(name string) (uint32, bool) {
+	e.seatsOnce.Do(e.indexSeats)
+	id, ok := e.ids[name]
+	return id, ok
+}
+
+// Position returns the committee that watches a line, and the line's place in
+// its list. A retired line has none.
+func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
+	e.linesOnce.Do(e.indexLines)
+	if int(line) >= len(e.homeOf) {
+		return 0, 0, false
+	}
+	for committee = int(e.homeOf[line]); committee < len(e.Committees); committee += 1 << 16 {
+		if at, found := slices.BinarySearch(e.Committees[committee].Lines, line); found {
+			return committee, uint32(at), true
+		}
+	}
+	return 0, 0, false
+}
+
+func (e *Epoch) indexLines() {
+	e.homeOf = make([]uint16, e.Inventory.Len())
+	for c, committee := range e.Committees {
+		for _, line := range committee.Lines {
+			e.homeOf[line] = uint16(c)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/support/table"
+)
+
+// MaxCollectors is the most collectors that a cluster can ever enrol.
+const MaxCollectors = 1_000_000
+
+// The columns that ReadInventory and ReadCollectors read.
+var (
+	LineColumns = []table.Column{
+		{Name: "line", Aliases: []string{"line id", "line name"}},
+		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
+		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
+		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
+		{Name: "address", Optional: true},
+	}
+	CollectorColumns = []table.Column{
+		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
+		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
+		{Name: "replaces", Optional: true},
+	}
+)
+
+// ReadInventory reads the full list of lines, as CSV with a line column and
+// optional region, node, port and address. The result follows previous, which may be nil.
+func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
+	builder := NewBuilder(previous)
+	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
+	err := eachRow(r, LineColumns, func(row int, fields []string) error {
+		id, err := builder.Add(fields[0], Place{Region: fields[1], Node: fields[2], Port: fields[3]})
+		switch {
+		case errors.Is(err, ErrDuplicate):
+			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
+		case err != nil:
+			return err
+		case int(id) == len(rowOf):
+			rowOf = append(rowOf, 0)
+		}
+		rowOf[id] = uint32(row)
+		address, err := parseAddress(fields[4])
+		if err != nil {
+			return err
+		}
+		builder.next.setAddress(id, address)
+		place := builder.next.placeOf[id]
+		return spelt.check(place, builder.next.places[place], row)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return builder.Build(), nil
+}
+
+// ReadCollectors reads CSV with a collector column, an optional host, and an
+// optional replaces, which names the collector whose seat a new one inherits.
+func ReadCollectors(r io.Reader) ([]Collector, error) {
+	var collectors []Collector
+	rowOf := map[string]int{}
+	err := eachRow(r, CollectorColumns, func(row int, fields []string) error {
+		collector, err := NewCollector(fields[0], fields[1])
+		if err != nil {
+			return err
+		}
+		if first, listed := rowOf[collector.Name]; listed {
+			return fmt.Errorf("collector %q is %w, first in row %d", collector.Name, ErrDuplicate, first)
+		}
+		if len(collectors) == MaxCollectors {
+			return fmt.Errorf("more than %d collectors", MaxCollectors)
+		}
+		rowOf[collector.Name], collector.Succeeds = row, fields[2]
+		collectors = append(collectors, collector)
+		return nil
+	})
+	return collectors, err
+}
+
+// NewCollector checks a collector's name, which also names its folder. Host
+// names are compared without case, as in DNS.
+func NewCollector(name, host string) (Collector, error) {
+	if err := checkName(name); err != nil {
+		return Collector{}, err
+	}
+	if strings.ContainsAny(name, `/\`) || strings.HasPrefix(name, ".") {
+		return Collector{}, fmt.Errorf("collector %q cannot name a folder: it has a slash or begins with a dot", name)
+	}
+	if host != "" {
+		if err := checkName(host); err != nil {
+			return Collector{}, err
+		}
+	}
+	return Collector{Name: name, Host: strings.ToLower(host)}, nil
+}
+
+// eachRow visits the rows of a list, which must not be empty.
+func eachRow(r io.Reader, columns []table.Column, visit func(row int, fields []string) error) error {
+	empty := true
+	err := table.Each(r, columns, func(rows *table.Reader, fields []string) error {
+		if empty = false; fields[0] == "" {
+			return rows.Errorf("the %s column is empty", columns[0].Name)
+		}
+		if err := visit(rows.Row(), fields); err != nil {
+			return rows.Errorf("%w", err)
+		}
+		return nil
+	})
+	if err == nil && empty {
+		return fmt.Errorf("the file has a header and no %ss", columns[0].Name)
+	}
+	return err
+}

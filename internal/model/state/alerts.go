@@ -1,0 +1,30 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// AlertedLines visits the windows in [from, to), in order, with the lines that
+// alerted, until visit returns false. It skips those whose number of alerts is
+// not wanted, and decodes no blind lines.
+func (s *Store) AlertedLines(from, to int64, wanted func(alerts int) bool, visit func(window int64, lines []uint32) bool) error {
+	head := s.Head()
+	from, to = max(from, head.Oldest), min(to, head.Last+1)
+	if from >= to {
+		return nil
+	}
+	return s.read(func(r raftlog.Reader) (err error) {
+		scanErr := r.Items(streamRecords, uint64(from), uint64(to), false, func(seq uint64, value []byte) bool {
+			var stored storedRecord
+			if stored, err = decodeRecord(int64(seq), value); err != nil || !wanted(stored.AlertLines) {
+				return err == nil
+			}
+			var lines []uint32
+			lines, _, err = stored.format.lines().decode(nil, stored.lists, head.Current.Inventory.Len())
+			return err == nil && visit(stored.Window, lines)
+		})
+		return errors.Join(scanErr, err)
+	})
+}

@@ -1,0 +1,184 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+var chainCommands = []func() Command{
+	func() Command { return new(Decide) },
+	func() Command { return new(AppendRecord) },
+	func() Command { return new(Late) },
+	func() Command { return new(hiddenDecide) },
+	func() Command { return new(timedAppendRecord) },
+	func() Command { return new(Abandon) },
+	func() Command { return new(Lose) },
+}
+
+// AppendRecord labels the pending window and makes its record readable. A proposal
+// can commit long after it was made, so only a leader that has seen the set
+// committed can say whether that was in time. Its result is the label.
+type AppendRecord struct {
+	Window int64 `json:"window"`
+	// NowMS is the cluster's time at a moment when the set was known to be
+	// committed, or to be too late.
+	NowMS int64 `json:"now_ms"`
+	// Deferred gives that label whatever NowMS is, when this command's own commit cannot be expected by the deadline.
+	Deferred bool `json:"deferred,omitempty"`
+}
+
+// Kind implements Command.
+func (*AppendRecord) Kind() Kind { return 513 }
+
+// timedAppendRecord is the retired kind of AppendRecord, which went by NowMS alone.
+type timedAppendRecord struct{ AppendRecord }
+
+// Kind implements Command.
+func (*timedAppendRecord) Kind() Kind { return 2 }
+
+// Label returns the label that s gives.
+func (s *AppendRecord) Label(schedule wire.Schedule) wire.Label {
+	return label(schedule, s.Window, s.NowMS, s.Deferred)
+}
+
+func label(schedule wire.Schedule, window, nowMS int64, deferred bool) wire.Label {
+	if !deferred && latencyMS(schedule, window, nowMS) <= wire.Deadline.Milliseconds() {
+		return wire.Published
+	}
+	return wire.Deferred
+}
+
+func latencyMS(schedule wire.Schedule, window, nowMS int64) int64 {
+	return max(0, nowMS-schedule.Close(window).UnixMilli())
+}
+
+func (s *AppendRecord) apply(c *change) ([]byte, error) {
+	h := c.head
+	if !h.Pending || s.Window != h.Last+1 {
+		return refuse("window %d does not wait for its label", s.Window)
+	}
+	decided, _, err := h.pendingDecision(c.tx)
+	if err != nil {
+		return nil, err
+	}
+	record := h.nextRecord(s.NowMS)
+	record.Alerts, record.Blind = wire.ZipAlerts(decided.alerted, decided.strengths), decided.blind
+	record.AlertLines, record.BlindLines, record.DegradedLines = decided.AlertLines, decided.BlindLines, decided.DegradedLines
+	if record.BlindLines == h.Current.Inventory.Count() {
+		record.AllBlind, record.Blind = true, nil
+	}
+	record.Status = s.Label(h.Schedule)
+	return []byte{byte(record.Status)}, c.extend(record)
+}
+
+// Abandon defers the windows up to Through, whose reports are beyond the
+// horizon, with every line blind. It lets a cluster catch up after a long outage.
+type Abandon struct {
+	Through int64 `json:"through"`
+	NowMS   int64 `json:"now_ms"`
+}
+
+// MaxAbandoned is the most windows that one Abandon may cover.
+const MaxAbandoned = 8192
+
+// Kind implements Command.
+func (*Abandon) Kind() Kind { return 3 }
+
+func (a *Abandon) apply(c *change) ([]byte, error) {
+	h := c.head
+	switch {
+	case h.Current == nil || h.Pending || a.Through <= h.Last || a.Through > h.Last+MaxAbandoned:
+		return refuse("the windows up to %d are not the next to be decided", a.Through)
+	case label(h.Schedule, a.Through, a.NowMS, false) == wire.Published:
+		return refuse("window %d can still be published", a.Through)
+	}
+	for h.Last < a.Through {
+		record := h.nextRecord(a.NowMS)
+		lines := h.Current.Inventory.Count()
+		record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
+		if err := c.extend(record); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// Lose marks the undecided windows up to Through as lost. Resume applies
+// it, since the cluster that was backed up may have decided them.
+type Lose struct {
+	Through int64 `json:"through"`
+}
+
+// Kind implements Command.
+func (*Lose) Kind() Kind { return 4 }
+
+func (l *Lose) apply(c *change) ([]byte, error) {
+	h := c.head
+	if h.Current == nil || l.Through <= h.Last {
+		return refuse("no window up to %d is undecided", l.Through)
+	}
+	if err := c.loseUnfinished(); err != nil || l.Through == h.Last {
+		return nil, err
+	}
+	return nil, c.lose(l.Through)
+}
+
+func (c *change) lose(through int64) error {
+	h := c.head
+	h.Lost = append(slices.Clip(h.Lost), Span{From: h.Last + 1, Through: through})
+	if err := c.advance(through); err != nil {
+		return err
+	}
+	_, err := c.saveSetup()
+	return err
+}
+
+// nextRecord starts the next window's record, as deferred and empty.
+func (h *Head) nextRecord(nowMS int64) *wire.Record {
+	window := h.Last + 1
+	return &wire.Record{Summary: wire.Summary{
+		Window: window, Epoch: h.Current.Number, Status: wire.Deferred, Previous: h.Digest,
+		LatencyMS: latencyMS(h.Schedule, window, nowMS),
+	}}
+}
+
+// extend seals a record and adds it to the chain.
+func (c *change) extend(record *wire.Record) error {
+	h := c.head
+	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
+	c.appendRecord(record)
+	c.observe(record)
+	h.Latest, h.Digest = record.Window, record.Digest
+	if h.Retention > 0 {
+		h.Oldest = max(h.Oldest, min(record.Window-h.Retention, h.Final)+1)
+	}
+	if h.Oldest-h.Trimmed >= trimStep {
+		h.Trimmed = h.Oldest
+		if err := trimRecords(c.tx, h.Oldest); err != nil {
+			return err
+		}
+	}
+	return c.advance(record.Window)
+}
+
+// advance moves past a window, and into the next epoch if that starts there.
+func (c *change) advance(last int64) error {
+	h := c.head
+	if h.Pending {
+		c.tx.Delete(keyPending)
+	}
+	h.Last, h.Pending, h.unlabelled = last, false, nil
+	if h.EpochFor(last+1) != h.Current {
+		if h.Current != nil {
+			h.earlier, h.Earlier = append(slices.Clip(h.earlier), h.Current), append(slices.Clip(h.Earlier), h.Tenures[0])
+		}
+		h.Current, h.Next, h.Tenures = h.Next, nil, [2]Tenure{h.Tenures[1]}
+		h.Revision++
+		if _, err := c.saveSetup(); err != nil {
+			return err
+		}
+	}
+	h.advanceFinal()
+	return c.save(keyChain, h.Chain)
+}

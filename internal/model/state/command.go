@@ -1,0 +1,134 @@
+// Package state gives the log's commands their meaning: the epochs, the chain
+// of decided windows, and what operators have done. It is deterministic, and
+// reaches storage only through the log's interfaces.
+package state
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Kind is a command's type in the log. A kind's number and meaning never
+// change: a command that must behave differently is a new kind.
+type Kind uint16
+
+// KnownCommandLevel is the highest level of commands that this build can apply.
+const KnownCommandLevel = 3
+
+// baseLevel is the level of the oldest build that can run beside this one.
+const baseLevel = 3
+
+// CommandLevel is the first KnownCommandLevel that has the kind. Each level has 256 kinds.
+func (k Kind) CommandLevel() int { return int(k>>8) + 1 }
+
+// Command is one change to the state. Its exported fields are stored as JSON.
+type Command interface {
+	Kind() Kind
+	// apply returns a Refusal before it changes anything, or not at all.
+	apply(*change) (result []byte, err error)
+}
+
+// bulky is a command with a binary part, which is stored after its JSON.
+type bulky interface{ bulk() *[]byte }
+
+// change is what a command acts on. The maps and slices of head are shared
+// with readers: replace them, never modify them.
+type change struct {
+	tx    raftlog.Tx
+	head  *Head
+	blind *blindBase
+	// guarded says that the command has passed the guard against late attempts.
+	guarded bool
+}
+
+// commands makes an empty command of each kind.
+var commands = byKind(
+	chainCommands,
+	setupCommands,
+	incidentCommands,
+	restoreCommands,
+	faultCommands,
+	guardCommands,
+	retiredCommands,
+)
+
+func byKind(groups ...[]func() Command) map[Kind]func() Command {
+	all := map[Kind]func() Command{}
+	for _, group := range groups {
+		for _, empty := range group {
+			all[empty().Kind()] = empty
+		}
+	}
+	return all
+}
+
+const commandVersion = 1
+
+// Encode returns a command as it is stored in the log: a version byte, the
+// kind, the length of its JSON, the JSON, and any binary part.
+func Encode(c Command) ([]byte, error) {
+	fields, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	data := binary.BigEndian.AppendUint16([]byte{commandVersion}, uint16(c.Kind()))
+	data = append(binary.BigEndian.AppendUint32(data, uint32(len(fields))), fields...)
+	if b, ok := c.(bulky); ok {
+		data = append(data, *b.bulk()...)
+	}
+	return data, nil
+}
+
+// Decode is the inverse of Encode. The command may share memory with data.
+func Decode(data []byte) (Command, error) {
+	const header = 7
+	if len(data) < header || data[0] != commandVersion {
+		return nil, errors.New("log command of an unknown version: run a newer quorvet")
+	}
+	kind, size := Kind(binary.BigEndian.Uint16(data[1:])), int(binary.BigEndian.Uint32(data[3:]))
+	empty, ok := commands[kind]
+	if !ok {
+		return nil, fmt.Errorf("log command of unknown kind %d: run a newer quorvet", kind)
+	}
+	if size > len(data)-header {
+		return nil, fmt.Errorf("log command of kind %d is cut short", kind)
+	}
+	c := empty()
+	if err := json.Unmarshal(data[header:header+size], c); err != nil {
+		return nil, fmt.Errorf("log command of kind %d: %w", kind, err)
+	}
+	if b, ok := c.(bulky); ok {
+		*b.bulk() = data[header+size:]
+	}
+	return c, nil
+}
+
+// Refusal is the reason why a committed command changed nothing.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refuse(format string, args ...any) ([]byte, error) {
+	return nil, Refusal(fmt.Sprintf(format, args...))
+}
+
+// The first byte of what Store.Apply returns.
+const (
+	applied = iota
+	refused
+)
+
+// Outcome turns what the log returned for a command into its result or its Refusal.
+func Outcome(data []byte) ([]byte, error) {
+	switch {
+	case len(data) == 0:
+		return nil, errors.New("empty command outcome")
+	case data[0] == refused:
+		return nil, Refusal(data[1:])
+	}
+	return data[1:], nil
+}

@@ -1,0 +1,273 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// ActiveFaults says which lines are faulty. It is a function of the log, so
+// every replica has the same, and it never changes once a Head holds it.
+//
+// A line's fault is active from any alert until the line has been seen well in
+// RecoveryWindows windows since its last alert, or until an operator accepts it.
+// A window in which the line is blind does not count.
+//
+// A collector that first meets a line while it is faulty or blind cannot learn
+// what is healthy for it. Such a line is therefore owed baselines, until its
+// committee's are kept in the log (expected.go). They are dropped when the line is well.
+//
+// Lines are handled 64 at a time, with each counter spread over one word for
+// each of its bits, so that a window costs the same in a storm as in calm.
+type ActiveFaults struct {
+	blocks []*block // nil where all is well
+	// windows counts those that were observed.
+	windows uint64
+	// blindFor counts the windows in a row in which all of so many lines were blind, and nothing else happened.
+	blindFor, lines int
+	notices         sync.Map // [2]uint64{epoch, committee} to wire.ActiveFaults
+	// unwell has the lines that are active or blind. Unlike the blocks, it fits in the processor's cache.
+	unwell   lineset.Bitmap
+	listOnce sync.Once
+}
+
+const (
+	counterBits = 5
+	// RecoveryWindows is in how many windows a line must be seen well for its fault to end.
+	RecoveryWindows = 1 << counterBits
+	// blockWords is how many words are copied, and stored, together.
+	blockWords = 16
+	blockLines = 64 * blockWords
+)
+
+type block [blockWords]word
+
+// A word holds one bit for each of 64 lines in each field.
+type word struct {
+	// alerting and blind are as in the last window.
+	active, alerting, blind uint64
+	// kept lines have baselines in the log. overdue lines have been owed them for RecoveryWindows.
+	kept, overdue uint64
+	// well counts an active line's good windows, and waited the windows for which a line has been owed baselines.
+	well, waited counter
+}
+
+type counter [counterBits]uint64
+
+// increment adds one for some lines, and returns those that have come round to zero.
+func (c *counter) increment(lines uint64) (wrapped uint64) {
+	for bit := range c {
+		c[bit], lines = c[bit]^lines, c[bit]&lines
+	}
+	return lines
+}
+
+func (c *counter) reset(lines uint64) {
+	for bit := range c {
+		c[bit] &^= lines
+	}
+}
+
+func (w *word) owed() uint64 { return (w.active | w.blind) &^ w.kept }
+
+// alert drops what was kept before a fault began: only now can the committee say which metrics show it.
+func (w *word) alert(lines uint64) {
+	w.drop(lines & w.kept &^ w.active)
+	w.active |= lines
+	w.well.reset(lines)
+}
+
+// observe takes in one window.
+func (w *word) observe(alerts, blind uint64) {
+	w.alert(alerts)
+	w.alerting, w.blind = alerts, blind
+	w.active &^= w.well.increment(w.active &^ alerts &^ blind)
+	w.drop(^(w.active | w.blind))
+	w.overdue |= w.waited.increment(w.owed() &^ w.overdue)
+}
+
+// drop forgets some lines' baselines, and how long they were waited for.
+func (w *word) drop(lines uint64) {
+	w.kept &^= lines
+	w.overdue &^= lines
+	w.waited.reset(lines)
+}
+
+func (w *word) keep(lines uint64) {
+	w.drop(lines)
+	w.kept |= lines
+}
+
+func (w *word) accept(lines uint64) {
+	w.drop(lines)
+	w.active &^= lines
+	w.well.reset(lines)
+}
+
+var allWell block
+
+func (f *ActiveFaults) block(index int) *block {
+	if f == nil || index >= len(f.blocks) || f.blocks[index] == nil {
+		return &allWell
+	}
+	return f.blocks[index]
+}
+
+func (f *ActiveFaults) locate(line uint32) (w *word, bit uint64) {
+	return &f.block(int(line / blockLines))[line/64%blockWords], 1 << (line % 64)
+}
+
+// Has reports whether a line has an active fault. Before TrackFaults, when f is nil, any line may.
+func (f *ActiveFaults) Has(line uint32) bool {
+	w, bit := f.locate(line)
+	return f == nil || w.active&bit != 0
+}
+
+// Blind reports whether a line was blind in the last window.
+func (f *ActiveFaults) Blind(line uint32) bool {
+	w, bit := f.locate(line)
+	return w.blind&bit != 0
+}
+
+// Kept reports whether the log holds what is expected of a line.
+func (f *ActiveFaults) Kept(line uint32) bool {
+	w, bit := f.locate(line)
+	return w.kept&bit != 0
+}
+
+// Owed returns for how many windows, up to RecoveryWindows, a line has been
+// faulty or blind with no baselines in the log. It is 0 for any other line.
+func (f *ActiveFaults) Owed(line uint32) (windows int) {
+	w, bit := f.locate(line)
+	switch {
+	case w.owed()&bit == 0:
+		return 0
+	case w.overdue&bit != 0:
+		return RecoveryWindows
+	}
+	for place, lines := range w.waited {
+		if lines&bit != 0 {
+			windows |= 1 << place
+		}
+	}
+	return max(1, windows)
+}
+
+// Notice returns what the members of a committee are told. The caller must not change it.
+func (f *ActiveFaults) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
+	key := [2]uint64{active.Number, uint64(committee)}
+	if notice, ok := f.notices.Load(key); ok {
+		return notice.(wire.ActiveFaults)
+	}
+	var faulty, blind []uint32
+	unwell := f.Unwell()
+	for position, line := range active.Committees[committee].Lines {
+		if !unwell.Has(line) {
+			continue
+		}
+		w, bit := f.locate(line)
+		if w.active&bit != 0 {
+			faulty = append(faulty, uint32(position))
+		}
+		if w.blind&bit != 0 {
+			blind = append(blind, uint32(position))
+		}
+	}
+	notice := wire.ActiveFaults(nil).Append(active.Number, faulty, blind)
+	f.notices.Store(key, notice)
+	return notice
+}
+
+// Unwell returns the lines that are faulty or blind. The caller must not change it.
+func (f *ActiveFaults) Unwell() lineset.Bitmap {
+	if f == nil {
+		return nil
+	}
+	f.listOnce.Do(f.listUnwell)
+	return f.unwell
+}
+
+func (f *ActiveFaults) listUnwell() {
+	f.unwell = lineset.NewBitmap(len(f.blocks) * blockLines)
+	for index, b := range f.blocks {
+		for i := 0; b != nil && i < blockWords; i++ {
+			f.unwell[index*blockWords+i] = b[i].active | b[i].blind
+		}
+	}
+}
+
+// with returns f with each word of an inventory edited. It shares the blocks that stay the same.
+func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFaults {
+	next := &ActiveFaults{windows: f.windows, blocks: make([]*block, (lines+blockLines-1)/blockLines)}
+	copy(next.blocks, f.blocks)
+	edited := new(block)
+	for b := range next.blocks {
+		*edited = *f.block(b)
+		for i := range min(blockWords, (lines+63)/64-b*blockWords) {
+			edit(b*blockWords+i, &edited[i])
+		}
+		switch *edited {
+		case *f.block(b):
+		case allWell:
+			next.blocks[b] = nil
+		default:
+			next.blocks[b], edited = edited, new(block)
+		}
+	}
+	return next
+}
+
+// marked returns f with some lines of an inventory edited.
+func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines uint64)) *ActiveFaults {
+	if f == nil || len(ids) == 0 {
+		return f
+	}
+	set := lineset.NewBitmap(lines)
+	set.Add(ids...)
+	return f.with(lines, func(i int, w *word) {
+		if set[i] != 0 {
+			edit(w, set[i])
+		}
+	})
+}
+
+// after returns how the lines of an inventory stand after a window.
+func (f *ActiveFaults) after(record *wire.Record, lines int) *ActiveFaults {
+	dark := record.AllBlind && len(record.Alerts) == 0
+	if f == nil || dark && f.blindFor > RecoveryWindows && lines == f.lines {
+		return f // Every counter has run out, so a long outage costs no more than a short one.
+	}
+	alerts, blind := lineset.NewBitmap(lines), lineset.NewBitmap(lines)
+	for _, alert := range record.Alerts {
+		alerts.Add(alert.Line)
+	}
+	if blind.Add(record.Blind...); record.AllBlind {
+		blind = slices.Repeat(lineset.Bitmap{math.MaxUint64}, len(blind))
+		blind[len(blind)-1] >>= -lines & 63
+	}
+	next := f.with(lines, func(i int, w *word) {
+		if alerts[i]|blind[i]|w.active|w.alerting|w.blind != 0 {
+			w.observe(alerts[i], blind[i])
+		}
+	})
+	next.windows++
+	if next.lines = lines; dark && lines == f.lines {
+		next.blindFor = f.blindFor + 1
+	}
+	return next
+}
+
+// observe takes a window's record into the active faults.
+func (c *change) observe(record *wire.Record) {
+	h := c.head
+	c.setFaults(h.Faults.after(record, h.Current.Inventory.Len()), onlyCounted)
+	c.markFaults(h.evacuating(), (*word).drop)
+}
+
+// markFaults edits some lines, outside any window.
+func (c *change) markFaults(lines []uint32, edit func(w *word, lines uint64)) {
+	c.setFaults(c.head.Faults.marked(c.head.Current.Inventory.Len(), lines, edit), unchanged)
+}

@@ -1,0 +1,25 @@
+package state
+
+import (
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+type countingTx struct {
+	raftlog.Tx
+	written int
+}
+
+func (t *countingTx) Set(key, value []byte) { t.written += len(key) + len(value) }
+func (t *countingTx) Delete(key []byte)     { t.written += len(key) }
+
+// Observer returns a function that takes a record into some active faults, and says how many bytes that wrote.
+func Observer(epoch *placement.Epoch) func(*wire.Record) int {
+	head := &Head{Current: &ActiveEpoch{Epoch: epoch}, Faults: new(ActiveFaults)}
+	return func(record *wire.Record) int {
+		tx := new(countingTx)
+		(&change{tx: tx, head: head}).observe(record)
+		return tx.written
+	}
+}

@@ -1,0 +1,139 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// keyFaults holds how many windows were observed. Each block that is not all well
+// is stored under prefixBlock and its index, with that number as it was then.
+// A block is not written again while its windows are all alike and only its
+// counters move: loading observes those windows once more.
+var keyFaults = []byte("faults")
+
+const (
+	prefixBlock    = "faults/"
+	prefixExpected = "expected/"
+	wordFields     = 5 + 2*counterBits
+	blockBytes     = 8 * wordFields * blockWords
+	// mostDeleted bounds the baselines that one command deletes. The rest are
+	// unreachable, and are overwritten when their lines next need some.
+	mostDeleted = 2048
+)
+
+func numberedKey(prefix string, number uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(prefix), number)
+}
+
+// fields lists a word's fields in their stored order.
+func (w *word) fields() (fields [wordFields]*uint64) {
+	fields = [wordFields]*uint64{&w.active, &w.alerting, &w.blind, &w.kept, &w.overdue}
+	for bit := range counterBits {
+		fields[5+bit], fields[5+counterBits+bit] = &w.well[bit], &w.waited[bit]
+	}
+	return fields
+}
+
+func unchanged(was, now *block) bool { return was == now }
+
+// onlyCounted reports whether a window was like the one before for a block, and moved only its counters.
+func onlyCounted(was, now *block) bool {
+	for i := 0; was != now && i < blockWords; i++ {
+		if a, b := &was[i], &now[i]; a.active != b.active || a.alerting != b.alerting || a.blind != b.blind || a.kept != b.kept {
+			return false
+		}
+	}
+	return true
+}
+
+// stamped starts a stored value.
+func (f *ActiveFaults) stamped() []byte {
+	return binary.BigEndian.AppendUint64([]byte{valueVersion}, f.windows)
+}
+
+func cutStamp(value []byte) (windows uint64, rest []byte, err error) {
+	const size = 9
+	if len(value) < size || value[0] != valueVersion {
+		return 0, nil, errors.New("the active faults are stored in an unknown format: run a newer quorvet")
+	}
+	return binary.BigEndian.Uint64(value[1:]), value[size:], nil
+}
+
+// setFaults replaces the active faults, and stores the blocks whose stored form no longer stands.
+func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool) {
+	before := c.head.Faults
+	if c.head.Faults = next; next == before {
+		return
+	}
+	c.tx.Set(keyFaults, next.stamped())
+	raw, packed, deleted := make([]byte, blockBytes), make([]byte, s2.MaxEncodedLen(blockBytes)), 0
+	for index := range next.blocks {
+		was, now := before.block(index), next.block(index)
+		if stands(was, now) {
+			continue
+		}
+		for i := range now {
+			for field, value := range now[i].fields() {
+				binary.LittleEndian.PutUint64(raw[8*(field*blockWords+i):], *value)
+			}
+			for dropped := was[i].kept &^ now[i].kept; dropped != 0 && deleted < mostDeleted; dropped &= dropped - 1 {
+				c.tx.Delete(numberedKey(prefixExpected, uint32(index*blockLines+64*i+bits.TrailingZeros64(dropped))))
+				deleted++
+			}
+		}
+		if key := numberedKey(prefixBlock, uint32(index)); now == &allWell {
+			c.tx.Delete(key)
+		} else {
+			c.tx.Set(key, append(next.stamped(), s2.Encode(packed, raw)...))
+		}
+	}
+}
+
+// loadFaults returns nil if faults are not tracked yet.
+func loadFaults(r raftlog.Reader) (*ActiveFaults, error) {
+	stamp, err := r.Get(keyFaults)
+	if err != nil || stamp == nil {
+		return nil, err
+	}
+	f := new(ActiveFaults)
+	if f.windows, _, err = cutStamp(stamp); err != nil {
+		return nil, err
+	}
+	scanErr := r.Scan(numberedKey(prefixBlock, 0), numberedKey(prefixBlock, 1<<32/blockLines), false, func(key, value []byte) bool {
+		index := int(binary.BigEndian.Uint32(key[len(prefixBlock):]))
+		f.blocks = append(f.blocks, make([]*block, index+1-len(f.blocks))...)
+		if f.blocks[index], err = decodeBlock(value, f.windows); err != nil {
+			err = fmt.Errorf("block %d of the active faults: %w", index, err)
+		}
+		return err == nil
+	})
+	return f, errors.Join(scanErr, err)
+}
+
+// decodeBlock returns a block as it is after so many windows.
+func decodeBlock(value []byte, windows uint64) (*block, error) {
+	written, packed, err := cutStamp(value)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := s2.Decode(nil, packed)
+	if err != nil || len(raw) != blockBytes {
+		return nil, errors.Join(errors.New("it is damaged"), err)
+	}
+	b := new(block)
+	for i := range b {
+		for field, value := range b[i].fields() {
+			*value = binary.LittleEndian.Uint64(raw[8*(field*blockWords+i):])
+		}
+		for range min(windows-written, RecoveryWindows) { // No counter runs for longer.
+			b[i].observe(b[i].alerting, b[i].blind)
+		}
+	}
+	return b, nil
+}

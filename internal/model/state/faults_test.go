@@ -1,0 +1,266 @@
+package state_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func alertsOn(lines []uint32) (alerts []wire.Alert) {
+	for _, line := range lines {
+		alerts = append(alerts, wire.Alert{Line: line, E: 255})
+	}
+	return alerts
+}
+
+// play decides windows that are all alike.
+func play(t testing.TB, r *statetest.Replica, windows int, alerting, blind []uint32) {
+	for range windows {
+		head := r.Head()
+		r.Must(t, state.NewDecide(head.Last+1, head.Current.Number, alertsOn(alerting), blind, nil, len(blind)), &state.AppendRecord{Window: head.Last + 1})
+	}
+}
+
+func activeIn(r *statetest.Replica) []uint32 {
+	head := r.Head()
+	return slices.DeleteFunc(incidentstest.Lines(0, head.Current.Inventory.Len(), 1), func(line uint32) bool { return !head.Faults.Has(line) })
+}
+
+func keep(r *statetest.Replica, line uint32, expected wire.Expected) *state.KeepExpected {
+	return &state.KeepExpected{Revision: r.Head().Revision, Asked: r.Head().Last, Lines: map[uint32]wire.Expected{line: expected}}
+}
+
+func faultsReplica(t testing.TB, lines, collectors, perLine int) *statetest.Replica {
+	return statetest.New(t, incidentstest.Schedule, must.Get(placement.Synthetic(lines, collectors, perLine, placement.Key{})), 1000)
+}
+
+// lineModel is what ActiveFaults should hold for one line.
+type lineModel struct {
+	active, blind, kept bool
+	well, owed          int
+}
+
+func (m *lineModel) alert() {
+	if m.kept && !m.active {
+		m.kept = false
+	}
+	m.active, m.well = true, 0
+}
+
+func (m *lineModel) observe(alerts, blind bool) {
+	if m.blind = blind; alerts {
+		m.alert()
+	} else if m.active && !blind {
+		if m.well++; m.well == state.RecoveryWindows {
+			m.active, m.well = false, 0
+		}
+	}
+	if !m.active && !m.blind {
+		m.kept, m.owed = false, 0
+	} else if !m.kept {
+		m.owed = min(m.owed+1, state.RecoveryWindows)
+	}
+}
+
+// Whatever the log holds, and wherever a replica restarts, each line stands as the rule says.
+func TestActiveFaultsAreAFunctionOfTheLog(t *testing.T) {
+	watched := []uint32{0, 63, 64, 1023, 1024, 2099}
+	rapid.Check(t, func(rt *rapid.T) {
+		r, model := faultsReplica(t, 2100, 3, 3), map[uint32]*lineModel{}
+		for _, line := range watched {
+			model[line] = new(lineModel)
+		}
+		some := func(among []uint32) []uint32 {
+			return slices.DeleteFunc(slices.Clone(among), func(uint32) bool { return rapid.IntRange(0, 2).Draw(rt, "chosen") > 0 })
+		}
+		windows, anyLine := rapid.IntRange(1, 40), rapid.SampledFrom(watched)
+		rt.Repeat(map[string]func(*rapid.T){
+			"windows": func(rt *rapid.T) {
+				count, alerting := windows.Draw(rt, "windows"), some(watched)
+				blind := slices.DeleteFunc(some(watched), func(line uint32) bool { return slices.Contains(alerting, line) })
+				play(t, r, count, alerting, blind)
+				for range count {
+					for line, m := range model {
+						m.observe(slices.Contains(alerting, line), slices.Contains(blind, line))
+					}
+				}
+			},
+			"an outage": func(rt *rapid.T) {
+				count := windows.Draw(rt, "windows")
+				r.Must(t, &state.Abandon{Through: r.Head().Last + int64(count), NowMS: 1 << 60})
+				for range count {
+					for _, m := range model {
+						m.observe(false, true)
+					}
+				}
+			},
+			"a late alert": func(rt *rapid.T) {
+				late, window := []uint32{anyLine.Draw(rt, "line")}, r.Head().Last+1
+				r.Must(t, state.NewDecide(window, 1, nil, nil, late, 1), &state.AppendRecord{Window: window}, state.NewLate(window, alertsOn(late), true, true))
+				for line, m := range model {
+					m.observe(false, line == late[0])
+				}
+				model[late[0]].alert()
+			},
+			"an acceptance": func(rt *rapid.T) {
+				line := anyLine.Draw(rt, "line")
+				r.Must(t, &state.Accept{Lines: []uint32{line}})
+				*model[line] = lineModel{blind: model[line].blind}
+			},
+			"baselines": func(rt *rapid.T) {
+				line := anyLine.Draw(rt, "line")
+				r.Must(t, keep(r, line, wire.Expected{Complete: true}))
+				if m := model[line]; m.active || m.blind {
+					m.kept, m.owed = true, 0
+				}
+			},
+			"a restart": func(*rapid.T) { r = r.Restarted(t) },
+			"": func(rt *rapid.T) {
+				faults, found := r.Head().Faults, must.Get(r.Expected(r.Head(), watched))
+				for line, m := range model {
+					owed := m.owed
+					if (m.active || m.blind) && !m.kept {
+						owed = max(1, owed)
+					}
+					if faults.Has(line) != m.active || faults.Blind(line) != m.blind || found[line].Complete != m.kept || faults.Owed(line) != owed {
+						rt.Fatalf("line %d should be %+v, and is active %v, blind %v, kept %v, owed %d", line, *m, faults.Has(line), faults.Blind(line), found[line].Complete, faults.Owed(line))
+					}
+				}
+			},
+		})
+	})
+}
+
+func TestCollectorsAreToldWhichLinesAreFaultyOrBlind(t *testing.T) {
+	r := faultsReplica(t, 300, 3, 3) // Its one committee has each line at the position of its id.
+	play(t, r, 1, []uint32{5, 200}, nil)
+	play(t, r, 100, nil, []uint32{7, 200})
+	faulty, blind, ok := r.Head().Faults.Notice(r.Head().Current, 0).Of(&wire.Duty{Epoch: 1, Lines: make([]string, 300)})
+	if !ok || !slices.Equal(faulty, []uint32{200}) || !slices.Equal(blind, []uint32{7, 200}) {
+		t.Errorf("%v are faulty and %v blind (%v)", faulty, blind, ok)
+	}
+}
+
+func TestBaselinesThatMayBeOutOfDateAreNotKept(t *testing.T) {
+	good := wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: 30}}}
+	for name, meanwhile := range map[string]func(*statetest.Replica){
+		"an acceptance": func(r *statetest.Replica) {
+			r.Must(t, &state.Accept{Lines: []uint32{5}})
+			play(t, r, 3, nil, []uint32{5})
+		},
+		"a return":    func(r *statetest.Replica) { play(t, r, 1, nil, nil); play(t, r, 1, nil, []uint32{5}) },
+		"a long time": func(r *statetest.Replica) { play(t, r, state.RecoveryWindows, nil, []uint32{5}) },
+	} {
+		r := faultsReplica(t, 300, 3, 3)
+		play(t, r, 10, nil, []uint32{5})
+		late := keep(r, 5, good)
+		meanwhile(r)
+		if _, err := r.Commit(late); r.Head().Faults.Kept(5) {
+			t.Errorf("they were kept after %s (%v)", name, err)
+		}
+	}
+	r := faultsReplica(t, 300, 3, 3)
+	play(t, r, 1, []uint32{5}, nil)
+	r.Must(t, keep(r, 5, wire.Expected{}), keep(r, 5, good), keep(r, 5, wire.Expected{}), keep(r, 1<<31, good))
+	if found := must.Get(r.Expected(r.Head(), []uint32{5})); !slices.Equal(found[5].Baselines, good.Baselines) {
+		t.Errorf("the complete baselines did not prevail: %+v", found)
+	}
+}
+
+func TestAnEvacuatedCommitteeHandsNothingOver(t *testing.T) {
+	r := faultsReplica(t, 300, 6, 3)
+	current := r.Head().Current
+	lines := slices.Sorted(slices.Values([]uint32{current.Committees[0].Lines[0], current.Committees[1].Lines[0]}))
+	play(t, r, 1, lines, nil)
+	r.Must(t, keep(r, lines[0], wire.Expected{Complete: true}), keep(r, lines[1], wire.Expected{Complete: true}))
+	draft := placement.NewDraft(current.Epoch, nil)
+	must.Do(draft.Evacuate(1))
+	r.Must(t, &state.Stage{Epoch: must.Get(must.Get(draft.Step(placement.Constraints{})).MarshalBinary()), After: 1})
+	for _, when := range []string{"staged", "done"} {
+		if found := must.Get(r.Expected(r.Head(), lines)); len(found) != 1 || !found[current.Committees[0].Lines[0]].Complete {
+			t.Errorf("once the evacuation is %s, the log gives %+v", when, found)
+		}
+		if when == "staged" {
+			r.Must(t, &state.Activate{Epoch: 2, First: r.Head().Last + 2})
+			play(t, r, 3, lines, nil)
+		}
+	}
+}
+
+// A young fault's node goes dark, so its incident takes in lines that never alerted.
+func TestFaultsAreFoundInAHistoryFromBeforeTheyWereTracked(t *testing.T) {
+	ports, node := incidentstest.Lines(960, 96, 1), incidentstest.Lines(960, 960, 1)
+	for windows, untracked := range map[int][]uint32{100: ports, 359: ports, 400: node} {
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			c.Lead()
+			c.Play(40, 5000)
+			c.Play(40)
+			c.Play(2, ports...)
+			for range windows {
+				window := c.Head().Last + 1
+				time.Sleep(time.Until(incidentstest.Schedule.Close(window)))
+				c.Must(t, state.NewDecide(window, 1, nil, node, nil, len(node)), &state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
+				synctest.Wait()
+			}
+			if ran, started := activeIn(c.Replica), activeIn(c.Restarted(t)); !slices.Equal(ran, ports) || !slices.Equal(started, ports) {
+				t.Errorf("after %d blind windows, one replica has %d faults and another %d", windows, len(ran), len(started))
+			}
+			old := c.Without(t, "faults")
+			old.Must(t, &state.TrackFaults{})
+			if got := activeIn(old.Restarted(t)); !slices.Equal(got, untracked) {
+				t.Errorf("after %d blind windows, an upgrade finds %d faults, want %d", windows, len(got), len(untracked))
+			}
+		})
+	}
+}
+
+// BenchmarkActiveFaults is one window's work at full size.
+func BenchmarkActiveFaults(b *testing.B) {
+	const lines = 2_000_000
+	random := rand.New(rand.NewPCG(1, 2))
+	sample := func(count int) []uint32 {
+		ids := make([]uint32, count)
+		for i := range ids {
+			ids[i] = random.Uint32N(lines)
+		}
+		return ids
+	}
+	faulty, off, all := sample(6000), sample(40_000), incidentstest.Lines(0, lines, 1)
+	for _, c := range []struct {
+		name   string
+		record func(window int) *wire.Record
+	}{
+		{"carrier", func(window int) *wire.Record { // In each window 20 stray alerts, and 20 modems are switched off and on.
+			copy(off[window*20%len(off):], sample(20))
+			return &wire.Record{Alerts: alertsOn(append(sample(20), faulty...)), Blind: off}
+		}},
+		{"storm", func(int) *wire.Record { return &wire.Record{Alerts: alertsOn(all)} }},
+		{"storm of a new fifth", func(int) *wire.Record { return &wire.Record{Alerts: alertsOn(sample(lines / 5))} }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			observe, written := state.Observer(must.Get(placement.Synthetic(lines, 21, 21, placement.Key{}))), 0
+			for window := range 64 {
+				observe(c.record(window))
+			}
+			for window := 64; b.Loop(); window++ {
+				b.StopTimer()
+				record := c.record(window)
+				b.StartTimer()
+				written += observe(record)
+			}
+			b.ReportMetric(float64(written)/float64(b.N), "written-B/op")
+		})
+	}
+}

@@ -1,0 +1,177 @@
+package state
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// An operator's request can be held up anywhere on its way to the log, for any
+// time, while its sender gives up and does something else. So each of its commands
+// carries the Position that the sender had seen, and is refused if it was overtaken:
+// if a command on the same topic came in between, or if it is simply too old. A sender
+// that still wants the change takes a new position and asks again. No clock is compared.
+
+var guardCommands = []func() Command{
+	func() Command { return new(guarded) },
+	func() Command { return new(Touch) },
+}
+
+// ErrOvertaken refuses a command whose position is out of date.
+const ErrOvertaken = Refusal("the request is over 5 minutes old, or a newer change has overtaken it, so nothing was changed")
+
+// positionLife is how long a position can be used.
+const positionLife = 5 * time.Minute
+
+var keyOrder = []byte("order")
+
+// tableNews has, by incident, the number of the last event before it escalated, widened or reopened.
+const tableNews table = "incident/n/"
+
+// Position is a moment in the log, as a sender saw it.
+type Position struct {
+	// Command counts operators' commands, and Event the incidents' events.
+	Command, Event uint64
+	Window         int64
+}
+
+const positionFormat = "%d.%d.%d"
+
+func (p Position) String() string { return fmt.Sprintf(positionFormat, p.Command, p.Event, p.Window) }
+
+// ParsePosition is the inverse of Position.String.
+func ParsePosition(text string) (p Position, ok bool) {
+	_, err := fmt.Sscanf(text, positionFormat, &p.Command, &p.Event, &p.Window)
+	return p, err == nil && p.String() == text
+}
+
+// Position returns how far this replica has come.
+func (s *Store) Position() (Position, error) {
+	p := Position{Window: s.Head().Last}
+	return view(s, func(r raftlog.Reader) (Position, error) {
+		var o order
+		err := load(r, keyOrder, &o)
+		if p.Command = o.Count; err == nil {
+			err = load(r, keyEventCount, &p.Event)
+		}
+		return p, err
+	})
+}
+
+// order numbers the operators' commands.
+type order struct {
+	Count uint64 `json:"count"`
+	// Floor is the least count that was reached since the last restore.
+	Floor uint64 `json:"floor,omitempty"`
+	// Latest has the number of the last command on each topic.
+	Latest map[Kind]uint64 `json:"latest,omitempty"`
+}
+
+// topic is shared by the kinds that can undo each other.
+func topic(command Command) Kind {
+	switch command := command.(type) {
+	case *Touch:
+		return command.Topic
+	case *Release:
+		return new(Quarantine).Kind()
+	case *LiftSilence:
+		return new(AddSilence).Kind()
+	}
+	return command.Kind()
+}
+
+type positionKey struct{}
+
+// WithPosition returns the context of an operator's request, whose sender had seen a position.
+func WithPosition(ctx context.Context, seen Position) context.Context {
+	return context.WithValue(ctx, positionKey{}, seen)
+}
+
+// PositionFrom returns what WithPosition stored, if anything.
+func PositionFrom(ctx context.Context) (seen Position, ok bool) {
+	seen, ok = ctx.Value(positionKey{}).(Position)
+	return seen, ok
+}
+
+// Guard ties a command to the position of the request that it serves, if there is one.
+// A request may submit one command on each topic.
+func Guard(ctx context.Context, command Command) (Command, error) {
+	seen, ok := PositionFrom(ctx)
+	if !ok {
+		return command, nil
+	}
+	encoded, err := Encode(command)
+	return &guarded{Seen: seen, command: encoded}, err
+}
+
+// guarded applies another command, unless that was overtaken.
+type guarded struct {
+	Seen    Position `json:"seen"`
+	command []byte
+}
+
+func (*guarded) Kind() Kind { return 608 }
+
+func (g *guarded) bulk() *[]byte { return &g.command }
+
+func (g *guarded) apply(c *change) ([]byte, error) {
+	command, err := Decode(g.command)
+	if err != nil {
+		return nil, err
+	}
+	o := order{Latest: map[Kind]uint64{}}
+	if err := load(c.tx, keyOrder, &o); err != nil {
+		return nil, err
+	}
+	if g.Seen.Command < max(o.Floor, o.Latest[topic(command)]) || g.Seen.Command > o.Count ||
+		g.Seen.Window < c.head.Last-int64(positionLife/c.head.Schedule.Window)-1 {
+		return nil, ErrOvertaken
+	}
+	c.guarded = true
+	if ack, ok := command.(*Acknowledge); ok { // Only its incident's own course can overtake it.
+		if err := c.noNews(ack.Incident, g.Seen); err != nil {
+			return nil, err
+		}
+		return ack.apply(c)
+	}
+	result, err := command.apply(c)
+	if err != nil {
+		return nil, err
+	}
+	o.Count++
+	o.Latest[topic(command)] = o.Count
+	return result, c.save(keyOrder, o)
+}
+
+// noteNews is called before the events of a change that calls for attention anew.
+func (c *change) noteNews(id incident.ID) error {
+	var last uint64
+	if err := load(c.tx, keyEventCount, &last); err != nil {
+		return err
+	}
+	return c.save(tableNews.key(uint64(id)), last)
+}
+
+// noNews refuses a sender who has not seen the last change that called for attention.
+func (c *change) noNews(id incident.ID, seen Position) error {
+	var before uint64
+	err := load(c.tx, tableNews.key(uint64(id)), &before)
+	if err == nil && before != 0 && seen.Event <= before {
+		_, err = refuse("incident %d has just escalated, widened or reopened: look at it again", id)
+	}
+	return err
+}
+
+// Touch changes nothing, but takes its turn on a topic. It stands for a request
+// that needed no command, or whose change is not made by one.
+type Touch struct {
+	Topic Kind `json:"topic"`
+}
+
+// Kind implements Command.
+func (*Touch) Kind() Kind { return 609 }
+
+func (*Touch) apply(*change) ([]byte, error) { return nil, nil }

@@ -1,0 +1,215 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// Head is the part of the state that is held in memory. A Head that a Store
+// has returned never changes.
+type Head struct {
+	Setup
+	Chain
+	// Current is the epoch of the next window to be decided. It is nil until
+	// the cluster's first epoch is active. Its inventory names every line of
+	// every record, since ids are never reused.
+	Current *ActiveEpoch
+	// Next is the epoch that is staged to follow, or nil.
+	Next *ActiveEpoch
+	// Faults is nil until TrackFaults, which comes before the first window that this build decides.
+	Faults *ActiveFaults
+	// earlier holds the epochs before Current that have a window after Final, oldest first.
+	earlier []*ActiveEpoch
+	// unlabelled is the set of window Last+1, while it awaits its label.
+	unlabelled *wire.Set
+}
+
+// Setup is what changes seldom.
+type Setup struct {
+	Cluster  string        `json:"cluster"`
+	Schedule wire.Schedule `json:"schedule"`
+	// Revision grows whenever any collector's assignment may have changed.
+	Revision    uint64       `json:"revision"`
+	Aggregators []Aggregator `json:"aggregators"`
+	// Quarantined is keyed by collector id, and Revoked by role and name.
+	Quarantined map[uint32]Mark `json:"quarantined,omitempty"`
+	Revoked     map[string]Mark `json:"revoked,omitempty"`
+	// Accepted holds the recent acceptances, oldest first.
+	Accepted []Acceptance `json:"accepted,omitempty"`
+	// Retention is how many windows are kept. 0 keeps all.
+	Retention int64 `json:"retention,omitempty"`
+	// Lost lists the windows that a restore skipped.
+	Lost []Span `json:"lost,omitempty"`
+	// Restored is set from a Restore until its Resume.
+	Restored bool `json:"restored,omitempty"`
+	// Lineage is 0 until the cluster is restored from a backup. Each restore draws
+	// another, so aggregators whose lineages differ do not share a history.
+	Lineage uint64 `json:"lineage,omitempty"`
+	// Tenures locates Current and Next in the stream of epochs.
+	Tenures [2]Tenure `json:"tenures"`
+}
+
+// Chain is what changes with every window.
+type Chain struct {
+	// First is the cluster's first window, and Oldest the first that has not expired.
+	First  int64 `json:"first"`
+	Oldest int64 `json:"oldest"`
+	// Last is the last window that is decided or lost: First-1 at the start.
+	Last int64 `json:"last"`
+	// Latest is the last window that has a record, or 0, and Digest is that record's.
+	Latest int64       `json:"latest"`
+	Digest wire.Digest `json:"digest"`
+	// Pending says that the set of window Last+1 is committed, and its label is not.
+	Pending bool `json:"pending,omitempty"`
+	// Trimmed is the window below which records have been deleted.
+	Trimmed int64 `json:"trimmed"`
+	// BlindSpent counts the blind lines that records have listed as differences
+	// from the newest base. A new base is written when they add up to its size.
+	BlindSpent int `json:"blind_spent"`
+
+	// Final is the last window whose late list is final or lost. Reports count until then.
+	Final int64 `json:"final"`
+	// Open lists the windows after Final that have undecided lines, ascending.
+	Open []int64 `json:"open,omitempty"`
+	// LateSeq counts the commands that added late alerts.
+	LateSeq uint64 `json:"late_seq,omitempty"`
+	// LateDigest is that of the last final list of a window with undecided lines.
+	LateDigest wire.Digest `json:"late_digest,omitzero"`
+	// Earlier locates Head.earlier in the stream of epochs.
+	Earlier []Tenure `json:"earlier,omitempty"`
+	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.
+	Kept     []Span `json:"kept,omitempty"`
+	LateLost []Span `json:"late_lost,omitempty"`
+}
+
+// Aggregator is a member of the cluster. Its ID is its index plus one.
+type Aggregator struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Level is the KnownCommandLevel of its build, when last heard.
+	Level int `json:"level"`
+}
+
+// Mark records an operator's act.
+type Mark struct {
+	By     string `json:"by"`
+	AtMS   int64  `json:"at_ms"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// Span is a range of windows, both ends included.
+type Span struct {
+	From    int64 `json:"from"`
+	Through int64 `json:"through"`
+}
+
+// Tenure is an epoch's place in time.
+type Tenure struct {
+	Epoch uint64 `json:"epoch"`
+	// First is the epoch's first window, or 0 while it is only staged.
+	First int64 `json:"first"`
+}
+
+// ActiveEpoch is an epoch, ready for use.
+type ActiveEpoch struct {
+	*placement.Epoch
+	// First is the epoch's first window, or 0 while it is only staged.
+	First int64
+	// Merger is the epoch's rule.
+	Merger *fdr.Rule
+}
+
+func openEpoch(encoded []byte, first int64) (*ActiveEpoch, error) {
+	epoch, err := placement.UnmarshalEpoch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	rule, err := fdr.NewRule(epoch.Rule)
+	if err != nil {
+		return nil, fmt.Errorf("epoch %d: %w", epoch.Number, err)
+	}
+	return &ActiveEpoch{Epoch: epoch, First: first, Merger: rule}, nil
+}
+
+// EpochFor returns the epoch of a window after Final, or nil if there is none yet.
+func (h *Head) EpochFor(window int64) *ActiveEpoch {
+	if h.Next != nil && h.Next.First != 0 && window >= h.Next.First {
+		return h.Next
+	}
+	active := h.Current
+	for _, before := range slices.Backward(h.earlier) {
+		if window < active.First {
+			active = before
+		}
+	}
+	return active
+}
+
+// Epochs yields every epoch that may still take reports, oldest first: those of the windows after Final.
+func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
+	for _, active := range h.earlier {
+		if !yield(active) {
+			return
+		}
+	}
+	if h.Current != nil && yield(h.Current) && h.Next != nil {
+		yield(h.Next)
+	}
+}
+
+// Owners returns all aggregators, in a committee's order of preference.
+func (h *Head) Owners(committee int) []uint64 {
+	ids := make([]uint64, len(h.Aggregators))
+	for i, a := range h.Aggregators {
+		ids[i] = a.ID
+	}
+	return placement.Owners(committee, ids)
+}
+
+// Address returns an aggregator's address, or "" if it is not a member.
+func (h *Head) Address(id uint64) string {
+	for _, a := range h.Aggregators {
+		if a.ID == id {
+			return a.Address
+		}
+	}
+	return ""
+}
+
+// CommandLevel returns the highest level of commands that every aggregator can apply.
+func (h *Head) CommandLevel() int {
+	if len(h.Aggregators) == 0 {
+		return baseLevel
+	}
+	return max(baseLevel, slices.MinFunc(h.Aggregators, func(a, b Aggregator) int { return a.Level - b.Level }).Level)
+}
+
+// Allows reports whether every aggregator can apply a kind of command.
+func (h *Head) Allows(kind Kind) bool { return kind.CommandLevel() <= h.CommandLevel() }
+
+// IsRevoked reports whether an identity's credentials must be refused.
+func (h *Head) IsRevoked(who identity.Identity) bool {
+	_, revoked := h.Revoked[revocationKey(who)]
+	return revoked
+}
+
+func revocationKey(who identity.Identity) string { return string(who.Role) + "/" + who.Name }
+
+// Excluded returns the seats of a committee whose reports count as missing:
+// those of quarantined, revoked and retired collectors.
+func (h *Head) Excluded(active *ActiveEpoch, committee int) (seats uint64) {
+	for seat, id := range active.Committees[committee].Members {
+		collector := active.Collectors[id]
+		_, quarantined := h.Quarantined[id]
+		if quarantined || collector.Retired ||
+			len(h.Revoked) > 0 && h.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}

@@ -1,0 +1,140 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// ErrNoIncident says that no incident has an id, or that it has expired.
+var ErrNoIncident = errors.New("there is no such incident")
+
+// view runs one consistent read.
+func view[T any](s *Store, read func(raftlog.Reader) (T, error)) (value T, err error) {
+	err = s.read(func(r raftlog.Reader) (err error) {
+		value, err = read(r)
+		return err
+	})
+	return value, err
+}
+
+// Incident returns one incident, and says whether it is silenced at now.
+func (s *Store) Incident(id incident.ID, now time.Time) (*incident.Incident, error) {
+	return view(s, func(r raftlog.Reader) (*incident.Incident, error) {
+		i, err := readIncident(r, id)
+		if err != nil {
+			return nil, err
+		}
+		silences, err := readSilences(r)
+		i.MarkSilenced(silences, now)
+		return i, err
+	})
+}
+
+// IncidentLines returns the lines that an incident affects now, and all that
+// it ever has. Both ascend by id.
+func (s *Store) IncidentLines(id incident.ID) (now, ever []uint32, err error) {
+	saved := incident.Saved{Incident: incident.Incident{ID: id}}
+	err = s.read(func(r raftlog.Reader) error { return readMembers(r, &saved) })
+	return saved.Members, saved.Ever, err
+}
+
+// IncidentEvents returns an incident's history, oldest first.
+func (s *Store) IncidentEvents(id incident.ID) ([]incident.Event, error) {
+	return view(s, func(r raftlog.Reader) ([]incident.Event, error) {
+		return rows[incident.Event](r, tableHistory, uint64(id), uint64(id)+1)
+	})
+}
+
+// OpeningEvidence returns the evidence for an incident's Sample, or nil if none is kept.
+func (s *Store) OpeningEvidence(id incident.ID) ([]LineEvidence, error) {
+	return view(s, func(r raftlog.Reader) (lines []LineEvidence, err error) {
+		err = load(r, tableEvidence.key(uint64(id)), &lines)
+		return lines, err
+	})
+}
+
+// Events returns up to limit events that follow a sequence number, in order.
+// Numbers may be missing before the oldest that is kept, and where a restore skipped them.
+func (s *Store) Events(after uint64, limit int) ([]incident.Event, error) {
+	if after >= math.MaxUint64-1 || limit <= 0 {
+		return nil, nil
+	}
+	return view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
+		scanErr := r.Items(streamEvents, after+1, math.MaxUint64, false, func(_ uint64, value []byte) bool {
+			var event incident.Event
+			err = decodeRow(value, &event)
+			events = append(events, event)
+			return err == nil && len(events) < limit
+		})
+		return events, errors.Join(scanErr, err)
+	})
+}
+
+// LastEvent returns the newest event's sequence number, or 0.
+func (s *Store) LastEvent() (uint64, error) {
+	return view(s, func(r raftlog.Reader) (seq uint64, err error) {
+		err = load(r, keyEventCount, &seq)
+		return seq, err
+	})
+}
+
+// Silences returns all silences that are kept, those that are over too, by id.
+func (s *Store) Silences() ([]incident.Silence, error) { return view(s, readSilences) }
+
+// Current returns the live incidents and those that ended at or after since, by id.
+func (s *Store) Current(since time.Time) ([]incident.Incident, error) {
+	return view(s, func(r raftlog.Reader) ([]incident.Incident, error) { return readCurrent(r, since) })
+}
+
+// Tracking is where a new leader takes up the incidents.
+type Tracking struct {
+	Through int64  // the last window whose changes are committed, or 0
+	LateSeq uint64 // the same, for late alerts
+	Next    incident.ID
+	Saved   []incident.Saved // those that are live or can reopen
+}
+
+// Tracking returns the committed state of an incident.Tracker.
+func (s *Store) Tracking() (Tracking, error) {
+	schedule := s.Head().Schedule
+	return view(s, func(r raftlog.Reader) (t Tracking, err error) {
+		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next)); err != nil {
+			return t, err
+		}
+		t.Next++
+		current, err := readCurrent(r, schedule.End(t.Through-incident.Reopen))
+		for _, i := range current {
+			saved := incident.Saved{Incident: i}
+			err = errors.Join(err, readMembers(r, &saved))
+			t.Saved = append(t.Saved, saved)
+		}
+		return t, err
+	})
+}
+
+func readCurrent(r raftlog.Reader, since time.Time) ([]incident.Incident, error) {
+	live, liveErr := readIndexed(r, tableLive, 0, math.MaxUint64, math.MaxInt)
+	ended, err := readIndexed(r, tableEnded, uint64(max(0, since.UnixMilli())), math.MaxUint64, math.MaxInt)
+	all := append(live, ended...)
+	slices.SortFunc(all, func(a, b incident.Incident) int { return cmp.Compare(a.ID, b.ID) })
+	return all, errors.Join(liveErr, err)
+}
+
+// readIndexed returns up to limit incidents from a range of an index.
+func readIndexed(r raftlog.Reader, index table, from, to uint64, limit int) (all []incident.Incident, err error) {
+	err = index.scan(r, from, to, false, func(id uint64, _ []byte) (bool, error) {
+		i, err := readIncident(r, incident.ID(id))
+		if err != nil {
+			return false, err
+		}
+		all = append(all, *i)
+		return len(all) < limit, nil
+	})
+	return all, err
+}

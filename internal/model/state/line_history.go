@@ -1,0 +1,158 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Sighting is what one window says of one line.
+type Sighting struct {
+	Window       int64
+	Alert, Blind bool
+	Undecided    bool          // It is then blind too, and any alert is late.
+	E            wire.Strength // of an alert
+}
+
+// Sightings visits the windows in [from, to), newest first, until visit returns
+// false. The ids are those that one name has had. A lost window counts as
+// blind, if the line was in the inventory. It decodes no list.
+func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) bool) error {
+	head := s.Head()
+	from, to = max(from, head.Oldest), min(to, head.Last+1)
+	if from >= to {
+		return nil
+	}
+	return s.read(func(r raftlog.Reader) (err error) {
+		finders := make([]lineFinder, len(ids))
+		for i, id := range ids {
+			finders[i] = lineFinder{reader: r, line: id}
+		}
+		watched := watchedIn(r, head, ids)
+		next, more := to-1, true
+		// see visits a window. Where all lines were blind, so was this one if the epoch had it.
+		see := func(sighting Sighting, allBlind bool, epoch uint64) {
+			if err == nil && allBlind {
+				sighting.Blind, err = watched(epoch)
+			}
+			more = err == nil && visit(sighting)
+		}
+		// Only lost windows lack a record, and nobody can say that a line was well in those.
+		lostAbove := func(window int64, epoch uint64) {
+			for ; more && next > window; next-- {
+				if head.Absent(next) != nil {
+					see(Sighting{Window: next}, true, epoch)
+				}
+			}
+		}
+		epoch := head.Current.Number // of the last record read
+		scanErr := r.Items(streamRecords, uint64(head.Oldest), uint64(to), true, func(seq uint64, record []byte) bool {
+			var stored storedRecord
+			if stored, err = decodeRecord(int64(seq), record); err != nil {
+				return false
+			}
+			epoch = stored.Epoch
+			if lostAbove(max(stored.Window, from-1), epoch); !more || stored.Window < from {
+				return false
+			}
+			sighting := Sighting{Window: stored.Window}
+			for i := range finders {
+				err = errors.Join(err, finders[i].look(stored, &sighting))
+			}
+			see(sighting, stored.AllBlind, epoch)
+			return more
+		})
+		if scanErr == nil && err == nil {
+			lostAbove(from-1, epoch)
+		}
+		return errors.Join(scanErr, err)
+	})
+}
+
+// watchedIn returns a test for whether an epoch has any of some lines. It decodes each epoch once.
+func watchedIn(r raftlog.Reader, head *Head, ids []uint32) func(epoch uint64) (bool, error) {
+	known := map[uint64]bool{head.Current.Number: slices.ContainsFunc(ids, head.Current.Inventory.Active)}
+	return func(number uint64) (bool, error) {
+		if _, is := known[number]; !is {
+			epoch, err := readEpoch(r, number)
+			if err != nil {
+				return false, err
+			}
+			known[number] = slices.ContainsFunc(ids, epoch.Inventory.Active)
+		}
+		return known[number], nil
+	}
+}
+
+// lineFinder looks for a line in stored records. It remembers the last base of blind lines that it searched.
+type lineFinder struct {
+	reader raftlog.Reader
+	line   uint32
+	base   int64
+	inBase bool
+}
+
+func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
+	position, alerts, lists, err := stored.format.lines().find(stored.lists, f.line)
+	if err != nil || len(lists) < alerts {
+		return fmt.Errorf("the alerts of window %d are malformed", into.Window)
+	}
+	if position >= 0 {
+		into.Alert, into.E = true, wire.Strength(lists[position])
+	}
+	if position, _, _, err = lineset.Find(lists[alerts:], f.line); err != nil {
+		return err
+	}
+	if err := f.useBase(stored.base); err != nil {
+		return err
+	}
+	if into.Blind = into.Blind || (position >= 0) != f.inBase; !into.Blind && !stored.AllBlind {
+		return nil
+	}
+	return f.lookLate(into)
+}
+
+// lookLate finds whether a blind line was undecided, and then whether it alerted late.
+func (f *lineFinder) lookLate(into *Sighting) error {
+	undecided, err := f.reader.Item(streamUndecided, uint64(into.Window))
+	if undecided == nil {
+		return err
+	}
+	if position, _, _, err := lineset.FindPacked(undecided, f.line); position < 0 || err != nil {
+		return err
+	}
+	into.Undecided = true
+	late, openErr := f.reader.Get(openListKey(into.Window))
+	link, err := lastLateLink(f.reader, into.Window)
+	if link.Window == into.Window {
+		late = link.packed
+	}
+	if err = errors.Join(err, openErr); late == nil || err != nil {
+		return err
+	}
+	position, _, strengths, err := lineset.FindPacked(late, f.line)
+	if err == nil && position >= 0 && position < len(strengths) {
+		into.Alert, into.E = true, wire.Strength(strengths[position])
+	}
+	return err
+}
+
+func (f *lineFinder) useBase(base int64) error {
+	if base == f.base {
+		return nil
+	}
+	if f.base, f.inBase = base, false; base == 0 {
+		return nil
+	}
+	whole, err := f.reader.Item(streamBlind, uint64(base))
+	if err != nil {
+		return err
+	}
+	position, _, _, err := lineset.Find(whole, f.line)
+	f.inBase = position >= 0
+	return err
+}

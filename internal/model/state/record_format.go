@@ -1,0 +1,119 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A stored record is a format byte, the label, the previous digest, its own,
+// the varints of storedRecord.encode, and its lists.
+type recordFormat byte
+
+const (
+	// plainRecord is only read.
+	plainRecord recordFormat = iota + 1
+	// packedRecord has the alerts' lines as a packed set.
+	packedRecord
+	// linkedRecord also leaves out the previous digest, which the window before has.
+	linkedRecord
+)
+
+// storedRecord is a record whose lists are not decoded. A linked one lacks Previous.
+type storedRecord struct {
+	wire.Summary
+	format recordFormat
+	// base is the window of the base that its blind lines differ from, or 0.
+	base  int64
+	lists []byte
+}
+
+// encode returns all but the lists.
+func (s storedRecord) encode() []byte {
+	data := []byte{byte(s.format), byte(s.Status)}
+	if s.format != linkedRecord {
+		data = append(data, s.Previous[:]...)
+	}
+	data = append(data, s.Digest[:]...)
+	allBlind, age := int64(0), int64(0)
+	if s.AllBlind {
+		allBlind = 1
+	}
+	if s.base != 0 {
+		age = s.Window - s.base + 1
+	}
+	for _, field := range []int64{int64(s.Epoch), s.LatencyMS, int64(s.AlertLines), int64(s.BlindLines), int64(s.DegradedLines), allBlind, age} {
+		data = binary.AppendUvarint(data, uint64(field))
+	}
+	return data
+}
+
+func decodeRecord(window int64, data []byte) (s storedRecord, err error) {
+	if len(data) < 2 || recordFormat(data[0]) < plainRecord || recordFormat(data[0]) > linkedRecord {
+		return s, fmt.Errorf("window %d is stored in an unknown format: run a newer quorvet", window)
+	}
+	s.Window, s.format, s.Status, data = window, recordFormat(data[0]), wire.Label(data[1]), data[2:]
+	if s.format != linkedRecord {
+		data = data[copy(s.Previous[:], data):]
+	}
+	data = data[copy(s.Digest[:], data):]
+	var fields [7]int64
+	for i := range fields {
+		field, n := binary.Uvarint(data)
+		if n <= 0 {
+			return s, fmt.Errorf("the record of window %d is cut short", window)
+		}
+		fields[i], data = int64(field), data[n:]
+	}
+	s.Epoch, s.LatencyMS, s.AllBlind = uint64(fields[0]), fields[1], fields[5] == 1
+	s.AlertLines, s.BlindLines, s.DegradedLines = int(fields[2]), int(fields[3]), int(fields[4])
+	if s.lists = data; fields[6] != 0 {
+		s.base = window - fields[6] + 1
+	}
+	return s, nil
+}
+
+// lineCode is a way to store the alerts' lines.
+type lineCode struct {
+	append func(dst []byte, ids []uint32) []byte
+	decode func(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error)
+	find   func(data []byte, id uint32) (position, size int, rest []byte, err error)
+}
+
+var plainLines = lineCode{lineset.Append, lineset.Decode, lineset.Find}
+
+func (f recordFormat) lines() lineCode {
+	if f == plainRecord {
+		return plainLines
+	}
+	return lineCode{lineset.AppendPacked, lineset.DecodePacked, lineset.FindPacked}
+}
+
+// appendLists encodes the alerts' lines, a byte of strength for each, and the blind lines.
+func (c lineCode) appendLists(dst []byte, alerts []wire.Alert, blind []uint32) []byte {
+	lines := make([]uint32, len(alerts))
+	for i, alert := range alerts {
+		lines[i] = alert.Line
+	}
+	dst = c.append(dst, lines)
+	for _, alert := range alerts {
+		dst = append(dst, byte(alert.E))
+	}
+	return lineset.Append(dst, blind)
+}
+
+func (c lineCode) decodeLists(data []byte, limit int) (alerts []wire.Alert, blind []uint32, err error) {
+	lines, data, err := c.decode(nil, data, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(data) < len(lines) {
+		return nil, nil, errors.New("fewer e-values than alerts")
+	}
+	alerts = wire.ZipAlerts(lines, data)
+	blind, _, err = lineset.Decode(nil, data[len(lines):], limit)
+	return alerts, blind, err
+}

@@ -1,0 +1,218 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+var setupCommands = []func() Command{
+	func() Command { return new(Bootstrap) },
+	func() Command { return new(Stage) },
+	func() Command { return new(Activate) },
+	func() Command { return new(SetAggregators) },
+	func() Command { return new(Quarantine) },
+	func() Command { return new(Release) },
+	func() Command { return new(Revoke) },
+	func() Command { return new(Retain) },
+	func() Command { return new(Accept) },
+}
+
+// Bootstrap is a cluster's first command.
+type Bootstrap struct {
+	Cluster  string        `json:"cluster"`
+	Schedule wire.Schedule `json:"schedule"`
+}
+
+// Kind implements Command.
+func (*Bootstrap) Kind() Kind { return 16 }
+
+func (f *Bootstrap) apply(c *change) ([]byte, error) {
+	if c.head.Cluster != "" {
+		return refuse("the cluster is already founded")
+	}
+	c.head.Cluster, c.head.Schedule = f.Cluster, f.Schedule
+	return c.saveSetup()
+}
+
+// Stage announces the epoch that follows the current one, so that collectors
+// can warm up on its lines. It replaces a staged epoch that is not yet activated.
+type Stage struct {
+	// Epoch is a placement.Epoch, marshalled. Its number must exceed the
+	// current and the staged epoch's.
+	Epoch []byte `json:"-"`
+	// After is the current epoch that it was derived from, or 0 for the first.
+	After uint64 `json:"after"`
+}
+
+// Kind implements Command.
+func (*Stage) Kind() Kind { return 17 }
+
+func (s *Stage) bulk() *[]byte { return &s.Epoch }
+
+func (s *Stage) apply(c *change) ([]byte, error) {
+	h := c.head
+	now, staged := h.Tenures[0], h.Tenures[1]
+	switch {
+	case staged.First != 0:
+		return refuse("epoch %d starts at window %d: wait for it", staged.Epoch, staged.First)
+	case s.After != now.Epoch:
+		return refuse("the change was made for epoch %d, and the cluster is in epoch %d", s.After, now.Epoch)
+	}
+	active, err := openEpoch(s.Epoch, 0)
+	switch {
+	case err != nil:
+		return refuse("%v", err)
+	case active.Number <= max(now.Epoch, staged.Epoch):
+		return refuse("epoch %d does not follow epoch %d", active.Number, max(now.Epoch, staged.Epoch))
+	case h.Current != nil && !keepsIDs(h.Current.Epoch, active.Epoch):
+		return refuse("epoch %d reuses or drops a line's or a collector's id", active.Number)
+	}
+	c.tx.Append(streamEpochs, active.Number, s.Epoch)
+	h.Next, h.Tenures[1] = active, Tenure{Epoch: active.Number}
+	h.Revision++
+	return c.saveSetup()
+}
+
+// keepsIDs reports whether every id of one epoch has the same name in the next.
+func keepsIDs(old, next *placement.Epoch) bool {
+	if next.Inventory.Len() < old.Inventory.Len() || len(next.Collectors) < len(old.Collectors) {
+		return false
+	}
+	for id := range uint32(old.Inventory.Len()) {
+		if old.Inventory.Name(id) != next.Inventory.Name(id) {
+			return false
+		}
+	}
+	return slices.EqualFunc(old.Collectors, next.Collectors[:len(old.Collectors)],
+		func(a, b placement.Collector) bool { return a.Name == b.Name })
+}
+
+// Activate fixes the staged epoch's first window. Choose one that closes at
+// least three windows and ten seconds later, so that every collector hears of it in time.
+type Activate struct {
+	Epoch uint64 `json:"epoch"`
+	First int64  `json:"first"`
+}
+
+// Kind implements Command.
+func (*Activate) Kind() Kind { return 18 }
+
+func (a *Activate) apply(c *change) ([]byte, error) {
+	h := c.head
+	switch {
+	case h.Next == nil || h.Next.Number != a.Epoch || h.Next.First != 0:
+		return refuse("epoch %d is not the one that waits to be activated", a.Epoch)
+	case a.First <= h.Last+1:
+		return refuse("window %d is too soon for a new epoch", a.First)
+	}
+	h.Next = &ActiveEpoch{Epoch: h.Next.Epoch, First: a.First, Merger: h.Next.Merger}
+	h.Tenures[1].First = a.First
+	h.Revision++
+	if h.Current == nil {
+		h.First, h.Oldest, h.Trimmed = a.First, a.First, a.First
+		if err := c.advance(a.First - 1); err != nil {
+			return nil, err
+		}
+	}
+	return c.saveSetup()
+}
+
+// SetAggregators mirrors the log's membership, from which committees get their owners.
+type SetAggregators struct {
+	Aggregators []Aggregator `json:"aggregators"`
+}
+
+// Kind implements Command.
+func (*SetAggregators) Kind() Kind { return 19 }
+
+func (s *SetAggregators) apply(c *change) ([]byte, error) {
+	samePlace := func(a, b Aggregator) bool { return a.ID == b.ID && a.Address == b.Address }
+	if !slices.EqualFunc(c.head.Aggregators, s.Aggregators, samePlace) {
+		c.head.Revision++
+	}
+	c.head.Aggregators = s.Aggregators
+	return c.saveSetup()
+}
+
+// Quarantine makes collectors' reports count as missing.
+type Quarantine struct {
+	Collectors []uint32 `json:"collectors"`
+	Mark
+}
+
+// Kind implements Command.
+func (*Quarantine) Kind() Kind { return 20 }
+
+func (q *Quarantine) apply(c *change) ([]byte, error) {
+	marks := map[uint32]Mark{}
+	for _, id := range q.Collectors {
+		if c.head.Current == nil || int(id) >= len(c.head.Current.Collectors) {
+			return refuse("there is no collector with id %d", id)
+		}
+		marks[id] = q.Mark
+	}
+	if err := c.keepPastQuarantine(); err != nil {
+		return nil, err
+	}
+	maps.Copy(marks, c.head.Quarantined) // An earlier mark stands.
+	c.head.Quarantined = marks
+	return c.saveSetup()
+}
+
+// Release ends a Quarantine.
+type Release struct {
+	Collectors []uint32 `json:"collectors"`
+	Mark
+}
+
+// Kind implements Command.
+func (*Release) Kind() Kind { return 21 }
+
+func (r *Release) apply(c *change) ([]byte, error) {
+	if err := c.keepPastQuarantine(); err != nil {
+		return nil, err
+	}
+	c.head.Quarantined = maps.Clone(c.head.Quarantined)
+	for _, id := range r.Collectors {
+		delete(c.head.Quarantined, id)
+	}
+	return c.saveSetup()
+}
+
+// Revoke refuses, for good, every certificate and token of one name.
+type Revoke struct {
+	Role identity.Role `json:"role"`
+	Name string        `json:"name"`
+	Mark
+}
+
+// Kind implements Command.
+func (*Revoke) Kind() Kind { return 22 }
+
+func (r *Revoke) apply(c *change) ([]byte, error) {
+	marks := map[string]Mark{revocationKey(identity.Identity{Role: r.Role, Name: r.Name}): r.Mark}
+	maps.Copy(marks, c.head.Revoked)
+	c.head.Revoked = marks
+	return c.saveSetup()
+}
+
+// Retain sets how many windows are kept. 0 keeps all that have not yet expired.
+type Retain struct {
+	Windows int64 `json:"windows"`
+	Mark
+}
+
+// Kind implements Command.
+func (*Retain) Kind() Kind { return 23 }
+
+func (r *Retain) apply(c *change) ([]byte, error) {
+	if r.Windows < 0 {
+		return refuse("a retention cannot be negative")
+	}
+	c.head.Retention = r.Windows
+	return c.saveSetup()
+}

@@ -1,0 +1,102 @@
+package statetest
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Disk is a raftlog.Tx in memory.
+type Disk struct {
+	keys    map[string][]byte
+	streams map[raftlog.Stream][]item
+}
+
+type item struct {
+	seq   uint64
+	value []byte
+}
+
+// NewDisk returns an empty Disk.
+func NewDisk() *Disk { return &Disk{keys: map[string][]byte{}, streams: map[raftlog.Stream][]item{}} }
+
+func (d *Disk) Get(key []byte) ([]byte, error) { return bytes.Clone(d.keys[string(key)]), nil }
+func (d *Disk) Set(key, value []byte)          { d.keys[string(key)] = bytes.Clone(value) }
+func (d *Disk) Delete(key []byte)              { delete(d.keys, string(key)) }
+
+func (d *Disk) Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.keys)), func(key string) bool { return key < string(from) || key >= string(to) })
+	slices.Sort(keys)
+	each(keys, reverse, func(key string) bool { return visit([]byte(key), d.keys[key]) })
+	return nil
+}
+
+// span returns a stream's items in [from, to).
+func (d *Disk) span(stream raftlog.Stream, from, to uint64) []item {
+	items, bySeq := d.streams[stream], func(i item, seq uint64) int { return cmp.Compare(i.seq, seq) }
+	start, _ := slices.BinarySearchFunc(items, from, bySeq)
+	end, _ := slices.BinarySearchFunc(items, max(from, to), bySeq)
+	return items[start:end]
+}
+
+func (d *Disk) Item(stream raftlog.Stream, seq uint64) ([]byte, error) {
+	if found := d.span(stream, seq, seq+1); len(found) == 1 {
+		return bytes.Clone(found[0].value), nil
+	}
+	return nil, nil
+}
+
+func (d *Disk) Items(stream raftlog.Stream, from, to uint64, reverse bool, visit func(uint64, []byte) bool) error {
+	each(d.span(stream, from, to), reverse, func(i item) bool { return visit(i.seq, i.value) })
+	return nil
+}
+
+func (d *Disk) Append(stream raftlog.Stream, seq uint64, value []byte) {
+	d.streams[stream] = append(d.streams[stream], item{seq, bytes.Clone(value)})
+}
+
+func (d *Disk) Trim(stream raftlog.Stream, seq uint64) {
+	d.streams[stream] = d.streams[stream][len(d.span(stream, 0, seq)):]
+}
+
+// Stored returns an item's own bytes, for a test to spoil.
+func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
+	return d.span(stream, seq, seq+1)[0].value
+}
+
+func (d *Disk) clone() *Disk {
+	twin := &Disk{keys: maps.Clone(d.keys), streams: map[raftlog.Stream][]item{}}
+	for stream, items := range d.streams {
+		twin.streams[stream] = slices.Clone(items)
+	}
+	return twin
+}
+
+// size returns the bytes of all keys and values.
+func (d *Disk) size() (size int) {
+	const keyPrefix, itemPrefix = 1, 10
+	for key, value := range d.keys {
+		size += keyPrefix + len(key) + len(value)
+	}
+	for _, items := range d.streams {
+		for _, i := range items {
+			size += itemPrefix + len(i.value)
+		}
+	}
+	return size
+}
+
+func each[T any](items []T, reverse bool, visit func(T) bool) {
+	order := slices.All[[]T]
+	if reverse {
+		order = slices.Backward[[]T]
+	}
+	for _, item := range order(items) {
+		if !visit(item) {
+			return
+		}
+	}
+}

@@ -1,0 +1,107 @@
+// Package statetest runs the state machine in memory, without a log, for tests.
+package statetest
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// Replica is a store whose commands commit at once. It is safe for concurrent use.
+type Replica struct {
+	*state.Store
+	mu   sync.RWMutex
+	disk *Disk
+}
+
+// New returns a replica of a cluster of five aggregators, whose epoch starts at window first.
+func New(t testing.TB, schedule wire.Schedule, epoch *placement.Epoch, first int64) *Replica {
+	t.Helper()
+	r := open(NewDisk())
+	encoded, err := epoch.MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	members := &state.SetAggregators{}
+	for id := range uint64(5) {
+		members.Aggregators = append(members.Aggregators, state.Aggregator{ID: id + 1, Address: fmt.Sprint("127.0.0.1:", id+1), Level: 1})
+	}
+	r.Must(t, &state.Bootstrap{Cluster: "test", Schedule: schedule}, members, &state.TrackFaults{},
+		&state.Stage{Epoch: encoded}, &state.Activate{Epoch: epoch.Number, First: first})
+	return r
+}
+
+func open(d *Disk) *Replica {
+	r := &Replica{disk: d}
+	r.Store = state.NewStore(func(read func(raftlog.Reader) error) error {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return read(r.disk)
+	})
+	return r
+}
+
+// Restarted returns a replica that has loaded a copy of this one's storage.
+func (r *Replica) Restarted(t testing.TB) *Replica {
+	t.Helper()
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	again := open(r.disk.clone())
+	if err := again.Load(again.disk); err != nil {
+		t.Fatal(err)
+	}
+	again.Publish()
+	return again
+}
+
+// Commit applies a command, and returns its result or its refusal.
+func (r *Replica) Commit(command state.Command) ([]byte, error) {
+	encoded, err := state.Encode(command)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	outcome, err := r.Apply(r.disk, encoded)
+	if err != nil {
+		return nil, err
+	}
+	r.Publish()
+	return state.Outcome(outcome)
+}
+
+// Must applies commands, and fails the test if one is refused.
+func (r *Replica) Must(t testing.TB, commands ...state.Command) {
+	t.Helper()
+	for _, command := range commands {
+		if _, err := r.Commit(command); err != nil {
+			t.Fatalf("%T: %v", command, err)
+		}
+	}
+}
+
+// Size returns the bytes of all stored keys and values.
+func (r *Replica) Size() int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.disk.size()
+}
+
+// ChangeLines returns the commands that put an inventory, given as CSV, in force after the next window.
+func ChangeLines(head *state.Head, lines string) []state.Command {
+	current := head.Current.Epoch
+	draft := placement.NewDraft(current, nil)
+	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
+	next := must.Get(draft.Step(placement.Constraints{}))
+	return []state.Command{
+		&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number},
+		&state.Activate{Epoch: next.Number, First: head.Last + 2},
+	}
+}

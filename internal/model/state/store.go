@@ -1,0 +1,198 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Streams 1 to 15 are for windows and epochs, and 16 to 31 for incidents.
+const (
+	streamRecords raftlog.Stream = 1 // by window
+	streamBlind   raftlog.Stream = 2 // by the window that first used it
+	streamEpochs  raftlog.Stream = 3 // by epoch
+	// These are by window, and have an item only for some.
+	streamUndecided raftlog.Stream = 4
+	streamLate      raftlog.Stream = 5
+	streamKept      raftlog.Stream = 6
+
+	streamLateNews raftlog.Stream = 7 // by Chain.LateSeq
+)
+
+var (
+	keySetup   = []byte("setup")
+	keyChain   = []byte("chain")
+	keyPending = []byte("pending")
+)
+
+// Why a window has no record. Only ErrUndecided can change, and a replica
+// knows it to be true only after a barrier.
+var (
+	ErrUndecided = errors.New("the window is not decided yet")
+	ErrUnborn    = errors.New("the window is before the cluster's first")
+	ErrExpired   = errors.New("the window has expired")
+	ErrLost      = errors.New("the window was lost in a restore")
+)
+
+// Store is the state machine, and the way to read it. Its reading methods are
+// safe for concurrent use.
+type Store struct {
+	read      func(func(raftlog.Reader) error) error
+	published atomic.Pointer[publication]
+
+	// Only the log's calls touch these.
+	head  Head
+	blind blindBase
+}
+
+type publication struct {
+	head     *Head
+	outdated chan struct{}
+}
+
+// NewStore returns an empty store that reads through read, which is a log's Read.
+func NewStore(read func(func(raftlog.Reader) error) error) *Store {
+	s := &Store{read: read}
+	s.published.Store(&publication{head: &Head{}, outdated: make(chan struct{})})
+	return s
+}
+
+// Load implements raftlog.Machine.
+func (s *Store) Load(r raftlog.Reader) error {
+	var head Head
+	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain)); err != nil {
+		return err
+	}
+	head.earlier = make([]*ActiveEpoch, len(head.Earlier))
+	epochs := []**ActiveEpoch{&head.Current, &head.Next}
+	for i := range head.earlier {
+		epochs = append(epochs, &head.earlier[i])
+	}
+	for i, tenure := range slices.Concat(head.Tenures[:], head.Earlier) {
+		if tenure.Epoch == 0 {
+			continue
+		}
+		encoded, err := r.Item(streamEpochs, tenure.Epoch)
+		if err != nil {
+			return err
+		}
+		if *epochs[i], err = openEpoch(encoded, tenure.First); err != nil {
+			return err
+		}
+	}
+	if head.advanceFinal(); head.Pending {
+		decided, served, err := head.pendingDecision(r)
+		if err != nil {
+			return err
+		}
+		if set := decided.Set; served {
+			head.unlabelled = &set
+		}
+	}
+	faults, err := loadFaults(r)
+	if head.Faults = faults; err != nil {
+		return err
+	}
+	blind, err := lastBase(r, head.Last, math.MaxInt32)
+	s.head, s.blind = head, blind
+	return err
+}
+
+// Apply implements raftlog.Machine.
+func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
+	command, err := Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	result, err := command.apply(&change{tx: tx, head: &s.head, blind: &s.blind})
+	if refusal, ok := errors.AsType[Refusal](err); ok {
+		return append([]byte{refused}, refusal...), nil
+	}
+	return append([]byte{applied}, result...), err
+}
+
+// Publish implements raftlog.Machine.
+func (s *Store) Publish() {
+	head := s.head
+	close(s.published.Swap(&publication{head: &head, outdated: make(chan struct{})}).outdated)
+}
+
+// Head returns the state as last published.
+func (s *Store) Head() *Head { return s.published.Load().head }
+
+// Watch returns the head, and a channel that is closed when more has been applied.
+func (s *Store) Watch() (*Head, <-chan struct{}) {
+	p := s.published.Load()
+	return p.head, p.outdated
+}
+
+// Absent returns why a window has no record, or nil if it has one.
+func (h *Head) Absent(window int64) error {
+	switch {
+	case h.Current == nil || window > h.Last:
+		return ErrUndecided
+	case window < h.First:
+		return ErrUnborn
+	case window < h.Oldest:
+		return ErrExpired
+	case covers(h.Lost, window):
+		return ErrLost
+	}
+	return nil
+}
+
+// Record returns a decided window, or the error of Head.Absent. Name its lines
+// by the inventory of a Head taken afterwards.
+func (s *Store) Record(window int64) (record *wire.Record, err error) {
+	head := s.Head()
+	if err := head.Absent(window); err != nil {
+		return nil, err
+	}
+	err = s.read(func(r raftlog.Reader) error {
+		record, err = readRecord(r, window, head.Current.Inventory.Len())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+// Summaries visits the records of the windows in [from, to), in order or in
+// reverse, until visit returns false. It does not decode their lists.
+func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary) bool) error {
+	head := s.Head()
+	from, to = max(from, head.Oldest), min(to, head.Last+1)
+	if from >= to {
+		return nil
+	}
+	return s.read(func(r raftlog.Reader) error { return scanSummaries(r, from, to, reverse, visit) })
+}
+
+// Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
+func (s *Store) Epoch(number uint64) (*placement.Epoch, error) {
+	head := s.Head()
+	for _, active := range append([]*ActiveEpoch{head.Current, head.Next}, head.earlier...) {
+		if active != nil && active.Number == number {
+			return active.Epoch, nil
+		}
+	}
+	return view(s, func(r raftlog.Reader) (*placement.Epoch, error) { return readEpoch(r, number) })
+}
+
+func readEpoch(r raftlog.Reader, number uint64) (*placement.Epoch, error) {
+	encoded, err := r.Item(streamEpochs, number)
+	if err != nil {
+		return nil, err
+	}
+	if encoded == nil {
+		return nil, fmt.Errorf("there is no epoch %d", number)
+	}
+	return placement.UnmarshalEpoch(encoded)
+}

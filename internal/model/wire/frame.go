@@ -1,0 +1,180 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// ReportProtocol is the ALPN name, and the version, of the collectors' frame
+// protocol. It runs over mutual TLS on an aggregator's one address.
+//
+// The aggregator opens with a Status, or closes the connection if it cannot
+// serve yet. From then on:
+//
+//   - KindFetch is answered at once with KindAssignment.
+//   - A KindReport that is not taken is answered at once with KindRefusal. One
+//     for a window that is already decided, or already reported, is dropped quietly.
+//   - KindReport and KindPing are answered with a Status after about StatusDelay, one
+//     for all that came meanwhile. The delay keeps acknowledgements off the path
+//     to the decision, and lets the Status say that the window is decided.
+//   - A KindPing may have a body: a varint, the windows between the collector's polls.
+//     It holds until the collector says otherwise, or opens a new link.
+//   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
+//   - KindRequest, from the aggregator, has a window as a varint. The collector sends
+//     that window's report on this link too, at once or when it has one.
+//   - KindWhy, from the aggregator, is answered at once with a KindWhy, or ignored.
+//
+// A collector keeps links to its first Owners aggregators. It sends each report on the
+// first, on any that requests it, and on all if the first does not acknowledge it.
+// One that sends every report on all links may ignore requests.
+//
+// A link with no Status LinkTimeout after a report or a ping is dead. A collector
+// pings a link on which it has sent nothing for PingInterval, or for SparePingInterval
+// if that is not its first. The aggregator drops a connection that is silent for IdleTimeout.
+const ReportProtocol = "quorvet-report/1"
+
+// SpareHint follows ReportProtocol in the ALPN list of a collector that has
+// another link, or is about to. It is never chosen: it lets the aggregator serve
+// the collectors that have none first.
+const SpareHint = "quorvet-spare"
+
+// The protocol's timers.
+const (
+	StatusDelay       = time.Second
+	LinkTimeout       = 5 * time.Second
+	PingInterval      = 15 * time.Second
+	SparePingInterval = time.Minute
+	IdleTimeout       = 2 * time.Minute
+)
+
+// Kind says what a frame holds.
+type Kind byte
+
+// Frames from a collector, then frames from an aggregator.
+const (
+	KindReport Kind = 1
+	KindFetch  Kind = 2
+	KindPing   Kind = 3
+	// KindWarmupReport is a Report for an epoch that is announced and not yet
+	// scheduled. It lists the lines that have no verdict, and is answered as a ping is.
+	KindWarmupReport Kind = 4
+	// KindCopy is a Report that another aggregator is asked to acknowledge.
+	KindCopy Kind = 5
+	// KindSparePing is a ping on a link that is not the first. Its Status has no ActiveFaults.
+	KindSparePing Kind = 6
+
+	KindStatus     Kind = 16
+	KindAssignment Kind = 17
+	KindRefusal    Kind = 18
+	KindRequest    Kind = 19
+)
+
+// HeaderSize is the length of a frame's kind and its big-endian body length.
+const HeaderSize = 5
+
+// ErrTooLarge reports a frame whose body is over the reader's limit. The body is left unread.
+var ErrTooLarge = errors.New("frame too large")
+
+// Frame returns a whole frame, ready for one Write.
+func Frame(kind Kind, body []byte) []byte {
+	frame := append(make([]byte, 0, HeaderSize+len(body)), byte(kind))
+	return append(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body...)
+}
+
+// RequestFrame returns a whole KindRequest frame.
+func RequestFrame(window int64) []byte { return Frame(KindRequest, binary.AppendVarint(nil, window)) }
+
+// ReadFrame reads one frame with a body of at most limit bytes. A TLS
+// connection needs no further buffering.
+func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
+	var header [HeaderSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	switch Kind(header[0]) {
+	case KindHandover:
+		limit = max(limit, MaxHandoverSize)
+	case KindWhy:
+		limit = max(limit, maxWhySize)
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:]))
+	if size > int64(limit) {
+		return 0, nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, limit)
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(r, body)
+	return Kind(header[0]), body, err
+}
+
+// Status is an aggregator's heartbeat and acknowledgement. It may come from a
+// replica that is behind, so keep the largest Decided and Revision seen.
+type Status struct {
+	// NowMS is the cluster's time in Unix milliseconds.
+	NowMS int64
+	// Decided is the last window whose set and late list are final. Reports up to it can be forgotten.
+	Decided int64
+	// Revision is that of the aggregator's current Assignment.
+	Revision uint64
+	// Faults follows a byte of 1. It is nil for a collector with no lines.
+	Faults ActiveFaults
+}
+
+// Encode returns the body of a KindStatus frame.
+func (s Status) Encode() []byte {
+	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25+len(s.Faults)), uint64(s.NowMS))
+	body = binary.BigEndian.AppendUint64(body, uint64(s.Decided))
+	body = binary.BigEndian.AppendUint64(body, s.Revision)
+	return append(append(body, 1), s.Faults...)
+}
+
+// DecodeStatus reads the body of a KindStatus frame. Later versions may append fields.
+func DecodeStatus(body []byte) (Status, error) {
+	if len(body) < 24 {
+		return Status{}, errors.New("short status frame")
+	}
+	field := binary.BigEndian.Uint64
+	s := Status{NowMS: int64(field(body)), Decided: int64(field(body[8:])), Revision: field(body[16:])}
+	if len(body) > 25 {
+		s.Faults = body[25:]
+	}
+	return s, nil
+}
+
+// Refusal says why a report or a connection was not taken. Nothing was changed.
+type Refusal struct {
+	// Window is the report's, or 0 if the refusal is of the whole connection.
+	Window int64
+	// Code is the HTTP status that POST /v1/reports would give.
+	Code   int
+	Reason string
+}
+
+// Refuse returns a Refusal with a formatted reason.
+func Refuse(window int64, code int, format string, args ...any) *Refusal {
+	return &Refusal{Window: window, Code: code, Reason: fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// Retryable reports whether the same report may be taken if it is sent again after the next Status.
+func (r *Refusal) Retryable() bool {
+	return r.Code == http.StatusTooManyRequests || r.Code == http.StatusTooEarly || r.Code == http.StatusServiceUnavailable
+}
+
+// Encode returns the body of a KindRefusal frame.
+func (r *Refusal) Encode() []byte {
+	body := binary.BigEndian.AppendUint64(nil, uint64(r.Window))
+	return append(binary.BigEndian.AppendUint16(body, uint16(r.Code)), r.Reason...)
+}
+
+// DecodeRefusal reads the body of a KindRefusal frame.
+func DecodeRefusal(body []byte) (*Refusal, error) {
+	if len(body) < 10 {
+		return nil, errors.New("short refusal frame")
+	}
+	return &Refusal{Window: int64(binary.BigEndian.Uint64(body)), Code: int(binary.BigEndian.Uint16(body[8:])), Reason: string(body[10:])}, nil
+}

@@ -1,0 +1,134 @@
+// Package backtest shows the incidents and pages that recorded metrics would
+// have raised. It runs the collector's test, the rule and the tracker that a
+// cluster runs, as if all of a line's collectors had seen the same samples.
+package backtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/offline/replay"
+)
+
+// Options describe the cluster that would have seen the recording.
+type Options struct {
+	// Inventory must hold every recorded line. Nil means just those, without topology.
+	Inventory *placement.Inventory
+	Window    time.Duration
+	PerLine   int
+	Policy    incident.Policy
+	// Progress, if set, is called after each window.
+	Progress func()
+}
+
+// Run tests a recording, which it uses up.
+func Run(ctx context.Context, recording *replay.Recording, options Options) (*Result, error) {
+	c, err := newCluster(recording.Lines, options)
+	if err != nil {
+		return nil, err
+	}
+	result := newResult(len(recording.Lines))
+	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
+	for window, err := range recording.Windows() {
+		if err != nil {
+			return nil, err
+		}
+		record, err := c.decide(window)
+		if err != nil {
+			return nil, err
+		}
+		changes, err := tracker.Step(incident.Window{Record: record}, c.epoch)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		result.add(window.Start, record, changes)
+		if options.Progress != nil {
+			options.Progress()
+		}
+	}
+	return result, result.finish(options.Window)
+}
+
+// cluster decides windows as one committee of collectors that agree.
+type cluster struct {
+	epoch *placement.Epoch
+	rule  *fdr.Rule
+	// ids are the recorded lines, ascending, and columns their places in a replay.Window.
+	ids     []uint32
+	columns []int
+}
+
+func newCluster(names []string, options Options) (c *cluster, err error) {
+	if len(names) == 0 {
+		return nil, errors.New("there are no samples")
+	}
+	inventory := options.Inventory
+	if inventory == nil {
+		if inventory, err = flatInventory(names); err != nil {
+			return nil, err
+		}
+	}
+	c = &cluster{epoch: &placement.Epoch{Inventory: inventory}}
+	columnOf := map[uint32]int{}
+	for column, name := range names {
+		id, known := inventory.Lookup(name)
+		if !known {
+			return nil, fmt.Errorf("line %q has samples, and is not in the inventory", name)
+		}
+		c.ids, columnOf[id] = append(c.ids, id), column
+	}
+	slices.Sort(c.ids)
+	for _, id := range c.ids {
+		c.columns = append(c.columns, columnOf[id])
+	}
+	if c.epoch.Rule, err = fdr.DefaultParams(inventory.Count(), options.PerLine, placement.DefaultAlpha); err != nil {
+		return nil, err
+	}
+	c.rule, err = fdr.NewRule(c.epoch.Rule)
+	return c, err
+}
+
+func flatInventory(names []string) (*placement.Inventory, error) {
+	builder := placement.NewBuilder(nil)
+	for _, name := range slices.Sorted(slices.Values(names)) { // The order of rows must not matter.
+		if _, err := builder.Add(name, placement.Place{}); err != nil {
+			return nil, err
+		}
+	}
+	return builder.Build(), nil
+}
+
+func (c *cluster) decide(window replay.Window) (*wire.Record, error) {
+	record := &wire.Record{Summary: wire.Summary{Window: window.Number, Status: wire.Published}}
+	var report fdr.Report
+	for position, id := range c.ids {
+		value := window.P[c.columns[position]]
+		if math.IsNaN(value) {
+			record.Blind = append(record.Blind, id)
+			continue
+		}
+		p, err := fdr.ParseP(value)
+		if err != nil {
+			return nil, err
+		}
+		if p >= c.rule.Cut() {
+			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, p)
+		}
+	}
+	if len(report.Lines) == 0 {
+		return record, nil
+	}
+	view := c.rule.Merge(len(c.ids), slices.Repeat([]*fdr.Report{&report}, c.epoch.Rule.PerLine))
+	for _, alert := range c.rule.Rank(view.Candidates) {
+		record.Alerts = append(record.Alerts, wire.Alert{Line: c.ids[alert.Line], E: wire.StrengthOf(alert.E.Float())})
+	}
+	return record, nil
+}

@@ -1,0 +1,106 @@
+package backtest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Result is what the on-call engineers would have had.
+type Result struct {
+	Lines int `json:"lines"`
+	// Windows counts those in which any line had a verdict, and Days is their length.
+	Windows         int                 `json:"windows"`
+	Days            float64             `json:"days"`
+	Alerts          int                 `json:"alerts"`
+	Pages           int                 `json:"pages"`
+	IncidentsPerDay float64             `json:"incidents_per_day"`
+	PagesPerDay     float64             `json:"pages_per_day"`
+	ByDay           []Day               `json:"by_day"`
+	Incidents       []incident.Incident `json:"incidents"` // by id, as they stood at the end
+}
+
+// Day is one date in UTC. A page is an incident's becoming critical, or coming
+// back as critical after it was resolved.
+type Day struct {
+	Date      string `json:"date"`
+	Incidents int    `json:"incidents"`
+	Pages     int    `json:"pages"`
+}
+
+func newResult(lines int) *Result { return &Result{Lines: lines, Incidents: []incident.Incident{}} }
+
+func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Change) {
+	if date := start.Format(time.DateOnly); len(r.ByDay) == 0 || r.ByDay[len(r.ByDay)-1].Date != date {
+		r.ByDay = append(r.ByDay, Day{Date: date})
+	}
+	day := &r.ByDay[len(r.ByDay)-1]
+	if len(record.Blind) < r.Lines {
+		r.Windows++
+	}
+	r.Alerts += len(record.Alerts)
+	for _, change := range changes {
+		if int(change.Incident.ID) > len(r.Incidents) {
+			r.Incidents = append(r.Incidents, incident.Incident{})
+			day.Incidents++
+		}
+		known := &r.Incidents[change.Incident.ID-1]
+		if change.Incident.Paging() && !known.Paging() {
+			day.Pages++
+			r.Pages++
+		}
+		*known = change.Incident
+	}
+}
+
+func (r *Result) finish(window time.Duration) error {
+	if r.Windows == 0 {
+		return fmt.Errorf("nothing could be tested: a line needs samples in more than %d windows of %v", detect.WarmUp, window)
+	}
+	r.Days = float64(r.Windows) * window.Hours() / 24
+	r.IncidentsPerDay, r.PagesPerDay = float64(len(r.Incidents))/r.Days, float64(r.Pages)/r.Days
+	return nil
+}
+
+var incidentRows = display.Table[incident.Incident]{
+	Columns: []string{"id", "opened", "ended", "state", "severity", "lines", "flapping", "title"},
+	Empty:   "No incidents.",
+	Row: func(i incident.Incident) []string {
+		ended := ""
+		if !i.Ended.IsZero() {
+			ended = i.Ended.Format(time.RFC3339)
+		}
+		return []string{
+			fmt.Sprint(i.ID), i.Opened.Format(time.RFC3339), ended, string(i.State), string(i.Severity),
+			strconv.Itoa(i.Peak), strconv.FormatBool(i.Flapping), i.Title(),
+		}
+	},
+}
+
+var dayRows = display.Table[Day]{
+	Columns: []string{"date", "incidents", "pages"},
+	Row:     func(d Day) []string { return []string{d.Date, strconv.Itoa(d.Incidents), strconv.Itoa(d.Pages)} },
+}
+
+// Print writes the result. CSV has the incidents only.
+func (r *Result) Print(w io.Writer, format display.Format) error {
+	if format == display.JSON {
+		return display.Object(w, r)
+	}
+	err := incidentRows.Print(w, format, display.Each(r.Incidents))
+	if err != nil || format == display.CSV {
+		return err
+	}
+	fmt.Fprintln(w)
+	err = dayRows.Print(w, format, display.Each(r.ByDay))
+	_, summaryErr := fmt.Fprintf(w, "\nlines: %d, days tested: %.3g, alerts: %d\nincidents: %d (%.1f a day), pages: %d (%.1f a day)\n",
+		r.Lines, r.Days, r.Alerts, len(r.Incidents), r.IncidentsPerDay, r.Pages, r.PagesPerDay)
+	return errors.Join(err, summaryErr)
+}

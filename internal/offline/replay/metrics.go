@@ -1,0 +1,135 @@
+package replay
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/table"
+)
+
+// maxNames bounds the metrics that are remembered. The rest can only be ignored ones.
+const maxNames = 1000
+
+// A metric is one name in a file's metric column.
+type metric struct {
+	name     string
+	id       detect.MetricID
+	tested   bool
+	firstRow int
+	rows     int
+}
+
+// rare says that no line has enough of the metric for a verdict.
+func (m *metric) rare() bool { return m.rows <= detect.WarmUp }
+
+// metrics are those of a file. The test takes any name for a new metric, so a
+// slip in one would silently split a series, or lose its settings.
+type metrics struct {
+	config detect.Config
+	byName map[string]*metric
+	list   []*metric // in the order in which they first appear
+}
+
+func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detector) (*metric, error) {
+	if m := ms.byName[name]; m != nil {
+		return m, nil
+	}
+	m := &metric{name: strings.Clone(name), firstRow: rows.Row()}
+	ignored := detector.Ignores(name) || strings.HasPrefix(name, feed.ScrapePrefix)
+	if !ignored {
+		m.id, m.tested = detector.Metric(name)
+	}
+	if !m.tested && !ignored {
+		return nil, rows.Errorf("metric %q is one too many: name it in the config, or ignore some (%d are tested without)", name, detect.MaxMetrics)
+	}
+	if m.tested || len(ms.list) < maxNames {
+		ms.byName[m.name], ms.list = m, append(ms.list, m)
+	}
+	return m, nil
+}
+
+// check refuses a name that looks like a slip for a commoner one that is tested,
+// unless the config names it.
+func (ms *metrics) check() error {
+	for _, m := range ms.list {
+		if _, named := ms.config.Metrics[m.name]; named {
+			continue
+		}
+		for _, meant := range ms.list {
+			if meant.tested && meant != m && ms.slip(m, meant) {
+				return fmt.Errorf("row %d: metric %q (%d rows) looks like a slip for %q (%d rows): correct it, or name it in the config if it is another metric",
+					m.firstRow, m.name, m.rows, meant.name, meant.rows)
+			}
+		}
+	}
+	return nil
+}
+
+func (ms *metrics) slip(m, meant *metric) bool {
+	if _, named := ms.config.Metrics[meant.name]; m.tested && !named && m.rows > meant.rows {
+		return false
+	}
+	typed, wanted := norm.NFKC.String(m.name), norm.NFKC.String(meant.name)
+	if !slices.Equal(numbersIn(typed), numbersIn(wanted)) { // Such as queue_1 and queue_2.
+		return false
+	}
+	typed, wanted = table.Fold(typed), table.Fold(wanted)
+	return typed == wanted || m.rare() && !meant.rare() && oneKeyApart(typed, wanted)
+}
+
+func numbersIn(name string) []string {
+	return strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsDigit(r) })
+}
+
+// oneKeyApart reports whether one letter added, dropped, changed or swapped with the next makes a into b.
+func oneKeyApart(a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	swapped := len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
+	return swapped || max(len(a), len(b)) == 1
+}
+
+// Names sorts the metrics of a file by what became of them.
+type Names struct {
+	// Tested metrics can give verdicts, and Rare ones have too few rows for any.
+	Tested, Rare []string
+	// Ignored metrics are dropped by the config, or describe a scrape.
+	Ignored []string
+	// Absent are the config's names and patterns that match no metric.
+	Absent []string
+}
+
+func (ms *metrics) names() (names Names) {
+	for _, m := range ms.list {
+		switch {
+		case !m.tested:
+			names.Ignored = append(names.Ignored, m.name)
+		case m.rare():
+			names.Rare = append(names.Rare, m.name)
+		default:
+			names.Tested = append(names.Tested, m.name)
+		}
+	}
+	for _, pattern := range slices.Sorted(maps.Keys(ms.config.Metrics)) {
+		matches := func(m *metric) bool {
+			matched, _ := path.Match(pattern, m.name) // The config has no bad pattern.
+			return matched || pattern == m.name
+		}
+		if !ms.config.Metrics[pattern].Ignore && !slices.ContainsFunc(ms.list, matches) {
+			names.Absent = append(names.Absent, pattern)
+		}
+	}
+	return names
+}

@@ -1,0 +1,71 @@
+package replay
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+)
+
+// longestGap is how many windows in a row are yielded when they hold neither samples nor verdicts.
+const longestGap = 1000
+
+// Window is the test's result for one window.
+type Window struct {
+	Number int64
+	Start  time.Time
+	// P holds each line's p-value, NaN where there is no verdict. It is reused for the next window.
+	P []float64
+}
+
+// Windows tests the recording, and can do so only once. It yields the windows
+// from the first sample's to the last's, in order, cutting short any gap in
+// which nothing at all is heard.
+func (r *Recording) Windows() iter.Seq2[Window, error] {
+	return func(yield func(Window, error) bool) {
+		defer r.spool.close()
+		numbers := r.spool.numbers()
+		for i, number := range numbers {
+			if err := r.observe(number); err != nil {
+				yield(Window{}, err)
+				return
+			}
+			next := numbers[min(i+1, len(numbers)-1)]
+			for blind := 0; blind <= longestGap; {
+				w := Window{number, time.Unix(0, number*int64(r.window)).UTC(), r.detector.Close(number)}
+				if !yield(w, nil) {
+					return
+				}
+				if number++; number >= next {
+					break
+				}
+				if !slices.ContainsFunc(w.P, func(p float64) bool { return !math.IsNaN(p) }) {
+					blind++
+				}
+			}
+		}
+	}
+}
+
+// observe gives a window's samples to the test.
+func (r *Recording) observe(number int64) error {
+	r.detector.Close(number - 1)
+	start := number * int64(r.window)
+	blocks, err := r.spool.take(number)
+	ordered := true
+	for _, block := range blocks {
+		decode(block, func(s sample) {
+			ordered = r.order.ascending(s, start, len(r.Lines)) && ordered
+			r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, start+s.offset), s.value)
+		})
+	}
+	if !ordered {
+		return r.checkRepeats(start, blocks)
+	}
+	return err
+}
+
+// Remaining returns how many windows with samples Windows has yet to test.
+func (r *Recording) Remaining() int { return len(r.spool.windows) }

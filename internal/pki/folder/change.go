@@ -1,0 +1,111 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const tokensDir = "tokens"
+
+var errNoToken = errors.New("no token")
+
+// tokenName leaves out the length, since counting in the pattern takes 2.5 MB in every process.
+var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]*$`)
+
+// TokenPath returns where the operator's folder keeps the token with a name.
+func (o *Operator) TokenPath(name string) (string, error) {
+	if !tokenName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
+		return "", fmt.Errorf("a token's name is up to 64 letters, digits and . _ @ -, not %q", name)
+	}
+	if role := identity.Role(name); role == identity.Reader || role == identity.Operator {
+		return filepath.Join(o.Dir, TokenFile(role)), nil
+	}
+	return filepath.Join(o.Dir, tokensDir, name+".token"), nil
+}
+
+// IssueToken makes a token, and keeps it so that its name is not given twice.
+func (o *Operator) IssueToken(id identity.Identity) (string, error) {
+	path, err := o.TokenPath(id.Name)
+	if err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(path); err == nil {
+		return "", fmt.Errorf("the name %q has been used: see %s", id.Name, path)
+	}
+	return o.writeToken(id)
+}
+
+func (o *Operator) writeToken(id identity.Identity) (string, error) {
+	path, err := o.TokenPath(id.Name)
+	if err != nil {
+		return "", err
+	}
+	token := o.Tokens.Issue(id)
+	return token, replaceFile(filepath.Dir(path), file{filepath.Base(path), []byte(token + "\n"), secret})
+}
+
+// TokenHolder returns whom the token with a name was issued to.
+func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
+	path, err := o.TokenPath(name)
+	if err != nil {
+		return identity.Identity{}, err
+	}
+	token, err := ReadToken(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return identity.Identity{}, fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
+	} else if err != nil {
+		return identity.Identity{}, err
+	}
+	return o.Tokens.Verify(token)
+}
+
+// CollectorNames lists the collectors that have folders.
+func (o *Operator) CollectorNames() (names []string, err error) {
+	entries, err := os.ReadDir(CollectorDir(o.Dir, ""))
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// NextIndex returns an index that no aggregator has had, as far as this folder knows.
+func (o *Operator) NextIndex() (next int) {
+	for _, member := range o.Aggregators {
+		next = max(next, member.Index+1)
+	}
+	entries, _ := os.ReadDir(filepath.Dir(AggregatorDir(o.Dir, 0))) // They may all have been moved away.
+	for _, entry := range entries {
+		if index, err := strconv.Atoi(entry.Name()); err == nil {
+			next = max(next, index+1)
+		}
+	}
+	return next
+}
+
+// SetAggregators records a running cluster's members, here and in those of
+// their folders that are here. None of these may found a cluster any more.
+func (o *Operator) SetAggregators(members []Member) error {
+	o.Aggregators = members
+	err := o.replaceCluster(o.Dir)
+	for _, member := range members {
+		dir := AggregatorDir(o.Dir, member.Index)
+		if _, absent := os.Stat(dir); absent == nil {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, createTokenFile)), o.replaceCluster(dir))
+		}
+	}
+	return err
+}
+
+func (o *Operator) replaceCluster(dir string) error {
+	return replaceFile(dir, file{clusterFile, o.encode(), public})
+}

@@ -1,0 +1,170 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const (
+	// MaxVoters is how many of a new cluster's aggregators vote.
+	MaxVoters     = 5
+	defaultWindow = 10 * time.Second
+)
+
+// Options describes a new cluster. Those after Aggregators may be left zero.
+type Options struct {
+	Inventory   *placement.Inventory
+	Collectors  []placement.Collector
+	Aggregators []string // HOST:PORT
+
+	Window      time.Duration  // default 10 s
+	Lag         time.Duration  // default none
+	PerLine     int            // default: the smallest safe size
+	Alpha       float64        // default placement.DefaultAlpha
+	Compromised float64        // the share of liars to size for; default placement.DefaultCompromised
+	Key         *placement.Key // default random; set it only to repeat a simulation
+}
+
+// Sizing returns the committee size that Init would use, with its risk.
+func (o Options) Sizing() (placement.Sizing, error) {
+	fleet := placement.FleetOf(o.Collectors, o.Inventory.Count())
+	return fleet.Choose(o.PerLine, cmp.Or(o.Compromised, placement.DefaultCompromised))
+}
+
+func (o Options) cluster() Cluster {
+	c := Cluster{
+		ID:       strings.ToLower(rand.Text()[:16]),
+		Schedule: wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
+	}
+	for i, address := range o.Aggregators {
+		c.Aggregators = append(c.Aggregators, Member{Index: i, Address: strings.TrimSpace(address), Voter: i < MaxVoters})
+	}
+	return c
+}
+
+func (o Options) firstEpoch() (*placement.Epoch, error) {
+	size, err := o.Sizing()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := fdr.DefaultParams(o.Inventory.Count(), size.PerLine, cmp.Or(o.Alpha, placement.DefaultAlpha))
+	if err != nil {
+		return nil, err
+	}
+	key := placement.NewKey()
+	if o.Key != nil {
+		key = *o.Key
+	}
+	epoch, err := placement.NewEpoch(o.Inventory, o.Collectors, rule, key)
+	if err != nil {
+		return nil, err
+	}
+	epoch.Compromised = cmp.Or(o.Compromised, epoch.Compromised)
+	return epoch, nil
+}
+
+// Init creates a cluster's folders and credentials in dir, which must be empty
+// or absent. If it fails, it leaves no files there.
+func Init(dir string, options Options) error {
+	o := &Operator{Cluster: options.cluster(), Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{identity.NewTokenKey()}}}
+	if err := o.check(); err != nil {
+		return err
+	}
+	epoch, err := options.firstEpoch()
+	if err != nil {
+		return err
+	}
+	if o.authority, err = identity.NewAuthority(o.ID); err != nil {
+		return err
+	}
+	if err := claim(dir); err != nil {
+		return err
+	}
+	if err := o.found(epoch); err != nil {
+		return errors.Join(err, empty(dir))
+	}
+	return nil
+}
+
+// claim makes sure that no other cluster is, or is being, written in dir.
+func claim(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: a new cluster needs a folder of its own", dir)
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(dir, privateDir), 0o700)
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+// firstOwners returns where each seated collector will report. One that starts there needs
+// no second handshake, and its assignment is built by one aggregator and not by all.
+func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
+	ids := make([]uint64, len(c.Aggregators))
+	for i, member := range c.Aggregators {
+		ids[i] = uint64(member.Index) + 1
+	}
+	first := map[string]string{}
+	for i, committee := range epoch.Committees {
+		owner, _ := c.Member(int(placement.Owners(i, ids)[0]) - 1)
+		for _, id := range committee.Members {
+			first[epoch.Collectors[id].Name] = owner.Address
+		}
+	}
+	return first
+}
+
+// found writes everything. cluster.json comes last, so an interrupted run
+// leaves nothing that passes for an operator's folder.
+func (o *Operator) found(epoch *placement.Epoch) error {
+	encoded, err := epoch.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	if err := replaceFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
+		return err
+	}
+	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, encoded, secret}}
+	for _, member := range o.Aggregators {
+		if err := o.writeAggregator(member, founding...); err != nil {
+			return err
+		}
+	}
+	names := make([]string, len(epoch.Collectors))
+	for i, collector := range epoch.Collectors {
+		names[i] = collector.Name
+	}
+	if err := o.writeCollectors(names, o.firstOwners(epoch)); err != nil {
+		return err
+	}
+	var tokens []file
+	for _, role := range []identity.Role{identity.Reader, identity.Operator} {
+		token := o.Tokens.Issue(identity.Identity{Role: role, Name: string(role)})
+		tokens = append(tokens, file{TokenFile(role), []byte(token + "\n"), secret})
+	}
+	return replaceFiles(o.Dir, append(tokens, o.publicFiles()...)...)
+}

@@ -1,0 +1,147 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// Operator is the content of the operator's folder, from which nodes' folders are made.
+type Operator struct {
+	Cluster
+	Dir    string
+	Tokens *Keyring
+	// Validity is how long the certificates that it makes last. Zero means identity.DefaultValidity.
+	Validity  time.Duration
+	authority *identity.Authority
+}
+
+// LoadOperator reads the folder that Init made.
+func LoadOperator(dir string) (*Operator, error) {
+	cluster, err := LoadCluster(dir)
+	if err != nil {
+		return nil, err
+	}
+	var ca identity.KeyPair
+	private := filepath.Join(dir, privateDir)
+	if ca.Key, err = os.ReadFile(filepath.Join(private, caKeyFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s cannot issue credentials: only the folder that `quorvet init` made has %s/%s", dir, privateDir, caKeyFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if ca.Cert, err = os.ReadFile(filepath.Join(dir, identity.CAFile)); err != nil {
+		return nil, err
+	}
+	o := &Operator{Cluster: cluster, Dir: dir}
+	if o.authority, err = identity.ParseAuthority(ca); err != nil {
+		return nil, err
+	}
+	o.Tokens, err = loadKeyring(private)
+	return o, err
+}
+
+// file is one file of a folder.
+type file struct {
+	name string
+	data []byte
+	mode fs.FileMode
+}
+
+const (
+	public fs.FileMode = 0o644
+	secret fs.FileMode = 0o600
+)
+
+func writeFiles(dir string, files ...file) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if err := os.WriteFile(filepath.Join(dir, f.name), f.data, f.mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceFile never lets a reader, or a crash, leave half of a file.
+func replaceFile(dir string, f file) error {
+	return durable.Replace(filepath.Join(dir, f.name), f.mode, durable.Bytes(f.data))
+}
+
+// replaceFiles is for what could not be made again after a power cut.
+func replaceFiles(dir string, files ...file) error {
+	for _, f := range files {
+		if err := replaceFile(dir, f); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(filepath.Dir(dir))
+}
+
+func (o *Operator) publicFiles() []file {
+	return []file{{identity.CAFile, o.authority.Cert, public}, {clusterFile, o.encode(), public}}
+}
+
+// writeNode gives a node a new key and certificate. The certificate is written
+// after its key, since a running node reloads when the certificate changes.
+func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, extra ...file) error {
+	pair, err := o.authority.Issue(id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
+	if err != nil {
+		return err
+	}
+	credentials := []file{{identity.KeyFile, pair.Key, secret}, {identity.CertFile, pair.Cert, public}}
+	write := replaceFiles
+	if id.Role == identity.Collector {
+		write = writeFiles // There are thousands, and a renewal makes any of them again.
+	}
+	return write(dir, slices.Concat(o.publicFiles(), extra, credentials)...)
+}
+
+// WriteCollectors makes or renews the folders of the named collectors.
+func (o *Operator) WriteCollectors(names []string) error { return o.writeCollectors(names, nil) }
+
+// writeCollectors also takes each one's Cluster.First, by name.
+func (o *Operator) writeCollectors(names []string, first map[string]string) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, name := range names {
+		group.Go(func() error {
+			own := *o
+			own.First = first[name]
+			return own.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil)
+		})
+	}
+	return group.Wait()
+}
+
+// WriteAggregator makes or renews an aggregator's folder. It cannot found a
+// cluster from an empty disk: it can only join one.
+func (o *Operator) WriteAggregator(member Member) error { return o.writeAggregator(member) }
+
+func (o *Operator) writeAggregator(member Member, extra ...file) error {
+	host, _, err := net.SplitHostPort(member.Address)
+	if err != nil {
+		return err
+	}
+	// The loopback names let curl reach an aggregator from its own machine.
+	hosts := []string{"localhost", "127.0.0.1", "::1"}
+	if !slices.Contains(hosts, host) {
+		hosts = append(hosts, host)
+	}
+	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
+	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, keyFile(o.Tokens.current()))...)
+}

@@ -1,0 +1,131 @@
+package raftlog
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Backup writes this replica's applied state, with all its history, while the
+// log goes on. It works without a majority, so that a last survivor can be
+// saved; call Barrier first to be sure that the backup is up to date.
+func (l *Log) Backup(ctx context.Context, w io.Writer) error { return l.export(ctx, w, nil) }
+
+func (l *Log) export(ctx context.Context, w io.Writer, have holdings) error {
+	r := l.replica.Load()
+	return r.read(func(v *view) error {
+		header := imageHeader{label: label{formatVersion, l.cfg.Cluster}, Term: l.Status().Term}
+		return writeImage(haltingWriter{haltingWriter{w, ctx}, r.life}, v, header, have)
+	})
+}
+
+// haltingWriter fails once its context has ended.
+type haltingWriter struct {
+	w   io.Writer
+	ctx context.Context
+}
+
+func (h haltingWriter) Write(p []byte) (int, error) {
+	if err := h.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return h.w.Write(p)
+}
+
+// Restore writes, from a backup, the data folder of one voter of a cluster
+// that is founded anew. The folder must hold no data. The other members start
+// with empty folders; the cluster serves once all its voters are up. If several
+// voters are restored, the latest restore wins and the others copy it. Replicas
+// that ran before the restore are ignored, and never become members again until
+// their folders are emptied.
+func Restore(dir string, backup io.Reader, options RestoreOptions) error {
+	image, err := openImage(bufio.NewReader(backup), options.Cluster)
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	if options.Members == nil {
+		options.Members = image.header.Head.Membership.Members
+	}
+	if err := checkMembers(options.Members); err != nil {
+		return err
+	}
+	// A restored cluster starts from what its voters hold.
+	if slices.ContainsFunc(options.Members, func(m Member) bool { return m.ID == options.ID && !m.Voter }) {
+		return errors.New("this member does not vote: restore on a voter, and start this one with an empty data folder")
+	}
+	f, err := openFolder(options.FS, dir, options.Cluster)
+	if err != nil {
+		return err
+	}
+	defer f.lock.Close()
+	if f.has(storeName) {
+		return fmt.Errorf("%s already holds data: move it away first", dir)
+	}
+	if err := f.fs.RemoveAll(f.path(restoringName)); err != nil {
+		return err
+	}
+	s, err := openStore(f, restoringName, slog.New(slog.DiscardHandler))
+	if err == nil {
+		if err = s.fs.await(func() error { return s.refound(image, options) }); s.fs.failed.Err() == nil {
+			err = errors.Join(err, s.close())
+		}
+	}
+	if err != nil {
+		return errors.Join(err, f.fs.RemoveAll(f.path(restoringName)))
+	}
+	return f.rename(restoringName, storeName)
+}
+
+func (s *store) refound(image *imageReader, options RestoreOptions) error {
+	install, err := s.stage(image)
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	if err := s.commit(install, false); err != nil {
+		return err
+	}
+	lineage := lineageAfter(image.header.Head.Lineage, time.Now())
+	commands, err := s.restoreCommands(options, lineage)
+	if err != nil {
+		return err
+	}
+	t := s.begin()
+	for _, command := range commands {
+		if _, err := options.Machine.Apply(t, command); t.outcome(err) != nil {
+			return fmt.Errorf("apply a command to the restored state: %w", t.outcome(err))
+		}
+	}
+	return s.bootstrap(t.batch, lineage, options.Members)
+}
+
+// lineageAfter draws a lineage that no other restore has, even of the same backup.
+// Its top bits are the time, so that it also supersedes restores that the backup knows nothing of.
+func lineageAfter(backup uint64, now time.Time) uint64 {
+	const randomBits = 22
+	ms := now.UnixMilli()
+	if earlier := int64(backup >> randomBits); ms <= earlier { // One of the two clocks was wrong.
+		ms = earlier + 1 + rand.Int64N(time.Hour.Milliseconds())
+	}
+	return uint64(ms)<<randomBits | rand.Uint64N(1<<randomBits)
+}
+
+func (s *store) restoreCommands(options RestoreOptions, lineage uint64) (commands [][]byte, err error) {
+	if options.Commands == nil {
+		return nil, nil
+	}
+	err = s.read(func(v *view) error {
+		if err := options.Machine.Load(v); err != nil {
+			return fmt.Errorf("load the restored state: %w", err)
+		}
+		options.Machine.Publish()
+		commands, err = options.Commands(lineage)
+		return err
+	})
+	return commands, err
+}

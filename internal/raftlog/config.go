@@ -1,0 +1,98 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+)
+
+// Member is one replica of the log. Its ID is at least 1.
+type Member = core.Member
+
+// Config describes one replica.
+type Config struct {
+	// Dir is the data folder. It is made if it is missing.
+	Dir string
+	// Cluster is the cluster's id. A disk or a peer of another cluster is refused.
+	Cluster string
+	ID      uint64
+	// Members are the first members of a new cluster. For a replica with an
+	// empty disk they are the seeds that it asks for the current members.
+	// A joiner lists itself too, so that it can be answered before it is added.
+	Members []Member
+	// TokenPath names the one-use file that lets an empty disk found a
+	// cluster. Open removes it. It is not looked up through FS.
+	TokenPath string
+	Machine   Machine
+	// Dial opens an authenticated connection, which the member passes to its Serve.
+	Dial func(context.Context, Member) (net.Conn, error)
+	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
+	// replaced sooner. A replica that starts causes one, and waits up to 2 s for the leader not to be busy. It must not block.
+	Busy func() bool
+	// FS holds Dir. Nil means the operating system's.
+	FS vfs.FS
+	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.
+	Pipe   func() (io.ReadCloser, io.WriteCloser, error)
+	Logger *slog.Logger
+}
+
+// The phases that Status reports.
+const (
+	PhaseRecovering = "recovering"  // waiting for voters to answer the recovery polls
+	PhaseCatchingUp = "catching-up" // fetching what the others have committed
+	PhaseServing    = "serving"
+	PhaseOutside    = "not-a-member" // not added yet, or removed
+	PhaseSuperseded = "superseded"   // from before the cluster was restored
+	PhaseStopped    = "stopped"
+)
+
+// Status is what a replica knows of itself. Its slices must not be changed.
+type Status struct {
+	// Serving says that the replica has caught up since it started.
+	Serving bool
+	Phase   string
+	// Leader is 0 while none is known.
+	Leader, Term, Applied uint64
+	// Vote is the candidate that the replica supports in Term, or 0.
+	Vote uint64
+	// WaitingFor lists the voters whose silence holds up recovery.
+	WaitingFor []uint64
+	Members    []Member
+	// Damaged says that a corrupt block was found and is not yet repaired.
+	Damaged bool
+}
+
+var (
+	// ErrNotLeader says that nothing was proposed, because this replica does not lead.
+	ErrNotLeader = core.ErrNotLeader
+	// ErrOutcomeUnknown says that leadership ended first: the proposal may yet commit, or never.
+	ErrOutcomeUnknown = errors.New("leadership was lost before the outcome was known")
+	// ErrRecovering says that the replica has not caught up since it started.
+	ErrRecovering = errors.New("this replica is recovering")
+	// ErrDamaged says that a read met a corrupt block. Another replica can answer it.
+	ErrDamaged = errors.New("this replica's disk is damaged")
+	// ErrStopped says that Run has returned.
+	ErrStopped = errors.New("the log has stopped")
+)
+
+// RestoreOptions describes a cluster that is founded anew from a backup.
+type RestoreOptions struct {
+	// Cluster must be the id of the cluster that the backup came from.
+	Cluster string
+	// ID, if set, names the member whose folder this is. A learner is refused.
+	ID uint64
+	// Members are those of the new cluster. Nil keeps the backup's.
+	Members []Member
+	// Machine is loaded with the backup's state, and applies Commands to it.
+	Machine Machine
+	// Commands is called with the new lineage, once Machine is loaded. It may be nil.
+	Commands func(lineage uint64) ([][]byte, error)
+	// FS holds the data folder. Nil means the operating system's.
+	FS vfs.FS
+}

@@ -1,0 +1,237 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// guard makes a start safe although the disk may be old or empty, as long as
+// only a minority of the voters' disks are so at one time. Such a disk has
+// forgotten terms, votes and acknowledgements, and messages that rest on them
+// may still be on their way. The guard holds three rounds of polls, each until a
+// quorum has answered, and uses no clock:
+//
+//  1. listen: T is the highest term heard.
+//  2. level: the quorum moves to T.
+//  3. fence: the quorum, and this node, move to T+2 and report their logs.
+//
+// A term is only ever created one above a term that a majority holds, by an
+// election, or two above, by a fence. So this node has voted in no term above
+// T+1, and has been in none above T+2: after the fence its term is no lower than
+// it ever was, and it cannot vote twice. No leader that counted on the old disk
+// can commit anything more, and all that such leaders did commit is in the most
+// up-to-date log reported, the floor.
+//
+// The node then copies that log. Until its own disk reaches the floor it stays
+// suspect and takes no part in Raft: it neither votes, stands nor acknowledges.
+type guard struct {
+	n *Node
+
+	stage stage
+	nonce uint64
+	raise uint64
+	// answers are those to the current round, which began at the tick began.
+	answers map[uint64]Answer
+	began   int
+
+	// membership is the latest that any replica knows to be committed.
+	membership Membership
+	// peers holds each replica's run, as last heard.
+	peers map[uint64]sighting
+	// vouchers are those that name this run, the latest last.
+	vouchers []Voucher
+
+	// supersededAt is the tick at which a later lineage last answered.
+	supersededAt *int
+
+	// busy is the leader that last asked for the fence to wait, at the tick busyAt.
+	busy   uint64
+	busyAt int
+
+	// floor is nil until the fence has been answered.
+	floor  *Point
+	copier copier
+	// held is the latest message from a leader, which is answered once the guard lifts.
+	held *pb.Message
+}
+
+type stage int
+
+const (
+	listen stage = iota
+	level
+	fence
+	// rest is the pause before the fence round is held again. That can lower
+	// the floor, if the only log that reached it has since been lost.
+	rest
+)
+
+type sighting struct {
+	start uint64
+	at    int
+}
+
+const (
+	pollTicks = 5
+	restTicks = 30
+	// busyTicks is the longest that a fence waits for a busy leader.
+	busyTicks = 200
+)
+
+func newGuard(n *Node) *guard {
+	g := &guard{n: n, membership: n.log.committedMembership(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
+	g.copier = copier{n: n, nonce: n.nonce()}
+	g.begin(listen, 0)
+	return g
+}
+
+// hold keeps a message from Raft.
+func (g *guard) hold(m *pb.Message) {
+	if kind := m.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= g.held.GetTerm() {
+		g.held = m
+	}
+}
+
+func (g *guard) begin(s stage, raise uint64) {
+	g.stage, g.raise, g.began = s, raise, g.n.now
+	g.nonce, g.answers = g.n.nonce(), map[uint64]Answer{}
+	if s != rest {
+		g.poll()
+	}
+}
+
+// poll asks the voters again, even those that have answered: they may have
+// ceased to be suspect. The seeds are asked until this node is known to belong.
+func (g *guard) poll() {
+	targets := append(g.membership.Voters(), g.n.cfg.ID)
+	if g.stage == listen {
+		targets = append(append(targets, g.membership.ids(false)...), g.n.cfg.Seeds...)
+	}
+	poll := &Poll{Nonce: g.nonce, Raise: g.raise}
+	if len(g.vouchers) > 0 {
+		poll.Voucher = g.vouchers[len(g.vouchers)-1]
+	}
+	slices.Sort(targets)
+	for _, id := range slices.Compact(targets) {
+		g.n.send(Message{To: id, Poll: poll})
+	}
+}
+
+func (g *guard) tick() {
+	switch age := g.n.now - g.began; {
+	case g.stage == rest && age >= restTicks:
+		g.begin(fence, g.raise)
+	case g.stage != rest && age%pollTicks == 0:
+		g.poll()
+	}
+	g.catchUp()
+}
+
+func (g *guard) receive(m Message) {
+	a := *m.Answer
+	if a.Nonce == g.copier.nonce && m.Lineage == g.n.log.head.Lineage {
+		g.copier.receive(m.From, a, *g.floor)
+		return
+	}
+	if a.Busy {
+		g.busy, g.busyAt = m.From, g.n.now
+	} else if m.From == g.busy {
+		g.busy = 0
+	}
+	if a.Nonce != g.nonce || !g.sameLineage(m) {
+		return
+	}
+	if a.Membership.Index > g.membership.Index {
+		g.membership = a.Membership
+	}
+	known := g.peers[m.From].start == a.Start
+	g.peers[m.From] = sighting{a.Start, g.n.now}
+	if a.Suspect && !known {
+		// Suspects count only if they were all running before the round
+		// began. Otherwise disks that were lost one after another could
+		// make up more than a minority of one round's answers.
+		g.begin(g.stage, g.raise)
+		return
+	}
+	g.answers[m.From] = a
+	if g.quorate() {
+		g.advance()
+	}
+}
+
+// sameLineage says whether an answer counts. An empty node that has not yet
+// joined a lineage starts over with the latest that it hears of.
+func (g *guard) sameLineage(m Message) bool {
+	head := &g.n.log.head
+	if m.Answer.empty() || m.Lineage == head.Lineage {
+		return true
+	}
+	if m.Lineage < head.Lineage || g.floor != nil {
+		return false
+	}
+	switch {
+	case g.n.log.empty():
+		head.Lineage, g.membership = m.Lineage, m.Answer.Membership
+		g.begin(listen, 0)
+	case g.n.log.last().Term == BootstrapTerm && (head.Lineage == 0 || m.Answer.Last.Term == BootstrapTerm):
+		// It has never run: it was founded by a token, or is one of several restored together.
+		g.n.out.Discard = true
+	default:
+		g.supersededAt = new(g.n.now)
+	}
+	return false
+}
+
+// meet has an empty node poll a restored replica that has polled it, since its seeds may not name that one.
+func (g *guard) meet(m Message) {
+	if n := g.n; n.log.empty() && m.Lineage > n.log.head.Lineage && !slices.Contains(n.cfg.Seeds, m.From) {
+		n.cfg.Seeds = append(slices.Clone(n.cfg.Seeds), m.From)
+	}
+}
+
+// superseded says that a replica of a later lineage has answered lately.
+func (g *guard) superseded() bool {
+	return g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
+}
+
+func (g *guard) advance() {
+	switch g.stage {
+	case listen:
+		var highest uint64
+		for _, a := range g.answers {
+			highest = max(highest, a.Term)
+		}
+		g.begin(level, highest)
+	case level:
+		if now := g.n.now; g.busy == 0 || now-g.busyAt > restTicks || now-g.began >= busyTicks {
+			g.begin(fence, g.raise+2)
+		}
+	case fence:
+		if floor := g.tally().last; g.floor == nil || floor.Before(*g.floor) {
+			g.floor = &floor
+		}
+		g.copier.choose(g.answers, *g.floor, g.held.GetFrom())
+		g.begin(rest, g.raise)
+		g.catchUp()
+	}
+}
+
+// catchUp copies more of the log, or lifts the guard if the durable log has reached the floor.
+func (g *guard) catchUp() {
+	n := g.n
+	if g.floor == nil {
+		return
+	}
+	if n.log.last().Before(*g.floor) {
+		g.copier.ask()
+		return
+	}
+	n.guard = nil
+	if n.election.campaignAt < n.now+retryTicks {
+		n.campaignIn(retryTicks)
+	}
+	if g.held != nil {
+		n.receiveRaft(g.held)
+	}
+}

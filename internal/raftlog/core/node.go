@@ -1,0 +1,317 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Config describes a Node. Sizes that are 0 take their defaults.
+type Config struct {
+	ID uint64
+	// Seeds are the replicas to poll until the membership is known.
+	Seeds []uint64
+	// Rand must give a different sequence at each start.
+	Rand   *rand.Rand
+	Logger *slog.Logger
+	// PieceBytes is the size at which a command is split.
+	PieceBytes int
+	// KeepEntries is about how many applied entries stay in the log.
+	KeepEntries int
+}
+
+const (
+	defaultPieceBytes  = 1 << 20
+	defaultKeepEntries = 1024
+	keepBytes          = 16 << 20
+)
+
+// Node is one replica, from one start to the next. It is not safe for concurrent use.
+type Node struct {
+	cfg  Config
+	raft *raft.RawNode
+	log  *storedLog
+	out  Output
+
+	// start tells this run of the replica from every other.
+	start uint64
+	// now counts ticks.
+	now int
+	// heard holds the tick of each peer's latest Raft message.
+	heard map[uint64]int
+
+	// guard is nil once the disk is known to hold all that the replica ever acknowledged.
+	guard    *guard
+	survey   *survey
+	election election
+	barriers barriers
+	pieces   assembler
+
+	// unwritten counts the bytes of entries that wait for the disk, and
+	// writeTicks is how long the latest sync took.
+	unwritten, writeTicks int
+	// appended is the last entry that Raft has asked to store, and synced the index of the last that is durable.
+	appended Point
+	synced   uint64
+	unsynced unsynced
+	// receipts holds each voter's latest, and this node's own.
+	receipts map[uint64]Receipt
+	// busy is the driver's word that an election would come at a bad time.
+	busy bool
+	// reached is the last entry that Raft knows to be applied.
+	reached Point
+	// installed is the index of the last fetched state that Raft took.
+	installed uint64
+	fetching  bool
+	fetched   *fetched
+	// changeTerm is the term in which a membership was proposed, until one is applied.
+	changeTerm uint64
+}
+
+// New starts a replica on what its disk holds.
+func New(cfg Config, stored Stored) (*Node, error) {
+	if cfg.PieceBytes == 0 {
+		cfg.PieceBytes = defaultPieceBytes
+	}
+	if cfg.KeepEntries == 0 {
+		cfg.KeepEntries = defaultKeepEntries
+	}
+	log, err := newStoredLog(stored, cfg.KeepEntries)
+	if err != nil {
+		return nil, err
+	}
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:                        cfg.ID,
+		ElectionTick:              quorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   log,
+		Applied:                   stored.Applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(cfg.PieceBytes),
+		MaxCommittedSizePerReady:  16 * uint64(cfg.PieceBytes),
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          16 * uint64(cfg.PieceBytes),
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(cfg.Logger),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft: %w", err)
+	}
+	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}}
+	n.appended, n.synced = log.last(), log.last().Index
+	n.start = n.nonce()
+	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
+	n.Barrier()
+	return n, nil
+}
+
+// nonce returns a random number that is never 0.
+func (n *Node) nonce() uint64 { return n.cfg.Rand.Uint64() | 1 }
+
+// Tick tells the node that TickInterval has passed.
+func (n *Node) Tick() {
+	n.now++
+	n.election.deaf = 0
+	if n.guard != nil {
+		n.guard.tick()
+	}
+	if n.survey != nil {
+		n.tickSurvey()
+	}
+	if n.fetched != nil {
+		n.offerFetched()
+	}
+	if n.leads() {
+		n.raft.Tick()
+		if n.hurries() && n.now%hurriedBeatTicks == 0 {
+			n.beat()
+		}
+		n.watchDisk()
+	} else {
+		n.tickElection()
+	}
+}
+
+// Idle returns the number of the next tick, counted from 1, at which the node
+// may have something to send. A driver can sleep until then, if it delivers the
+// ticks that are due before any other input. A leader that has lost its
+// majority then steps down up to one heartbeat late.
+func (n *Node) Idle() int {
+	e := n.election
+	switch {
+	case n.guard != nil || n.survey != nil || n.fetched != nil || n.barriers.done < n.barriers.issued:
+		return 1
+	case n.leads() && n.synced < e.owed:
+		return 1
+	case n.leads() && n.busy:
+		return min(heartbeatTicks-(n.now-e.heardAt)%heartbeatTicks, hurriedBeatTicks-n.now%hurriedBeatTicks)
+	case n.leads():
+		return heartbeatTicks - (n.now-e.heardAt)%heartbeatTicks
+	case n.now < e.leaseEnd():
+		return max(1, min(e.campaignAt, e.leaseEnd())-n.now)
+	}
+	return max(1, e.campaignAt-n.now)
+}
+
+// Receive takes a message from a peer.
+func (n *Node) Receive(m Message) {
+	switch {
+	case m.Poll != nil:
+		n.receivePoll(m)
+	case m.Answer != nil:
+		if n.guard != nil {
+			n.guard.receive(m)
+		}
+		if n.survey != nil {
+			n.receiveSurvey(m)
+		}
+	case m.Lineage != n.log.head.Lineage:
+	case m.Receipt != nil:
+		n.countReceipt(m.From, *m.Receipt)
+	case m.Raft == nil || n.overtook(m.Raft):
+	case n.guard != nil:
+		n.guard.hold(m.Raft)
+	default:
+		n.receiveRaft(m.Raft)
+	}
+}
+
+func (n *Node) receiveRaft(m *pb.Message) {
+	n.heard[m.GetFrom()] = n.now
+	led := n.leads()
+	if m.GetType() == pb.MsgPreVote {
+		// A candidacy thus proves that a majority holds the term before it,
+		// which is what bounds the votes that a lost disk can have cast.
+		n.raiseTerm(m.GetTerm() - 1)
+	}
+	if m.GetType() == pb.MsgSnap && n.needsFetch(m) {
+		n.fetchFrom(m.GetFrom())
+		return
+	}
+	if m.GetType() == pb.MsgReadIndex && !n.mayReadIndex() {
+		return
+	}
+	if m.GetType() == pb.MsgPreVoteResp && !n.awaits(m) {
+		return
+	}
+	n.step(m)
+	n.observe(m, led)
+}
+
+// step passes a message to Raft, which refuses only those from replicas that it does not know.
+func (n *Node) step(m *pb.Message) { _ = n.raft.Step(m) }
+
+// raiseTerm moves to a later term, as a follower that has not voted.
+func (n *Node) raiseTerm(term uint64) {
+	if term > n.term() {
+		n.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+	}
+}
+
+func (n *Node) term() uint64 { return n.raft.BasicStatus().GetTerm() }
+
+func (n *Node) leads() bool { return n.raft.BasicStatus().RaftState == raft.StateLeader }
+
+// established says that the node leads, and has applied all that earlier leaders committed.
+func (n *Node) established() bool { return n.leads() && n.reached.Term == n.term() }
+
+func (n *Node) send(m Message) {
+	m.From, m.Lineage = n.cfg.ID, n.log.head.Lineage
+	if m.To == n.cfg.ID {
+		n.Receive(m)
+		return
+	}
+	n.out.Messages = append(n.out.Messages, m)
+}
+
+// Drain returns the work that has arisen since it was last called.
+func (n *Node) Drain() Output {
+	n.askBarrier()
+	n.collect()
+	n.barriers.pass(n.reached.Index)
+	out := n.out
+	n.out = Output{}
+	return out
+}
+
+// collect turns all that Raft has ready into output.
+func (n *Node) collect() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if ready.SoftState != nil {
+			n.roleChanged(ready.RaftState)
+		}
+		n.barriers.learn(ready.ReadStates)
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.sendBehindProbes(m.GetEntries())
+				n.queueWrite(m, ready.MustSync)
+			case raft.LocalApplyThread:
+				n.queueSteps(m.GetEntries()) // Only what a majority has durably committed.
+			default:
+				n.sendRaft(m)
+			}
+		}
+		if n.barriers.proposed = 0; n.leads() {
+			n.barriers.proposed = n.appended.Index
+		}
+	}
+}
+
+func (n *Node) sendRaft(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeat {
+		n.markHurry(m)
+	}
+	if m.GetTo() == n.cfg.ID {
+		n.step(m)
+	} else {
+		n.barriers.cover(m)
+		n.send(Message{To: m.GetTo(), Raft: m})
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		n.sendSpare(m)
+	case pb.MsgAppResp:
+		n.acknowledged(m)
+	case pb.MsgSnap:
+		// The message is only an offer. Raft repeats it at each heartbeat
+		// until the peer has fetched the state and acknowledged it.
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+// Status summarises the node.
+func (n *Node) Status() Status {
+	basic := n.raft.BasicStatus()
+	status := Status{
+		Leader:     basic.Lead,
+		Term:       basic.GetTerm(),
+		Vote:       basic.GetVote(),
+		Leading:    n.established(),
+		Applied:    n.log.head.Applied.Index,
+		Membership: n.log.head.Membership,
+	}
+	if n.guard != nil {
+		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
+		status.Superseded = n.guard.superseded()
+		return status
+	}
+	status.Barrier = n.barriers.done
+	status.Current = status.Barrier > 0
+	return status
+}
+
+// KnownMembership returns the latest membership that the node has heard of, applied or not.
+func (n *Node) KnownMembership() Membership {
+	if n.guard != nil && n.guard.membership.Index > n.log.head.Membership.Index {
+		return n.guard.membership
+	}
+	return n.log.head.Membership
+}

@@ -1,0 +1,76 @@
+package core
+
+// Poll asks a replica what its disk holds.
+type Poll struct {
+	// Nonce names the round, so that a late answer to another is not counted.
+	Nonce uint64 `json:"nonce"`
+	// Raise is a term that the replica must durably reach before it answers.
+	Raise uint64 `json:"raise,omitempty"`
+	// After, if not 0, asks for the entries that follow that index.
+	After uint64 `json:"after,omitempty"`
+	// Damaged says that the sender asks in order to give up its disk.
+	Damaged bool `json:"damaged,omitempty"`
+	// Voucher passes on an operator's word.
+	Voucher Voucher `json:"voucher,omitempty"`
+}
+
+// Voucher names the replicas that an operator has vouched for, each with its
+// Start, so that it cannot cover a disk that is swapped later. It is immutable.
+type Voucher map[uint64]uint64
+
+// Answer describes a disk. It tells only of what is durable.
+type Answer struct {
+	Nonce uint64 `json:"nonce"`
+	// Start tells this run of the replica from every other.
+	Start uint64 `json:"start"`
+	Term  uint64 `json:"term"`
+	// Last ends the log. It is zero if the disk is empty.
+	Last Point `json:"last"`
+	// Membership is the latest that the disk knows to be committed.
+	Membership Membership `json:"roster"`
+	// Suspect says that the disk may lack something that it once held.
+	Suspect bool `json:"suspect,omitempty"`
+	Damaged bool `json:"damaged,omitempty"`
+	// Busy says that the replica leads, and would rather not be deposed just now.
+	Busy bool `json:"busy,omitempty"`
+	// Stretch holds the first of the entries that the poll asked for.
+	Stretch []byte `json:"stretch,omitempty"`
+}
+
+func (a Answer) empty() bool { return a.Last.Index == 0 }
+
+// receivePoll queues the answer behind every write so far, its own raise
+// included, so that it covers all that the node has acknowledged in earlier terms.
+func (n *Node) receivePoll(m Message) {
+	if m.Lineage == n.log.head.Lineage || n.log.empty() {
+		n.fence(m.Poll.Raise)
+		if n.guard != nil && m.Poll.Voucher != nil {
+			n.guard.accept(m.Poll.Voucher)
+		}
+	}
+	if n.survey != nil && m.Poll.Damaged && m.From < n.cfg.ID {
+		n.survey.overtaken = true
+	}
+	if n.guard != nil {
+		n.guard.meet(m)
+	}
+	n.collect()
+	n.out.Writes = append(n.out.Writes, Write{polls: []Message{m}})
+}
+
+func (n *Node) answer(poll Message) {
+	a := &Answer{
+		Nonce:      poll.Poll.Nonce,
+		Start:      n.start,
+		Term:       n.log.hard.GetTerm(),
+		Last:       n.log.last(),
+		Membership: n.log.committedMembership(),
+		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
+		Damaged:    n.survey != nil,
+		Busy:       n.busy && n.leads(),
+	}
+	if poll.Poll.After > 0 && poll.Lineage == n.log.head.Lineage {
+		a.Stretch = n.stretchAfter(poll.Poll.After)
+	}
+	n.send(Message{To: poll.From, Answer: a})
+}

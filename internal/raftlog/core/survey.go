@@ -1,0 +1,71 @@
+package core
+
+import (
+	"maps"
+	"slices"
+)
+
+// survey decides when a disk with a corrupt block may be given up. Until then
+// the replica carries on: its log in memory is sound, and the rest of its disk
+// may be the best copy left.
+type survey struct {
+	nonce   uint64
+	answers map[uint64]Answer
+	// overtaken says that a replica with a lower id has polled about damage of
+	// its own. It may count on this disk, whatever it answered earlier.
+	overtaken bool
+	// awaited are those that answered the round before. A round is weighed the moment
+	// that they all have answered it, so that a disk is never given up on old news.
+	awaited []uint64
+	givenUp bool
+}
+
+const surveyTicks = 50
+
+// Damaged reports that the disk has a corrupt block.
+func (n *Node) Damaged() {
+	if n.survey == nil {
+		n.survey = &survey{}
+	}
+}
+
+func (n *Node) tickSurvey() {
+	if n.now%surveyTicks != 0 || n.survey.givenUp {
+		return
+	}
+	n.survey = &survey{nonce: n.nonce(), answers: map[uint64]Answer{}, awaited: slices.Collect(maps.Keys(n.survey.answers))}
+	for _, id := range n.log.head.Membership.Voters() {
+		if id != n.cfg.ID {
+			n.send(Message{To: id, Poll: &Poll{Nonce: n.survey.nonce, Damaged: true}})
+		}
+	}
+}
+
+func (n *Node) receiveSurvey(m Message) {
+	s := n.survey
+	if m.Answer.Nonce != s.nonce || m.Lineage != n.log.head.Lineage || m.Answer.Suspect {
+		return
+	}
+	s.answers[m.From] = *m.Answer
+	silent := func(id uint64) bool { _, answered := s.answers[id]; return !answered }
+	if len(s.awaited) > 0 && !slices.ContainsFunc(s.awaited, silent) {
+		n.weighSurvey()
+	}
+}
+
+// weighSurvey gives up the disk if a majority stands without it, one of them is
+// undamaged, and no damaged replica with a lower id should go first.
+func (n *Node) weighSurvey() {
+	membership, answers := n.log.head.Membership, n.survey.answers
+	sound := slices.DeleteFunc(membership.Voters(), func(id uint64) bool {
+		a, ok := answers[id]
+		return !ok || a.Damaged
+	})
+	if n.handOverTo(slices.Clone(sound)) {
+		return // A damaged leader cannot give anyone a whole copy.
+	}
+	first := !n.survey.overtaken && !slices.ContainsFunc(membership.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
+	if first && len(sound) > 0 && len(answers) >= membership.majority() {
+		n.out.Discard, n.survey.givenUp = true, true
+	}
+}

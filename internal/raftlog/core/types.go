@@ -1,0 +1,134 @@
+// Package core decides everything that a replica of the log does, and does
+// none of it. It has no I/O, clock, goroutine or randomness of its own: a driver
+// feeds a Node ticks, messages and finished work, and carries out its Output.
+// The same inputs always give the same outputs, so whole clusters can be simulated.
+package core
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// TickInterval is the time that one call of Tick stands for.
+const TickInterval = 10 * time.Millisecond
+
+// Point names a log entry, or the log that ends with it.
+type Point struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// Before says that a log ending at p is less up to date than one ending at q.
+func (p Point) Before(q Point) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// BootstrapTerm is the term of a cluster's first state. No leader ever has it.
+const BootstrapTerm = 1
+
+// Head describes an applied state.
+type Head struct {
+	// Lineage is 0 until a cluster is restored from a backup, and grows with
+	// each restore. Replicas of different lineages ignore each other.
+	Lineage uint64 `json:"lineage"`
+	// Applied is zero on an empty disk. It is never inside a split command.
+	Applied    Point      `json:"applied"`
+	Membership Membership `json:"roster"`
+}
+
+// Stored is what a disk held at the start.
+type Stored struct {
+	Head
+	Hard *pb.HardState
+	// Compacted is the entry just before Entries.
+	Compacted Point
+	Entries   []*pb.Entry
+}
+
+// Message crosses the network with one of Raft, Poll, Answer and Receipt set. It may be
+// lost, repeated, or delayed for any time.
+type Message struct {
+	From    uint64      `json:"-"`
+	To      uint64      `json:"-"`
+	Lineage uint64      `json:"-"`
+	Raft    *pb.Message `json:"-"`
+	Poll    *Poll       `json:"poll,omitempty"`
+	Answer  *Answer     `json:"answer,omitempty"`
+	Receipt *Receipt    `json:"receipt,omitempty"`
+}
+
+// Bulk says that the message may be large, or must keep its place among those that are.
+func (m Message) Bulk() bool {
+	return m.Raft.GetType() == pb.MsgApp && !isSpare(m.Raft) || m.Answer != nil && m.Answer.Stretch != nil
+}
+
+// Write is one change to the stored log. Writes are stored atomically and in
+// order. Each is passed to Node.Buffered once no later Step can outlive it in a crash,
+// and then to Node.Written.
+type Write struct {
+	// Install, if set, replaces the applied state with the one that was last
+	// fetched, and empties the log.
+	Install *Head
+	// Entries replace all entries from the first one's index on.
+	Entries []*pb.Entry
+	Hard    *pb.HardState
+	// Compact, if not zero, is the last entry to drop.
+	Compact Point
+	// Sync says that the write must survive a power cut before it is Written.
+	Sync bool
+
+	responses       []*pb.Message
+	polls           []Message
+	bytes, queuedAt int
+	endsStretch     bool
+}
+
+// Step is one committed entry. Steps are applied in order, and each is then
+// passed to Node.Applied. One at or before an installed state is only passed back.
+type Step struct {
+	Point
+	// Partial marks a piece of a split command, other than the last. There is
+	// nothing to apply or to store for it.
+	Partial bool
+	// Proposal is the id under which a command or a membership was proposed.
+	Proposal uint64
+	// Command holds the pieces of a command, if the entry ends one.
+	Command    [][]byte
+	Membership *Membership
+
+	entry *pb.Entry
+}
+
+// Output is the work that a Node asks of its driver.
+type Output struct {
+	Messages []Message
+	Writes   []Write
+	Steps    []Step
+	// FetchFrom, if not 0, is a peer whose applied state must be fetched and
+	// held ready for an Install. The driver then calls Fetched or FetchFailed.
+	FetchFrom uint64
+	// Discard says that the peers can rebuild this replica, and that its disk
+	// is damaged or of no use.
+	Discard bool
+}
+
+// Status is a summary of a Node.
+type Status struct {
+	Leader, Term uint64
+	// Vote is the candidate that the node supports in Term, or 0.
+	Vote uint64
+	// Leading says that the node leads and has applied an entry of its term.
+	Leading bool
+	// Polling says that the recovery guard still keeps the node out of Raft.
+	Polling bool
+	// Superseded says that the cluster has been restored without this disk.
+	Superseded bool
+	// Current says that the node has applied all that was committed before it started.
+	Current    bool
+	WaitingFor []uint64
+	Applied    uint64
+	// Barrier is the latest barrier that has been passed, with all before it.
+	Barrier    uint64
+	Membership Membership
+}

@@ -1,0 +1,54 @@
+package raftlog
+
+import (
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// echo finds out whether this process is behind with its sockets. Go reads them
+// in the order in which they became ready, so a heartbeat can wait behind a whole
+// fleet's reports, while timers fire on time. A byte sent through a pipe waits in the same queue.
+type echo struct {
+	in  io.WriteCloser
+	out io.ReadCloser
+	// away is set from a byte's sending, at sent, until it has been read.
+	away atomic.Bool
+	sent time.Time
+}
+
+func newEcho(pipe func() (io.ReadCloser, io.WriteCloser, error)) (*echo, error) {
+	if pipe == nil {
+		pipe = func() (io.ReadCloser, io.WriteCloser, error) { return os.Pipe() }
+	}
+	out, in, err := pipe()
+	return &echo{in: in, out: out}, err
+}
+
+// listen takes the bytes until close.
+func (e *echo) listen() {
+	defer e.out.Close()
+	for one := make([]byte, 1); ; e.away.Store(false) {
+		if _, err := e.out.Read(one); err != nil {
+			return
+		}
+	}
+}
+
+func (e *echo) close() { _ = e.in.Close() }
+
+// overdue reports whether a byte has been away for an interval, and sends the next when that is due.
+func (e *echo) overdue(now time.Time, interval time.Duration) bool {
+	if now.Sub(e.sent) < interval {
+		return false
+	}
+	if e.away.Swap(true) {
+		return true
+	}
+	e.sent = now
+	if _, err := e.in.Write([]byte{0}); err != nil {
+		e.away.Store(false)
+	}
+	return false
+}

@@ -1,0 +1,171 @@
+package raftlog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+)
+
+const (
+	handOverLimit = time.Second
+	// reminderInterval separates the warnings of a recovery that is held up.
+	reminderInterval = 5 * time.Second
+)
+
+var errDiscarded = fmt.Errorf("%w, or has never run and gives way to a later restore", ErrDamaged)
+
+// loop owns the node until the replica stops.
+func (r *replica) loop(ctx context.Context) {
+	alarm, reminders := time.NewTimer(0), time.NewTicker(reminderInterval)
+	defer alarm.Stop()
+	defer reminders.Stop()
+	asked, ticked := ctx.Done(), time.Now()
+	var leaveBy <-chan time.Time
+	r.raftLog.mesh.SetMembers(r.peers())
+	for {
+		status := r.flush()
+		if leaveBy != nil && status.Leader != 0 && status.Leader != r.raftLog.cfg.ID {
+			r.stop(ErrStopped)
+		}
+		idle := min(r.node.Idle(), r.node.WakeTicks())
+		alarm.Reset(time.Until(ticked.Add(time.Duration(idle) * core.TickInterval)))
+		select {
+		case <-r.life.Done():
+			return
+		case <-asked:
+			if asked, leaveBy = nil, time.After(handOverLimit); !r.node.HandOver() {
+				r.stop(ErrStopped)
+			}
+		case <-leaveBy:
+			r.stop(ErrStopped)
+		case <-reminders.C:
+			r.remind()
+		case <-alarm.C:
+			ticked = r.tick(ticked, idle)
+		case event := <-r.events:
+			ticked = r.tick(ticked, idle)
+			event()
+			for range len(r.events) {
+				(<-r.events)()
+			}
+		}
+	}
+}
+
+// tick delivers the ticks that are due since the last, and returns the time of
+// the latest. Any beyond the limit passed while this process was not running, and
+// say nothing about its peers, so they are dropped. Nor do those at which it is behind with its sockets.
+func (r *replica) tick(last time.Time, limit int) time.Time {
+	if r.store.damaged.Load() {
+		r.node.Damaged()
+	}
+	if busy := r.raftLog.cfg.Busy; busy != nil {
+		r.node.SetBusy(busy())
+	}
+	now := time.Now()
+	due, tick := now.Sub(last)/core.TickInterval, r.node.Tick
+	if r.echo.overdue(now, time.Duration(r.node.WakeTicks())*core.TickInterval) {
+		tick = r.node.TickDeaf
+	}
+	for range min(int(due), limit) {
+		tick()
+	}
+	return last.Add(due * core.TickInterval)
+}
+
+func (r *replica) remind() {
+	switch status := r.raftLog.Status(); {
+	case status.Phase == PhaseOutside:
+		r.log.Warn("this replica is not a member of the cluster; it waits to be added")
+	case status.Phase == PhaseSuperseded:
+		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
+	case !status.Serving && len(status.WaitingFor) > 0:
+		var members []int
+		for _, id := range status.WaitingFor {
+			members = append(members, core.Index(id))
+		}
+		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
+			"members", members)
+	}
+}
+
+// flush publishes the node's status, and then starts the work that it asks for.
+// In that order, the published term is never behind the applied state's.
+func (r *replica) flush() core.Status {
+	out, status := r.node.Drain(), r.node.Status()
+	r.report(status)
+	r.settle(status)
+	r.writes.push(out.Writes)
+	r.steps.push(out.Steps)
+	if membership := r.node.KnownMembership(); membership.Index != r.meshMembership {
+		r.meshMembership = membership.Index
+		r.raftLog.mesh.SetMembers(r.peers())
+	}
+	for _, m := range out.Messages {
+		if !r.raftLog.mesh.Send(m) {
+			r.node.Unreachable(m.To)
+		}
+	}
+	if out.FetchFrom != 0 {
+		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
+	}
+	if out.Discard {
+		r.stop(errDiscarded)
+	}
+	return status
+}
+
+// peers returns the members, or the seeds until those are known.
+func (r *replica) peers() []Member {
+	if members := r.node.KnownMembership().Members; len(members) > 0 {
+		return members
+	}
+	return r.raftLog.cfg.Members
+}
+
+func (r *replica) report(node core.Status) {
+	membership := r.node.KnownMembership()
+	_, member := membership.Member(r.raftLog.cfg.ID)
+	status := Status{
+		Leader: node.Leader, Term: node.Term, Vote: node.Vote, Applied: node.Applied,
+		WaitingFor: node.WaitingFor, Members: membership.Members, Damaged: r.store.damaged.Load(),
+	}
+	switch {
+	case node.Superseded:
+		status.Phase, status.WaitingFor = PhaseSuperseded, nil
+	case !member && len(membership.Members) > 0:
+		status.Phase, status.WaitingFor = PhaseOutside, nil
+	case node.Polling:
+		status.Phase = PhaseRecovering
+	case !node.Current:
+		status.Phase = PhaseCatchingUp
+	default:
+		status.Phase, status.Serving = PhaseServing, true
+	}
+	if was := r.serving.Swap(status.Serving); status.Serving && !was {
+		r.work(func() error { return r.raftLog.folder.fs.RemoveAll(r.raftLog.folder.path(damagedName)) })
+	}
+	r.raftLog.publish(status, node.Leading && status.Serving)
+}
+
+// settle answers the calls whose outcome the status shows.
+func (r *replica) settle(status core.Status) {
+	r.barriers = slices.DeleteFunc(r.barriers, func(b barrier) bool {
+		if b.number <= status.Barrier {
+			b.reply <- outcome{}
+		}
+		return b.number <= status.Barrier || b.ctx.Err() != nil
+	})
+	for id, p := range r.proposals {
+		if p.outcome == nil && (p.term != status.Term || status.Leader != r.raftLog.cfg.ID) {
+			p.outcome = &outcome{err: ErrOutcomeUnknown}
+		}
+		if p.outcome != nil {
+			p.reply <- *p.outcome
+			delete(r.proposals, id)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+// Package raftlog is the replicated log, and the storage of the state machine
+// that it drives.
+package raftlog
+
+// Stream names one append-only sequence of items. Streams hold history: an
+// item never changes, so a replica that is behind fetches only those it lacks.
+type Stream byte
+
+// Reader is a consistent view of the applied state. The slices that it
+// returns belong to the caller; those passed to a callback do not outlive it.
+type Reader interface {
+	// Get returns a key's value, or nil if it has none.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys in [from, to) in order, or in reverse, until visit returns false.
+	// A nil to means the end.
+	Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error
+	// Item returns one item of a stream, or nil if there is none.
+	Item(stream Stream, seq uint64) ([]byte, error)
+	// Items visits the items in [from, to) in order, or in reverse, until visit returns false.
+	Items(stream Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error
+}
+
+// Tx gathers the effects of commands. It reads its own writes, and is stored
+// atomically with the log position that it reflects.
+type Tx interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	// Append adds an item. Its seq must exceed all earlier ones of the stream; gaps are allowed.
+	Append(stream Stream, seq uint64, value []byte)
+	// Trim drops a stream's items below seq.
+	Trim(stream Stream, seq uint64)
+}
+
+// Machine gives the log's commands their meaning. Its methods are never called concurrently.
+type Machine interface {
+	// Load replaces whatever the machine holds in memory. It is called at the
+	// start, and whenever the stored state was replaced by a peer's.
+	Load(Reader) error
+	// Apply runs one command that a majority has durably committed. It must be
+	// deterministic. A command that is refused says so in its result: an error
+	// means that this replica cannot go on.
+	Apply(tx Tx, command []byte) (result []byte, err error)
+	// Publish says that all that was loaded or applied so far can be read. It
+	// is called before the Propose and Barrier calls that wait for it return.
+	Publish()
+}

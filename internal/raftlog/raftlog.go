@@ -1,0 +1,107 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/raftlog/mesh"
+)
+
+// Log is one member's copy of the log. It is safe for concurrent use.
+type Log struct {
+	cfg    Config
+	folder *folder
+	mesh   *mesh.Mesh
+	// replica is replaced when a damaged store is rebuilt.
+	replica   atomic.Pointer[replica]
+	published atomic.Pointer[publishedStatus]
+}
+
+// Run takes part in the cluster until ctx ends, and then returns nil. A leader
+// hands over first, so Dial and Serve should work until Run has returned. It
+// returns an error if the disk cannot be written, or if the machine fails.
+func (l *Log) Run(ctx context.Context) error {
+	defer l.folder.lock.Close()
+	defer l.mesh.Close()
+	defer l.publish(Status{Phase: PhaseStopped}, false)
+	for {
+		err := l.replica.Load().run(ctx)
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if err := l.rebuild(err); err != nil {
+			return err
+		}
+	}
+}
+
+// Serve takes a connection that the given member opened with its Dial. It
+// returns when the connection ends, and closes it.
+func (l *Log) Serve(conn net.Conn, from uint64) { l.mesh.Serve(conn, from) }
+
+func (l *Log) receive(m core.Message) {
+	r := l.replica.Load()
+	r.post(func() { r.node.Receive(m) })
+}
+
+func (l *Log) lost(peer uint64, disconnected bool) {
+	r := l.replica.Load()
+	r.post(func() {
+		if disconnected {
+			r.node.Disconnected(peer)
+		} else {
+			r.node.Unreachable(peer)
+		}
+	})
+}
+
+// Propose adds a command of any size to the log, and returns its result once it
+// has been applied here. ErrNotLeader means that it was not added. After any
+// other error it may still take effect. The command must not be changed afterwards.
+//
+// Any further commands follow it in the log without a wait, and the result is the
+// last one's. A leader that fails can leave only the first few committed.
+func (l *Log) Propose(ctx context.Context, command []byte, further ...[]byte) ([]byte, error) {
+	return l.replica.Load().propose(ctx, func(n *core.Node, id uint64) error {
+		for _, next := range further {
+			if err := n.Propose(0, command); err != nil {
+				return err
+			}
+			command = next
+		}
+		return n.Propose(id, command)
+	})
+}
+
+// Barrier returns once this replica has applied all that was committed before
+// the call. Without a majority it waits until ctx ends.
+func (l *Log) Barrier(ctx context.Context) error {
+	r := l.replica.Load()
+	_, err := r.request(ctx, func(reply chan<- outcome) {
+		r.barriers = append(r.barriers, barrier{ctx, r.node.Barrier(), reply})
+	})
+	return err
+}
+
+// Read calls f with a consistent view of the applied state, which must not
+// outlive the call. If the view met a corrupt block, Read returns ErrDamaged
+// whatever f returned.
+func (l *Log) Read(f func(Reader) error) error {
+	r := l.replica.Load()
+	if !r.serving.Load() {
+		return ErrRecovering
+	}
+	return r.read(func(v *view) error { return f(v) })
+}
+
+// Vouch takes an operator's word that the voters which answer now hold, between
+// them, all that was ever committed, so that they stop waiting for the others.
+// One call, on any replica that waits, serves them all.
+func (l *Log) Vouch() error {
+	r := l.replica.Load()
+	_, err := r.request(context.Background(), func(reply chan<- outcome) { reply <- outcome{err: r.node.Vouch()} })
+	return err
+}

@@ -1,0 +1,159 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+)
+
+// replica drives a core.Node on one store. One goroutine owns the node, and
+// never waits for a disk, a peer or the machine. Three more write, sync and
+// apply the log. All that they have to tell the node is posted to the first.
+type replica struct {
+	raftLog *Log
+	store   *store
+	log     *slog.Logger
+
+	// life ends when the replica stops, with the reason as its cause.
+	life    context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	// open is held for reading while the store is read, and for writing to close it.
+	open    sync.RWMutex
+	serving atomic.Bool
+
+	events chan func()
+	writes *queue[core.Write]
+	syncs  *queue[core.Write]
+	steps  *queue[core.Step]
+	// staged installs the state that was last fetched.
+	staged atomic.Pointer[pebble.Batch]
+
+	// machineMu is held while the machine is called, and guards head.
+	machineMu sync.Mutex
+	head      core.Head
+
+	// The rest belongs to the goroutine that owns the node.
+	node      *core.Node
+	echo      *echo
+	proposals map[uint64]proposal
+	barriers  []barrier
+	// meshMembership is the index of the membership that the mesh was last given.
+	meshMembership uint64
+}
+
+const eventBacklog = 256
+
+func newReplica(l *Log, s *store) (*replica, error) {
+	stored, err := s.loadLog()
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{
+		raftLog: l, store: s, log: l.cfg.Logger, head: stored.Head,
+		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
+		proposals: map[uint64]proposal{},
+	}
+	cfg := core.Config{ID: l.cfg.ID, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
+	for _, seed := range l.cfg.Members {
+		cfg.Seeds = append(cfg.Seeds, seed.ID)
+	}
+	if r.node, err = core.New(cfg, stored); err != nil {
+		return nil, s.classify(err)
+	}
+	// During a repair the machine keeps what it holds until a copy is installed.
+	if l.replica.Load() == nil {
+		if err := r.loadMachine(); err != nil {
+			return nil, err
+		}
+	}
+	if r.echo, err = newEcho(l.cfg.Pipe); err != nil {
+		return nil, err
+	}
+	r.life, r.stop = context.WithCancelCause(context.Background())
+	return r, nil
+}
+
+func (r *replica) loadMachine() error {
+	machine := r.raftLog.cfg.Machine
+	if err := r.store.read(func(v *view) error { return machine.Load(v) }); err != nil {
+		return fmt.Errorf("load the applied state: %w", err)
+	}
+	machine.Publish()
+	return nil
+}
+
+// run drives the node until ctx ends or the replica fails, and closes the store.
+func (r *replica) run(ctx context.Context) error {
+	defer context.AfterFunc(r.store.fs.failed, func() { r.stop(context.Cause(r.store.fs.failed)) })()
+	r.work(func() error { return r.writes.consume(r.life, r.write) })
+	r.work(func() error { return r.syncs.consume(r.life, r.sync) })
+	r.work(func() error { return r.steps.consume(r.life, r.apply) })
+	r.work(r.scrub)
+	r.workers.Go(r.echo.listen)
+	r.loop(ctx)
+	r.echo.close()
+
+	r.serving.Store(false)
+	last := r.raftLog.Status()
+	last.Phase, last.Serving, last.Leader = PhaseStopped, false, 0
+	if errors.Is(context.Cause(r.life), ErrDamaged) {
+		last.Phase = PhaseRecovering
+	}
+	r.raftLog.publish(last, false)
+	closeErr := r.store.fs.await(func() error {
+		r.workers.Wait()
+		r.open.Lock()
+		defer r.open.Unlock()
+		return r.store.db.Close()
+	})
+	if err := context.Cause(r.life); !errors.Is(err, ErrStopped) {
+		return err
+	}
+	return closeErr
+}
+
+// work runs a job in the background. An error stops the replica.
+func (r *replica) work(job func() error) {
+	r.workers.Go(func() {
+		if err := job(); err != nil {
+			r.stop(err)
+		}
+	})
+}
+
+// post has an event run by the goroutine that owns the node, unless it has stopped.
+func (r *replica) post(event func()) {
+	select {
+	case r.events <- event:
+	case <-r.life.Done():
+	}
+}
+
+// gone returns the error for a call that the replica's end cut short.
+func (r *replica) gone() error {
+	if errors.Is(context.Cause(r.life), ErrDamaged) {
+		return ErrRecovering
+	}
+	return ErrStopped
+}
+
+func (r *replica) read(f func(*view) error) error {
+	// Only closing takes the lock for writing, so there is nothing to wait for.
+	if !r.open.TryRLock() {
+		return r.gone()
+	}
+	defer r.open.RUnlock()
+	if r.life.Err() != nil {
+		return r.gone()
+	}
+	return r.store.read(f)
+}

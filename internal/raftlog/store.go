@@ -1,0 +1,171 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+)
+
+// The first byte of a Pebble key says what it holds.
+const (
+	spaceBounds = 'b' // + stream: the range of its items that can be read
+	spaceChain  = 'c' // + number: see linkKey
+	spaceItems  = 'i' // + stream + seq
+	spaceKeys   = 'k' // + the machine's key
+	spaceLog    = 'l' // + index: a Raft entry
+	spaceMeta   = 'm'
+)
+
+var (
+	headKey      = []byte{spaceMeta, 'a'}
+	compactedKey = []byte{spaceMeta, 'c'}
+	hardKey      = []byte{spaceMeta, 'h'}
+)
+
+func boundsKey(s Stream) []byte    { return []byte{spaceBounds, byte(s)} }
+func machineKey(key []byte) []byte { return append([]byte{spaceKeys}, key...) }
+func logKey(index uint64) []byte   { return binary.BigEndian.AppendUint64([]byte{spaceLog}, index) }
+
+func itemKey(s Stream, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{spaceItems, byte(s)}, seq)
+}
+
+// span returns the range of keys in a space.
+func span(space byte) (from, to []byte) { return []byte{space}, []byte{space + 1} }
+
+func clearSpace(b *pebble.Batch, space byte) {
+	from, to := span(space)
+	_ = b.DeleteRange(from, to, nil)
+}
+
+// store is one Pebble database, which holds both the log and the applied
+// state. They share its write-ahead log, so a sync of one covers all that came
+// before in the other. Methods of a pebble.Batch fail only when it is misused,
+// so their errors are dropped here; its Commit's is not.
+type store struct {
+	db  *pebble.DB
+	fs  *failStopFS
+	log *slog.Logger
+	// damaged is set once a corrupt block has been met.
+	damaged atomic.Bool
+	// order is held from numbering a batch until its place is fixed, and guards nextLink.
+	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
+	order    chan struct{}
+	nextLink uint64
+	// lastIndex is that of the stored log. Only the writer of the log uses it.
+	lastIndex uint64
+}
+
+func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
+	s := &store{fs: newFailStopFS(f.fs), log: log, order: make(chan struct{}, 1)}
+	complaints := rate.Sometimes{Interval: time.Minute}
+	options := &pebble.Options{
+		FS:                 s.fs,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          24 << 20, // The memtables come out of this too.
+		MemTableSize:       8 << 20,
+		// By default one large command can stop all writes until it is flushed.
+		MemTableStopWritesThreshold: 4,
+		MaxOpenFiles:                256,
+		Logger:                      pebbleLogger{s},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.classify(info.Details) },
+			BackgroundError: func(err error) {
+				complaints.Do(func() { log.Warn("the store's background work failed", "error", s.classify(err)) })
+			},
+		},
+	}
+	options.Experimental.SpanPolicyFunc = streamsApart
+	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
+	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
+}
+
+// streamsApart gives each stream tables of its own. A search reads the block after
+// the place where its key would be, and another stream's item there can be tens of megabytes.
+func streamsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	from, to := span(spaceItems)
+	switch {
+	case first[0] < spaceItems:
+		end = from
+	case first[0] > spaceItems:
+	case len(first) > 1 && first[1] < math.MaxUint8:
+		end = []byte{spaceItems, first[1] + 1}
+	default:
+		end = to
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
+
+func (s *store) open(dir string, options *pebble.Options) error {
+	err := checkManifest(s.fs, dir)
+	if err == nil {
+		s.db, err = pebble.Open(dir, options)
+	}
+	if err != nil {
+		return s.classify(err)
+	}
+	if err = s.checkChain(); err != nil {
+		_ = s.db.Close()
+	}
+	return err
+}
+
+// environmental says that an error comes from the machine, and not from what
+// the disk holds, so that a copy from a peer would not mend it.
+func environmental(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.EIO && errno != syscall.ENOENT || errors.Is(err, fs.ErrPermission)
+}
+
+// classify takes an error of a read, and notes it if it means damage.
+func (s *store) classify(err error) error {
+	if err == nil || environmental(err) {
+		return err
+	}
+	if !s.damaged.Swap(true) {
+		s.log.Error("the disk has a corrupt block; it will be rebuilt once the peers can spare this replica", "error", err)
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// commit stores a batch. Every write of the log passes through here.
+func (s *store) commit(b *pebble.Batch, durably bool) error {
+	defer b.Close()
+	s.order <- struct{}{}
+	s.link(b)
+	err := b.Commit(pebble.NoSync)
+	<-s.order
+	if err != nil || !durably {
+		return err
+	}
+	return s.sync()
+}
+
+// sync makes every batch so far durable, by syncing an empty record behind them. Others can be committed meanwhile.
+func (s *store) sync() error {
+	s.order <- struct{}{} // Wait here, and not inside Pebble, for a batch that is starting a new write-ahead log.
+	<-s.order
+	return s.db.LogData(nil, pebble.Sync)
+}
+
+func (s *store) close() error { return s.fs.await(s.db.Close) }
+
+type pebbleLogger struct{ s *store }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, v ...any) {
+	l.s.log.Warn("pebble: " + fmt.Sprintf(format, v...))
+}
+
+// Fatalf must not return. It stops the replica as a failed write does.
+func (l pebbleLogger) Fatalf(format string, v ...any) { _ = l.s.fs.must(fmt.Errorf(format, v...)) }

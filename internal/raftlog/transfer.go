@@ -1,0 +1,113 @@
+package raftlog
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"net"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/raftlog/mesh"
+)
+
+const (
+	// transferStall is how long a transfer may make no progress.
+	transferStall = 10 * time.Second
+	// fetchRetry keeps a failing fetch from being repeated at every heartbeat.
+	fetchRetry  = 250 * time.Millisecond
+	maxHoldings = 16 << 10
+)
+
+// fetch stages a peer's state, and tells the node how that went.
+func (r *replica) fetch(ctx context.Context, peer uint64) {
+	began := time.Now()
+	header, err := r.download(ctx, peer)
+	if err == nil {
+		r.log.Info("fetched a peer's state", "peer", core.Index(peer), "applied", header.Head.Applied.Index, "took", time.Since(began))
+		r.post(func() { r.node.Fetched(header.Head, header.Term) })
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(fetchRetry):
+		r.log.Warn("could not fetch a peer's state", "peer", core.Index(peer), "error", err)
+		r.post(r.node.FetchFailed)
+	}
+}
+
+func (r *replica) download(ctx context.Context, peer uint64) (imageHeader, error) {
+	request, err := r.store.prepareFetch()
+	if err != nil {
+		return imageHeader{}, err
+	}
+	conn, err := r.raftLog.mesh.DialTransfer(ctx, peer)
+	if err != nil {
+		return imageHeader{}, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := mesh.WriteFrame(movingConn{conn}, request); err != nil {
+		return imageHeader{}, err
+	}
+	image, err := openImage(bufio.NewReader(movingConn{conn}), r.raftLog.cfg.Cluster)
+	if err != nil {
+		return imageHeader{}, err
+	}
+	install, err := r.store.stage(image)
+	r.staged.Store(install)
+	return image.header, err
+}
+
+// prepareFetch returns the store's holdings, as JSON.
+func (s *store) prepareFetch() ([]byte, error) {
+	have := holdings{}
+	err := s.read(func(v *view) error {
+		streams, _ := v.streams()
+		for stream, b := range streams {
+			have[stream] = b.next
+		}
+		if head, err := v.get(headKey); head != nil || err != nil {
+			return err
+		}
+		// What an empty replica staged earlier may be of another lineage.
+		b := s.db.NewBatch()
+		clearSpace(b, spaceItems)
+		return s.commit(b, false)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(have)
+}
+
+// serveTransfer answers a peer's fetch.
+func (l *Log) serveTransfer(conn net.Conn) {
+	var have holdings
+	request, err := mesh.ReadFrame(movingConn{conn}, nil, maxHoldings)
+	if err == nil {
+		err = json.Unmarshal(request, &have)
+	}
+	if err == nil {
+		err = l.export(context.Background(), movingConn{conn}, have)
+	}
+	if err != nil {
+		l.cfg.Logger.Warn("could not send the state to a peer", "error", err)
+	}
+}
+
+// movingConn fails a read or a write that stalls.
+type movingConn struct{ net.Conn }
+
+func (c movingConn) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(transferStall))
+	return c.Conn.Read(p)
+}
+
+func (c movingConn) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		_ = c.SetWriteDeadline(time.Now().Add(transferStall))
+		n, err = c.Conn.Write(p[written:min(len(p), written+imageFrameBytes)])
+	}
+	return written, err
+}

@@ -1,0 +1,175 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// bounds is the range of a stream that can be read. A fetch stores items beyond
+// it, which stay out of sight until the state that they belong to is installed.
+type bounds struct{ first, next uint64 }
+
+func (b bounds) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.first), b.next)
+}
+
+func decodeBounds(data []byte) bounds {
+	if len(data) != 16 {
+		return bounds{}
+	}
+	return bounds{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
+}
+
+// view implements Reader.
+type view struct {
+	store  *store
+	source pebble.Reader
+	// failure is the first error, kept in case the caller drops it.
+	failure atomic.Pointer[error]
+}
+
+// read calls f with a view that no write changes.
+func (s *store) read(f func(*view) error) error {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	v := &view{store: s, source: snapshot}
+	return v.outcome(f(v))
+}
+
+func (v *view) fail(err error) error {
+	if err != nil {
+		v.failure.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// outcome returns the view's first error, or else err.
+func (v *view) outcome(err error) error {
+	if failure := v.failure.Load(); failure != nil {
+		return *failure
+	}
+	return err
+}
+
+func (v *view) get(key []byte) ([]byte, error) {
+	value, closer, err := v.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, v.fail(v.store.classify(err))
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+// getJSON leaves into as it is if the key has no value.
+func (v *view) getJSON(key []byte, into any) error {
+	value, err := v.get(key)
+	if value == nil {
+		return err
+	}
+	return v.store.classify(json.Unmarshal(value, into))
+}
+
+func (v *view) scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
+	if bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	iter, err := v.source.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return v.fail(v.store.classify(err))
+	}
+	first, next := iter.First, iter.Next
+	if reverse {
+		first, next = iter.Last, iter.Prev
+	}
+	for more := first(); more; more = next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err != nil || !visit(iter.Key(), value) {
+			break
+		}
+	}
+	return v.fail(v.store.classify(errors.Join(err, iter.Close())))
+}
+
+func (v *view) bounds(s Stream) (bounds, error) {
+	data, err := v.get(boundsKey(s))
+	return decodeBounds(data), err
+}
+
+// streams returns the bounds of every stream that has been appended to.
+func (v *view) streams() (map[Stream]bounds, error) {
+	all := map[Stream]bounds{}
+	from, to := span(spaceBounds)
+	return all, v.scan(from, to, false, func(key, value []byte) bool {
+		all[Stream(key[1])] = decodeBounds(value)
+		return true
+	})
+}
+
+func (v *view) Get(key []byte) ([]byte, error) { return v.get(machineKey(key)) }
+
+func (v *view) Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
+	end := machineKey(to)
+	if to == nil {
+		_, end = span(spaceKeys)
+	}
+	return v.scan(machineKey(from), end, reverse, func(key, value []byte) bool { return visit(key[1:], value) })
+}
+
+func (v *view) Item(s Stream, seq uint64) ([]byte, error) {
+	b, err := v.bounds(s)
+	if err != nil || seq < b.first || seq >= b.next {
+		return nil, err
+	}
+	return v.get(itemKey(s, seq))
+}
+
+func (v *view) Items(s Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error {
+	b, err := v.bounds(s)
+	if err != nil {
+		return err
+	}
+	return v.scan(itemKey(s, max(from, b.first)), itemKey(s, min(to, b.next)), reverse, func(key, value []byte) bool {
+		return visit(binary.BigEndian.Uint64(key[2:]), value)
+	})
+}
+
+// tx implements Tx.
+type tx struct {
+	view
+	batch *pebble.Batch
+}
+
+func (s *store) begin() *tx {
+	batch := s.db.NewIndexedBatch()
+	return &tx{view: view{store: s, source: batch}, batch: batch}
+}
+
+func (t *tx) Set(key, value []byte) { _ = t.batch.Set(machineKey(key), value, nil) }
+func (t *tx) Delete(key []byte)     { _ = t.batch.Delete(machineKey(key), nil) }
+
+func (t *tx) Append(s Stream, seq uint64, value []byte) {
+	b, _ := t.bounds(s)
+	if seq < b.next || seq+1 == 0 {
+		_ = t.fail(fmt.Errorf("item %d of stream %d is out of order: the next must be at least %d", seq, s, b.next))
+		return
+	}
+	_ = t.batch.Set(itemKey(s, seq), value, nil)
+	_ = t.batch.Set(boundsKey(s), bounds{b.first, seq + 1}.encode(), nil)
+}
+
+func (t *tx) Trim(s Stream, seq uint64) {
+	b, _ := t.bounds(s)
+	if seq = min(seq, b.next); seq > b.first {
+		_ = t.batch.DeleteRange(itemKey(s, b.first), itemKey(s, seq), nil)
+		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next}.encode(), nil)
+	}
+}
