@@ -9,6 +9,8 @@ const (
 	// An excursion lasts while its size is as rare as unusualAt. From grossAt, its size alone keeps it alerting.
 	unusualAt = 1e-3
 	grossAt   = 1e-16
+	// shiftIndex is the power by which harmless shifts get rarer with their size.
+	shiftIndex = 6
 	// deadScore is how many standard deviations away a value of exactly zero is, at least.
 	deadScore = 200
 	// A tail of loneAfter samples says whether single ones spike.
@@ -68,8 +70,13 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	s.Alerts *= 1 - 1.0/restlessMemory
 	s.Departed = p <= alertAt || s.Departed && p <= suspectAt
-	if p > suspectAt && read && !at.trial && b.learn(m, &t.reference, sorted, elapsed) {
-		s.endExcursions()
+	if p > suspectAt && read && !at.trial {
+		jumped := b.learn(m, &t.reference, sorted, elapsed)
+		if jumped {
+			s.endExcursions()
+		}
+		shifted := jumped && warm && math.Abs(b.Level-t.level) > t.tolerance[low]/3
+		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
 	return p * oneIf(warm && !m.restless)
 }
@@ -147,6 +154,9 @@ func (t *sideTest) test(side int) float64 {
 		c.withdraw()
 	}
 	p := min(2*counted, 2*sized, 1)
+	if t.m.shifts > 0 && p < t.m.shifts && !t.glitch { // Where levels often shift and stay, as routes do, a larger shift is not much rarer.
+		p = max(p, t.m.shifts*math.Pow(max(float64(s.Sides[side].Move)/t.tolerance[side], 1), -shiftIndex))
+	}
 	if t.teaches {
 		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
 		tails, pending := &t.m.tails[side], &s.Sides[side].Pending

@@ -132,3 +132,17 @@ func TestAMetricThatAlertsOnMostLinesIsNotTestedAndIsNamed(t *testing.T) {
 		t.Errorf("got %q", warnings)
 	}
 }
+
+func TestWhereRoutesOftenShiftALargerShiftIsNotRare(t *testing.T) {
+	b, routes := newBench(t, 20, Config{}), make([]float64, 20)
+	b.metric = "rtt_ms"
+	s := func(line, second int) float64 {
+		if second%10 == 0 && b.random.Float64() < 0.01 {
+			routes[line] = 8 * b.random.Float64()
+		}
+		return 100 + routes[line] + 0.1*b.random.NormFloat64()
+	}
+	b.quiet(500, s)
+	b.quiet(100, with(plus(s, 20), s))
+	b.alerting(1, with(plus(s, 1000), s))
+}

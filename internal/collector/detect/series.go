@@ -46,6 +46,7 @@ type series struct {
 	HeldSince int64
 	Departed  bool    // it is alerting because of its baseline
 	Alerts    float32 // how often it has left its baseline lately
+	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 }
 
