@@ -134,8 +134,8 @@ func (d *Detector) Close(window int64) []float64 {
 func (d *Detector) conclude(window int64, due ...*batch) {
 	d.forecast.batch = nil
 	for _, b := range due {
-		for id, samples := range b.samples {
-			d.test(d.metrics[id], b, samples)
+		for id := range b.samples {
+			d.test(d.metrics[id], b, d.measured(b, MetricID(id)))
 		}
 		d.buffer.recycle(b)
 	}
