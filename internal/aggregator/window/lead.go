@@ -61,7 +61,7 @@ func (n *Node) lead(ctx context.Context) {
 }
 
 func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
-	if all.windows[key] == nil {
+	if t := all.windows[key]; t == nil || t.outdated(head) {
 		all.windows[key] = newTally(head, key, all.self)
 	}
 	return all.windows[key]

@@ -44,6 +44,7 @@ const (
 // the leader makes a last call, and every aggregator that is not silent answers it.
 type tally struct {
 	key         reports.Key
+	head        *state.Head // the last whose quarantines it was checked against
 	activeEpoch *state.ActiveEpoch
 	self        uint64
 	phase       tallyPhase
@@ -84,11 +85,26 @@ type account struct {
 
 func newTally(head *state.Head, key reports.Key, self uint64) *tally {
 	active := head.EpochFor(key.Window)
-	t := &tally{key: key, activeEpoch: active, self: self, committees: make([]committee, len(active.Committees)), holders: map[uint64]*account{}}
+	t := &tally{key: key, head: head, activeEpoch: active, self: self, committees: make([]committee, len(active.Committees)), holders: map[uint64]*account{}}
 	for i := range t.committees {
 		t.committees[i].counted = countedSeats(head, active, i)
 	}
 	return t
+}
+
+// outdated reports whether other seats count now, in a window that has no set yet. A new leader
+// takes views before it has applied all of its log, which may hold a quarantine.
+func (t *tally) outdated(head *state.Head) bool {
+	if t.head == head || t.key.Window <= head.Decided() {
+		return false
+	}
+	t.head = head
+	for i := range t.committees {
+		if t.committees[i].counted != countedSeats(head, t.activeEpoch, i) {
+			return true
+		}
+	}
+	return false
 }
 
 // take accepts a delivery from a holder that started at the given time.

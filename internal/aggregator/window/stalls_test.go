@@ -1,0 +1,125 @@
+package window
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func TestTheCutoffLosesNoReportThatASlowHolderHas(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		r.at(time.Second, func() { r.locked(func() { r.slow[2] = 700 * ms }) })
+		for seat := range need {
+			r.post(0, seat, wire.Cutoff-hop-ms, strong(5), 2)
+		}
+		if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) || got.late.Status != wire.Published {
+			t.Errorf("%+v after %v", got.late, got.final)
+		}
+	})
+}
+
+func TestAHolderThatStallsAtTheCutoffDefersNoList(t *testing.T) {
+	for _, from := range []time.Duration{0, 9 * time.Second, wire.Cutoff} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1, normal)
+			r.freeze(from, 2)
+			if got := r.result(); got.late.Status != wire.Published || got.final > wire.Cutoff+lastWait+500*ms {
+				t.Errorf("stalled from %v: %+v after %v", from, got.late, got.final)
+			}
+		})
+	}
+}
+
+// The committee is blind either way, and its one silent seat could not make a clear fault.
+func TestOneSilentSeatOfAThinCommitteeHoldsNothing(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.Must(t, &state.Quarantine{Collectors: r.activeEpoch.Committees[0].Members[need:]})
+		r.prompt(1, normal)
+		for seat := range need - 1 {
+			r.send(0, seat, 0, normal)
+		}
+		if got := r.result(); !slices.Equal(got.Blind, r.activeEpoch.Committees[0].Lines) || got.took > 500*ms {
+			t.Errorf("%d blind lines after %v", len(got.Blind), got.took)
+		}
+	})
+}
+
+func TestCommitteesThatCannotReportAreNoSilentMajority(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		for _, committee := range r.activeEpoch.Committees[:committees-3] {
+			r.Must(t, &state.Quarantine{Collectors: committee.Members})
+		}
+		r.prompt(committees-2, normal) // One more is dark.
+		if got := r.result(); got.took > 500*ms {
+			t.Errorf("it took %v", got.took)
+		}
+	})
+}
+
+// Line 7 has just enough verdicts, and the last of them comes a little after the rest.
+func TestNoPromptVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		r.send(0, 0, settle, normal)
+		for seat := 1; seat < seats; seat++ {
+			r.send(0, seat, 0, map[bool]fdr.Report{true: normal, false: {NoData: []uint32{7}}}[seat < need])
+		}
+		if got := r.result(); got.BlindLines > 0 {
+			t.Errorf("%+v", got)
+		}
+	})
+}
+
+// No report comes, so the first window waits for its cutoff.
+func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
+	for _, every := range []time.Duration{never, 2 * time.Second} {
+		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+			resumed := time.Now()
+			for after, next := every, uint64(0); after < wire.Cutoff; after, next = after+every, next+1 {
+				time.AfterFunc(after, func() { r.elect(2 + next%4) })
+			}
+			if took := r.closed().Add(r.result().took).Sub(resumed); took < wire.Cutoff || took > wire.Cutoff+time.Second {
+				t.Errorf("with an election every %v, the first set came after %v", every, took)
+			}
+		})
+	}
+}
+
+// Every window of the outage has its reports but the first, which waits a whole cutoff.
+func TestABacklogClearsSoonAfterItsFirstWindowHasWaited(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 4*time.Minute, func(t *testing.T, r *rig) {
+		resumed := time.Now()
+		for r.window++; !r.closed().After(resumed); r.window++ {
+			r.prompt(0, normal)
+		}
+		r.window = r.schedule.LastClosed(resumed.Add(wire.Cutoff - wire.Deadline))
+		if took := r.closed().Add(r.result().took).Sub(resumed); took > wire.Cutoff+time.Second {
+			t.Errorf("the last overdue window was committed %v after the outage", took)
+		}
+	})
+}
+
+// The next leader has views from before it learnt of a quarantine.
+func TestViewsFromAnOlderStateAreNotUsed(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.trip.Store(uint64(never))
+		r.prompt(1, normal)
+		for seat := range seats {
+			r.send(0, seat, 0, map[bool]fdr.Report{true: strong(5), false: normal}[seat < need])
+		}
+		r.at(100*ms, func() { r.locked(func() { r.depose(); r.leader.Store(2); r.elections.Add(1) }) })
+		r.at(200*ms, func() {
+			r.Must(t, &state.Quarantine{Collectors: r.activeEpoch.Committees[0].Members[:1]})
+			r.trip.Store(uint64(2 * hop))
+			r.elect(2)
+		})
+		if got := r.result(); len(got.found()) > 0 {
+			t.Errorf("%v alerted on a quarantined collector's word", got.found())
+		}
+	})
+}
