@@ -2,6 +2,7 @@ package notify_test
 
 import (
 	"context"
+	"encoding/binary"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAnEndThatWasMissedIsSentAtOnce(t *testing.T) {
@@ -172,6 +174,32 @@ func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
 		c.Play(1, port...)
 		m.expectSilences(t)
 		m.expectTaker(t, "")
+	})
+}
+
+// The log of an earlier release may hold an acknowledgement that outlived an escalation.
+func TestAnAcknowledgementThatWasNotEndedSilencesNoNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		m, commit := managers["a"], c.Runner.Commit
+		c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
+			if _, tracks := command.(*state.Track); tracks {
+				const keepsAcks = 32
+				entry := must.Get(state.Encode(command))
+				binary.BigEndian.PutUint16(entry[1:], keepsAcks)
+				command = must.Get(state.Decode(entry))
+			}
+			return commit(ctx, command)
+		}
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(1, port[0])
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+		m.expectSilences(t, "test 1 warning")
+		c.Play(1, port...)
+		m.expectSilences(t)
+		m.expectTaker(t, "ada")
 	})
 }
 
