@@ -1,0 +1,63 @@
+package state
+
+// A word holds one bit for each of 64 lines in each field.
+type word struct {
+	// alerting and blind are as in the last window.
+	active, alerting, blind uint64
+	// kept lines have baselines in the log. overdue lines have been owed them for RecoveryWindows.
+	kept, overdue uint64
+	// well counts an active line's good windows, and waited the windows for which a line has been owed baselines.
+	well, waited counter
+}
+
+type counter [counterBits]uint64
+
+// increment adds one for some lines, and returns those that have come round to zero.
+func (c *counter) increment(lines uint64) (wrapped uint64) {
+	for bit := range c {
+		c[bit], lines = c[bit]^lines, c[bit]&lines
+	}
+	return lines
+}
+
+func (c *counter) reset(lines uint64) {
+	for bit := range c {
+		c[bit] &^= lines
+	}
+}
+
+func (w *word) owed() uint64 { return (w.active | w.blind) &^ w.kept }
+
+// alert drops what was kept before a fault began: only now can the committee say which metrics show it.
+func (w *word) alert(lines uint64) {
+	w.drop(lines & w.kept &^ w.active)
+	w.active |= lines
+	w.well.reset(lines)
+}
+
+// observe takes in one window.
+func (w *word) observe(alerts, blind uint64) {
+	w.alert(alerts)
+	w.alerting, w.blind = alerts, blind
+	w.active &^= w.well.increment(w.active &^ alerts &^ blind)
+	w.drop(^(w.active | w.blind))
+	w.overdue |= w.waited.increment(w.owed() &^ w.overdue)
+}
+
+// drop forgets some lines' baselines, and how long they were waited for.
+func (w *word) drop(lines uint64) {
+	w.kept &^= lines
+	w.overdue &^= lines
+	w.waited.reset(lines)
+}
+
+func (w *word) keep(lines uint64) {
+	w.drop(lines)
+	w.kept |= lines
+}
+
+func (w *word) accept(lines uint64) {
+	w.drop(lines)
+	w.active &^= lines
+	w.well.reset(lines)
+}
