@@ -15,19 +15,19 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// roster changes the aggregators, and keeps the operator's folder in step.
-type roster struct {
+// membership changes the aggregators, and keeps the operator's folder in step.
+type membership struct {
 	home    *folder.Operator
 	cluster *client.Client
 }
 
-// withRoster runs a change on the cluster's present members, then says who they are.
-func withRoster(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(roster) error) error {
+// withMembership runs a change on the cluster's present members, then says who they are.
+func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(membership) error) error {
 	home, cluster, err := flags.connectAtHome(logger)
 	if err != nil {
 		return err
 	}
-	r := roster{home, cluster}
+	r := membership{home, cluster}
 	status, err := r.leaderStatus(ctx)
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func withRoster(ctx context.Context, flags clusterFlags, logger *slog.Logger, ch
 }
 
 // leaderStatus avoids the view of an aggregator that was removed or is cut off.
-func (r roster) leaderStatus(ctx context.Context) (client.Status, error) {
+func (r membership) leaderStatus(ctx context.Context) (client.Status, error) {
 	failure := errors.New("no aggregator knows of a leader")
 	for _, address := range r.cluster.Addresses() {
 		status, err := r.cluster.Pin(address).Status(ctx)
@@ -57,7 +57,7 @@ func (r roster) leaderStatus(ctx context.Context) (client.Status, error) {
 	return client.Status{}, failure
 }
 
-func (r roster) member(index int) (folder.Member, error) {
+func (r membership) member(index int) (folder.Member, error) {
 	member, ok := r.home.Member(index)
 	if !ok {
 		return member, fmt.Errorf("there is no aggregator %d", index)
@@ -66,7 +66,7 @@ func (r roster) member(index int) (folder.Member, error) {
 }
 
 // add may be repeated for an address that it has already added.
-func (r roster) add(ctx context.Context, address string) (folder.Member, error) {
+func (r membership) add(ctx context.Context, address string) (folder.Member, error) {
 	members := r.home.Aggregators
 	at := slices.IndexFunc(members, func(m folder.Member) bool { return m.Address == address })
 	if at < 0 {
@@ -92,7 +92,7 @@ func (r roster) add(ctx context.Context, address string) (folder.Member, error) 
 }
 
 // await returns once an aggregator has caught up.
-func (r roster) await(ctx context.Context, member folder.Member) error {
+func (r membership) await(ctx context.Context, member folder.Member) error {
 	fmt.Fprintf(os.Stderr, "Waiting for aggregator %d to start and catch up.\n", member.Index)
 	for {
 		status, _ := r.leaderStatus(ctx) // An outage is waited out as well.
@@ -105,7 +105,7 @@ func (r roster) await(ctx context.Context, member folder.Member) error {
 	}
 }
 
-func (r roster) promote(ctx context.Context, member folder.Member) error {
+func (r membership) promote(ctx context.Context, member folder.Member) error {
 	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "promote", Index: member.Index}); err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (r roster) promote(ctx context.Context, member folder.Member) error {
 	return r.home.SetAggregators(r.home.Aggregators)
 }
 
-func (r roster) remove(ctx context.Context, member folder.Member) error {
+func (r membership) remove(ctx context.Context, member folder.Member) error {
 	rest := slices.DeleteFunc(slices.Clone(r.home.Aggregators), func(m folder.Member) bool { return m.Index == member.Index })
 	if len(rest) == 0 {
 		return errors.New("the last aggregator cannot be removed")
@@ -146,7 +146,7 @@ Example:
 }
 
 func (c addAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
 		_, err := r.add(ctx, c.Address)
 		return err
 	})
@@ -164,7 +164,7 @@ func (promoteCommand) Help() string {
 }
 
 func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
 		member, err := r.member(c.Index)
 		if err == nil {
 			err = r.await(ctx, member)
@@ -188,7 +188,7 @@ func (removeAggregatorCommand) Help() string {
 }
 
 func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
 		member, err := r.member(c.Index)
 		if err != nil {
 			return err
@@ -213,7 +213,7 @@ Example:
 }
 
 func (c replaceAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withRoster(ctx, c.Cluster, logger, func(r roster) error {
+	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
 		old, err := r.member(c.Index)
 		if err != nil {
 			return err

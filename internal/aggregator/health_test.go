@@ -45,7 +45,7 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	must.Get(log.Lead(t.Context()))
 
 	replica := statetest.New(t, wire.Schedule{Window: time.Second}, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), 1000)
-	s := &Server{Config: Config{Folder: new(folder.Aggregator)}, raftLog: log, store: replica.Store, clock: clock.New(), mesh: peer.NewMesh(1, nil)}
+	s := &Server{Config: Config{Folder: new(folder.Aggregator)}, raftLog: log, store: replica.Store, clock: clock.New(nil), mesh: peer.NewMesh(1, nil)}
 	healthCall.Serve(s.mesh, func(context.Context, checkup) (health, error) {
 		return health{Log: raftlog.Status{Phase: raftlog.PhaseSuperseded}, Heard: []uint64{1, 1}}, nil
 	})

@@ -29,9 +29,9 @@ func (s *Server) lead(ctx context.Context) {
 // decideWindows starts before the other duties, as soon as this aggregator is elected.
 // Its commands name their windows and epochs, so those made for an older state are refused.
 func (s *Server) decideWindows(ctx context.Context) {
-	founded := func(h *state.Head) bool { return h.Current != nil && h.Faults != nil && !h.Restored }
+	bootstrapped := func(h *state.Head) bool { return h.Current != nil && h.Faults != nil && !h.Restored }
 	for leading, err := s.raftLog.Elected(ctx); err == nil; leading, err = s.raftLog.Elected(ctx) {
-		if _, err := s.store.Await(leading, founded); err == nil {
+		if _, err := s.store.Await(leading, bootstrapped); err == nil {
 			_ = s.windows.Lead(leading) // It ends with the term.
 		}
 	}

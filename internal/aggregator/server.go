@@ -106,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.On(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
+	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	var err error
 	s.raftLog, err = raftlog.Open(raftlog.Config{

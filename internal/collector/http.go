@@ -52,7 +52,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
-// withRoster answers 503 until the lines are known: an empty list would make a poller drop its targets.
+// withMembership answers 503 until the lines are known: an empty list would make a poller drop its targets.
 func (c *Collector) withRoster(serve func(http.ResponseWriter, lineTable)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		if r := c.currentLineTable(); r.assignment != nil {

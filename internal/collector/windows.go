@@ -24,7 +24,7 @@ type chore struct {
 // after it, in which the cluster decides. Each forecast covers only the lines
 // with samples since the one before, so the later ones have less to do.
 var chores = []chore{
-	{0.9, 0.75, (*Collector).settle},
+	{0.9, 0.75, (*Collector).learn},
 	{0.75, 0.25, (*Collector).poll},
 	{0.2, 0.05, (*Collector).forecastEarly},
 	{0.04, 0.02, (*Collector).forecast},
@@ -111,8 +111,8 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 	return nil
 }
 
-// settle does what the window before left for later.
-func (c *Collector) settle(window int64) {
+// learn does what the window before left for later.
+func (c *Collector) learn(window int64) {
 	c.mu.Lock()
 	c.detector.Learn()
 	for _, warning := range c.detector.Warnings() {

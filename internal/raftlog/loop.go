@@ -97,7 +97,7 @@ func (r *replica) remind() {
 func (r *replica) flush() core.Status {
 	out, status := r.node.Drain(), r.node.Status()
 	r.report(status)
-	r.settle(status)
+	r.answerCalls(status)
 	r.writes.push(out.Writes)
 	r.steps.push(out.Steps)
 	if membership := r.node.KnownMembership(); membership.Index != r.meshMembership {
@@ -151,8 +151,8 @@ func (r *replica) report(node core.Status) {
 	r.raftLog.publish(status, node.Leading && status.Serving)
 }
 
-// settle answers the calls whose outcome the status shows.
-func (r *replica) settle(status core.Status) {
+// answerCalls answers the calls whose outcome the status shows.
+func (r *replica) answerCalls(status core.Status) {
 	r.barriers = slices.DeleteFunc(r.barriers, func(b barrier) bool {
 		if b.number <= status.Barrier {
 			b.reply <- outcome{}

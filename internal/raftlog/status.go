@@ -15,7 +15,7 @@ type publishedStatus struct {
 	resign     context.CancelFunc
 	// established says that the leader has applied all that earlier leaders committed.
 	established bool
-	// superseded is closed when the next standing is published.
+	// superseded is closed when the next status is published.
 	superseded chan struct{}
 }
 

@@ -166,8 +166,8 @@ func (g *connections) inCredit(who debtor) bool {
 	return time.Until(g.debts[who]) < credit*creditEvery
 }
 
-// settle charges an address for a handshake that proved no identity, or repays it for one that did.
-func (g *connections) settle(who debtor, good bool) {
+// chargeHandshake charges an address for a handshake that proved no identity, or repays it for one that did.
+func (g *connections) chargeHandshake(who debtor, good bool) {
 	if good {
 		g.charge(who, -creditEvery)
 	} else {

@@ -64,9 +64,9 @@ func TestFruitlessHandshakesLeadToTheSlowLane(t *testing.T) {
 		g := newConnections(time.Second, NewSockets())
 		noisy, other := visitor(g, 1).debtor, visitor(g, 2).debtor
 		for range 10 * credit {
-			g.settle(noisy, false)
-			g.settle(other, false)
-			g.settle(other, true)
+			g.chargeHandshake(noisy, false)
+			g.chargeHandshake(other, false)
+			g.chargeHandshake(other, true)
 		}
 		if g.inCredit(noisy) || !g.inCredit(other) {
 			t.Fatal("only the noisy address should be out of credit")

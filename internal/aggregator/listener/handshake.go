@@ -60,7 +60,7 @@ func (d *server) greet(c *conn) {
 		reason = "too_often"
 	}
 	if good := known && reason == ""; good || spent {
-		d.connections.settle(c.debtor, good)
+		d.connections.chargeHandshake(c.debtor, good)
 	}
 	if reason != "" {
 		d.Refused(string(reason))

@@ -33,7 +33,7 @@ func Screen(trusted func(*http.Request) bool, refused func(reason string), next 
 		case trusted(r):
 			c.tariff.Store(nil)
 			if c.connections.trust(c) {
-				c.connections.settle(c.debtor, true)
+				c.connections.chargeHandshake(c.debtor, true)
 			}
 		case !c.connections.request(c.source) || c.spend(unauthenticatedCost) != nil:
 			refused("requests")

@@ -73,8 +73,8 @@ func (all *tallies) proposeSets(head *state.Head) {
 	var commands []state.Command
 	var labels []*state.AppendRecord
 	label := func() {
-		settle := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: all.overdue(head.Schedule, next, now)}
-		commands, labels, next = append(commands, settle), append(labels, settle), next+1
+		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: all.overdue(head.Schedule, next, now)}
+		commands, labels, next = append(commands, record), append(labels, record), next+1
 	}
 	if head.Pending {
 		label()
@@ -114,12 +114,12 @@ func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord)
 	for window, o := range all.outcomes {
 		o.Readable = cmp.Or(o.Readable, all.Clock.Now().Sub(schedule.Close(window)))
 	}
-	for _, settle := range labels {
-		label, o := settle.Label(schedule), all.outcomes[settle.Window]
+	for _, record := range labels {
+		label, o := record.Label(schedule), all.outcomes[record.Window]
 		if label == wire.Deferred {
-			all.Logger.Warn("window deferred", "window", settle.Window)
+			all.Logger.Warn("window deferred", "window", record.Window)
 		}
-		if delete(all.outcomes, settle.Window); o == nil { // An earlier leader's set.
+		if delete(all.outcomes, record.Window); o == nil { // An earlier leader's set.
 			continue
 		}
 		level := slog.LevelDebug

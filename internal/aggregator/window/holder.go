@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// settle, and an eighth of the window's age, is how long the rest of a committee's reports have after most have come.
-	settle = 25 * time.Millisecond
+	// stragglerWait, and an eighth of the window's age, is how long the rest of a committee's reports have after most have come.
+	stragglerWait = 25 * time.Millisecond
 	// answerTime is the least that collectors have to answer a request.
 	answerTime = 120 * time.Millisecond
 )
@@ -202,5 +202,5 @@ func (h *holder) due(c *holding, seats uint64, m moment, answering bool) bool {
 		return false
 	}
 	// A standby's reports come in a rush of their own.
-	return !majority(seats, c.counted) || m.now.Sub(c.majorityAt) >= settle+c.majorityAt.Sub(m.start)/8
+	return !majority(seats, c.counted) || m.now.Sub(c.majorityAt) >= stragglerWait+c.majorityAt.Sub(m.start)/8
 }

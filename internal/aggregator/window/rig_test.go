@@ -91,7 +91,7 @@ func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play
 }
 
 func (r *rig) newNode(ctx context.Context, id uint64) *Node {
-	now := clock.New()
+	now := clock.New(nil)
 	now.Observe(1, time.Now(), time.Now(), 1)
 	n := New(Config{
 		Mesh: peer.NewMesh(id, nil), Reports: reports.New(r.Head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),

@@ -44,11 +44,8 @@ type reading struct {
 	taken time.Time
 }
 
-// New returns a clock that does not know the time yet.
-func New() *Clock { return On(nil) }
-
-// On is New for a machine whose own clock is wall. Nil means Wall.
-func On(wall func() time.Time) *Clock {
+// New returns a clock that does not know the time yet, for a machine whose own clock is wall. Nil means Wall.
+func New(wall func() time.Time) *Clock {
 	if wall == nil {
 		wall = Wall
 	}

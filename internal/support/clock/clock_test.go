@@ -12,7 +12,7 @@ func TestOneWrongClockNeverMovesTheTime(t *testing.T) {
 			for answering := 1; answering <= voters; answering++ {
 				for wrong := range answering {
 					for _, skew := range []time.Duration{-time.Hour, time.Hour} {
-						c := New()
+						c := New(nil)
 						for voter := range answering {
 							wall := Wall()
 							if voter == wrong {
@@ -34,7 +34,7 @@ func TestOneWrongClockNeverMovesTheTime(t *testing.T) {
 
 func TestTheMajorityOverrulesThisMachineAndTimeGoesOnWithoutIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		c.Observe(1, Wall(), time.Now(), 3)
 		c.Observe(2, Wall().Add(-time.Hour), time.Now(), 3)
 		c.Observe(3, Wall().Add(-time.Hour), time.Now(), 3)
@@ -50,7 +50,7 @@ func TestTheMajorityOverrulesThisMachineAndTimeGoesOnWithoutIt(t *testing.T) {
 // When a partition heals, the questions that it held are all answered late.
 func TestADelayInOneDirectionDoesNotMoveTheTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		for _, held := range []time.Duration{0, 900 * time.Millisecond} {
 			asked := time.Now()
 			time.Sleep(held)
@@ -68,7 +68,7 @@ func TestADelayInOneDirectionDoesNotMoveTheTime(t *testing.T) {
 func TestASlowFirstAnswerDoesNotSetTheTimeAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		asked := time.Now()
-		observer, borrower := New(), New()
+		observer, borrower := New(nil), New(nil)
 		time.Sleep(900 * time.Millisecond)
 		for voter := range uint64(3) {
 			observer.Observe(voter, Wall(), asked, 3)
@@ -84,7 +84,7 @@ func TestASlowFirstAnswerDoesNotSetTheTimeAhead(t *testing.T) {
 
 func TestClocksThatAreWrongInTurnDoNotOutvote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		for voter := range uint64(3) {
 			c.Observe(voter, Wall(), time.Now(), 3)
 		}

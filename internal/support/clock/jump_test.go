@@ -30,7 +30,7 @@ func TestASharedJumpIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 		day: 10 * time.Minute, time.Minute: time.Minute, -time.Minute: time.Minute, 3 * time.Second: 3 * time.Second,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := New()
+			c := New(nil)
 			share(c, 0, time.Second)
 			for range 3 { // Brief errors do not add up.
 				share(c, off, doubted-time.Second)
@@ -45,7 +45,7 @@ func TestASharedJumpIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 
 func TestTimeNeverGoesFarBackButFollowsTheClocksRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		share(c, day, time.Second)
 		share(c, 0, time.Hour)
 		share(c, time.Second/2, time.Second)
@@ -59,7 +59,7 @@ func TestTimeNeverGoesFarBackButFollowsTheClocksRate(t *testing.T) {
 // A machine that was suspended has lost time by its monotonic clock.
 func TestAPeerThatAgreesWithTheClocksEndsTheDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		share(c, 0, time.Second)
 		share(c, day, time.Second)
 		c.Borrow(Wall(), time.Now())
@@ -80,7 +80,7 @@ func TestAStartIsCheckedAgainstTheLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, logged := New(), Wall().Add(-test.outage)
+				c, logged := New(nil), Wall().Add(-test.outage)
 				c.Logged = func() (time.Time, bool) { return logged, true }
 				share(c, test.off, test.lasting)
 				if test.off != 0 {
@@ -94,7 +94,7 @@ func TestAStartIsCheckedAgainstTheLog(t *testing.T) {
 
 func TestAReplicaThatHasNotCaughtUpTakesOnlyAPeersTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New()
+		c := New(nil)
 		c.Logged = func() (time.Time, bool) { return time.Time{}, false }
 		share(c, day, time.Minute)
 		c.Borrow(Wall(), time.Now())
