@@ -9,7 +9,7 @@ type Difference struct {
 	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
 	LinesRewired             []uint32 // to another place in the topology, or another address
 	Enrolled, Retired        []uint32
-	Amended                  int // collectors whose host or trust changes
+	Amended                  int // collectors whose details change
 	Seats                    int // that get a new member, in committees that have lines
 }
 
