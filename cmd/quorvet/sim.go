@@ -46,6 +46,7 @@ func (f scoringFlags) conclude(result interface{ Print(io.Writer) }, conflicts [
 // fleetFlags are shared by demo and fleet.
 type fleetFlags struct {
 	PerProcess     int    `default:"3000" help:"Most collectors in one process; 1 gives each its own."`
+	Live           bool   `help:"With --source metrics, deliver samples as they are measured. By default a window's come at once, early, so that collectors can share cores."`
 	ReconnectEvery int    `placeholder:"N" help:"Drop every collector's connections at once in every Nth window."`
 	LogSent        string `placeholder:"DIR" help:"Write each window's reports there, as CSV that decide reads."`
 }

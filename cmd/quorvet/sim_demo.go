@@ -47,7 +47,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	result, err := demo.Run(ctx, demo.Config{
 		Scenario: c.Scenario, Lines: c.Lines, Collectors: c.Collectors, Aggregators: c.Aggregators, PerLine: c.PerLine,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
-		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery,
+		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
 		AggregatorCores: c.AggregatorCores, Pin: c.Pin, PerProcess: c.Fleet.PerProcess,
 		Progress: c.Scoring.narration(), OnWindow: c.Scoring.table(),

@@ -29,7 +29,7 @@ Examples:
 }
 
 func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ReconnectEvery: c.Fleet.ReconnectEvery, LogDir: c.Fleet.LogSent}
+	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live, LogDir: c.Fleet.LogSent}
 	if config.Span.Len() == 0 {
 		stage, err := c.Scenario.Load(c.Dir, true)
 		if err != nil {

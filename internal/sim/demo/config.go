@@ -29,6 +29,7 @@ type Config struct {
 
 	// The fleet.
 	PerProcess, ReconnectEvery int
+	Live                       bool
 	LogDir                     string
 
 	// The failures.

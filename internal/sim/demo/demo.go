@@ -98,7 +98,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	}
 	hosted := fleet.Config{
 		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
-		ReconnectEvery: r.ReconnectEvery, LogDir: r.LogDir,
+		ReconnectEvery: r.ReconnectEvery, Live: r.Live, LogDir: r.LogDir,
 	}
 	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, r.PerProcess); err != nil {
 		return err

@@ -33,6 +33,8 @@ type Config struct {
 	Span     Span
 	// ReconnectEvery, if set, drops every connection at once in each Nth window.
 	ReconnectEvery int
+	// Live feeds real collectors their samples as they are measured, and not a window's at once, ahead of time.
+	Live bool
 	// LogDir, if set, gets a CSV file of what was sent in each window.
 	LogDir string
 }

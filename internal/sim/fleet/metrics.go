@@ -26,6 +26,9 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 		fail    context.CancelCauseFunc
 		p       *poller
 		polls   int
+		c       *collector.Collector
+		// stopLive ends the live feed, and is nil without one.
+		stopLive context.CancelFunc
 	)
 	c, err := collector.New(collector.Config{
 		Uplink: link, Window: f.schedule.Window, Test: telemetry.Config(),
@@ -40,8 +43,19 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 				if fresh {
 					p.warm(d, window)
 				}
+				if stopLive != nil {
+					stopLive()
+					stopLive = nil
+				}
 			}
-			p.feed(d, m.id, window)
+			if stopLive == nil {
+				p.feed(d, m.id, window)
+			}
+			if stopLive == nil && f.Live {
+				var live context.Context
+				live, stopLive = context.WithCancel(running)
+				go f.feedLive(live, c, m.id, p, window+1)
+			}
 			if polls++; polls > catchUp || m.uplink.Now().Before(f.schedule.Close(window+1)) {
 				m.warm.Store(true)
 			}
@@ -126,15 +140,21 @@ func (p *poller) warm(d *detect.Detector, first int64) {
 
 // feed gives d what one collector measures in a window.
 func (p *poller) feed(d *detect.Detector, collector uint32, window int64) {
+	source, fault := p.view(collector, window)
+	source.Feed(d, p.lines, window, fault)
+}
+
+// view returns where a collector's samples come from, and the faults that it sees in a window.
+func (p *poller) view(collector uint32, window int64) (telemetry.Source, func(line uint32) telemetry.Fault) {
 	faults, source := p.truth.get(window, p.world.Faults), p.source
 	source.Poller = 1 + uint64(collector)
-	source.Feed(d, p.lines, window, func(line uint32) telemetry.Fault {
+	return source, func(line uint32) telemetry.Fault {
 		if p.world.Off(line) {
 			return telemetry.Fault{Kind: telemetry.Silent}
 		}
 		fault, _ := faults.Find(line)
 		return telemetry.FaultOf(p.world.Seen(fault, collector))
-	})
+	}
 }
 
 // recent remembers a value for each of the last few windows asked for.
