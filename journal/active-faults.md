@@ -63,7 +63,7 @@ Every fault alerted in every window of every change, and only the lines that wer
 | --- | --- | --- |
 | Remove a collector with no spare | 2 | 50 |
 | Widen to 11 | 2 | 90 |
-| Rotate | 5 | 220 |
+| Rotate | 5 | 185 to 220 |
 | Replace every collector | 5 | 220 |
 
 ## Metrics that are polled seldom
