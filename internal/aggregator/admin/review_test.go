@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -144,4 +145,22 @@ func TestLinesThatAreBeingLearntAreWaitedForLongerButNotForEver(t *testing.T) {
 			t.Errorf("after %d warm-ups, want it to wait: %v", warmUps, want)
 		}
 	}
+}
+
+func TestACollectorThatHasJustStartedIsNotTakenForOneThatNeverRehearses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		head, constraints := newHead(t, 7)
+		stageFor(t, head, client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}})
+		var warmupReports WarmupReports
+		waits := func() bool {
+			warmupReports.Seen(7)
+			return reviewStaged(head, constraints, warmupReports.List(head, []uint64{1<<7 - 1}, head.Next.Number)).mustWait(head)
+		}
+		if !waits() {
+			t.Error("it gets the seat before it has had time to rehearse")
+		}
+		if time.Sleep(time.Minute); waits() {
+			t.Error("a program that never rehearses never gets the seat")
+		}
+	})
 }

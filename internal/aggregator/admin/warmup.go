@@ -11,8 +11,8 @@ import (
 // Readiness is what one aggregator last heard from one collector.
 type Readiness struct {
 	Collector uint32
-	// Rehearses says that it tells how its warm-up goes. One that does not, such
-	// as a program that reports in JSON, is trusted to be warm in time.
+	// Rehearses says that it tells how its warm-up goes, or has not had time to. One
+	// that does not, such as a program that reports in JSON, is trusted to be warm in time.
 	Rehearses bool
 	// Findings has no data for its lines without samples, and a p-value for those that
 	// it is learning. It is nil if the collector has not yet reported on the epoch in question.
@@ -39,10 +39,10 @@ type WarmupReports struct {
 }
 
 type warmupReport struct {
-	at       time.Time
-	epoch    uint64
-	window   int64
-	findings wire.Findings
+	first, at time.Time // when it was first and last heard
+	epoch     uint64
+	window    int64
+	findings  wire.Findings
 }
 
 // Seen notes that a collector is running.
@@ -60,7 +60,9 @@ func (r *WarmupReports) update(collector uint32, change func(*warmupReport)) {
 		r.heard = map[uint32]warmupReport{}
 	}
 	last := r.heard[collector]
-	last.at = time.Now()
+	if last.at = time.Now(); last.first.IsZero() {
+		last.first = last.at
+	}
 	change(&last)
 	r.heard[collector] = last
 }
@@ -71,13 +73,14 @@ func (r *WarmupReports) List(head *state.Head, reporting []uint64, epoch uint64)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	lately := time.Now().Add(-head.Schedule.Window - wire.PingInterval - wire.LinkTimeout)
+	firstRehearsal := 4*head.Schedule.Window + wire.LinkTimeout
 	for id := range uint32(len(latest(head).Collectors)) {
 		last := r.heard[id]
 		c, seat, seated := head.Current.Seat(id)
 		if last.at.Before(lately) && (!seated || reporting[c]>>seat&1 == 0) {
 			continue
 		}
-		entry := Readiness{Collector: id, Rehearses: last.epoch != 0}
+		entry := Readiness{Collector: id, Rehearses: last.epoch != 0 || time.Since(last.first) < firstRehearsal}
 		if last.epoch == epoch {
 			entry.Window, entry.Findings = last.window, last.findings
 		}
