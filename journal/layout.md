@@ -18,7 +18,7 @@ At 341c992 `internal/` had 35 sibling packages, and no path said which program a
 | `support` | The clock, durable files, CSV, and a test helper |
 
 `internal/layout_test.go` says which folder may import which. The model still imports `raftlog`, for the interfaces through which
-the state machine reaches storage, and `pki/identity`, for the names of roles.
+the state machine reaches storage, and `pki/identity`, to name revoked holders.
 
 ## Old and new names
 

@@ -161,7 +161,7 @@ func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
 		onset := c.Schedule.LastClosed(time.Now()) + 2*detect.WarmUp
 		for index, name := range c.CollectorNames() {
 			home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
-			go must.Get(collector.New(collector.Config{ //nolint:errcheck // It ends with the test.
+			edge := must.Get(collector.New(collector.Config{
 				Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: c.Network.Start(name).Dial},
 				Window: c.Schedule.Window, Test: detect.Config{Metrics: map[string]detect.MetricConfig{"snr_margin_db": {Bad: detect.Low, Limit: new(3.0), Tolerance: detect.Tolerance{Stated: true, Size: 100}}}},
 				Poll: func(window int64, lines []string, d *detect.Detector) {
@@ -178,7 +178,8 @@ func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
 						}
 					}
 				},
-			})).Run(ctx)
+			}))
+			go edge.Run(ctx) //nolint:errcheck // It ends with the test.
 		}
 		time.Sleep(time.Until(c.Schedule.Close(onset + 20)))
 		for m, want := range metrics {
@@ -211,7 +212,8 @@ func TestJSONReportersMaySayWhy(t *testing.T) {
 			defer transport.CloseIdleConnections()
 			for _, a := range c.Aggregators {
 				body := fmt.Sprintf(`{"epoch":1,"window":%d,"p":{"line-7":0}%s}`, window, why)
-				response := must.Get((&http.Client{Transport: transport}).Post("https://"+a.Address+"/v1/reports", "application/json", strings.NewReader(body)))
+				response, err := (&http.Client{Transport: transport}).Post("https://"+a.Address+"/v1/reports", "application/json", strings.NewReader(body))
+				must.Do(err)
 				answer := string(must.Get(io.ReadAll(response.Body)))
 				response.Body.Close()
 				if response.StatusCode != http.StatusAccepted || strings.Contains(answer, `needs a \"metric\", a \"value\" and an \"expected\"`) != (index == 1) {

@@ -121,8 +121,8 @@ func (t *tails) refresh() {
 	for span := range spans {
 		upper, most := t.fit(span, &fit), 1.0
 		for rung, chance := range fit {
-			switch {
-			case span == 0:
+			switch span {
+			case 0:
 				ratio[rung] = chance
 			default:
 				chance = min(max(chance, shorter[rung]*ratio[rung], leastChance), shorter[rung]*most)
