@@ -33,6 +33,7 @@ type common struct {
 	step   float64 // the smallest that they are known to take
 	shifts float64 // their mean Shifts, if commonShare of them shift and no tolerance is stated
 	signed bool    // some run below zero, so zero is a value like any other
+	live   bool    // most of them run well above zero
 	varied bool    // some have been neither 0 nor 1
 	// restless says that alerts are the metric's normal life, so its baselines give no verdicts.
 	restless bool
@@ -41,8 +42,9 @@ type common struct {
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, counters, gauges, restless, shifting int
+	var lines, counters, gauges, restless, shifting, live int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
+	grown := 0.0                           // lines, of which a young one counts in part
 	c := common{likelyCounter: m.counterName}
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline
@@ -60,13 +62,16 @@ func (m *metric) advance() {
 		}
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
+		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
+		grown += float64(b.Age) / patience
 		lines, restless = lines+1, restless+int(oneIf(s.Alerts > restlessAlerts-1))
 		gauges, counters = gauges+int(oneIf(s.Reader.wanders())), counters+int(oneIf(s.Reader.climbs()))
 	}
 	if counters+gauges >= 2 {
 		c.likelyCounter, c.likelyGauge = counters > 3*gauges, gauges > 3*counters
 	}
-	c.shifts *= oneIf(!m.stated() && float64(shifting) > commonShare*float64(lines)) / float64(max(lines, 1))
+	c.shifts *= oneIf(!m.stated() && float64(shifting) > commonShare*grown) / float64(max(lines, 1))
+	c.live = 2*live > lines
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.habits[limit] = all[limit].habits(commonShare)
 	for _, side := range m.sides {

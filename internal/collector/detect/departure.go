@@ -48,6 +48,12 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0
 	}
+	if s.neverLive(m) {
+		if b.Last != 0 {
+			s.forgetBaseline()
+		}
+		return 0
+	}
 	t := sideTest{series: s, m: m, values: values, teaches: at.teaches, buffers: buffers}
 	t.measure(m, s)
 	warm, p := b.Age >= WarmUp, 1.0
@@ -79,6 +85,12 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
 	return p * oneIf(warm && !m.restless)
+}
+
+// neverLive reports whether a series has only ever been zero, where that is the reading of a dead line. Its first signs of life are no fault.
+func (s *series) neverLive(m *metric) bool {
+	b := &s.Baseline
+	return b.Level == 0 && b.Noise == 0 && !s.Departed && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live)
 }
 
 // endExcursions drops what was counted against a level that has moved.

@@ -64,13 +64,20 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 			s.Counts[limit].resume()
 		}
 	}
+	if len(m.sides) == 0 {
+		return s
+	}
 	wander := float64(max(up.Scale, down.Scale))
 	s.inherit(m, baseline{
 		Level: level, Anchor: level, Last: last, Step: float64(old.Quantum), Age: old.Age,
 		Wander: wander, Noise: wander * math.Sqrt(float64(max(old.Samples, 1))),
 	}, old.Held)
 	s.Inherited = false
+	if old.Quantum > 0 {
+		s.Baseline.Steps = trustedSteps
+	}
 	if old.Rare && !old.Flag { // It counts rare events, and how rare is known.
+		s.Baseline.Zeros = old.Zeros
 		samples := float32(old.Age) * old.Samples
 		s.Counts[high].History.Healthy = tally{Samples: samples, Bad: samples * (1 - old.Zeros)}
 	}

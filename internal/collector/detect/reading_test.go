@@ -2,6 +2,8 @@ package detect
 
 import (
 	"math"
+	"os"
+	"slices"
 	"testing"
 )
 
@@ -100,4 +102,38 @@ func TestAnInheritedBaselineNeedsNoWarmUp(t *testing.T) {
 	b.Inherit(0, Baseline{Metric: "value", Usual: 100, Now: 50, Noise: 1, Alerting: true})
 	b.alerting(100, plus(b.noisy, -50))
 	b.sighted(50, b.noisy)
+}
+
+func TestALineFirstSeenDeadIsBlindAndItsRepairNoFault(t *testing.T) {
+	for _, bad := range []Direction{Both, Low} {
+		b := newBench(t, 5, Config{Others: MetricConfig{Bad: bad}})
+		b.blind(100, with(constant(0), b.noisy))
+		b.blind(WarmUp, b.noisy)
+		b.quiet(1, b.noisy)
+		b.sighted(100, b.noisy)
+		b.alerting(3, with(constant(0), b.noisy))
+	}
+}
+
+// The file has 20 lines after 105 windows. Line 0 lost 10 dB in the last 5, line 1 stopped answering then, and line 2 never answered.
+func TestReleasedProbesAndFaultsCarryOn(t *testing.T) {
+	data, err := os.ReadFile("testdata/version-2-probes.baselines")
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := newBench(t, 0, Config{})
+	if err := b.Load(data); err != nil || len(b.Lost()) > 0 {
+		t.Fatal(err, b.Lost())
+	}
+	probe, _ := b.Metric("probe_success")
+	b.window, b.metric = 105, "rx_power_dbm"
+	for range 30 {
+		p := b.next(func(line, second int) float64 {
+			b.Observe(line, probe, timeOf(second), oneIf(line != 1 && line != 2))
+			return -20 - 10*oneIf(line == 0) + 0.05*b.random.NormFloat64()
+		})
+		if !(p[0] <= clearAt && p[1] <= clearAt && math.IsNaN(p[2]) && slices.Min(p[3:]) > 1e-6) {
+			t.Fatalf("window %d: got %v", b.window, p)
+		}
+	}
 }

@@ -42,7 +42,7 @@ func (y *reference) measure(m *metric, s *series) {
 	*y = reference{level: b.Level, anchor: b.Level, tolerance: [2]float64{tolerance, tolerance}, step: max(unit, b.Step)}
 	if b.Step == 0 {
 		y.step = max(unit, m.step, size/100)
-	} else if b.Steps < trustedSteps && size > b.Step/10 { // Its only steps so far may have been a fault's.
+	} else if b.Steps < trustedSteps && (size > b.Step/10 || unit+m.step > 0) { // Its only steps so far may have been a fault's.
 		y.step = max(unit, min(b.Step, max(m.step, size/10)))
 	}
 	y.mostlyZero = b.Zeros > 0.3 && !m.signed && size < 3*max(y.step, b.Noise)

@@ -13,6 +13,7 @@ const (
 	alertAt   = 1e-7
 )
 
+// mostSkipped is for how many windows a verdict stands while its samples give no value.
 const mostSkipped = 2
 
 // A moment is the window being closed.
@@ -39,7 +40,7 @@ type series struct {
 	Until     int64   // the last verdict stands in windows that end by then
 	P, Before float32 // the last verdict and the one before it; 0 is none
 	Told      bool    // P has been a window's verdict
-	Skipped   uint8   // windows in a row whose samples gave no value, in mostSkipped of which P stands
+	Skipped   uint8   // windows in a row whose samples gave no value
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.

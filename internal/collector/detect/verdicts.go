@@ -54,7 +54,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.waking = to.waking || s.Reach == justReached && !s.Told
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0
+		to.unknown = to.unknown || s.HeldSince != 0 || current && m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m)
 		return
 	}
 	other := cause{s.tell(), id, s.Value, s.Expected}
