@@ -11,6 +11,7 @@ import (
 func (c *Collector) report(window int64) {
 	if report, due := c.test(window); due {
 		c.send(report)
+		c.keepReasons()
 	}
 }
 

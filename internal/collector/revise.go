@@ -35,7 +35,6 @@ func (c *Collector) keep(window int64, values []float64) {
 		}
 	}
 	c.readings = append(c.readings, r)
-	c.keepReasons(&r)
 }
 
 func (r *reading) values() []float64 {

@@ -24,9 +24,12 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	return found
 }
 
-// keepReasons takes them from the window that was just sealed. The caller holds the lock.
-func (c *Collector) keepReasons(r *reading) {
-	var found []wire.LineReason
+// keepReasons takes them from the window that was just reported.
+func (c *Collector) keepReasons() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := &c.readings[len(c.readings)-1]
+	found := make([]wire.LineReason, 0, len(r.notable))
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
 			continue

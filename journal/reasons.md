@@ -1,0 +1,27 @@
+# Why a line alerted
+
+**Problem.** A page said only "1 line faulty". It should name the metric, and liars must neither choose the words nor slow a window.
+
+| option | calm window | storm of 2,000,000 lines | |
+| --- | --- | --- | --- |
+| In the report | a few bytes more | about 10 bytes for each of 42 million verdicts, beside 2 today | It is on the window's path. |
+| A second frame after the report | 12,000 more frames | the same bytes, or a cap that leaves most lines out | |
+| Collectors keep them, and are asked | nothing | 63 small frames each way for each line asked about | Chosen. |
+
+Only the last was built, and the others' figures are arithmetic. JSON reporters cannot be asked, so theirs come with the report and are capped.
+Keeping 3,500 reasons took a collector 1.5 ms on a loaded machine (`BenchmarkKeepReasons`). I first did that before the report was sent; it now follows.
+
+**The first page.** Asking before the incident is committed would be simpler, but a silent committee would then hold up every later incident.
+So the question runs beside that commit, and only the one page is held. In a simulated cluster with 30 ms round trips and two liars in five:
+
+| collectors | close to page |
+| --- | --- |
+| liars answer first, with wild numbers | 261 ms |
+| liars never answer | 293 ms |
+| nobody answers, which is 200 ms and the whole hold | 500 ms, with no reason |
+
+**A plain median is not enough.** When a bare majority names a metric, all but one of them may be liars, and they would hold the middle.
+The numbers therefore stand only if the whole committee's worth names the metric, or a majority lie within a third of the medians' size.
+For the same reason, the first majority does not end the wait: the rest get 30 ms.
+
+**One metric each is not enough.** A fault often shows in several, and honest collectors rank them differently. Each names up to three.
