@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
-// The attacks that try to slow the cluster. All but Strong and Repeat report p=1 for every line.
+// The attacks that try to slow the cluster. All but Strong, Linger and Repeat report p=1 for every line.
 const (
 	// Early reports before the close, so that the liars are the first to be counted.
 	Early Attack = "early"
@@ -23,6 +24,8 @@ const (
 	Split Attack = "split"
 	// Trickle is Split, with the liars of a committee 0.45 s apart.
 	Trickle Attack = "trickle"
+	// Linger floods from 0.05 to 0.35 s after the close, evenly on a log scale, so that the reports never seem to stop.
+	Linger Attack = "linger"
 	// Repeat floods each aggregator four times.
 	Repeat Attack = "repeat"
 
@@ -42,7 +45,7 @@ const (
 
 // Delays lists the attacks that try to slow the cluster.
 func Delays() []Attack {
-	return []Attack{Early, Tardy, Turns, Strong, Split, Trickle, Repeat, JSON, JSONBurst, BigJSON, Fetch, Connect}
+	return []Attack{Early, Tardy, Turns, Strong, Split, Trickle, Linger, Repeat, JSON, JSONBurst, BigJSON, Fetch, Connect}
 }
 
 // Ranked returns the gang with the liars of each committee numbered from 0.
@@ -74,6 +77,9 @@ func (g Gang) delay(c *world.Committee, collector uint32) Move {
 		move.Ranks = []int{rank % wire.Owners}
 	case Trickle:
 		move.Ranks, move.Delay = []int{rank % wire.Owners}, time.Duration(rank+1)*450*time.Millisecond
+	case Linger:
+		turn := g.key("linger").At(uint64(c.Window.Number)).At(uint64(collector)).Uniform()
+		move.Report, move.Delay = FloodAll(c), time.Duration(float64(50*time.Millisecond)*math.Pow(7, turn))
 	case Repeat:
 		move.Report = FloodAll(c)
 		for turn := range 4 * wire.Owners {

@@ -34,7 +34,7 @@ type Scenario struct {
 	Seed           uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
 	Source         string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
 	Liars          float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
-	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, repeat, json, json-burst, bigjson, fetch or connect."`
+	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, linger, repeat, json, json-burst, bigjson, fetch or connect."`
 	Takeover       string      `json:"takeover" default:"random" enum:"random,hosts,minority" help:"Who lies: a random share, whole hosts, or the largest minority of every committee whatever --liars says."`
 	Noise          world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
 	Rho            float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`

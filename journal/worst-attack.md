@@ -1,0 +1,1 @@
+# The worst attack on latency
