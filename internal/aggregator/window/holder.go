@@ -40,10 +40,10 @@ type holder struct {
 	// start is when the reports were due, as of the last step.
 	start time.Time
 
-	// request is the time of the leader's last one, until it is answered. It came
-	// at requested, and replies counts the reports of wanted committees since.
-	request, requested time.Time
-	replies            Arrivals
+	// call is the leader's last call, until it is answered. It came at
+	// called, and replies counts the reports of wanted committees since.
+	call, called time.Time
+	replies      Arrivals
 }
 
 // holding is a holder's knowledge of one committee. Each mask has a bit for each seat.
@@ -105,7 +105,9 @@ func (h *holder) newLeader() {
 
 // take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
 func (h *holder) take(r *request, now time.Time) {
-	h.request, h.requested, h.replies = r.At, now, Arrivals{}
+	if !r.Call.Equal(h.call) {
+		h.call, h.called, h.replies = r.Call, now, Arrivals{}
+	}
 	for _, w := range r.Wants {
 		c := &h.committees[w.Committee]
 		c.wanted, c.counted, c.told, c.merged, c.fetch = true, w.Counted, 0, w.Merged, w.Fetch
@@ -114,13 +116,21 @@ func (h *holder) take(r *request, now time.Time) {
 }
 
 // waiting reports whether time alone can give the holder something to do.
-func (h *holder) waiting() bool { return h.phase != setDecided || !h.request.IsZero() }
+func (h *holder) waiting() bool { return h.phase != setDecided || !h.call.IsZero() }
+
+// repliesAreIn reports whether collectors have had their time to reply to the last call. Most of the
+// replies may be liars', so it is bounded by the time that half of all the reports here took.
+func (h *holder) repliesAreIn(m moment) bool {
+	longest := answerTime + 2*later(h.arrivals.reached(0.5), m.start).Sub(m.start)
+	return m.now.Sub(h.called) >= answerTime && h.replies.quiet(h.called) || h.replies.previous.Sub(h.called) >= longest
+}
 
 // step takes the seats whose reports are here, for each committee.
 func (h *holder) step(m moment, held []uint64) (todo chores) {
 	h.advance(m, held)
-	if !h.request.IsZero() && m.now.Sub(h.requested) >= answerTime && h.replies.quiet(h.requested) {
-		todo.answers, h.request = h.request, time.Time{}
+	answering := !h.call.IsZero() && h.repliesAreIn(m)
+	if answering {
+		todo.answers, h.call = h.call, time.Time{}
 	}
 	add := func(picks *[]reports.Pick, committee int, seats uint64) {
 		if seats != 0 {
@@ -137,10 +147,10 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
 		add(&todo.fetch, i, c.fetch&seats)
 		c.asked, c.fetch = c.asked|c.toAsk, c.fetch&^seats
-		if !h.due(c, seats, m, !todo.answers.IsZero()) {
+		if !h.due(c, seats, m, answering) {
 			continue
 		}
-		if seats != c.told {
+		if seats != c.told || c.wanted && answering { // An earlier note may be lost.
 			add(&todo.held, i, seats)
 			c.told = seats
 		}

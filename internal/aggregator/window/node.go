@@ -83,7 +83,7 @@ type Node struct {
 	mu      sync.Mutex
 	started time.Time
 	peers   map[uint64]heartbeat
-	// leaderless is how long this node has listened in vain for a leader.
+	// leaderless is how long this node has listened in vain for a leader that hears it too.
 	leaderless time.Duration
 }
 
@@ -151,7 +151,7 @@ func (n *Node) CutOff() bool {
 func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	n.mu.Lock()
-	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Decided}); from == leader {
+	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Decided}); from == leader && !note.Unheard {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
@@ -173,6 +173,7 @@ func offer[T any](queue chan<- T, item T) {
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	n.mu.Lock()
 	note.Decided, note.Started = head.Decided(), n.started
+	note.Unheard = to != n.self && n.Clock.Now().Sub(n.peers[to].at) > 3*idleBeat/2
 	n.mu.Unlock()
 	n.notes.Send(to, note)
 }

@@ -17,7 +17,9 @@ type note struct {
 	// Decided is the last window whose set the sender has applied.
 	Decided int64
 	// Started is when the sender began to take reports.
-	Started  time.Time
+	Started time.Time
+	// Unheard says that the receiver's heartbeats have stopped coming.
+	Unheard  bool
 	Delivery *delivery
 	Request  *request
 }
@@ -30,14 +32,15 @@ type delivery struct {
 	Views []packedView
 	// Reports are those that a request fetched.
 	Reports []reports.Batch
-	// Answers is the time of the last request to which the holder has nothing to add.
+	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
 }
 
 // request goes from the leader to every holder. It stands until the window's late list is final.
 type request struct {
 	reports.Key
-	At    time.Time
+	// Call is the time of the leader's last call, if it has made one.
+	Call  time.Time
 	Wants []want
 }
 

@@ -16,6 +16,7 @@ import (
 var (
 	generations = flag.Int("generations", 0, "search for the plan that holds a window longest, for so many generations")
 	searchSeed  = flag.Uint64("seed", 1, "seed of that search")
+	fleets      = flag.Int("fleets", 2, "fleets that each plan is played against")
 	absent      = flag.Float64("absent", 0.01, "share of the collectors that are hung or lost in that search")
 )
 
@@ -56,7 +57,7 @@ func (p ploy) mutate(random *rand.Rand, chance float64) ploy {
 		func() { p.At = span() },
 		func() { p.Span = span() },
 		func() { p.Flood = random.IntN(2) == 0 },
-		func() { p.Crowd = max(0, random.IntN(16)-7) },
+		func() { p.Crowd = max(0, random.IntN(16)-7); p.Sparse = p.Crowd > 0 && random.IntN(2) == 0 },
 		func() { p.Ranks = min(15, random.IntN(30)) },
 		func() { p.To = max(0, random.IntN(7)-2) },
 		func() { p.Fan = max(1, random.IntN(7)-2) },
@@ -75,12 +76,13 @@ func TestSearchForTheWorstPlan(t *testing.T) {
 	if *generations == 0 {
 		t.Skip("it is a search, which -generations starts")
 	}
-	const population, parents, fleets = 32, 6, 8
+	const population, parents = 32, 6
 	type entry struct {
 		plan plan
 		harm time.Duration
 	}
 	f, random := newField(t, *absent), rand.New(rand.NewPCG(*searchSeed, 1))
+	f.crowd = 9 // Or few of these fleets would show the tail.
 	var entries []entry
 	for range *generations {
 		for bred := len(entries); len(entries) < population; {
@@ -91,34 +93,33 @@ func TestSearchForTheWorstPlan(t *testing.T) {
 				}
 			}
 			// A prompt fault that is kept out of the set counts as a delay too.
-			total := sum(f.outcomes(child, *searchSeed<<32, fleets))
+			total := sum(f.outcomes(child, *searchSeed<<32, *fleets))
 			entries = append(entries, entry{child, total.ranked + time.Duration(total.missed)*10*ms})
 		}
 		slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(b.harm, a.harm) })
 		entries = entries[:parents]
 	}
+	f.crowd = 0
 	t.Logf("%+v\non 500 new fleets: %s", entries[0].plan, describe(f.outcomes(entries[0].plan, 0, 500)))
 }
 
-// plans are the worst that are known.
-var plans = map[string]plan{
-	"silent": nil,
-	// They keep each owner's rush from looking over.
-	"linger": {{Cue: inRush, Ranks: 15, Fan: 1}},
-	// And in the few committees that have eight of them, they report only to a standby.
-	"linger and split": {{Cue: inRush, Ranks: 15, Fan: 1}, {Cue: onTime, Crowd: 8, Ranks: 15, To: 3, Fan: 2}},
-	"split":            {{Cue: onTime, Ranks: 15, To: 3, Fan: 2}},
-	// They keep aggregators from answering the last call.
-	"drip": {{Cue: inReplies, Ranks: 15, To: 3, Fan: 1}, {Cue: inReplies, Ranks: 15, To: 4, Fan: 1}},
-	// They give one dark committee after another a majority, which is split between holders.
-	"relay": {{Cue: inTurn, Span: 30 * ms, Ranks: 15, To: 3, Fan: 2}},
-}
-
-func TestPlans(t *testing.T) {
-	for _, a := range []float64{0.01, 0.1, 0.3} {
-		f := newField(t, a)
-		for name, p := range plans {
-			t.Log(a, name, describe(f.outcomes(p, 0, 100)))
+func TestTheWorstKnownPlansHoldNoWindow(t *testing.T) {
+	// The commit and the read add 60 ms to a ranking.
+	limits := map[float64]time.Duration{0.01: 290 * ms, 0.3: 940 * ms}
+	for absent, limit := range limits {
+		f := newField(t, absent)
+		f.crowd = 9
+		for name, p := range map[string]plan{
+			"linger":           {{Cue: inRush, Ranks: 15, Fan: 1}},
+			"linger and split": {{Cue: inRush, Sparse: true, Crowd: 8, Ranks: 15, Fan: 1}, {Cue: onTime, Crowd: 8, Ranks: 15, To: 3, Fan: 2}},
+			"drip":             {{Cue: inReplies, Ranks: 15, To: 3, Fan: 1}, {Cue: inReplies, Ranks: 15, To: 4, Fan: 1}},
+			"relay":            {{Cue: inTurn, Span: 30 * ms, Ranks: 15, To: 3, Fan: 2}},
+		} {
+			if all := f.outcomes(p, 0, *fleets); all[len(all)-1].ranked > limit || sum(all).missed > 0 {
+				t.Errorf("%s, with %g absent: %s", name, absent, describe(all))
+			} else {
+				t.Logf("%s, with %g absent: %s", name, absent, describe(all))
+			}
 		}
 	}
 }

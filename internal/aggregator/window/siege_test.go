@@ -39,7 +39,8 @@ type ploy struct {
 	Cue      cue
 	At, Span time.Duration
 	Flood    bool
-	// Crowd is the fewest liars that their committee must have, and Ranks a mask of which of them take part, repeated every four.
+	// Their committee must have at least Crowd liars, or with Sparse fewer. Ranks is a mask of those who take part, repeated every four.
+	Sparse       bool
 	Crowd, Ranks int
 	// To and Fan pick the aggregators, in the committee's order of owners: the liars spread over Fan of them, from To on.
 	To, Fan int
@@ -52,6 +53,8 @@ type field struct {
 	head *state.Head
 	// absent is the share of collectors that are hung or lost.
 	absent float64
+	// crowd, if set, is how many lie in the first committee. One fleet in twenty has a committee with nine.
+	crowd int
 	// Each committee's first line has a clear fault, and half of the collectors see one on its second.
 	floods []fdr.Report
 }
@@ -160,7 +163,11 @@ func (s *siege) muster() (prompt []bool) {
 		early := 0
 		for j := range c.Members {
 			r := sending{seat{i, j}, &sights[s.random.IntN(2)], time.Duration(20+s.random.IntN(61)) * ms}
-			switch lies, absent, late := s.random.Float64() < 0.1, s.random.Float64() < s.absent, s.random.Float64() < 0.001; {
+			lies, absent, late := s.random.Float64() < 0.1, s.random.Float64() < s.absent, s.random.Float64() < 0.001
+			if i == 0 && s.crowd > 0 {
+				lies, absent = j < s.crowd, false
+			}
+			switch {
 			case absent:
 				continue
 			case lies:
@@ -193,7 +200,7 @@ func (s *siege) muster() (prompt []bool) {
 // each visits the reports that a ploy makes in a committee.
 func (s *siege) each(p ploy, committee int, visit func(*post, sending)) {
 	for rank, j := range s.liars[committee] {
-		if r := (sending{seat: seat{committee, j}, report: &normal}); len(s.liars[committee]) >= p.Crowd && p.Ranks>>(rank%4)&1 == 1 {
+		if r := (sending{seat: seat{committee, j}, report: &normal}); len(s.liars[committee]) < p.Crowd == p.Sparse && p.Ranks>>(rank%4)&1 == 1 {
 			if p.Flood {
 				r.report = &s.floods[committee]
 			}
@@ -258,8 +265,8 @@ func (s *siege) hold(p *post, m moment) {
 	if s.now >= earliest && p.phase < ripe {
 		p.prolong(inRush, p.arrivals, s.start, m.now, func(c *holding) bool { return c.owners[0] == p.self })
 	}
-	if !p.request.IsZero() && m.now.Sub(p.requested) >= answerTime {
-		p.prolong(inReplies, p.replies, p.requested, m.now, func(c *holding) bool { return c.wanted })
+	if !p.call.IsZero() && m.now.Sub(p.called) >= answerTime {
+		p.prolong(inReplies, p.replies, p.called, m.now, func(c *holding) bool { return c.wanted })
 	}
 	todo := p.step(m, p.held)
 	eachSeat(todo.ask, func(at seat) {

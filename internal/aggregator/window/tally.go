@@ -50,6 +50,8 @@ type tally struct {
 	phase       tallyPhase
 	committees  []committee
 	holders     map[uint64]*account
+	// thin counts the committees that have been thin.
+	thin int
 	// mostAt is when most committees had a view.
 	mostAt time.Time
 	// requestedAt is the time of the last request, and calledAt that of the last call.
@@ -73,6 +75,8 @@ type committee struct {
 	doubts []uint32
 	// splitAt is since when its reports have been split between holders.
 	splitAt time.Time
+	// thin says that its view has lacked many reports that other holders have.
+	thin bool
 	// wanted and fetching say what the last request asked for.
 	wanted, fetching bool
 }
@@ -114,12 +118,15 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		a = &account{started: started, held: make([]uint64, len(t.committees))}
 		t.holders[from] = a
 	}
-	a.answers = later(a.answers, d.Answers)
-	for _, pick := range d.Held {
-		c := &t.committees[pick.Committee]
-		a.held[pick.Committee] = pick.Seats & c.counted
-		c.known |= pick.Seats & c.counted
+	// Nothing waits for what a holder takes after its answer, or liars could bring one committee after another.
+	if t.calledAt.IsZero() || a.answers.Before(t.calledAt) {
+		for _, pick := range d.Held {
+			c := &t.committees[pick.Committee]
+			a.held[pick.Committee] = pick.Seats & c.counted
+			c.known |= pick.Seats & c.counted
+		}
 	}
+	a.answers = later(a.answers, d.Answers)
 	for _, packed := range d.Views {
 		c := &t.committees[packed.Committee]
 		if packed.Counted != c.counted || count(packed.Seats) <= count(c.merged) {
@@ -167,7 +174,7 @@ func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) 
 		return nil
 	}
 	t.requestedAt = m.now
-	return &request{Key: t.key, At: m.now, Wants: wants}
+	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
 }
 
 // lastCall returns when to ask once more for all that is lacking, and then go on without it.
@@ -208,9 +215,12 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants []wa
 		if t.phase == open {
 			w.Ask &^= all
 		} else if c.merged != 0 {
-			// A set waits only for more than liars are likely to have, and not for long.
-			thin := 3*(count(all)-most) > count(c.counted) || 2*len(c.view.undecided) > len(t.activeEpoch.Committees[i].Lines)
-			if split = split && thin && m.now.Sub(lastCall) < splitPatience; !split {
+			split = split && (3*(count(all)-most) > count(c.counted) || 2*len(c.view.undecided) > len(t.activeEpoch.Committees[i].Lines))
+			if split && !c.thin {
+				c.thin, t.thin = true, t.thin+1
+			}
+			// Liars can make a few views thin, and an owner's trouble makes many so. A set waits only for many, and not for long.
+			if split = split && 100*t.thin > len(t.committees) && m.now.Sub(lastCall) < splitPatience; !split {
 				continue
 			}
 		}

@@ -1,0 +1,42 @@
+package window
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// The last honest report comes just before the cutoff, and its holder's connection to the leader breaks for a moment.
+func TestAnAnswerDoesNotVouchForALostNote(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, time.Duration(seat/(need-1))*(wire.Cutoff-2*hop), strong(5), 2)
+		}
+		r.locked(func() {
+			r.lose = func(from, _ uint64, _ note) bool {
+				return from == 2 && time.Since(r.closed().Add(wire.Cutoff)).Abs() < 100*ms
+			}
+		})
+		if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) || !got.late.Complete || got.late.Status != wire.Published {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}
+
+// It hears the leader, and cannot reach it. The leader takes it for one that refuses reports, so it must.
+func TestAnAggregatorThatTheLeaderCannotHearIsCutOff(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		time.Sleep(5 * time.Second)
+		r.locked(func() { r.lose = func(from, to uint64, _ note) bool { return from == 5 && to == 1 } })
+		if time.Sleep(2*Outage - idleBeat); !r.nodes[5].CutOff() || r.nodes[4].CutOff() || r.nodes[1].CutOff() {
+			t.Errorf("cut off: %v; the others %v and %v", r.nodes[5].CutOff(), r.nodes[4].CutOff(), r.nodes[1].CutOff())
+		}
+		r.locked(func() { r.lose = nil })
+		if time.Sleep(2*idleBeat + 2*hop + 1); r.nodes[5].CutOff() {
+			t.Error("still cut off")
+		}
+	})
+}
