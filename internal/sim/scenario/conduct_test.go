@@ -30,13 +30,18 @@ func decide(s *Stage, number int64, limit time.Duration) (answer score.Answer) {
 	var candidates []fdr.Candidate
 	for _, c := range s.Epoch.Committees {
 		committee, reports := window.Committee(c.Lines), make([]*fdr.Report, perLine)
+		awaited := perLine
 		for seat, id := range c.Members {
 			if move := s.Move(committee, id); move.Report != nil && move.Delay <= limit {
-				reports[seat] = move.Report
+				reports[seat], awaited = move.Report, awaited-1
 				must.Do(wire.Findings(wire.AppendFindings(nil, move.Report)).Decode(new(fdr.Report), len(c.Lines)))
 			}
 		}
-		for _, candidate := range s.Rule.Merge(len(c.Lines), reports).Candidates {
+		view := s.Rule.MergeAwaiting(len(c.Lines), reports, awaited)
+		for _, position := range view.Undecided {
+			answer.Blind = append(answer.Blind, c.Lines[position])
+		}
+		for _, candidate := range view.Candidates {
 			candidates = append(candidates, fdr.Candidate{Line: c.Lines[candidate.Line], E: candidate.E})
 		}
 	}

@@ -28,7 +28,7 @@ func (s *Stage) Truth(number int64) score.Truth {
 		grades[i] = s.gradeOfClear(number, members)
 		witnesses[i] = slices.DeleteFunc(s.Lying.Honest(members), func(id uint32) bool { return s.Ailment(id) == BadUplink })
 	}
-	truth := score.Truth{Faults: window.AllFaults(), Storm: s.World.Stormy(number), Loss: s.InLoss(number)}
+	truth := score.Truth{Faults: window.AllFaults(), Storm: s.World.Stormy(number), Loss: s.InLoss(number), Sure: s.Source == PValues && s.Captured() == 0}
 	truth.Grade = func(fault world.Fault) score.Grade {
 		committee, _, _ := s.Epoch.Position(fault.Line)
 		if fault.Obvious() || s.Source == PValues && window.Clear(fault, witnesses[committee]) {

@@ -64,6 +64,8 @@ type Truth struct {
 	AtCutoff []uint32
 	// ClearAt, if set, returns how long after the close a majority of a line's committee had sent strong reports on it.
 	ClearAt func(line uint32) time.Duration
+	// Sure says that the grades follow from the reports, and that no committee has a lying majority. No fault may then go unnamed.
+	Sure bool
 	// Storm and Loss say that the window has a storm, and lost collectors.
 	Storm, Loss bool
 }
@@ -102,6 +104,8 @@ type Row struct {
 	WeakAtCutoff int `json:"weak_at_cutoff"`
 	// Unnamed counts the faults above Weak whose lines neither alerted nor were blind.
 	Unnamed int `json:"unnamed_faults"`
+	// Hidden counts those of them that the truth is sure of.
+	Hidden int `json:"hidden_faults"`
 	// LatencyMS is that of the slowest reader. The lists are those of Answer.
 	LatencyMS         float64   `json:"latency_ms"`
 	LatenciesMS       []float64 `json:"latencies_ms"`
@@ -153,7 +157,11 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 		inSet := found && set.Has(fault.Line)
 		row.True += count(alerted)
 		row.Found += count(found)
-		row.Unnamed += count(grade != Weak && !alerted && !blind.Has(fault.Line))
+		if grade != Weak && !alerted && !blind.Has(fault.Line) {
+			row.Unnamed++
+			row.Hidden += count(truth.Sure)
+			grade = max(grade, Clear) // Only a blind line is excused as unheard.
+		}
 		switch grade {
 		case Weak:
 			row.Weak++

@@ -33,6 +33,39 @@ func TestAbsentWindowsCountAsMisses(t *testing.T) {
 	}
 }
 
+func TestAFaultThatPassesForHealthyFailsTheRun(t *testing.T) {
+	faults, found := make(world.Faults, 1000), make([]uint32, 1000)
+	for i := range faults {
+		faults[i].Line, found[i] = uint32(i), uint32(i)
+	}
+	for name, c := range map[string]struct {
+		missed              uint32
+		grade               score.Grade
+		sure, blind, passed bool
+	}{
+		"one clear fault":                {1, score.Clear, true, false, false},
+		"one unheard fault":              {1, score.Unheard, true, false, false},
+		"one that the test may not find": {1, score.Clear, false, false, true},
+		"many unheard faults":            {200, score.Unheard, false, false, false},
+		"many that are named":            {200, score.Unheard, true, true, true},
+	} {
+		answer := score.Answer{Status: score.Published, Alerts: found[c.missed:]}
+		if c.blind {
+			answer.Blind = found[:c.missed]
+		}
+		var card score.Card
+		card.Score(answer, score.Truth{Faults: faults, Sure: c.sure, Grade: func(f world.Fault) score.Grade {
+			if f.Line < c.missed {
+				return c.grade
+			}
+			return score.Prompt
+		}})
+		if got := card.Summary(); got.Passed() != c.passed {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
 const lines, perLine, alpha = 20_000, 21, 0.05
 
 // play scores a way of deciding over 200 windows of one committee, in which 10

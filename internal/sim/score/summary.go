@@ -28,6 +28,7 @@ type Summary struct {
 	PromptFaultsInSet float64 `json:"prompt_faults_in_set"`
 	UnheardFaults     int     `json:"unheard_faults"`
 	UnnamedFaults     int     `json:"unnamed_faults"`
+	HiddenFaults      int     `json:"hidden_faults"`
 	WeakFaults        int     `json:"weak_faults"`
 	WeakRecall        float64 `json:"weak_recall"`
 	// These two are over the windows in which the cutoff's alerts are known, and absent if there is none.
@@ -72,7 +73,7 @@ func Summarise(rows []Row) Summary {
 	s.ClearFaults, s.ClearLost, s.ClearRecall = sum.Clear, sum.Clear-sum.ClearFound, recall(sum.ClearFound, sum.Clear)
 	s.PromptClearRecall, s.PromptFaults, s.PromptFaultsInSet = recall(sum.ClearInSet, sum.Clear), sum.Prompt, recall(sum.PromptInSet, sum.Prompt)
 	s.UnheardFaults, s.UnnamedFaults, s.WeakFaults, s.WeakRecall = sum.Unheard, sum.Unnamed, sum.Weak, recall(sum.WeakFound, sum.Weak)
-	if known.Weak > 0 {
+	if s.HiddenFaults = sum.Hidden; known.Weak > 0 {
 		s.WeakRecallAtCutoff, s.WeakKept = recall(known.WeakAtCutoff, known.Weak), recall(known.WeakFound, known.WeakAtCutoff)
 	}
 	windows := float64(max(1, len(rows)))
@@ -93,7 +94,7 @@ func Summarise(rows []Row) Summary {
 func (r *Row) counts() []*int {
 	return []*int{
 		&r.Alerts, &r.Late, &r.False, &r.Blind, &r.Undecided, &r.Faults, &r.Found, &r.Clear, &r.ClearFound, &r.ClearInSet,
-		&r.Prompt, &r.PromptInSet, &r.Unheard, &r.Weak, &r.WeakFound, &r.WeakAtCutoff, &r.Unnamed,
+		&r.Prompt, &r.PromptInSet, &r.Unheard, &r.Weak, &r.WeakFound, &r.WeakAtCutoff, &r.Unnamed, &r.Hidden,
 	}
 }
 
@@ -115,9 +116,9 @@ const (
 )
 
 // Passed reports whether the run counts: it had windows, none of them was
-// deferred, its mean FDP is within the bound and it found the clear faults.
+// deferred, its mean FDP is within the bound, it found the clear faults, and it passed none off as healthy.
 func (s Summary) Passed() bool {
-	return s.Windows > 0 && s.Deferred == 0 && s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall
+	return s.Windows > 0 && s.Deferred == 0 && s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall && s.HiddenFaults == 0
 }
 
 func recall(found, all int) float64 {

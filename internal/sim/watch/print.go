@@ -36,6 +36,9 @@ func (r Result) Print(out io.Writer) {
 	for _, conflict := range r.Conflicts {
 		fmt.Fprintf(out, "Conflict      %s\n", conflict)
 	}
+	if r.HiddenFaults > 0 {
+		fmt.Fprintf(out, "Hidden        %d clear faults neither alerted nor were blind\n", r.HiddenFaults)
+	}
 	if r.Captured > 0 {
 		fmt.Fprintf(out, "Captured      %d committees had a lying majority, which the guarantee does not cover\n", r.Captured)
 	}
