@@ -147,7 +147,7 @@ func (r *run) splitReports() {
 func (r *run) bridge() {
 	nodes := r.order()
 	r.aim()
-	undo := r.cut("partial-partition", nodes[:1], nodes[1:2+r.random.IntN(3)], anyFlow)
+	undo := r.cut("partial-partition", record.Cut, nodes[:1], nodes[1:2+r.random.IntN(3)], anyFlow)
 	r.hold(2)
 	undo()
 }

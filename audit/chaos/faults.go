@@ -27,11 +27,11 @@ var singles = []fault{
 
 // note lists a fault as starting now, and returns the function that lists its end.
 func (r *run) note(name string, effect record.Effect, nodes, others []int) (ended func()) {
-	onLeader := slices.Contains(nodes, r.leader)
-	if (effect == record.Down || effect == record.Cut) && onLeader {
+	ended = r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others}, r.leader)
+	if f := r.faults[len(r.faults)-1]; f.Leader && f.Separates() {
 		r.leader = -1 // Until the cluster is asked again.
 	}
-	return r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others, Leader: onLeader})
+	return ended
 }
 
 // crash kills the nodes at one moment. Its undoing does something to each disk, and starts them.
@@ -206,8 +206,8 @@ func (r *run) partition(name string, effect record.Effect, nodes, others []int, 
 }
 
 // cut holds those flows between two sets of aggregators that also match.
-func (r *run) cut(name string, nodes, others []int, match func(flow) bool) func() {
-	return r.partition(name, record.Cut, nodes, others, func(f flow) bool {
+func (r *run) cut(name string, effect record.Effect, nodes, others []int, match func(flow) bool) func() {
+	return r.partition(name, effect, nodes, others, func(f flow) bool {
 		return (among(nodes, f.from) && among(others, f.to) || among(others, f.from) && among(nodes, f.to)) && match(f)
 	})
 }
@@ -215,7 +215,9 @@ func (r *run) cut(name string, nodes, others []int, match func(flow) bool) func(
 func anyFlow(flow) bool { return true }
 
 // isolate leaves the nodes their collectors and readers.
-func (r *run) isolate(nodes []int) func() { return r.cut("partition", nodes, r.except(nodes), anyFlow) }
+func (r *run) isolate(nodes []int) func() {
+	return r.cut("partition", record.Cut, nodes, r.except(nodes), anyFlow)
+}
 
 // isolateFromAll leaves them only their readers.
 func (r *run) isolateFromAll(nodes []int) func() {
@@ -225,21 +227,21 @@ func (r *run) isolateFromAll(nodes []int) func() {
 }
 
 func (r *run) mute(nodes []int) func() {
-	return r.cut("one-way-out", nodes, r.except(nodes), func(f flow) bool { return among(nodes, f.from) })
+	return r.cut("one-way-out", record.Mute, nodes, r.except(nodes), func(f flow) bool { return among(nodes, f.from) })
 }
 
 func (r *run) deafen(nodes []int) func() {
-	return r.cut("one-way-in", nodes, r.except(nodes), func(f flow) bool { return among(nodes, f.to) })
+	return r.cut("one-way-in", record.Mute, r.except(nodes), nodes, func(f flow) bool { return among(nodes, f.to) })
 }
 
 // unreachable lets the nodes dial the others, but not be dialled, as a firewall would.
 func (r *run) unreachable(nodes []int) func() {
-	return r.cut("one-way-dial", nodes, r.except(nodes), func(f flow) bool { return !among(nodes, f.dialer) })
+	return r.cut("one-way-dial", record.Mute, r.except(nodes), nodes, func(f flow) bool { return !among(nodes, f.dialer) })
 }
 
 // cutLog lets a leader gather windows that it cannot commit.
 func (r *run) cutLog(nodes []int) func() {
-	return r.cut("partition-of-log", nodes, r.except(nodes), func(f flow) bool { return f.log })
+	return r.cut("partition-of-log", record.Cut, nodes, r.except(nodes), func(f flow) bool { return f.log })
 }
 
 // split leaves each collector one of the given aggregators, so that none has enough of a committee's reports.

@@ -147,7 +147,7 @@ func (c *checker) count(epochs int) {
 	r.Reports, r.Reads, r.Epochs, r.Faults = len(c.Reports), len(c.Reads), epochs, map[string]int{}
 	for _, f := range c.Faults {
 		r.Faults[f.Name]++
-		if f.Leader && (f.Effect == record.Down || f.Effect == record.Cut) && c.inFlight(f.Start) {
+		if f.Leader && f.Separates() && c.inFlight(f.Start) {
 			r.LeaderInFlight++
 		}
 	}
@@ -170,7 +170,7 @@ func (c *checker) checkRecovery() {
 		to := from.Add(patience)
 		disturbed := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 			// An aggregator that is yet to be added, or has gone for good, disturbs nothing.
-			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Effect == record.Down || f.Effect == record.Cut || f.Effect == record.Slow)
+			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Separates() || f.Effect == record.Slow)
 		})
 		if disturbed || to > c.Close(c.Last) {
 			continue

@@ -156,16 +156,18 @@ func TestEachBreachIsNamed(t *testing.T) {
 			r.Bodies["other"] = fmt.Appendf(nil, `{"window":%d}`, victim)
 			readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 200, Sum: "other"})(r)
 		}, want: []Rule{SameBytes}},
-		"a wrong digest":      {after: replace(`"e":4096`, `"e":4095`, record.AskWindow, record.AskSet), want: []Rule{Chain}},
-		"too much evidence":   {after: replace(`"e":4096`, `"e":600000000000`, record.AskWindow, record.AskSet), want: []Rule{Chain, NotInvented}},
-		"a window gone":       {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 410}), want: []Rule{Kept}},
-		"a window forgotten":  {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 404}), want: []Rule{InOrder}},
-		"latest goes back":    {after: readLater(record.Read{Ask: record.AskLatest, Code: 200, Sum: fmt.Sprint("window", victim)}), want: []Rule{Latest}},
-		"shown by a minority": {after: around(2, "down 0,1"), want: []Rule{Majority}},
-		"a missing window":    {tell: func(t *told) { t.missing = true }, want: []Rule{Decided}},
-		"early":               {tell: func(t *told) { t.seenAfter = -time.Second }, want: []Rule{NotEarly, NotInvented, TrueLabel, BlindNamed}},
-		"published late":      {tell: func(t *told) { deferred(t); t.status = "published" }, want: []Rule{TrueLabel, NotHeld}},
-		"read late":           {tell: func(t *told) { t.seenAfter = 20 * time.Second }, want: []Rule{Readable, NotHeld}},
+		"a wrong digest":                     {after: replace(`"e":4096`, `"e":4095`, record.AskWindow, record.AskSet), want: []Rule{Chain}},
+		"too much evidence":                  {after: replace(`"e":4096`, `"e":600000000000`, record.AskWindow, record.AskSet), want: []Rule{Chain, NotInvented}},
+		"a window gone":                      {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 410}), want: []Rule{Kept}},
+		"a window forgotten":                 {after: readLater(record.Read{Ask: record.AskWindow, Window: victim, Code: 404}), want: []Rule{InOrder}},
+		"latest goes back":                   {after: readLater(record.Read{Ask: record.AskLatest, Code: 200, Sum: fmt.Sprint("window", victim)}), want: []Rule{Latest}},
+		"shown by a minority":                {after: around(2, "down 0,1"), want: []Rule{Majority}},
+		"shown by one that hears a majority": {after: func(r *record.Record) { around(2, "down 0")(r); around(2, "mute 1/2")(r) }},
+		"shown where nobody hears another":   {after: func(r *record.Record) { around(2, "down 0")(r); around(2, "cut 1/2")(r) }, want: []Rule{Majority}},
+		"a missing window":                   {tell: func(t *told) { t.missing = true }, want: []Rule{Decided}},
+		"early":                              {tell: func(t *told) { t.seenAfter = -time.Second }, want: []Rule{NotEarly, NotInvented, TrueLabel, BlindNamed}},
+		"published late":                     {tell: func(t *told) { deferred(t); t.status = "published" }, want: []Rule{TrueLabel, NotHeld}},
+		"read late":                          {tell: func(t *told) { t.seenAfter = 20 * time.Second }, want: []Rule{Readable, NotHeld}},
 		"a false latency": {tell: func(t *told) { t.seenAfter = 20 * time.Second }, after: func(r *record.Record) {
 			r.Reads = append(r.Reads, record.Read{Ask: record.AskSet, Window: victim, Began: r.Close(victim + 17), Ended: r.Close(victim + 18), Code: 404})
 		}, want: []Rule{InOrder, TrueLabel, NotHeld}},

@@ -44,7 +44,8 @@ func (t timeline) connected(from, to record.Time) bool {
 	return !t.ever(from, to, func(at record.Time) bool { return !t.clique(at, t.down) })
 }
 
-// possible reports whether, at some moment, some voter could reach a majority.
+// possible reports whether, at some moment, some voter could hear a majority. That is enough for
+// it to know of a commit, since voters tell every member what they have stored.
 func (t timeline) possible(from, to record.Time) bool {
 	return t.ever(from, to, func(at record.Time) bool {
 		reach := t.reach(at)
@@ -107,13 +108,13 @@ func hasClique(reach []uint, voters uint) bool {
 	return false
 }
 
-// reach returns for each aggregator the set of those, itself included, that no fault keeps from it.
+// reach returns for each aggregator the set of those, itself included, that it hears.
 func (t timeline) reach(at record.Time) []uint {
 	active := t.active(at)
 	reach := make([]uint, t.Aggregators)
 	for a := range reach {
 		for b := range reach {
-			if !slices.ContainsFunc(active, func(f record.Fault) bool { return f.Separates(a, b) }) {
+			if !slices.ContainsFunc(active, func(f record.Fault) bool { return f.Silences(b, a) }) {
 				reach[a] |= 1 << b
 			}
 		}
@@ -131,7 +132,7 @@ func (t timeline) active(at record.Time) (active []record.Fault) {
 }
 
 func (t timeline) down(replica int, at record.Time) bool {
-	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Separates(replica, replica) })
+	return slices.ContainsFunc(t.active(at), func(f record.Fault) bool { return f.Silences(replica, replica) })
 }
 
 // leaves reports whether a replica's removal had begun.

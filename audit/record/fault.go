@@ -24,8 +24,9 @@ type Effect string
 const (
 	// Down aggregators do not run, or reach nobody.
 	Down Effect = "down"
-	// Cut separates two sets of aggregators, in one direction or both.
-	Cut Effect = "cut"
+	// Cut separates two sets of aggregators. Mute keeps only the second from hearing the first.
+	Cut  Effect = "cut"
+	Mute Effect = "mute"
 	// Split leaves each collector only some of the aggregators.
 	Split Effect = "split"
 	// Slow aggregators may be of no help to a majority: their disks take seconds to sync, or several have wrong clocks.
@@ -58,9 +59,9 @@ type Fault struct {
 type Faults []Fault
 
 // Begin lists a fault as starting now, and returns the function that lists its end.
-func (list *Faults) Begin(f Fault) (ended func()) {
+func (list *Faults) Begin(f Fault, leader int) (ended func()) {
 	at := len(*list)
-	f.Start, f.End = At(time.Now()), Never
+	f.Start, f.End, f.Leader = At(time.Now()), Never, slices.Contains(f.Victims(), leader)
 	*list = append(*list, f)
 	return func() { (*list)[at].End = At(time.Now()) }
 }
@@ -74,21 +75,34 @@ func (list *Faults) Save(dir string) error {
 	return os.WriteFile(filepath.Join(dir, FaultsFile), text, 0o644)
 }
 
-// Separates reports whether the fault keeps two aggregators from working together.
-func (f Fault) Separates(a, b int) bool {
-	hasA, hasB := slices.Contains(f.Nodes, a), slices.Contains(f.Nodes, b)
-	if f.Effect == Down {
-		return hasA || hasB
+// Silences reports whether the fault keeps one aggregator from being heard by another.
+func (f Fault) Silences(from, to int) bool {
+	switch f.Effect {
+	case Down:
+		return slices.Contains(f.Nodes, from) || slices.Contains(f.Nodes, to)
+	case Cut, Mute:
+		return slices.Contains(f.Nodes, from) && slices.Contains(f.Others, to) || f.Effect == Cut && slices.Contains(f.Nodes, to) && slices.Contains(f.Others, from)
 	}
-	return f.Effect == Cut && (hasA && slices.Contains(f.Others, b) || hasB && slices.Contains(f.Others, a))
+	return false
 }
+
+// Victims returns the aggregators that the fault is aimed at: of a Mute, the smaller side.
+func (f Fault) Victims() []int {
+	if f.Effect == Mute && len(f.Others) < len(f.Nodes) {
+		return f.Others
+	}
+	return f.Nodes
+}
+
+// Separates reports whether the fault keeps any aggregators from working together.
+func (f Fault) Separates() bool { return f.Effect == Down || f.Effect == Cut || f.Effect == Mute }
 
 func (f Fault) String() string {
 	end, nodes := "never", joinNodes(f.Nodes)
 	if f.End != Never {
 		end = seconds(f.End)
 	}
-	if f.Effect == Cut {
+	if f.Others != nil {
 		nodes += "/" + joinNodes(f.Others)
 	}
 	row := strings.TrimSpace(strings.Join([]string{seconds(f.Start), end, f.Name, string(f.Effect), nodes}, " "))
@@ -141,9 +155,9 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Split, Slow, Joins, Leaves, Undone, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, split, slow, joins, leaves, undone or none", f.Effect)
-	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.Effect == Cut && (f.Nodes == nil || f.Others == nil):
+	case !slices.Contains([]Effect{Down, Cut, Mute, Split, Slow, Joins, Leaves, Undone, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, mute, split, slow, joins, leaves, undone or none", f.Effect)
+	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, (f.Effect == Cut || f.Effect == Mute) && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}
 	return f, nil

@@ -107,29 +107,35 @@ func (r *run) partition(name string, effect record.Effect, nodes, others []int, 
 	}
 }
 
-// cut holds those flows between the nodes and the other aggregators that also match.
-func (r *run) cut(name string, nodes []int, matches func(f simnet.Flow, hosts []string) bool) func() {
-	hosts, others := simcluster.Hosts(nodes...), without(r.members, nodes)
-	between := simnet.Between(hosts, simcluster.Hosts(others...))
-	return r.partition(name, record.Cut, nodes, others, func(f simnet.Flow) bool { return between(f) && matches(f, hosts) })
-}
-
 // isolate leaves the nodes their collectors and readers.
 func (r *run) isolate(nodes []int) func() {
-	return r.cut("partition", nodes, func(simnet.Flow, []string) bool { return true })
+	others := without(r.members, nodes)
+	return r.partition("partition", record.Cut, nodes, others, between(nodes, others))
 }
 
+func between(nodes, others []int) func(simnet.Flow) bool {
+	return simnet.Between(simcluster.Hosts(nodes...), simcluster.Hosts(others...))
+}
+
+// oneWay holds those flows between two sets of aggregators of which the given end is in the first.
+func (r *run) oneWay(name string, from, to []int, end func(simnet.Flow) string) func() {
+	across, hosts := between(from, to), simcluster.Hosts(from...)
+	return r.partition(name, record.Mute, from, to, func(f simnet.Flow) bool { return across(f) && slices.Contains(hosts, end(f)) })
+}
+
+func sender(f simnet.Flow) string { return f.From }
+
 func (r *run) mute(nodes []int) func() {
-	return r.cut("one-way-out", nodes, func(f simnet.Flow, hosts []string) bool { return slices.Contains(hosts, f.From) })
+	return r.oneWay("one-way-out", nodes, without(r.members, nodes), sender)
 }
 
 func (r *run) deafen(nodes []int) func() {
-	return r.cut("one-way-in", nodes, func(f simnet.Flow, hosts []string) bool { return slices.Contains(hosts, f.To) })
+	return r.oneWay("one-way-in", without(r.members, nodes), nodes, sender)
 }
 
-// unreachable lets the nodes dial the others, but not be dialled, as a firewall would.
+// unreachable lets the nodes dial the others, but not be dialled, as a firewall would. The log sends only on what it has dialled.
 func (r *run) unreachable(nodes []int) func() {
-	return r.cut("one-way-dial", nodes, func(f simnet.Flow, hosts []string) bool { return !slices.Contains(hosts, f.Dialer) })
+	return r.oneWay("one-way-dial", without(r.members, nodes), nodes, func(f simnet.Flow) string { return f.Dialer })
 }
 
 // isolateFromAll leaves each of the nodes only its readers and operators.
@@ -151,7 +157,7 @@ func (r *run) delayClients(nodes []int) func() {
 func (r *run) bridge(nodes []int) func() {
 	others := without(r.order(), nodes)
 	others = others[:1+r.random.IntN(max(1, len(others)-1))]
-	return r.partition("partial-partition", record.Cut, nodes, others, simnet.Between(simcluster.Hosts(nodes...), simcluster.Hosts(others...)))
+	return r.partition("partial-partition", record.Cut, nodes, others, between(nodes, others))
 }
 
 // split cuts each collector from four aggregators, those in `from` among them. Of five that leaves it one,

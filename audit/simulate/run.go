@@ -188,7 +188,7 @@ func (r *run) whole() (leader int, _ bool) {
 // note lists a fault as starting now, and returns the function that lists its end.
 func (r *run) note(name string, effect record.Effect, nodes, others []int) (ended func()) {
 	r.logger.Info("fault", "name", name, "nodes", nodes, "others", others)
-	end := r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others, Leader: slices.Contains(nodes, r.leader)})
+	end := r.faults.Begin(record.Fault{Name: name, Effect: effect, Nodes: nodes, Others: others}, r.leader)
 	return func() {
 		r.logger.Info("undone", "name", name, "nodes", nodes)
 		end()
