@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
@@ -70,6 +72,7 @@ type server struct {
 	// history lets one walk through old windows run at a time, so that such
 	// walks leave the other cores to the window being decided.
 	history chan struct{}
+	probes  singleflight.Group
 }
 
 // New returns the handler of the API and the console. Long polls end when

@@ -38,7 +38,7 @@ func (s *server) await(c *call, wait time.Duration, ready func(*state.Head) bool
 	}
 }
 
-// probe passes a barrier now and then, the last one after the wait. All polls ask at once, so one round of the log serves them.
+// probe passes a barrier now and then, the last one after the wait. All polls share the earlier ones.
 func (s *server) probe(ctx context.Context, wait time.Duration) error {
 	for end := time.Now().Add(wait); ; {
 		left, pause := time.Until(end), clock.UntilTick(probeInterval)
@@ -47,7 +47,10 @@ func (s *server) probe(ctx context.Context, wait time.Duration) error {
 			return unavailable("this aggregator is stopping")
 		case <-time.After(min(left, pause)):
 		}
-		if err := s.barrier(ctx); err != nil || left <= pause {
+		if left <= pause {
+			return s.barrier(ctx)
+		}
+		if _, err, _ := s.probes.Do("", func() (any, error) { return nil, s.barrier(context.WithoutCancel(ctx)) }); err != nil {
 			return err
 		}
 	}
