@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	invocation = regexp.MustCompile("(?m)(?:^\\s*|`|; |\\(|until |cmd/)quorvet ([a-z][^`|;&#)\n]*)")
+	invocation = regexp.MustCompile("(?m)(?:^\\s*|\\$ |do |`|; |\\(|until |cmd/)quorvet ([a-z][^`|;&#)\n]*)")
 	link       = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
 	heading    = regexp.MustCompile(`(?m)^#+ (.*)`)
 	notInSlug  = regexp.MustCompile(`[^\pL\pN _-]`)

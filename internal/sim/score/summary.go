@@ -6,7 +6,7 @@ import (
 )
 
 // A Summary is the score of a whole run. A recall is 1 if there was nothing to find.
-// docs/simulation.md explains each field.
+// A fault counts once for each line and window.
 type Summary struct {
 	Windows        int `json:"windows"`
 	Deferred       int `json:"deferred"` // missing ones included
@@ -23,22 +23,24 @@ type Summary struct {
 	ClearFaults       int     `json:"clear_faults"`
 	ClearLost         int     `json:"clear_lost"`
 	ClearRecall       float64 `json:"clear_recall"`
-	PromptClearRecall float64 `json:"prompt_clear_recall"`
-	PromptFaults      int     `json:"prompt_faults"`
-	PromptFaultsInSet float64 `json:"prompt_faults_in_set"`
-	UnheardFaults     int     `json:"unheard_faults"`
-	UnnamedFaults     int     `json:"unnamed_faults"`
-	HiddenFaults      int     `json:"hidden_faults"`
+	PromptClearRecall float64 `json:"prompt_clear_recall"`  // without the late alerts
+	PromptFaults      int     `json:"prompt_faults"`        // clear, with enough reports sent within 50 ms of the close
+	PromptFaultsInSet float64 `json:"prompt_faults_in_set"` // the share of them in the window's own set
+	UnheardFaults     int     `json:"unheard_faults"`       // clear, but too few honest reports were sent by the cutoff
+	UnnamedFaults     int     `json:"unnamed_faults"`       // clear or unheard, and neither alerted nor blind
+	HiddenFaults      int     `json:"hidden_faults"`        // those of them that the truth is sure of
 	WeakFaults        int     `json:"weak_faults"`
 	WeakRecall        float64 `json:"weak_recall"`
-	// These two are over the windows in which the cutoff's alerts are known, and absent if there is none.
+	// What waiting until the cutoff would have found, and the weak faults found as a share of that.
+	// Both are over the windows in which the cutoff's alerts are known, and absent if there is none.
 	WeakRecallAtCutoff float64 `json:"weak_recall_at_cutoff,omitempty"`
 	WeakKept           float64 `json:"weak_kept,omitempty"`
 
 	BlindPerWindow     float64 `json:"blind_lines_per_window"`
 	UndecidedPerWindow float64 `json:"undecided_lines_per_window"`
 
-	// The latencies are over every reader's read of every window.
+	// The latencies run from the close to the set, the labelled record or a late alert, over every reader's
+	// read of every window. A late alert's delay runs from the sending of the report that made it clear.
 	LatencyP50MS       float64 `json:"latency_p50_ms"`
 	LatencyP90MS       float64 `json:"latency_p90_ms"`
 	LatencyP99MS       float64 `json:"latency_p99_ms"`

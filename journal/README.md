@@ -1,0 +1,29 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and why one won. An entry describes its own day.
+For how Quorvet works now, read [the manual](../README.md#documentation).
+
+| subject | entries |
+| --- | --- |
+| From the close to the set | [when to stop](when-to-stop.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [delivering sets](delivering-sets.md), [an outage's backlog](outage-backlog.md) |
+| The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
+| Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [active faults](active-faults.md) |
+| The collector | [probing](probing.md), [feeds](feeds.md), [series](feed-series.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [large files](large-files.md) |
+| The collector's test | [candidates](detection-candidates.md), [faults as noise](detection-faults-as-noise.md), [second pass](detection-second-pass.md), [hidden tails](detection-hidden-tails.md), [faint faults](detection-faint-faults.md), [an outside trial](detection-outside-trial.md) |
+| Incidents | [opening](incidents-opening.md), [ownership](incidents-ownership.md), [slow polls](incidents-slow-polls.md), [remnants](incidents-remnants.md), [late alerts](incidents-late-alerts.md), [Alertmanager](incidents-alertmanager.md), [escalation](incidents-escalation.md), [reasons](reasons.md) |
+| Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |
+| The log | [recovery](log-recovery.md), [storage](log-storage.md), [latency](log-latency.md), [slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [clocks](shared-clock-errors.md) |
+| Connections | [links](collector-links.md), [reconnection](reconnection.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md) |
+| Testing | [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md) |
+| The project | [the first baseline](baseline.md), [folders and names](layout.md), [the manual](manual.md) |
+
+## Replaced by later entries
+
+| entry | replaced by | what changed |
+| --- | --- | --- |
+| [gathering](gathering.md) | the-path.md | Owners push their views, and each report goes to one owner. |
+| [stopping-rule](stopping-rule.md) | [when-to-stop](when-to-stop.md) | No window waits for a line in doubt. |
+| [delivering-windows](delivering-windows.md), in part | [delivering-sets](delivering-sets.md) | Readers get a compact set from the first commit. |
+| [placement-standing-faults](placement-standing-faults.md), and the waits in [placement-changes](placement-changes.md) | [active-faults](active-faults.md) | Baselines are handed over, so no change waits for a repair. |
+| [collector-series](collector-series.md), in part | [feed-series](feed-series.md) | A series can take over from another. |
+| [suspects-framing](suspects-framing.md), option 3 | [suspects-hindsight](suspects-hindsight.md) | Later windows settle a contradiction. |

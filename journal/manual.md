@@ -1,0 +1,34 @@
+# A manual of half the length
+
+**Problem.** At 341c992 the pages under `docs/` had about 34,000 words. They were dense, used terms before defining them, and mixed
+instructions with the record of past runs. Sentences such as "Collectors that can only be spares are no cover" could not be understood without the code.
+
+| option | why not, or why |
+| --- | --- |
+| Reword every sentence, and keep every fact in `docs/` | Plain sentences are longer than dense ones, so the manual would have grown. |
+| Generate reference pages from the flags and the OpenAPI document | They would repeat `--help` and `/v1/openapi.yaml`, which are already there. |
+| Keep what an operator acts on, and point to the rest | Chosen. |
+
+The rest went to the place that is most likely to stay true: flags to `--help`, fields to the OpenAPI document and the score's type,
+thresholds to the constants beside their code, and the proof of recovery to `guard.go`. The cost is that a reader who wants an exact threshold, such as
+when a storm lets go of its lines, must now read `internal/model/incident`.
+
+The commands of `docs/operations.md` are unchanged, and a test still runs them. The five-machine recipe moved to `docs/install.md`, and now uses the
+collector's own probes in place of Prometheus. Its earlier form was run on six `systemd-nspawn` containers of Debian 12. The new form has not been run under systemd.
+
+## Figures that left the manual
+
+All are from a busy 32-core virtual machine, at 2,000,000 lines.
+
+| what | measured |
+| --- | --- |
+| `status`, `changes`, `revoke`, `rekey`, adding or removing an aggregator | 0.1 to 0.6 s |
+| The dry run of a change of collectors; `apply --lines`; `renew --all` | 0.3 to 0.8 s; 4 s; 6 s |
+| `backup` and `restore`, of 39 MB | 0.4 s and 0.8 s |
+| `verify` of a year without alerts; of a day with 6,000 a window, with all contents | 1.3 s; 3.8 s |
+| Merging one committee: quiet; with every line faulty | 18 µs; 1.0 ms |
+| Ranking 3,000 candidates; 2,000,000 | 0.3 ms; 32 ms |
+| Tracking active faults, with 0.3% of lines faulty and 2% off | 3 ms and 17 KB a window |
+| Tracking incidents: an ordinary window; every line alerting | 3 ms; 0.25 s |
+| `lab/incidents --seed 7107 day --rho 0.9 --poll 1,3,6,30 --stagger` | 183 incidents, 88 on always-broken lines, none false, 53 pages |
+| `lab/incidents --seed 7103 day --rho 1 --noise port` | 110 incidents, 1 false, 58 pages, 2 of them false |
