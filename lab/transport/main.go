@@ -8,10 +8,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,18 +32,22 @@ type trial struct {
 
 func main() {
 	windows := flag.Int("windows", 5, "windows to time in each trial")
+	only := flag.String("transport", "", "run only the trials whose transport begins so, such as JSON")
 	flag.Parse()
-	if err := compare(context.Background(), *windows); err != nil {
+	if err := compare(context.Background(), *windows, *only); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func compare(ctx context.Context, windows int) error {
-	fmt.Println("| transport | owners | close to commit, median (worst) | core-seconds a window | memory |\n| --- | --- | --- | --- | --- |")
+func compare(ctx context.Context, windows int, only string) error {
+	fmt.Println("| transport | owners | close to commit, median (worst) | core-seconds a window | memory | refused: honest, floods |\n| --- | --- | --- | --- | --- | --- |")
 	for _, t := range []trial{
 		{"frames", frames, 3}, {"JSON, HTTP/1.1", overHTTP(false), 3}, {"JSON, HTTP/2", overHTTP(true), 3},
 		{"frames", frames, 1}, {"frames", frames, 2}, {"frames", frames, 5},
 	} {
+		if !strings.HasPrefix(t.transport, only) {
+			continue
+		}
 		if err := t.run(ctx, windows); err != nil {
 			return fmt.Errorf("%s, %d owners: %w", t.transport, t.owners, err)
 		}
@@ -79,11 +86,12 @@ func (t trial) run(ctx context.Context, windows int) error {
 	}
 	var latencies []int64
 	var cpu time.Duration
+	refused := new(refusals)
 	for i := range windows + 2 { // The first two windows may wait behind ones that had no reports.
 		if i == 2 {
-			latencies, cpu = nil, c.Usage().CPU
+			latencies, cpu, refused = nil, c.Usage().CPU, new(refusals)
 		}
-		latency, err := play(ctx, c, senders)
+		latency, err := play(ctx, c, senders, refused)
 		if err != nil {
 			return err
 		}
@@ -91,8 +99,8 @@ func (t trial) run(ctx context.Context, windows int) error {
 	}
 	slices.Sort(latencies)
 	usage := c.Usage()
-	fmt.Printf("| %s | %d | %d ms (%d) | %.2f | %d MiB |\n", t.transport, t.owners, latencies[windows/2], latencies[windows-1],
-		(usage.CPU-cpu).Seconds()/float64(windows), usage.PeakMemory>>20)
+	fmt.Printf("| %s | %d | %d ms (%d) | %.2f | %d MiB | %d, %d |\n", t.transport, t.owners, latencies[windows/2], latencies[windows-1],
+		(usage.CPU-cpu).Seconds()/float64(windows), usage.PeakMemory>>20, refused.honest.Load(), refused.floods.Load())
 	return nil
 }
 
@@ -120,15 +128,26 @@ func (t trial) connectAll(c *cluster.Cluster) ([]sender, error) {
 	return senders, group.Wait()
 }
 
+// refusals counts the reports for which the aggregator was too busy.
+type refusals struct{ honest, floods atomic.Int64 }
+
 // play sends every report at a window's close, and returns the record's latency.
-func play(ctx context.Context, c *cluster.Cluster, senders []sender) (int64, error) {
+func play(ctx context.Context, c *cluster.Cluster, senders []sender, refused *refusals) (int64, error) {
 	window := c.Schedule.At(time.Now().Add(3 * time.Second))
 	var group errgroup.Group
-	for _, s := range senders {
+	for id, s := range senders {
 		send := s.prepare(window)
 		group.Go(func() error {
 			time.Sleep(time.Until(c.Schedule.Close(window)))
-			return send()
+			switch err := send(); {
+			case !errors.Is(err, errBusy):
+				return err
+			case floods(id):
+				refused.floods.Add(1)
+			default:
+				refused.honest.Add(1)
+			}
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

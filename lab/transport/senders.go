@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,6 +22,12 @@ type collector struct {
 	id    uint32
 }
 
+// errBusy says that the aggregator had no processor time for a request.
+var errBusy = errors.New("the aggregator is too busy")
+
+// floods picks every tenth collector.
+func floods(id int) bool { return id%10 == 0 }
+
 // sender is one open connection. prepare encodes a report ahead of time.
 type sender struct {
 	prepare func(window int64) (send func() error)
@@ -35,7 +42,7 @@ func (c collector) lines() []uint32 {
 // report is a flood from every tenth collector, and about ten weak p-values from the others.
 func (c collector) report() (report fdr.Report) {
 	for position := range c.lines() {
-		if c.id%10 == 0 || rand.IntN(350) == 0 {
+		if floods(int(c.id)) || rand.IntN(350) == 0 {
 			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, fdr.Strong/3)
 		}
 	}
@@ -71,6 +78,9 @@ func overHTTP(http2 bool) func(collector) (sender, error) {
 			}
 			defer response.Body.Close()
 			answer, err := io.ReadAll(response.Body)
+			if response.StatusCode == http.StatusTooManyRequests {
+				return errBusy
+			}
 			if response.StatusCode >= 300 && response.StatusCode != http.StatusConflict { // A flood may come after the decision.
 				return fmt.Errorf("%s: %s", response.Status, answer)
 			}
