@@ -23,6 +23,7 @@ const viewsAtOnce = 32
 type holders struct {
 	*Node
 	windows map[reports.Key]*holder
+	backlog backlog
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
 	// ledTerm is the last term that was seen to have a leader.
@@ -91,13 +92,17 @@ func (all *holders) follow() (hasLeader bool) {
 // step steps every window, and returns how long that holds if nothing happens.
 func (all *holders) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, all.follow())
-	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
+	newest := all.backlog.newestActive(head, now)
+	for window := head.Decided() + 1; window <= newest; window++ {
 		all.holder(head, keyOf(head, window))
 	}
 	pause := untilNextClose(head.Schedule, now)
 	for key, h := range all.windows {
 		if !unfinished(head, key) {
 			delete(all.windows, key)
+			continue
+		}
+		if key.Window > newest && !h.requested {
 			continue
 		}
 		m, before := at(key.Window), h.phase

@@ -40,6 +40,8 @@ type holder struct {
 	// start is when the reports were due, as of the last step.
 	start time.Time
 
+	// requested says that the leader has asked for something.
+	requested bool
 	// call is the leader's last call, until it is answered. It came at
 	// called, and replies counts the reports of wanted committees since.
 	call, called time.Time
@@ -105,7 +107,7 @@ func (h *holder) newLeader() {
 
 // take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
 func (h *holder) take(r *request, now time.Time) {
-	if !r.Call.Equal(h.call) {
+	if h.requested = true; !r.Call.Equal(h.call) {
 		h.call, h.called, h.replies = r.Call, now, Arrivals{}
 	}
 	for _, w := range r.Wants {

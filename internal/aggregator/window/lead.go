@@ -17,6 +17,7 @@ const tallyTick = 10 * time.Millisecond
 type tallies struct {
 	*Node
 	windows map[reports.Key]*tally
+	backlog backlog
 	// leadership is nil or over on a follower.
 	leadership context.Context
 	// sets and lateLists each have one commit under way at most, so neither holds up the other.
@@ -95,7 +96,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
 	}
-	for window := head.Decided() + 1; window <= newestActive(head, now); window++ {
+	for window, newest := head.Decided()+1, all.backlog.newestActive(head, now); window <= newest; window++ {
 		advance(all.tally(head, keyOf(head, window)))
 	}
 	all.proposeSets(head)

@@ -106,7 +106,7 @@ type delivered struct {
 func New(config Config) *Node {
 	n := &Node{
 		Config: config, self: config.Mesh.Self(), peers: map[uint64]heartbeat{},
-		requests: make(chan *request, 256), deliveries: make(chan delivered, 1024), leading: make(chan context.Context),
+		requests: make(chan *request, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
 	}
 	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
 	return n
@@ -227,9 +227,23 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	}
 }
 
-// newestActive returns the last window to work on. A backlog is taken a few windows at a time, which bounds the memory.
-func newestActive(head *state.Head, now time.Time) int64 {
-	return min(head.Schedule.LastClosed(now), head.Decided()+int64(max(4, wire.Deadline/head.Schedule.Window))+1)
+// A backlog is gathered while its first window waits, as far as these bounds on its memory allow.
+const (
+	backlogLines, backlogCommittees = 20_000_000, 10_000
+	backlogTick                     = 250 * time.Millisecond
+)
+
+// backlog paces the work on the windows that are far from their turn. The zero value is ready.
+type backlog struct{ stepped time.Time }
+
+// newestActive returns the last window to step now. All but the next few wait for a backlogTick.
+func (b *backlog) newestActive(head *state.Head, now time.Time) int64 {
+	ahead := int(max(4, wire.Deadline/head.Schedule.Window)) + 1
+	if now.Sub(b.stepped).Abs() >= backlogTick {
+		b.stepped = now
+		ahead = max(ahead, min(backlogLines/max(1, head.Current.Inventory.Len()), backlogCommittees/max(1, len(head.Current.Committees))))
+	}
+	return min(head.Schedule.LastClosed(now), head.Decided()+int64(ahead))
 }
 
 // unfinished reports whether a key names a window whose set or late list is still to be committed.

@@ -91,14 +91,15 @@ func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
 }
 
 // Every window of the outage has its reports but the first, which waits a whole cutoff.
-func TestABacklogClearsSoonAfterItsFirstWindowHasWaited(t *testing.T) {
-	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 4*time.Minute, func(t *testing.T, r *rig) {
+func TestALongBacklogIsGatheredWhileItsFirstWindowWaits(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 500 * ms}, 4*time.Minute, func(t *testing.T, r *rig) {
 		resumed := time.Now()
+		r.trip.Store(uint64(200 * ms))
 		for r.window++; !r.closed().After(resumed); r.window++ {
 			r.prompt(0, normal)
 		}
 		r.window = r.schedule.LastClosed(resumed.Add(wire.Cutoff - wire.Deadline))
-		if took := r.closed().Add(r.result().took).Sub(resumed); took > wire.Cutoff+time.Second {
+		if took := r.closed().Add(r.result().took).Sub(resumed); took < wire.Cutoff || took > wire.Cutoff+time.Second {
 			t.Errorf("the last overdue window was committed %v after the outage", took)
 		}
 	})
