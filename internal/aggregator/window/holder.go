@@ -42,9 +42,9 @@ type holder struct {
 
 	// requested says that the leader has asked for something.
 	requested bool
-	// call is the leader's last call, until it is answered. It came at
-	// called, and replies counts the reports of wanted committees since.
+	// call is the leader's last call. It came at called, and replies counts the reports of wanted committees since.
 	call, called time.Time
+	answered     bool
 	replies      Arrivals
 }
 
@@ -56,9 +56,10 @@ type holding struct {
 	told, merged uint64
 	// toAsk are the collectors that should be asked for their reports, and asked those that have been.
 	toAsk, asked uint64
-	fetch        uint64
-	wanted       bool
-	majorityAt   time.Time
+	// fetch are the reports to send on, and fetched those that have been.
+	fetch, fetched uint64
+	wanted         bool
+	majorityAt     time.Time
 	// view is the last one that was merged here. It is kept for the next leader.
 	view packedView
 }
@@ -97,28 +98,31 @@ func countedSeats(head *state.Head, active *state.ActiveEpoch, committee int) ui
 	return seats
 }
 
-// newLeader forgets what the last one was told.
+// newLeader forgets what the last one was told. That may be the same one, after a moment in which nothing was sent.
 func (h *holder) newLeader() {
+	h.answered = false
 	for i := range h.committees {
 		c := &h.committees[i]
-		c.told, c.merged, c.fetch = 0, 0, 0
+		c.told, c.merged, c.fetched = 0, 0, 0
 	}
 }
 
 // take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
 func (h *holder) take(r *request, now time.Time) {
-	if h.requested = true; !r.Call.Equal(h.call) {
+	if h.requested, h.answered = true, false; !r.Call.Equal(h.call) {
 		h.call, h.called, h.replies = r.Call, now, Arrivals{}
 	}
 	for _, w := range r.Wants {
 		c := &h.committees[w.Committee]
-		c.wanted, c.counted, c.told, c.merged, c.fetch = true, w.Counted, 0, w.Merged, w.Fetch
+		c.wanted, c.counted, c.told, c.merged, c.fetch, c.fetched = true, w.Counted, 0, w.Merged, w.Fetch, 0
 		c.toAsk |= w.Ask
 	}
 }
 
 // waiting reports whether time alone can give the holder something to do.
-func (h *holder) waiting() bool { return h.phase != setDecided || !h.call.IsZero() }
+func (h *holder) waiting() bool { return h.phase != setDecided || h.owesAnswer() }
+
+func (h *holder) owesAnswer() bool { return !h.call.IsZero() && !h.answered }
 
 // repliesAreIn reports whether collectors have had their time to reply to the last call. Most of the
 // replies may be liars', so it is bounded by the time that half of all the reports here took.
@@ -130,9 +134,9 @@ func (h *holder) repliesAreIn(m moment) bool {
 // step takes the seats whose reports are here, for each committee.
 func (h *holder) step(m moment, held []uint64) (todo chores) {
 	h.advance(m, held)
-	answering := !h.call.IsZero() && h.repliesAreIn(m)
+	answering := h.owesAnswer() && h.repliesAreIn(m)
 	if answering {
-		todo.answers, h.call = h.call, time.Time{}
+		todo.answers, h.answered = h.call, true
 	}
 	add := func(picks *[]reports.Pick, committee int, seats uint64) {
 		if seats != 0 {
@@ -147,8 +151,8 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 			c.toAsk = c.counted
 		}
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
-		add(&todo.fetch, i, c.fetch&seats)
-		c.asked, c.fetch = c.asked|c.toAsk, c.fetch&^seats
+		add(&todo.fetch, i, c.fetch&seats&^c.fetched)
+		c.asked, c.fetched = c.asked|c.toAsk, c.fetch&seats
 		if !h.due(c, seats, m, answering) {
 			continue
 		}
@@ -210,6 +214,8 @@ func (h *holder) due(c *holding, seats uint64, m moment, answering bool) bool {
 		return c.wanted
 	case missing == 0, h.phase >= nearlyAllIn && 10*missing <= count(c.counted), c.wanted && answering:
 		return true
+	case c.wanted && h.answered:
+		return m.now.Sub(c.majorityAt) >= stragglerWait
 	case h.phase < ripe && !c.wanted:
 		return false
 	}

@@ -40,3 +40,19 @@ func TestAnAggregatorThatTheLeaderCannotHearIsCutOff(t *testing.T) {
 		}
 	})
 }
+
+// A lost packet makes a follower doubt its leader, just as it would answer the last call or send on reports.
+func TestAMomentWithoutALeaderLosesNoAnswer(t *testing.T) {
+	for from := 100 * ms; from < 400*ms; from += 50 * ms {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.doubt.Store(&[2]time.Time{r.closed().Add(from), r.closed().Add(from + 60*ms)})
+			r.prompt(2, normal)
+			for seat := range need {
+				r.post(1, seat, 0, strong(5), uint64(2+seat%2))
+			}
+			if got := r.result(); got.took > 800*ms || len(got.Alerts) != 1 {
+				t.Errorf("from %v: %d alerts after %v", from, len(got.Alerts), got.took)
+			}
+		})
+	}
+}

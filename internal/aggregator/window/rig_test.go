@@ -41,6 +41,8 @@ type rig struct {
 	nodes       map[uint64]*Node
 	// leader is 0 while there is none, and trip is how long its commits take.
 	leader, elections, trip atomic.Uint64
+	// doubt, if set, is a span in which aggregator 2 knows no leader.
+	doubt atomic.Pointer[[2]time.Time]
 
 	mu      sync.Mutex
 	depose  context.CancelFunc
@@ -95,7 +97,7 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	now.Observe(1, time.Now(), time.Now(), 1)
 	n := New(Config{
 		Mesh: peer.NewMesh(id, nil), Reports: reports.New(r.Head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),
-		Leader:    func() (uint64, uint64) { return r.leader.Load(), r.elections.Load() },
+		Leader:    func() (uint64, uint64) { return r.leaderOf(id), r.elections.Load() },
 		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
 		Commit:    r.commit,
 		Published: func(Outcome) {}, SendAway: func() {}, Logger: slog.New(slog.DiscardHandler),
@@ -117,6 +119,13 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	}
 	n.notes = wires
 	return n
+}
+
+func (r *rig) leaderOf(id uint64) uint64 {
+	if span := r.doubt.Load(); id == 2 && span != nil && time.Now().After(span[0]) && time.Now().Before(span[1]) {
+		return 0
+	}
+	return r.leader.Load()
 }
 
 type wires struct {

@@ -265,7 +265,7 @@ func (s *siege) hold(p *post, m moment) {
 	if s.now >= earliest && p.phase < ripe {
 		p.prolong(inRush, p.arrivals, s.start, m.now, func(c *holding) bool { return c.owners[0] == p.self })
 	}
-	if !p.call.IsZero() && m.now.Sub(p.called) >= answerTime {
+	if p.owesAnswer() && m.now.Sub(p.called) >= answerTime {
 		p.prolong(inReplies, p.replies, p.called, m.now, func(c *holding) bool { return c.wanted })
 	}
 	todo := p.step(m, p.held)

@@ -163,7 +163,7 @@ func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) 
 	}
 	lastCall := t.lastCall(m)
 	called := !t.calledAt.Before(lastCall)
-	wants, news, lacking, mendable := t.wants(m, live, lastCall)
+	wants, news, lacking, mendable := t.wants(m, live, lastCall, called && answered)
 	switch {
 	case !lacking, called && answered && !mendable, called && m.now.Sub(t.calledAt) >= lastWait:
 		t.end(faulty)
@@ -199,7 +199,7 @@ func (t *tally) lastCall(m moment) time.Time {
 
 // wants lists the committees to ask for. news says that the last request did not, lacking
 // that the phase has reason to go on, and mendable that holders have what would make a better view.
-func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants []want, news, lacking, mendable bool) {
+func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bool) (wants []want, news, lacking, mendable bool) {
 	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -233,7 +233,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants []wa
 		if t.phase == gathering && !split && !overdue {
 			continue
 		}
-		fetching := split && m.now.Sub(c.splitAt) >= splitTime
+		fetching := split && (answered || m.now.Sub(c.splitAt) >= splitTime)
 		if fetching {
 			w.Fetch = c.counted
 			if own := t.holders[t.self]; own != nil {
