@@ -52,8 +52,7 @@ func (m *metric) advance() {
 			continue
 		}
 		for check := range all {
-			h := &s.Counts[check].History
-			if t := &h.Healthy; t.Samples > 0 && h.Barred == 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
+			if t := &s.Counts[check].History.Healthy; t.Samples > 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
 				all[check].add(t, s.Reader.Interval)
 			}
 		}
@@ -90,18 +89,11 @@ func (m *metric) advance() {
 type survey struct {
 	tally
 	grown, straying, bursting float32 // lines, of which the first counts a young one in part
-	// byLuck is how many of Again, and of each of Past, there would be if bad samples came independently.
-	byLuck tally
 }
 
 func (s *survey) add(t *tally, interval float32) {
 	s.merge(t, 1)
 	s.grown += min(1, t.Samples*max(1.0/commonWithin, interval/float32(commonFor)))
-	share := t.Bad / t.Samples
-	s.byLuck.Again += share * t.Near
-	for k, tries := range t.Past[:len(t.Past)-1] {
-		s.byLuck.Past[k+1] += share * tries
-	}
 	if t.Bad >= 0.5 {
 		s.straying++
 	}
@@ -124,15 +116,15 @@ func (s *survey) habits(share float32) (h habits) {
 	}
 	// Lone bad samples may hide a few long bursts, so the likeliest length to go on counts.
 	for k, went := range s.Past[1:] {
-		h.stay = max(h.stay, chanceOf(went, s.Past[k], s.byLuck.Past[k+1]))
+		h.stay = max(h.stay, chanceOf(went, s.Past[k]))
 	}
-	h.near = chanceOf(s.Again, s.Near, s.byLuck.Again)
+	h.near = chanceOf(s.Again, s.Near)
 	return h
 }
 
-// chanceOf estimates that of a bad sample after others, with a margin. It is 0 if luck explains them.
-func chanceOf(bad, tries, byLuck float32) float64 {
-	if float64(bad) < 1.1*float64(byLuck)+3*math.Sqrt(float64(byLuck))+2 {
+// chanceOf estimates that of a bad sample after others, with a margin.
+func chanceOf(bad, tries float32) float64 {
+	if bad < 3 {
 		return 0
 	}
 	return math.Pow(float64(bad/(tries+1)), 0.75)

@@ -174,7 +174,7 @@ func (t *sideTest) test(side int) float64 {
 		tails, pending := &t.m.tails[side], &s.Sides[side].Pending
 		// The first few steps of a slow series are measured against a noise that is only a guess.
 		guessed := !t.events && s.Baseline.Steps < trustedSteps && found[0] > rungOf(wanderMargin) && s.Baseline.Age < patience
-		if pending.Spoilt = pending.Spoilt || alerting || guessed || c.History.Barred > 0; !pending.Spoilt {
+		if pending.Spoilt = pending.Spoilt || alerting || guessed; !pending.Spoilt {
 			tails.Samples += float64(len(t.values))
 		}
 		if alerting || rarest <= unusualAt || c.Run > 0 {
@@ -262,7 +262,7 @@ func (t *sideTest) grade() {
 func (t *sideTest) law() law {
 	share, h := t.m.allowed(), &t.series.Counts[t.side].History
 	if t.m.habits[t.side].strays || h.Healthy.Bad > 0 {
-		share = max(share, h.share(!t.m.stated()))
+		share = max(share, h.share())
 	}
 	null := t.m.law(t.side, share, t.series.Reader.Interval)
 	if t.bound > t.stated+t.noise { // Noise that is mostly slow stays outside a bound of its own making for long.

@@ -6,8 +6,6 @@ const (
 	// quarantine is how many samples pass, at least, before they count as healthy.
 	// A fault alerts sooner than that, and so teaches nothing.
 	quarantine = 128
-	// barredFor is how many quarantines a series waits, after an alert, to speak for healthy ones again.
-	barredFor = 8
 	// historyMemory is about how many samples a history remembers.
 	historyMemory = 4096
 )
@@ -33,7 +31,6 @@ func (t *tally) merge(other *tally, kept float32) {
 type history struct {
 	Healthy, Waiting, Fresh tally
 	Windows                 uint8 // up to WarmUp
-	Barred                  uint8 // quarantines left, of barredFor
 	Spoilt                  bool  // the burst that is going on has alerted
 }
 
@@ -58,23 +55,17 @@ func (h *history) advance(alerting, inBurst bool) {
 	case alerting:
 		h.Healthy = tally{Samples: h.Healthy.Samples, Bad: h.Healthy.Bad}
 		h.Fresh, h.Waiting, h.Windows = tally{}, tally{}, WarmUp
-		h.Barred = barredFor
 	case h.Windows < WarmUp:
 		h.Healthy.merge(&h.Fresh, 1)
 		h.Fresh, h.Windows = tally{}, h.Windows+1
 	case h.Fresh.Samples >= min(quarantine, h.Healthy.Samples):
 		h.Healthy.merge(&h.Waiting, max(0, 1-h.Waiting.Samples/historyMemory))
-		h.Waiting, h.Fresh, h.Barred = h.Fresh, tally{}, max(h.Barred, 1)-1
+		h.Waiting, h.Fresh = h.Fresh, tally{}
 	}
 }
 
 // share returns a generous estimate of the share of the series' samples that are bad.
-// With recent, it follows a rise before its quarantine is over.
-func (h *history) share(recent bool) float64 {
+func (h *history) share() float64 {
 	bad := float64(h.Healthy.Bad)
-	share := 1.25 * (bad + 3*math.Sqrt(bad) + 4) / float64(h.Healthy.Samples+1)
-	if recent {
-		share = max(share, 1.25*float64(h.Waiting.Bad/(h.Waiting.Samples+1)))
-	}
-	return min(share, 0.99)
+	return min(1.25*(bad+3*math.Sqrt(bad)+4)/float64(h.Healthy.Samples+1), 0.99)
 }
