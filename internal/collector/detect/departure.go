@@ -222,10 +222,6 @@ func (t *sideTest) judge(v, move float64) (bad, doubt float64) {
 	case move > 0.6*t.stated+t.least && move > t.nearer-t.step:
 		bad, doubt = t.past(move, t.bound)*oneIf(move > t.stated+t.least), t.past(move, t.nearer)
 	}
-	// The noise of rare events depends on a few of them, but their share does not.
-	if t.mostlyZero && v > 0 && t.side == high && !t.m.config.Tolerance.Stated && t.m.role == noRole {
-		doubt = 1
-	}
 	return bad, doubt
 }
 

@@ -126,7 +126,7 @@ func (t *Tracker) recordPeak(c *tracked) {
 		c.note(EventGrew) // Once for each doubling.
 	}
 	c.Peak = max(c.Peak, c.Lines)
-	if c.Severity != Critical && (c.Peak >= t.policy.PageLines || c.Kind == Outage) {
+	if c.Severity != Critical && (c.Peak >= t.policy.PageLines && !t.trickle(c) || c.Kind == Outage) {
 		c.Severity, c.Escalated = Critical, t.now
 		c.note(EventEscalated)
 	}

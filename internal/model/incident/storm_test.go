@@ -121,3 +121,29 @@ func TestAnOutageOfTheClusterIsWorseThanAnyFault(t *testing.T) {
 		t.Errorf("%q comes after %q", s.saved[0].Title(), s.saved[1].Title())
 	}
 }
+
+func TestModemsGoingOffAmongManyThatAreOffDoNotPageButAStormDoes(t *testing.T) {
+	const lines, off = 100 * node, 4000
+	s := newScene(t, lines)
+	dark := every(23, 0, off)
+	s.play(400, seen{clear: dark})
+	pages := func() (count int) {
+		for _, i := range s.saved {
+			if i.Severity == incident.Critical {
+				count++
+			}
+		}
+		return count
+	}
+	before := pages()
+	for window := range 60 {
+		dark = append(dark, every(lines/12/23*23, 1+23*window, 12)...)
+		s.play(1, seen{clear: dark})
+	}
+	if s.play(40, seen{clear: dark}); pages() != before {
+		t.Errorf("12 scattered lines a window paged %d times", pages()-before)
+	}
+	if s.play(1, seen{clear: slices.Concat(dark, every(23*8, 2, 500))}); s.holder(2).Severity != incident.Critical || pages() == before {
+		t.Error("500 at once did not page")
+	}
+}

@@ -99,3 +99,18 @@ func (t *Tracker) crowded() bool {
 	}
 	return singles >= crowd
 }
+
+// trickle reports whether an incident is only the everyday coming and going of scattered lines, as
+// modems are switched off. That is so while it is small, and grows slowly, beside all the faults that stand.
+func (t *Tracker) trickle(c *tracked) bool {
+	if c.Kind != Fault || c.Scope.site() != network {
+		return false
+	}
+	standing := 0
+	for _, other := range t.cases {
+		if other.Kind == Fault && other.State.Live() {
+			standing += other.Lines
+		}
+	}
+	return 100*len(c.joined) < standing && !dominant(c.Lines, standing)
+}
