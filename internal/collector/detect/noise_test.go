@@ -146,3 +146,9 @@ func TestWhereRoutesOftenShiftALargerShiftIsNotRare(t *testing.T) {
 	b.quiet(100, with(plus(s, 20), s))
 	b.alerting(1, with(plus(s, 1000), s))
 }
+
+// One sample in 20,000 is past the tolerance. Few lines ever show that, but all come near it.
+func TestATailThatReachesTheToleranceIsNotTakenForGaussian(t *testing.T) {
+	b := newBench(t, 300, Config{Others: MetricConfig{Bad: High, Tolerance: Tolerance{Stated: true, Size: 9}}})
+	b.quiet(1500, polled(func(int, int) float64 { return 100 + b.random.ExpFloat64() }))
+}
