@@ -100,6 +100,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.checkTasks()
 	c.checkWithdrawals()
 	c.checkPagers()
+	c.checkOutagePages()
 	c.checkExplanations()
 	c.checkRecovery()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
@@ -121,8 +122,12 @@ func Check(r *record.Record, slack time.Duration) Result {
 		c.checkSet(w)
 		c.checkLate(w)
 		c.checkTiming(w)
-		c.checkHeld(w, epochs[w.Epoch], reports[number])
-		c.checkEvidence(w, epochs[w.Epoch], reports[number])
+		if c.probed() {
+			c.checkOutages(w)
+		} else {
+			c.checkHeld(w, epochs[w.Epoch], reports[number])
+			c.checkEvidence(w, epochs[w.Epoch], reports[number])
+		}
 	}
 	c.count(len(epochs))
 	if c.result.Windows == 0 {

@@ -38,6 +38,9 @@ func (c *checker) epochs() map[uint64]*epoch {
 			e.panels = append(e.panels, &panel{duty.Lines, []*record.Duty{duty}})
 		}
 	}
+	if c.probed() {
+		return epochs // The record lacks the real collectors' duties.
+	}
 	for number, e := range epochs {
 		if at := slices.IndexFunc(c.Tables, func(t record.Table) bool { return t.Epoch == number }); at >= 0 {
 			e.perLine = c.Tables[at].PerLine

@@ -163,9 +163,14 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	if w.Degraded < max(h.degraded, w.Blind) {
 		h.fail(BlindNamed, "it counts %d degraded lines and %d blind, and %d lacked a third of their verdicts", w.Degraded, w.Blind, h.degraded)
 	}
-	c.result.Alerts += len(w.Alerts) + len(h.late)
-	c.result.LateAlerts += len(h.late)
-	c.result.SumFDP += float64(h.falseAlerts) / float64(max(1, len(w.Alerts)+len(h.late)))
+	h.count(len(w.Alerts) + len(h.late))
+}
+
+// count adds a window with so many alerts, late ones included, to the result.
+func (h *hearing) count(alerts int) {
+	h.result.Alerts += alerts
+	h.result.LateAlerts += len(h.late)
+	h.result.SumFDP += float64(h.falseAlerts) / float64(max(1, alerts))
 }
 
 func (c *checker) newHearing(w *window, e *epoch) *hearing {

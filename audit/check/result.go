@@ -37,6 +37,8 @@ type Result struct {
 	LeaderInFlight int
 	// Latencies run from the close to the first read, of the windows that had a majority throughout.
 	Latencies []time.Duration
+	// PageDelays run from the start of an outage until the recorder saw it in Alertmanager, likewise.
+	PageDelays []time.Duration
 }
 
 // MeanFDP returns the false discovery proportion, averaged over the windows.
@@ -85,6 +87,7 @@ func (r *Result) Add(name string, other Result) {
 	r.SumFDP += other.SumFDP
 	r.LeaderInFlight += other.LeaderInFlight
 	r.Latencies = append(r.Latencies, other.Latencies...)
+	r.PageDelays = append(r.PageDelays, other.PageDelays...)
 	r.Abandoned += other.Abandoned
 	r.Lost += other.Lost
 	r.Looks += other.Looks
@@ -118,10 +121,8 @@ func (r Result) Print(w io.Writer, most int) {
 		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
-	if sorted := slices.Sorted(slices.Values(r.Latencies)); len(sorted) > 0 {
-		fmt.Fprintf(w, "latency   median %v, longest %v, over %d windows that had a majority throughout\n",
-			sorted[len(sorted)/2].Round(time.Millisecond), sorted[len(sorted)-1].Round(time.Millisecond), len(sorted))
-	}
+	printSpread(w, "latency", "windows", r.Latencies)
+	printSpread(w, "pages", "outages", r.PageDelays)
 	counts := map[Rule]int{}
 	for _, v := range r.Violations {
 		if counts[v.Rule]++; counts[v.Rule] <= most {
@@ -133,5 +134,12 @@ func (r Result) Print(w io.Writer, most int) {
 	}
 	if len(counts) == 0 {
 		fmt.Fprintln(w, "no promise was broken")
+	}
+}
+
+func printSpread(w io.Writer, label, counted string, times []time.Duration) {
+	if sorted := slices.Sorted(slices.Values(times)); len(sorted) > 0 {
+		fmt.Fprintf(w, "%-9s median %v, longest %v, over %d %s that had a majority throughout\n",
+			label, sorted[len(sorted)/2].Round(time.Millisecond), sorted[len(sorted)-1].Round(time.Millisecond), len(sorted), counted)
 	}
 }

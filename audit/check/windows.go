@@ -188,8 +188,8 @@ func (c *checker) checkPublished(w *window) {
 	}
 }
 
-// checkHeld wants a window to be read soon if nothing failed and no honest report was late, whatever liars and dead collectors did.
-func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
+// heldUp reports whether a window was slow to be read, though nothing failed.
+func (c *checker) heldUp(w *window) bool {
 	// quiet is how long before the close nothing may have failed.
 	const soon, quiet = 3 * time.Second, 30 * time.Second
 	closed := c.Close(w.Number)
@@ -198,9 +198,15 @@ func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
 	if before := c.windows[w.Number-1]; before != nil {
 		from = max(from, before.seen)
 	}
-	if e == nil || w.seen <= from.Add(soon+c.slack) || !c.timeline.calm(closed.Add(-quiet), w.seen) {
+	return w.seen > from.Add(soon+c.slack) && c.timeline.calm(closed.Add(-quiet), w.seen)
+}
+
+// checkHeld wants a window to be read soon if nothing failed and no honest report was late, whatever liars and dead collectors did.
+func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
+	if e == nil || !c.heldUp(w) {
 		return
 	}
+	closed := c.Close(w.Number)
 	reported := map[string]bool{}
 	for _, r := range reports {
 		if r.Sent <= closed.Add(prompt) {

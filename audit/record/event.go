@@ -157,6 +157,8 @@ type Pager struct {
 	Firing []Page `json:"firing,omitempty"`
 	// Unattended are lines that alerted as clear faults, and are in no live incident.
 	Unattended []string `json:"unattended,omitempty"`
+	// Covered are the lines that the firing incidents affect. They are noted only beside real collectors.
+	Covered []string `json:"covered,omitempty"`
 }
 
 // Page is an incident, or its alert.

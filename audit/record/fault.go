@@ -119,17 +119,24 @@ func joinNodes(nodes []int) string {
 }
 
 func (r *Record) readFaults(file io.Reader) error {
+	return eachRow(file, func(row string) error {
+		fault, err := ParseFault(row)
+		r.Faults = append(r.Faults, fault)
+		return err
+	})
+}
+
+// eachRow passes on the rows of a list, less its comments and blank rows.
+func eachRow(file io.Reader, take func(row string) error) error {
 	rows := bufio.NewScanner(file)
 	for number := 1; rows.Scan(); number++ {
 		row, _, _ := strings.Cut(rows.Text(), "#")
 		if strings.TrimSpace(row) == "" {
 			continue
 		}
-		fault, err := ParseFault(row)
-		if err != nil {
+		if err := take(row); err != nil {
 			return fmt.Errorf("row %d: %w", number, err)
 		}
-		r.Faults = append(r.Faults, fault)
 	}
 	return rows.Err()
 }

@@ -101,9 +101,10 @@ type Record struct {
 	Tasks                           []Task
 	Pagers                          []Pager
 	Faults                          []Fault
+	Outages                         []Outage
 }
 
-// Load reads every recorder's file and every list of faults in or under dir.
+// Load reads every recorder's file and every list of faults or outages in or under dir.
 func Load(dir string) (*Record, error) {
 	r := &Record{Span: Span{Last: 1<<63 - 1}, Bodies: map[string]json.RawMessage{}}
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -111,6 +112,8 @@ func Load(dir string) (*Record, error) {
 		case err != nil:
 		case filepath.Base(path) == FaultsFile:
 			err = withFile(path, r.readFaults)
+		case filepath.Base(path) == OutagesFile:
+			err = withFile(path, r.readOutages)
 		case strings.HasSuffix(path, Extension):
 			err = withFile(path, r.readEvents)
 		}

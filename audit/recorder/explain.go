@@ -3,11 +3,13 @@ package recorder
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/internal/sim/pace"
@@ -40,10 +42,14 @@ func (r *readers) explain(ctx context.Context) {
 
 // watchPager records the live incidents beside the alerts that Alertmanager holds.
 func (r *readers) watchPager(ctx context.Context) {
-	for pace.Sleep(ctx, 7*r.beat()) {
+	every, addLines := 7*r.beat(), r.addUnattended
+	if r.Probed {
+		every, addLines = time.Second/2, r.addCovered
+	}
+	for pace.Sleep(ctx, every) {
 		asking, cancel := context.WithTimeout(ctx, readTimeout)
 		pager, replica := record.Pager{}, r.anyReplica()
-		if r.addLive(asking, replica, &pager) && r.addFiring(asking, &pager) && r.addUnattended(asking, replica, &pager) {
+		if r.addLive(asking, replica, &pager) && r.addFiring(asking, &pager) && addLines(asking, replica, &pager) {
 			pager.At = now()
 			r.out.Write(record.Event{Pager: &pager})
 		}
@@ -101,6 +107,20 @@ func (r *readers) addUnattended(ctx context.Context, replica int, pager *record.
 		}
 		if len(incidents.Items) == 0 {
 			pager.Unattended = append(pager.Unattended, alert.Line)
+		}
+	}
+	return true
+}
+
+// addCovered lists the lines that the firing incidents affect.
+func (r *readers) addCovered(ctx context.Context, replica int, pager *record.Pager) (known bool) {
+	for _, page := range pager.Firing {
+		var lines struct{ Items []struct{ Line string } }
+		if r.ask(ctx, replica, fmt.Sprintf("/v1/incidents/%d/lines?affected=true&limit=10000", page.Incident), &lines) != http.StatusOK {
+			return false
+		}
+		for _, item := range lines.Items {
+			pager.Covered = append(pager.Covered, item.Line)
 		}
 	}
 	return true

@@ -40,6 +40,7 @@ type Config struct {
 	Churn        bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
 	Adjust       bool          `help:"The recorder that reads also sets the retention and one liar's quarantine, over and over. It needs private/."`
 	Carrier      bool          `help:"Play an ordinary carrier, with lines that are always faulty or off, and faults that last. No change is then forced."`
+	Probed       bool          `help:"The parts that this recorder does not host are real collectors, which probe their lines. Note which lines Alertmanager is told of."`
 	Alertmanager string        `placeholder:"HOST:PORT" help:"Also record what this Alertmanager shows. It must speak plain HTTP."`
 	Move         string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
 	// Dial, if set, gives the dialer of a collector, by its name, or of the other clients.
