@@ -87,7 +87,7 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 type pollers struct {
 	source telemetry.Source
 	world  *world.World
-	truth  recent[world.Faults]
+	truth  recent[func(line uint32) (world.Fault, bool)]
 
 	mu      sync.Mutex
 	byFirst map[string]*poller
@@ -146,13 +146,13 @@ func (p *poller) feed(d *detect.Detector, collector uint32, window int64) {
 
 // view returns where a collector's samples come from, and the faults that it sees in a window.
 func (p *poller) view(collector uint32, window int64) (telemetry.Source, func(line uint32) telemetry.Fault) {
-	faults, source := p.truth.get(window, p.world.Faults), p.source
+	find, source := p.truth.get(window, p.world.Finder), p.source
 	source.Poller = 1 + uint64(collector)
 	return source, func(line uint32) telemetry.Fault {
 		if p.world.Off(line) {
 			return telemetry.Fault{Kind: telemetry.Silent}
 		}
-		fault, _ := faults.Find(line)
+		fault, _ := find(line)
 		return telemetry.FaultOf(p.world.Seen(fault, collector))
 	}
 }

@@ -31,23 +31,55 @@ func (w *World) Stormy(window int64) bool {
 	return w.config.StormEvery > 0 && window%int64(w.config.StormEvery) == 0
 }
 
-func (w *World) storm(window int64) Storm {
-	if !w.Stormy(window) {
-		return Storm{}
-	}
-	s := Storm{lines: lineset.NewBitmap(w.config.Lines), key: w.key.Named("storm").At(uint64(window)), varied: w.config.StormVaried}
+// outline returns a window's storm without its bitmap, and a test of whether that covers a line.
+func (w *World) outline(window int64) (s Storm, covers func(line uint32) bool) {
+	s = Storm{key: w.key.Named("storm").At(uint64(window)), varied: w.config.StormVaried}
 	count := int(math.Round(w.config.StormShare * float64(w.config.Lines)))
 	first, scatter := s.key.Below(w.config.Lines-count+1), s.key.Named("scatter")
-	for line := range uint32(w.config.Lines) {
+	return s, func(line uint32) bool {
 		hit := first <= int(line) && int(line) < first+count
 		if w.config.StormScattered {
 			hit = scatter.At(uint64(line)).Uniform() < w.config.StormShare
 		}
-		if hit && !w.Off(line) {
+		return hit && !w.Off(line)
+	}
+}
+
+func (w *World) storm(window int64) Storm {
+	if !w.Stormy(window) {
+		return Storm{}
+	}
+	s, covers := w.outline(window)
+	s.lines = lineset.NewBitmap(w.config.Lines)
+	for line := range uint32(w.config.Lines) {
+		if covers(line) {
 			s.lines.Add(line)
 		}
 	}
 	return s
+}
+
+// Finder returns the Find of a window's Faults, without listing a storm's. One collector needs few of them.
+func (w *World) Finder(window int64) func(line uint32) (Fault, bool) {
+	calm := w.calmFaults(window)
+	if !w.Stormy(window) {
+		return calm.Find
+	}
+	storm, covers := w.outline(window)
+	return func(line uint32) (Fault, bool) {
+		if covers(line) {
+			return storm.fault(line), true
+		}
+		return calm.Find(line)
+	}
+}
+
+func (s Storm) fault(line uint32) Fault {
+	fault := Fault{Line: line, Shift: ClearShift}
+	if s.varied {
+		fault.Shift = weakestShift + (strongestShift-weakestShift)*float32(s.level(line)-weakestStormP)/stormLevels
+	}
+	return fault
 }
 
 // Has reports whether the storm covers a line.
@@ -95,11 +127,7 @@ func (s Storm) over(others Faults) Faults {
 				faults = append(faults, others[0])
 			}
 		}
-		fault := Fault{Line: line, Shift: ClearShift}
-		if s.varied {
-			fault.Shift = weakestShift + (strongestShift-weakestShift)*float32(s.level(line)-weakestStormP)/stormLevels
-		}
-		faults = append(faults, fault)
+		faults = append(faults, s.fault(line))
 	}
 	return append(faults, others...)
 }

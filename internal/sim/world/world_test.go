@@ -252,3 +252,21 @@ func BenchmarkFullSizeStorm(b *testing.B) {
 	config.StormEvery, config.StormShare, config.StormVaried = 1, 1, true
 	benchmarkWindows(b, config)
 }
+
+func TestAFinderAgreesWithTheListOfFaults(t *testing.T) {
+	config := Default(5, 20_000)
+	config.StormEvery, config.StormShare, config.StormVaried, config.StormScattered, config.Off = 3, 0.5, true, true, 0.02
+	w, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for window := range int64(6) {
+		faults, find := w.Faults(window), w.Finder(window)
+		for line := range uint32(config.Lines) {
+			want, _ := faults.Find(line)
+			if got, _ := find(line); got != want {
+				t.Fatalf("window %d: got %+v, want %+v", window, got, want)
+			}
+		}
+	}
+}
