@@ -125,8 +125,8 @@ func (f *field) besiege(p plan, seed uint64) outcome {
 	prompt := s.muster()
 	for ; s.tally.phase == gathering; s.now += ms {
 		m := moment{now: s.start.Add(s.now), start: s.start, silent: func(uint64) bool { return false }}
-		for i := 0; i < len(s.events[s.now]); i++ {
-			s.events[s.now][i]()
+		for _, do := range s.events[s.now] {
+			do()
 		}
 		if s.now%holderTick == 0 {
 			for _, p := range s.posts {
