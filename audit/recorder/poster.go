@@ -100,13 +100,13 @@ func (p *poster) chosen() (addresses []string) {
 }
 
 func (p *poster) serve(ctx context.Context, address string) {
-	for fetched := (time.Time{}); ctx.Err() == nil; {
+	for fetched, answers := (time.Time{}), true; ctx.Err() == nil; {
 		if chosen := p.chosen(); chosen == nil || slices.Contains(chosen, address) {
-			answers := p.deliver(ctx, address)
-			// The assignment says which reports need not be sent again, so a refusal must not put it off.
-			if time.Since(fetched) > p.refresh() {
-				answers, fetched = p.fetch(ctx, address) && answers, time.Now()
+			// After a refusal the assignment comes first, since it says which reports need not be sent again.
+			if !answers || p.deliver(ctx, address) && time.Since(fetched) > p.refresh() {
+				answers, fetched = p.fetch(ctx, address), time.Now()
 			}
+			answers = answers && p.deliver(ctx, address)
 			p.mu.Lock()
 			p.owners[address].failing = !answers
 			p.mu.Unlock()
