@@ -19,7 +19,7 @@ or just as a holder would find its reports quiet. Liars see every holder's state
 | --- | --- | --- |
 | 1% | 211, 353 ms | 211, 211 ms (two seeds) |
 | 10% | not searched | 243, 435 ms (the worse of two seeds; worst window 729) |
-| 30% | 2,393, 2,520 ms | 733, 820 ms |
+| 30% | 2,393, 2,520 ms | 829, 849 ms (the worse of two seeds) |
 
 No plan kept a prompt clear fault out of the set. With 1% absent, no committee was left undecided as a whole. With 30% absent, silent liars leave 63 so.
 
