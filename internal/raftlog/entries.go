@@ -33,6 +33,18 @@ func (s *store) loadLog() (core.Stored, error) {
 	return stored, errors.Join(err, s.classify(decodeErr))
 }
 
+// batchSize returns room for some writes. A batch that has to grow copies itself, and a long copy stalls the process.
+func batchSize(writes []core.Write) int {
+	const overhead = 256
+	size := 4 * overhead
+	for _, w := range writes {
+		for _, e := range w.Entries {
+			size += overhead + len(e.GetData())
+		}
+	}
+	return size
+}
+
 // writeLog adds writes to a batch, and commits it.
 func (s *store) writeLog(b *pebble.Batch, writes []core.Write, durably bool) error {
 	for _, w := range writes {

@@ -65,14 +65,19 @@ func (l *Log) lost(peer uint64, disconnected bool) {
 // Any further commands follow it in the log without a wait, and the result is the
 // last one's. A leader that fails can leave only the first few committed.
 func (l *Log) Propose(ctx context.Context, command []byte, further ...[]byte) ([]byte, error) {
-	return l.replica.Load().propose(ctx, func(n *core.Node, id uint64) error {
-		for _, next := range further {
-			if err := n.Propose(0, command); err != nil {
+	r, id := l.replica.Load(), newProposalID()
+	var proposals []core.Proposal
+	for _, next := range further {
+		proposals, command = append(proposals, r.node.Prepare(0, command)), next
+	}
+	proposals = append(proposals, r.node.Prepare(id, command))
+	return r.propose(ctx, id, func(n *core.Node, _ uint64) error {
+		for _, p := range proposals {
+			if err := n.Propose(p); err != nil {
 				return err
 			}
-			command = next
 		}
-		return n.Propose(id, command)
+		return nil
 	})
 }
 

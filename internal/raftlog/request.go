@@ -47,9 +47,10 @@ func (r *replica) request(ctx context.Context, begin func(reply chan<- outcome))
 	}
 }
 
-func (r *replica) propose(ctx context.Context, add func(n *core.Node, id uint64) error) ([]byte, error) {
+func newProposalID() uint64 { return rand.Uint64() | 1 }
+
+func (r *replica) propose(ctx context.Context, id uint64, add func(n *core.Node, id uint64) error) ([]byte, error) {
 	return r.request(ctx, func(reply chan<- outcome) {
-		id := rand.Uint64() | 1
 		if err := add(r.node, id); err != nil {
 			reply <- outcome{err: err}
 			return

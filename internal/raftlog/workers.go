@@ -23,7 +23,7 @@ func (r *replica) write(writes []core.Write) error {
 			n = len(writes)
 			fallthrough
 		default:
-			err = r.store.writeLog(r.store.db.NewBatch(), writes[:n], false)
+			err = r.store.writeLog(r.store.db.NewBatchWithSize(batchSize(writes[:n])), writes[:n], false)
 		}
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -78,7 +79,11 @@ func Encode(c Command) ([]byte, error) {
 	data := binary.BigEndian.AppendUint16([]byte{commandVersion}, uint16(c.Kind()))
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(fields))), fields...)
 	if b, ok := c.(bulky); ok {
-		data = append(data, *b.bulk()...)
+		// One long copy cannot be interrupted. The garbage collector would wait for it on another core, and starve the log.
+		data = append(make([]byte, 0, len(data)+len(*b.bulk())), data...)
+		for piece := range slices.Chunk(*b.bulk(), 1<<20) {
+			data = append(data, piece...)
+		}
 	}
 	return data, nil
 }

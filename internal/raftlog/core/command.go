@@ -21,10 +21,16 @@ const (
 	lastPiece   = 1 << 1
 )
 
-// Propose adds a command to the log. Its Step will carry the given id.
-func (n *Node) Propose(id uint64, command []byte) error {
-	n.weighCommand(len(command))
-	var entries []*pb.Entry
+// A Proposal is a command, cut into entries.
+type Proposal struct {
+	entries []*pb.Entry
+	size    int
+}
+
+// Prepare copies a command, whose Step will carry the given id. Any goroutine may call it,
+// so that a large command does not keep the node from its heartbeats.
+func (n *Node) Prepare(id uint64, command []byte) Proposal {
+	p := Proposal{size: len(command)}
 	for flags := byte(firstPiece); flags&lastPiece == 0; {
 		size := min(len(command), n.cfg.PieceBytes)
 		if size == len(command) {
@@ -32,10 +38,16 @@ func (n *Node) Propose(id uint64, command []byte) error {
 		}
 		data := append(make([]byte, 0, pieceHeader+size), flags)
 		data = binary.BigEndian.AppendUint64(data, id)
-		entries = append(entries, &pb.Entry{Data: append(data, command[:size]...)})
+		p.entries = append(p.entries, &pb.Entry{Data: append(data, command[:size]...)})
 		command, flags = command[size:], flags&^firstPiece
 	}
-	proposal := &pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: entries}
+	return p
+}
+
+// Propose adds a command to the log.
+func (n *Node) Propose(p Proposal) error {
+	n.weighCommand(p.size)
+	proposal := &pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: p.entries}
 	if !n.leads() || n.raft.Step(proposal) != nil {
 		return ErrNotLeader
 	}

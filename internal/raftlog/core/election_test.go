@@ -92,14 +92,14 @@ func TestABusyLeaderIsReplacedSoonerUnlessItsCommandIsHeavy(t *testing.T) {
 	if beats := leader.wait(leader.Tick, heartbeatTicks, pb.MsgHeartbeat); beats < 3 || patience() != electionTicks-hurriedGainTicks {
 		t.Errorf("busy: %d heartbeats, and %d ticks of patience", beats, patience())
 	}
-	if err := leader.Propose(1, make([]byte, heavyBytes)); err != nil || patience() != electionTicks {
+	if err := leader.Propose(leader.Prepare(1, make([]byte, heavyBytes))); err != nil || patience() != electionTicks {
 		t.Errorf("after a heavy command: %v, and %d ticks of patience", err, patience())
 	}
 }
 
 func TestANewLeadersFirstCommandWaitsForNoAnswer(t *testing.T) {
 	s := elected(t)
-	if s.sent = nil; s.Propose(1, []byte("a window")) != nil || !s.has(pb.MsgApp) {
+	if s.sent = nil; s.Propose(s.Prepare(1, []byte("a window"))) != nil || !s.has(pb.MsgApp) {
 		t.Fatal("it was not sent")
 	}
 }

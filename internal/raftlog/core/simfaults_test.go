@@ -32,7 +32,7 @@ func (w *world) propose() {
 	if h := w.leading(); h != nil {
 		id := uint64(len(w.commands) + 1)
 		w.commands[id] = append(binary.BigEndian.AppendUint64(nil, id), make([]byte, pick(w.rand, 0, 0, 24, 80))...)
-		_ = h.node.Propose(id, w.commands[id])
+		_ = h.node.Propose(h.node.Prepare(id, w.commands[id]))
 	}
 }
 
