@@ -35,7 +35,7 @@ func (u *Uplink) crowding() time.Duration { return time.Duration(min(max(1, len(
 func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 	delay := r.retry.Sub(now)
 	if u.hasLink() {
-		if r != u.routes[0] {
+		if r != u.routes[0] && r.ticket.Load() == nil { // A resumed link costs little, and guards against the next failure.
 			delay = max(delay, u.fleetLinked().Sub(now))
 		}
 		return max(delay, r.retrySpare.Sub(now), u.staggered.Sub(now), u.lull(now))
