@@ -5,7 +5,7 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 
 | subject | entries |
 | --- | --- |
-| From the close to the set | [when to stop](when-to-stop.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [delivering sets](delivering-sets.md), [an outage's backlog](outage-backlog.md) |
+| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [delivering sets](delivering-sets.md), [an outage's backlog](outage-backlog.md) |
 | The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
 | Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [active faults](active-faults.md) |
 | The collector | [probing](probing.md), [feeds](feeds.md), [series](feed-series.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [large files](large-files.md) |
@@ -13,7 +13,7 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 | Incidents | [opening](incidents-opening.md), [ownership](incidents-ownership.md), [slow polls](incidents-slow-polls.md), [remnants](incidents-remnants.md), [late alerts](incidents-late-alerts.md), [Alertmanager](incidents-alertmanager.md), [escalation](incidents-escalation.md), [reasons](reasons.md) |
 | Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |
 | The log | [recovery](log-recovery.md), [storage](log-storage.md), [latency](log-latency.md), [slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [clocks](shared-clock-errors.md) |
-| Connections | [links](collector-links.md), [reconnection](reconnection.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md) |
+| Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md) |
 | Testing | [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md) |
 | The project | [the first baseline](baseline.md), [folders and names](layout.md), [the manual](manual.md) |
 
@@ -21,7 +21,7 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 
 | entry | replaced by | what changed |
 | --- | --- | --- |
-| [gathering](gathering.md) | the-path.md | Owners push their views, and each report goes to one owner. |
+| [gathering](gathering.md) | [the-path](the-path.md) | Owners push their views, and each report goes to one owner. |
 | [stopping-rule](stopping-rule.md) | [when-to-stop](when-to-stop.md) | No window waits for a line in doubt. |
 | [delivering-windows](delivering-windows.md), in part | [delivering-sets](delivering-sets.md) | Readers get a compact set from the first commit. |
 | [placement-standing-faults](placement-standing-faults.md), and the waits in [placement-changes](placement-changes.md) | [active-faults](active-faults.md) | Baselines are handed over, so no change waits for a repair. |
