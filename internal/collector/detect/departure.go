@@ -146,6 +146,10 @@ func (t *sideTest) test(side int) float64 {
 	if !t.teaches && c.idle() && t.harmless() {
 		return 1
 	}
+	back := !t.events && !t.m.errors && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
+	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
+		s.Sides[side].Recent, c.Outage = recent{}, 0
+	}
 	t.grade()
 	found := s.Sides[side].Recent.add(t.buffers.rungs)
 	if s.Baseline.Age < WarmUp/2 {
@@ -156,11 +160,8 @@ func (t *sideTest) test(side int) float64 {
 		counted = 1
 	}
 	sized, rarest := t.size(found)
-	if !t.events && !t.m.errors && 5*t.outside < len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2 {
-		// The level shows a repair, whatever the window began with.
-		if counted = 1; s.Departed {
-			sized = 1
-		}
+	if back && 5*t.outside < len(t.values) {
+		counted = 1
 	}
 	if sized <= grossAt {
 		c.withdraw()

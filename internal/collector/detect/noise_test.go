@@ -152,3 +152,11 @@ func TestATailThatReachesTheToleranceIsNotTakenForGaussian(t *testing.T) {
 	b := newBench(t, 300, Config{Others: MetricConfig{Bad: High, Tolerance: Tolerance{Stated: true, Size: 9}}})
 	b.quiet(1500, polled(func(int, int) float64 { return 100 + b.random.ExpFloat64() }))
 }
+
+func TestSpikesRightAfterARepairDoNotContinueTheFault(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	spiky := func(line, second int) float64 { return b.noisy(line, second) + b.chance(0.03, 30) }
+	b.quiet(200, spiky)
+	b.alerting(3, with(plus(spiky, 500), spiky))
+	b.sighted(1, with(func(line, second int) float64 { return b.noisy(line, second) + 30*oneIf(second%10 < 2) }, spiky))
+}
