@@ -53,7 +53,7 @@ begins or ends, for an epoch's first window, and for a line that alerted lately.
 
 `not-hidden` counts a report from its sending, and the promise from its arrival. In seed 10206 a collector was cut from four of five aggregators 5 s after a close, and
 reported 2.3 s later. It had found no other by the cutoff, and the line was rightly left undecided. Under that fault the rule now covers reports sent within 3 s, not 9 s.
-The real-time audit sent none that it counted later than 2.5 s. `not-held` first failed windows in which no committee had a majority of its reports, and now lets those wait.
+The real-time audit sent none that it counted later than 2.5 s. `not-held` first failed windows for which half the fleet or more sent nothing, and now lets those wait.
 `majority` took a one-way cut for a full one. In seed 10317 a follower that could hear two others, and not be heard, rightly served a set that those three had synced.
 A window that is decided beyond the 15-minute horizon owes no alert, even if some of its reports were still held.
 

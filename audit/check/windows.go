@@ -209,17 +209,14 @@ func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
 	closed := c.Close(w.Number)
 	reported := map[string]bool{}
 	for _, r := range reports {
-		if r.Sent <= closed.Add(prompt) {
-			reported[r.Collector] = true
-		} else if !e.lies(r.Collector) {
+		if late := r.Sent > closed.Add(prompt); late && !e.lies(r.Collector) {
 			return
+		} else if !late && !c.mayBeBanned(r.Collector, w) {
+			reported[r.Collector] = true
 		}
 	}
-	// With no committee's majority, a set would say nothing, and may as well wait.
-	if slices.ContainsFunc(e.panels, func(p *panel) bool {
-		present := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return !reported[d.Collector] || c.mayBeBanned(d.Collector, w) })
-		return 2*len(present) > e.perLine
-	}) {
+	// With most of the fleet missing, a set would say little, and may as well wait.
+	if 2*len(reported) > len(e.panels)*e.perLine {
 		c.fail(NotHeld, w.Number, "nothing failed and no honest report was late, and it took %v", w.seen.Sub(closed))
 	}
 }
