@@ -78,9 +78,9 @@ type checker struct {
 	timeline  timeline
 	windows   map[int64]*window
 	sightings map[int64]*[stages]sighting
-	// lastAlert has the last window so far in which each line alerted.
-	lastAlert map[string]int64
-	result    Result
+	// active has, for each line that has alerted so far, for how many more windows its fault may count as active.
+	active map[string]int
+	result Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
@@ -88,7 +88,7 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, lastAlert: map[string]int64{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, active: map[string]int{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()

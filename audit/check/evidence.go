@@ -15,7 +15,7 @@ const (
 	transit, splitTransit = time.Second, 7 * time.Second
 	// settling is how long collectors may take to find working owners.
 	settling = 30 * time.Second
-	// activeFor is for how many windows a fault may count as active: 32 that see the line well, and as many that do not see it.
+	// activeFor is in how many windows a line may be seen well while its fault counts as active: 32, or more if a restore sets the count back.
 	activeFor = 64
 	// prompt is how soon after the close a report must be sent for the set to wait for it.
 	prompt = 50 * time.Millisecond
@@ -241,10 +241,13 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 		}
 	}
 	// One report may be slow on its way. A line that is faulty, or was lately, is held blind while its collectors disagree.
-	disputed := t.faulty || h.window.Number-h.lastAlert[line] <= activeFor
+	disputed := t.faulty || h.active[line] > 0
 	inDoubt := h.undecided[line] && len(t.p)+h.perLine-t.prompt+1 >= need
 	if h.blind[line] && t.prompt > need && !inDoubt && !disputed && h.undisturbed && !h.newEpoch {
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
+	}
+	if h.active[line] > 0 && !h.blind[line] {
+		h.active[line]--
 	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
@@ -253,7 +256,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 
 // judgeAlert holds an alert's e-value against the p-values under the cut that had been sent.
 func (h *hearing) judgeAlert(line string, e uint64, p []float64, faulty bool) {
-	h.lastAlert[line] = h.window.Number
+	h.active[line] = activeFor
 	switch need := h.perLine/2 + 1; {
 	case len(p) < need:
 		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(p))
