@@ -12,8 +12,8 @@ import (
 const (
 	// onset is how long a line must have been dead, at one probe a second, to be a clear fault.
 	onset = 10 * time.Second
-	// forgetting is for how many windows after the one of its repair a line may still alert.
-	forgetting = 2
+	// lastLoss is how long after a repair the last lost probe may count.
+	lastLoss = 2 * time.Second
 )
 
 // probed reports whether the record is of real collectors. The recorder's own are then all liars.
@@ -43,7 +43,7 @@ func (c *checker) checkOutages(w *window) {
 			}
 		}
 	}
-	alerts, faulty := slices.Concat(w.Alerts, w.late.Alerts), c.outOfOrder(c.Close(w.Number-1-forgetting), closed)
+	alerts, faulty := slices.Concat(w.Alerts, w.late.Alerts), c.outOfOrder(c.Close(w.Number-1).Add(-lastLoss), closed)
 	for _, a := range alerts {
 		h.falseAlerts += one(!faulty[a.Line])
 	}

@@ -197,6 +197,8 @@ func (c *checker) heldUp(w *window) bool {
 	from := closed
 	if before := c.windows[w.Number-1]; before != nil {
 		from = max(from, before.seen)
+	} else if w.Number == c.First { // The one before may have had no reports, and waited until its cutoff.
+		from = max(from, c.Close(w.Number-1).Add(cutoff))
 	}
 	return w.seen > from.Add(soon+c.slack) && c.timeline.calm(closed.Add(-quiet), w.seen)
 }

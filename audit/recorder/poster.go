@@ -47,7 +47,7 @@ type posting struct {
 }
 
 func newPoster(credentials *tls.Config, dial Dialer, addresses []string) *poster {
-	transport := &http.Transport{TLSClientConfig: credentials, DialContext: dial, TLSHandshakeTimeout: postTimeout, MaxConnsPerHost: 2}
+	transport := &http.Transport{TLSClientConfig: credentials, DialContext: dial, TLSHandshakeTimeout: postTimeout, MaxConnsPerHost: 3}
 	p := &poster{http: &http.Client{Transport: transport, Timeout: postTimeout}, owners: map[string]*owner{}}
 	for _, address := range addresses {
 		p.owners[address] = &owner{wake: make(chan struct{}, 1)}
@@ -143,34 +143,49 @@ func (p *poster) deliver(ctx context.Context, address string) bool {
 	p.mu.Lock()
 	due := slices.DeleteFunc(slices.Clone(p.pending), func(r *posting) bool { return time.Since(r.sent[address]) < refresh })
 	p.mu.Unlock()
-	for _, r := range due {
-		switch code, _ := call(ctx, p.http, address+"/v1/reports", "", r.body); code {
-		case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
-			return false
-		case http.StatusTooEarly:
-		case http.StatusConflict: // It is final.
-			p.mu.Lock()
-			r.sent[address] = time.Now().Add(24 * time.Hour)
-			p.mu.Unlock()
-		default:
-			p.mu.Lock()
-			r.sent[address] = time.Now()
-			p.mu.Unlock()
-		}
+	return !slices.ContainsFunc(due, func(r *posting) bool { return !p.post(ctx, address, r) })
+}
+
+// post sends one report, and reports whether the aggregator answered it.
+func (p *poster) post(ctx context.Context, address string, r *posting) bool {
+	code, _ := call(ctx, p.http, address+"/v1/reports", "", r.body)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch code {
+	case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		delete(r.sent, address)
+		return false
+	case http.StatusTooEarly:
+		delete(r.sent, address)
+	case http.StatusConflict: // It is final.
+		r.sent[address] = time.Now().Add(24 * time.Hour)
+	default:
+		r.sent[address] = time.Now()
 	}
 	return true
 }
 
+// send posts a report at once, and not behind the repeats of older ones, since the record says that it is sent now.
 func (p *poster) send(duty *wire.Duty, report record.Report) {
 	r := &posting{window: report.Window, epoch: report.Epoch, body: jsonReport(duty, report), sent: map[string]time.Time{}}
+	chosen := p.chosen()
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.pending = append(slices.DeleteFunc(p.pending, func(old *posting) bool { return old.window == r.window && old.epoch < r.epoch }), r)
-	p.mu.Unlock()
-	for _, o := range p.owners {
-		select {
-		case o.wake <- struct{}{}:
-		default:
-		}
+	for _, address := range chosen {
+		r.sent[address] = time.Now()
+		go func() {
+			if !p.post(context.Background(), address, r) {
+				p.owners[address].wakeUp()
+			}
+		}()
+	}
+}
+
+func (o *owner) wakeUp() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
 	}
 }
 
