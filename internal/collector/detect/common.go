@@ -32,6 +32,7 @@ type common struct {
 
 	step   float64 // the smallest that they are known to take
 	shifts float64 // their mean Shifts, if commonShare of them shift and no tolerance is stated
+	slow   float64 // the mean share of their noise that is slow
 	signed bool    // some run below zero, so zero is a value like any other
 	live   bool    // most of them run well above zero
 	varied bool    // some have been neither 0 nor 1
@@ -62,6 +63,9 @@ func (m *metric) advance() {
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
+		if b.Noise > 0 {
+			c.slow += min(b.Wander/b.Noise, 1)
+		}
 		grown += float64(b.Age) / patience
 		lines, restless = lines+1, restless+int(oneIf(s.Alerts > restlessAlerts-1))
 		gauges, counters = gauges+int(oneIf(s.Reader.wanders())), counters+int(oneIf(s.Reader.climbs()))
@@ -70,6 +74,7 @@ func (m *metric) advance() {
 		c.likelyCounter, c.likelyGauge = counters > 3*gauges, gauges > 3*counters
 	}
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > commonShare*grown) / float64(max(lines, 1))
+	c.slow /= float64(max(lines, 1))
 	c.live = 2*live > lines
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.habits[limit] = all[limit].habits(commonShare)

@@ -289,6 +289,9 @@ func (t *sideTest) size(found peaks) (p, rarest float64) {
 		if kept {
 			chance = statedChance(1<<span, move+drift, &t.reference) * samples
 		}
+		if t.events && m.errors && !m.config.Tolerance.Stated { // An impulse may cause any number of errors, whatever has been seen.
+			chance = max(chance, math.Pow(m.allowed()*min(t.step/move, 1), float64(int(1)<<span))*samples)
+		}
 		if chance*spans < p {
 			if p = chance * spans; t.outside == 0 {
 				t.series.Sides[t.side].Move = float32(move)

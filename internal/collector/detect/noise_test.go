@@ -160,3 +160,12 @@ func TestSpikesRightAfterARepairDoNotContinueTheFault(t *testing.T) {
 	b.alerting(3, with(plus(spiky, 500), spiky))
 	b.sighted(1, with(func(line, second int) float64 { return b.noisy(line, second) + 30*oneIf(second%10 < 2) }, spiky))
 }
+
+func TestTwoImpulsesInARowAreNoFaultOnALineThatHadNone(t *testing.T) {
+	b := newBench(t, 1, Config{Others: MetricConfig{Kind: Gauge}})
+	b.metric = "crc_errors"
+	b.quiet(200, polled(constant(0)))
+	b.quiet(2, polled(constant(10)))
+	b.quiet(10, polled(constant(0)))
+	b.within(4, polled(constant(2000)))
+}

@@ -63,12 +63,14 @@ func (y *reference) measure(m *metric, s *series) {
 		y.anchor = b.Anchor
 	}
 
-	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
-	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
 	y.events, y.least = y.mostlyZero || (s.Reader.Counter || !b.Fractional) && size < 3*y.step, 1.5*y.step
 	if y.events {
 		y.least = y.step / 2
+	} else { // A quiet stretch hides how slow a series' noise is, but the other lines show it.
+		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2))
 	}
+	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
+	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
 }
 
 // past returns how much a move counts as past a bound. That is a ramp one

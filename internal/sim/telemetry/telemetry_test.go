@@ -84,3 +84,19 @@ func BenchmarkFeedAndClose(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(lines)), "ns/line")
 }
+
+// The line's light lay still while it warmed up, and then drifts by five steps.
+func TestAYoungFibreThatDriftsDoesNotAlert(t *testing.T) {
+	const first, lines, drifting = 1799234499, 1000, 17503
+	source, d, ids := Source{Seed: 1, Window: time.Second, OneMetric: true}, detect.New(Config(), time.Second), make([]uint32, lines)
+	for i := range ids {
+		ids[i] = uint32(drifting + d.AddLine(fmt.Sprint(i)))
+	}
+	source.Warm(d, ids, first-1)
+	for window := int64(first); window < first+12; window++ {
+		source.Feed(d, ids, window, nil)
+		if p := d.Close(window)[0]; !(p > 1e-6) {
+			t.Errorf("window %d: p = %g", window-first, p)
+		}
+	}
+}
