@@ -20,4 +20,5 @@ scrape_configs:
 
 remote_write:
   - url: http://127.0.0.1:9480/api/v1/write
-    queue_config: {batch_send_deadline: 1s} # The default of 5s would delay alerts.
+    # By default, batches would wait 5s, which delays alerts, and be small, which costs CPU.
+    queue_config: {batch_send_deadline: 1s, max_samples_per_send: 10000}

@@ -176,7 +176,7 @@ func (s *site) feedPrometheus(program string, poll time.Duration, more string) {
 	shipped := string(must.Get(os.ReadFile(deploy + "prometheus/feed.yml")))
 	for _, address := range s.addresses {
 		config := strings.NewReplacer("127.0.0.1:9480", address, "127.0.0.1:9115", exporter.Listener.Addr().String(),
-			"{batch_send_deadline: 1s}", "{}", "interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
+			"queue_config:", "# queue_config:", "interval: 2s", fmt.Sprintf("interval: %dms", poll.Milliseconds())).Replace(shipped)
 		s.launch(config+more, program, "--config.file=config", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=warn")
 	}
 }

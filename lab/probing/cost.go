@@ -22,9 +22,9 @@ type cost struct {
 	Source  string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write" help:"icmp, tcp, prometheus, influx or remote-write. The last two send 5 metrics of each line."`
 	Lines   int           `default:"3500"`
 	Every   time.Duration `default:"1s" help:"The time between polls of a line."`
-	Batch   int           `default:"2000" help:"Samples in one remote write. Prometheus 3 sends 2000, and 2.42 sends 500."`
+	Batch   int           `default:"10000" help:"Samples in one remote write, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
 	WarmUp  time.Duration `default:"4m"`
-	Measure time.Duration `default:"2m"`
+	Measure time.Duration `default:"5m"`
 	Floor   bool          `help:"Also measure a program that only moves the same packets or bytes."`
 }
 
@@ -35,7 +35,7 @@ func (c *cost) Run(r *rig) error {
 	pids := map[string]int{}
 	switch c.Source {
 	case "icmp", "tcp":
-		r.start("server", "ip", "netns", "exec", "lines", os.Args[0], "floor", "accept")
+		r.start("server", "ip", "netns", "exec", "lines", must.Get(os.Executable()), "floor", "accept")
 		pids["collector"] = r.collector(0, "--probe", c.Source, "--probe-every", c.Every.String())
 	case "prometheus":
 		pids["collector"] = r.collector(0)
@@ -45,9 +45,9 @@ func (c *cost) Run(r *rig) error {
 		go c.send(collectorPort)
 	}
 	if c.Floor && c.Source == "icmp" {
-		pids["floor"] = r.start("floor", os.Args[0], "floor", "ping", fmt.Sprint(c.Lines), c.Every.String())
+		pids["floor"] = r.start("floor", must.Get(os.Executable()), "floor", "ping", fmt.Sprint(c.Lines), c.Every.String())
 	} else if c.Floor {
-		pids["floor"] = r.start("floor", os.Args[0], "floor", "read")
+		pids["floor"] = r.start("floor", must.Get(os.Executable()), "floor", "read")
 		go c.send(floorPort)
 	}
 	time.Sleep(c.WarmUp)

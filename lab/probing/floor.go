@@ -36,7 +36,7 @@ func (f *floor) Run(*rig) error {
 		}
 	}
 	var sent bytes.Buffer
-	expanded := make([]byte, 1<<20)
+	expanded := make([]byte, 1<<24)
 	return (&http.Server{Addr: local(floorPort), ReadHeaderTimeout: time.Second, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		sent.Reset()
 		if must.Get(sent.ReadFrom(r.Body)); r.URL.Path != "/write" {
