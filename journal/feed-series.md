@@ -19,6 +19,10 @@ These are one run each, side by side on a busy 32-core shared virtual machine. P
 took 22 ns; it needs a copy of every series' text, and a fixed order, which Prometheus does not keep. Remote write 2.0 numbers its
 labels afresh in each write, so they are still read each time.
 
+**The aim of 0.8% is missed.** With the test that states its null, the figures are 0.9% and, in batches of 10,000, 1.1%. Testing takes about 0.45 of that:
+each window is tested once to forecast it, and once to learn from it. A third pass, the early forecast, is skipped for lines that are fed often.
+The rest of remote write's cost is mostly for each request, so the shipped config sends large ones.
+
 ## When another series comes
 
 **Problem.** The first series kept its metric until it was overdue by half, which is also when its verdict lapses. So a new `ifIndex`, or

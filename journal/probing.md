@@ -19,6 +19,10 @@ decodes. It takes 0.5 now. The rest of the gain is garbage and scheduling. What 
 
 `sendmmsg` was not built. A batch has one time of sending, so the last probe of 64 would read 0.8 ms slow.
 
+On an idle machine of the same kind, three runs each of 30 s, the second design took 10.5% (10.2 to 11.2) and the third 6.5% (6.4 to 6.6).
+The floor there was about 5.2%, so **the aim of 5% is missed**: on this rig, sending alone takes that much. A real network card was not measured.
+Prometheus and blackbox took 2.8 ms a probe, where the collector takes 0.02.
+
 **A wrong guess.** The first "floor" was a plain Go loop of `Sendto` and `Read`. It took 7.2%, more than the finished collector.
 The floor now only sends.
 
@@ -34,3 +38,16 @@ If probes and reports use different networks, and the first fails beyond the int
 
 The stated null says how long a healthy burst lasts, in seconds. Probes that are closer together then tell little more: after a loss, a second
 of further silence has a chance of 2.8% at one probe a second, and 2.1% at two. So the rate is fixed, which also keeps it easy to state.
+
+A dead line therefore reaches Alertmanager after a median of 11 to 12 s, and **the aim of 10 s is missed** under the default null: about six
+lost probes, a second's wait for the last, and half a window. Two probes a second with `burst: 100ms` gave 8.0 and 8.1 s. That is a claim about
+the operator's lines, so it is not the default. A shorter wait would gain under a second, and call slow answers lost.
+
+## Through Prometheus and blackbox
+
+A dead line at first took only 7.0 s that way. That was a wrong answer: the exporter gives a failed probe's timeout as its
+duration, so any two lost probes in a row read as a gross delay, with p near 1e-22. The test now drops those durations.
+
+With `--lag 2s`, `quorvet detect` on the samples that Prometheus had stored gave the collector's own p-value in all 351 windows of faulty lines
+that were compared (`go run ./lab/probing onset prometheus loss --lag 2s --lines 16`, and the other two faults). With no lag it did in 352 of 501,
+since a sample that arrives after its close counts in the next window.
