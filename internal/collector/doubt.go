@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A baseline that is learnt during a fault takes the fault for normal. So a line
@@ -37,7 +38,7 @@ const (
 const (
 	// trialWindows is how many verdicts inherited baselines are given to show a fault, or to fit a healthy line.
 	trialWindows = 32
-	// newsDelay is how many windows after a collector's own outlier the cluster's news of it may come.
+	// newsDelay is how many windows after a collector's own outlier the cluster's news of it may come, besides a wire.StatusDelay.
 	newsDelay = 8
 )
 
@@ -107,7 +108,7 @@ func (c *Collector) reconsider(window int64) {
 	for name, d := range c.doubts {
 		line := c.lineTable.index[name]
 		switch faulty := news.faulty.Has(uint32(line)); {
-		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay:
+		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay+int64(wire.StatusDelay/c.config.Window):
 			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
 		case faulty && d.stage == learning:
 			*d, met = doubt{stage: unsure}, append(met, name)

@@ -16,13 +16,15 @@ const longestPoll = 90
 //
 // One warm metric gives a line verdicts, but a fault that another metric shows
 // would become its baseline, so the line is learning until both are warm.
+//
+// It goes on until that epoch begins, since each answer brings news of the lines' faults.
 func (c *Collector) reportWarmup() {
 	next := c.lineTable.assignment.Next
-	if next == nil || next.FirstWindow != 0 || len(c.readings) == 0 {
+	if next == nil || len(c.readings) == 0 {
 		return
 	}
 	last := &c.readings[len(c.readings)-1]
-	if last.lineTable.assignment != c.lineTable.assignment {
+	if last.lineTable.assignment != c.lineTable.assignment || next.FirstWindow != 0 && last.window >= next.FirstWindow {
 		return
 	}
 	values := last.values()

@@ -59,8 +59,8 @@ const (
 	KindReport Kind = 1
 	KindFetch  Kind = 2
 	KindPing   Kind = 3
-	// KindWarmupReport is a Report for an epoch that is announced and not yet
-	// scheduled. It lists the lines that have no verdict, and is answered as a ping is.
+	// KindWarmupReport is a Report for an epoch that is announced and has not
+	// begun. It lists the lines that have no verdict, and is answered as a ping is.
 	KindWarmupReport Kind = 4
 	// KindCopy is a Report that another aggregator is asked to acknowledge.
 	KindCopy Kind = 5
