@@ -56,6 +56,12 @@ func (r *reviewer) running(id uint32) bool {
 	return running
 }
 
+// dark reports whether a line has been blind for a while. One window says little: its reports may only have been late.
+func (r *reviewer) dark(line uint32) bool {
+	faults := r.head.Faults
+	return faults.Blind(line) && (faults.Kept(line) || faults.Owed(line) == state.RecoveryWindows)
+}
+
 // unready returns the positions of which a collector has no samples, and those that it is still learning.
 func (r *reviewer) unready(id uint32, lines int) (unfed, learning []uint32) {
 	heard, running := r.heard[id]
@@ -93,7 +99,7 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 		if moves && (was == c || r.next.Committees[was].Evacuated) {
 			continue
 		}
-		if r.coming++; r.head.Faults.Blind(line) { // It has no samples to warm up on, so it only needs its collectors running.
+		if r.coming++; r.dark(line) { // It has no samples to warm up on, so it only needs its collectors running.
 			unfed[position], learning[position] = absent, 0
 		}
 		if unfed[position]+learning[position] < degraded(committee) {
@@ -116,7 +122,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	judged := make([]bool, len(committee.Lines))
 	total := 0
 	for position, line := range committee.Lines {
-		if was, _, had := r.current.Position(line); had && was == c && !r.head.Faults.Blind(line) {
+		if was, _, had := r.current.Position(line); had && was == c && !r.dark(line) {
 			judged[position] = true
 			total++
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func newHead(t *testing.T, collectors int) (*state.Head, placement.Constraints) {
@@ -163,4 +164,26 @@ func TestACollectorThatHasJustStartedIsNotTakenForOneThatNeverRehearses(t *testi
 			t.Error("a program that never rehearses never gets the seat")
 		}
 	})
+}
+
+// Late reports leave a committee's lines blind for a window, and they have samples all the same.
+func TestAMomentsBlindnessEndsNoWarmUp(t *testing.T) {
+	for name, request := range map[string]client.ChangeRequest{
+		"a seat": {Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}},
+		"lines":  enrolling(7),
+	} {
+		d := newDesk(t, 14, 7)
+		must.Do(d.change(request))
+		for blindFor := 1; blindFor <= state.RecoveryWindows; blindFor++ {
+			head := d.store.Head()
+			window := head.Last + 1
+			d.replica.Must(t, state.NewDecide(window, head.Current.Number, nil, head.Current.Inventory.ActiveIDs(), nil, 280),
+				&state.AppendRecord{Window: window, NowMS: head.Schedule.Close(window).UnixMilli()})
+			head = d.store.Head()
+			heard := append(answers(head, func(id, _ uint32) bool { return id >= 14 }), Readiness{Collector: 0})
+			if got, want := reviewStaged(head, placement.Constraints{}, heard).mustWait(head), blindFor < state.RecoveryWindows; got != want {
+				t.Fatalf("%s: after %d blind windows, it waits for collectors without samples: %v", name, blindFor, got)
+			}
+		}
+	}
 }
