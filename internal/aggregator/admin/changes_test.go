@@ -157,13 +157,13 @@ func TestACapturedCommitteeIsEvacuated(t *testing.T) {
 	victim := epoch.Inventory.Name(epoch.Committees[1].Lines[0])
 	d.faults.Store(victim, d.now()+1)
 	d.pass(10)
-	if w := d.until("any window", func(*client.Window) bool { return true }); alerts(w, victim) || w.BlindLines > 0 {
+	if w := d.latest(); alerts(w, victim) || w.BlindLines > 0 {
 		t.Fatal("the majority failed to hide a fault")
 	}
 	d.faults.Clear()
 
 	d.run("admin", "evacuate", "1", "--accept-risks")
-	began := d.until("its lines read as blind", func(w *client.Window) bool { return w.BlindLines == 200 }).Number
+	began := d.untilDecided("its lines read as blind", func(w *client.Window) bool { return w.BlindLines == 200 }).Number
 	ended := d.until("its lines are watched again", func(w *client.Window) bool { return w.BlindLines == 0 }).Number
 	t.Logf("blind for %d windows", ended-began)
 	d.collapse(victim)

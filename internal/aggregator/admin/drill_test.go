@@ -45,6 +45,7 @@ type drill struct {
 	*cluster.Cluster
 	operator *client.Client
 	first    int64 // the first window in which every line had a verdict
+	perLine  int
 
 	faults  sync.Map // line name to the window in which it collapsed
 	repairs sync.Map // line name to the first window in which it is well again
@@ -53,6 +54,7 @@ type drill struct {
 	silent  sync.Map // the names of lines that no poller reaches
 	stops   sync.Map // a collector's name to the function that stops it
 	slow    slowMetric
+	sent    sentReports
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
@@ -65,7 +67,7 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
 		PerLine: perLine, Window: window, Key: &placement.Key{1},
 	}
-	d := &drill{T: t, Cluster: must.Get(cluster.Create(config))}
+	d := &drill{T: t, perLine: perLine, Cluster: must.Get(cluster.Create(config))}
 	t.Cleanup(d.Close)
 	t.Cleanup(d.explain)
 	must.Do(d.StartAll())
@@ -93,9 +95,11 @@ func (d *drill) explain() {
 // collect runs a collector from its folder until it is stopped or the test ends.
 func (d *drill) collect(name string) {
 	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
-	c := must.Get(collector.New(collector.Config{
+	var c *collector.Collector
+	c = must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses()}, Window: window, Test: telemetry.Config(),
-		Data: d.dataOf(name),
+		Data:     d.dataOf(name),
+		OnReport: func(r wire.Report) { d.sent.add(c.Uplink().Assignment(), r) },
 		Poll: func(number int64, lines []string, detector *detect.Detector) {
 			if _, starved := d.starved.Load(name); starved {
 				return
@@ -233,25 +237,6 @@ func (d *drill) collapse(lines ...string) int64 {
 // repair ends a line's fault with a window that no collector has polled yet. If only some
 // saw the fault in its last window, and others doubted, the line would rightly be blind.
 func (d *drill) repair(line string) { d.repairs.Store(line, d.now()+3) }
-
-// sound checks that every window from the given one up to now was published
-// with no blind line, and with the given lines among its alerts.
-func (d *drill) sound(from int64, alerting ...string) {
-	d.Helper()
-	end := d.now()
-	for w, err := range d.operator.Follow(d.Context(), from) {
-		if err != nil {
-			d.Fatal(err)
-		}
-		if w.Status != "published" || w.BlindLines > 0 || slices.ContainsFunc(alerting, func(line string) bool { return !alerts(w, line) }) {
-			d.Fatalf("window %d of %d, in epoch %d: %s after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, w.Status, w.LatencyMS, w.BlindLines, w.Alerts)
-		}
-		if w.Number >= end {
-			d.Logf("%d windows were sound", end-from+1)
-			return
-		}
-	}
-}
 
 func (d *drill) raw(number int64) (string, error) {
 	body, err := d.operator.Raw(d.Context(), fmt.Sprint("/v1/windows/", number))

@@ -44,15 +44,19 @@ func (d *drill) unresolved(from int64, lines ...string) {
 	}
 }
 
-func (d *drill) incidentOf(line string) client.Incident {
-	d.Helper()
+func (d *drill) incidentsOf(line string) []client.Incident {
 	var page client.Page[client.Incident]
 	must.Do(json.Unmarshal(must.Get(d.operator.Raw(d.Context(), "/v1/incidents?kind=fault&line="+line)), &page))
-	page.Items = slices.DeleteFunc(page.Items, func(i client.Incident) bool { return i.State == "merged" })
-	if len(page.Items) != 1 {
-		d.Fatalf("%s has the incidents %+v", line, page.Items)
+	return slices.DeleteFunc(page.Items, func(i client.Incident) bool { return i.State == "merged" })
+}
+
+func (d *drill) incidentOf(line string) client.Incident {
+	d.Helper()
+	all := d.incidentsOf(line)
+	if len(all) != 1 {
+		d.Fatalf("%s has the incidents %+v", line, all)
 	}
-	return page.Items[0]
+	return all[0]
 }
 
 func (d *drill) untilBlind(lines ...string) {
@@ -94,6 +98,7 @@ func TestAFaultOutlivesAnEvacuation(t *testing.T) {
 	d := newDrill(t, 400, 10, 5)
 	lines := d.linesOf(1, 3)
 	since := d.collapse(lines[:2]...)
+	d.until("their incidents open", func(*client.Window) bool { return len(d.incidentsOf(lines[0])) > 0 && len(d.incidentsOf(lines[1])) > 0 })
 	d.run("admin", "evacuate", "1", "--accept-risks")
 	d.pass(detect.WarmUp + 5)
 	d.faults.Store(lines[2], d.now()) // The new committee has seen this one healthy.
@@ -121,6 +126,7 @@ func TestAFaultOutlivesAForcedMove(t *testing.T) {
 }
 
 func TestAFaultOutlivesTheLossOfBaselines(t *testing.T) {
+	t.Parallel()
 	for name, wiped := range map[string]int{"most": 3, "all": 5} {
 		t.Run(name, func(t *testing.T) {
 			d := newDrill(t, 200, 5, 5)

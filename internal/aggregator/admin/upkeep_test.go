@@ -67,6 +67,7 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestWindowsAfterABackupAreLostAndOldOnesExpire(t *testing.T) {
+	t.Parallel()
 	t.Run("restored on one voter", func(t *testing.T) { restoreAndExpire(t, 1) })
 	t.Run("restored on each", func(t *testing.T) { restoreAndExpire(t, 3) })
 }

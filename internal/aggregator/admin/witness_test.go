@@ -65,7 +65,7 @@ func (d *drill) addCommittee() {
 }
 
 func (d *drill) latest() *client.Window {
-	return d.until("any window", func(*client.Window) bool { return true })
+	return d.untilDecided("any window", func(*client.Window) bool { return true })
 }
 
 func TestTheLastCollectorsThatKnowAFaultCanBeReplaced(t *testing.T) {
@@ -106,6 +106,7 @@ func TestALineComesBackFaultyAfterARotation(t *testing.T) {
 }
 
 func TestFaultsThatBeginWhileACommitteeIsBlindOutliveAMove(t *testing.T) {
+	t.Parallel()
 	for name, blind := range map[string]func(*drill) (undo func()){
 		"its feeds are down": func(d *drill) func() {
 			for _, name := range collectors(0, 5) {
@@ -139,6 +140,23 @@ func TestFaultsThatBeginWhileACommitteeIsBlindOutliveAMove(t *testing.T) {
 			d.sound(since, faulty...)
 		})
 	}
+}
+
+// The new committee has nothing to report yet, and must still hear of the fault while it remembers seeing it.
+func TestABriefFaultJustBeforeAMoveBlindsNothing(t *testing.T) {
+	d := newDrill(t, 400, 5, 5)
+	d.addCommittee()
+	first := d.progressUntil("the move is committed", func(p client.ChangeProgress) bool { return p.FirstWindow != 0 }).FirstWindow
+	for id := 0; id < 400; id += 50 {
+		d.repairs.Store(fmt.Sprint("line-", id), first-19)
+		d.faults.Store(fmt.Sprint("line-", id), first-20)
+	}
+	d.settle()
+	d.pass(50)
+	if w := must.Get(d.operator.Summary(t.Context(), first-20, 0)); w.AlertCount+w.BlindLines < 8 {
+		t.Fatalf("the faults did not show: %+v", w)
+	}
+	d.sound(first)
 }
 
 func TestAMoveWaitsForEveryMetric(t *testing.T) {

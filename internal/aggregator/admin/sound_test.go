@@ -1,0 +1,109 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A set does not wait for a report that is sent late, and a busy machine makes
+// a drill's collectors late. So the drill notes what they send, and when.
+
+// prompt is how soon after the close a report must be sent for its set to rest on it.
+const prompt = 50 * time.Millisecond
+
+// sentReports has what the drill's collectors sent.
+type sentReports struct {
+	mu  sync.Mutex
+	all []sentReport
+}
+
+type sentReport struct {
+	wire.Report
+	duty  *wire.Duty
+	delay time.Duration
+}
+
+func (s *sentReports) add(a *wire.Assignment, r wire.Report) {
+	sent := sentReport{r, a.For(r.Window), time.Since(a.Schedule().Close(r.Window))}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = append(s.all, sent)
+}
+
+func (s *sentReports) of(w *client.Window) []sentReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool { return r.Window != w.Number || r.Epoch != w.Epoch || r.duty.Epoch != w.Epoch })
+}
+
+// sound checks that every window from the given one up to now was published with no blind
+// line, and with the given lines among its alerts. Only a late report excuses one that was not.
+func (d *drill) sound(from int64, alerting ...string) {
+	d.Helper()
+	end, excused := d.now(), 0
+	for w, err := range d.operator.Follow(d.Context(), from) {
+		if err != nil {
+			d.Fatal(err)
+		}
+		missing := slices.DeleteFunc(slices.Clone(alerting), func(line string) bool { return alerts(w, line) })
+		if w.Status != "published" || w.BlindLines > 0 || len(missing) > 0 {
+			if excused++; w.Status != "published" {
+				d.Fatalf("window %d of %d was %s", w.Number-from, end-from, w.Status)
+			}
+			if err := d.excuse(w, missing); err != nil {
+				d.Fatalf("window %d of %d, in epoch %d: %v; after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, err, w.LatencyMS, w.BlindLines, w.Alerts)
+			}
+		}
+		if w.Number >= end {
+			d.Logf("%d windows were sound, %d of them by their late lists", end-from+1, excused)
+			return
+		}
+	}
+}
+
+// excuse checks that each fault which a set lacks was named undecided and alerted late,
+// and that each blind line had a majority of verdicts on the way, some of them late.
+func (d *drill) excuse(w *client.Window, missing []string) error {
+	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
+	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
+	blind, reports := d.blind(w), d.sent.of(w)
+	if !late.Complete || len(blind) != w.BlindLines {
+		return fmt.Errorf("%d blind lines are listed, and the late list is %+v", len(blind), late)
+	}
+	for _, line := range missing {
+		if !slices.Contains(blind, line) || !slices.Contains(undecided.Lines, line) || !alerts(&client.Window{Alerts: late.Alerts}, line) {
+			return fmt.Errorf("%s is lost: undecided %v, late alerts %v", line, undecided.Lines, late.Alerts)
+		}
+	}
+	for _, line := range blind {
+		var members int
+		var delays []time.Duration // of its verdicts
+		for _, r := range reports {
+			if position := slices.Index(r.duty.Lines, line); position >= 0 {
+				if members++; !slices.Contains(r.NoData, uint32(position)) {
+					delays = append(delays, r.delay)
+				}
+			}
+		}
+		if 2*len(delays) <= max(members, d.perLine) || slices.Max(delays) <= prompt {
+			return fmt.Errorf("%s is blind, and of %d reports those with a verdict were sent after %v", line, members, delays)
+		}
+	}
+	return nil
+}
+
+// untilDecided is until for the windows that left no line undecided.
+func (d *drill) untilDecided(what string, holds func(*client.Window) bool) *client.Window {
+	d.Helper()
+	return d.until(what, func(w *client.Window) bool {
+		return holds(w) && len(must.Get(d.operator.Undecided(d.Context(), w.Number)).Lines) == 0
+	})
+}
