@@ -26,5 +26,6 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 | [stopping-rule](stopping-rule.md) | [when-to-stop](when-to-stop.md) | No window waits for a line in doubt. |
 | [delivering-windows](delivering-windows.md), in part | [delivering-sets](delivering-sets.md) | Readers get a compact set from the first commit. |
 | [placement-standing-faults](placement-standing-faults.md), and the waits in [placement-changes](placement-changes.md) | [active-faults](active-faults.md) | Baselines are handed over, so no change waits for a repair. |
+| The earlier test: [candidates](detection-candidates.md), [faults as noise](detection-faults-as-noise.md), [second pass](detection-second-pass.md), [hidden tails](detection-hidden-tails.md), [faint faults](detection-faint-faults.md), [an outside trial](detection-outside-trial.md) | [detection-stated-null](detection-stated-null.md) | Healthy is stated, and not learnt from other lines. |
 | [collector-series](collector-series.md), in part | [feed-series](feed-series.md) | A series can take over from another. |
 | [suspects-framing](suspects-framing.md), option 3 | [suspects-hindsight](suspects-hindsight.md) | Later windows settle a contradiction. |
