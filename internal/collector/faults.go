@@ -33,3 +33,8 @@ func (r lineTable) faultNotice(faults wire.ActiveFaults) *faultNotice {
 func (n *faultNotice) recovered(line int) bool {
 	return n.told && !n.stale && !n.faulty.Has(uint32(line)) && !n.blind.Has(uint32(line))
 }
+
+// onlyBlind reports whether the cluster has said that a line is blind, and has no active fault.
+func (n *faultNotice) onlyBlind(line int) bool {
+	return n.blind.Has(uint32(line)) && !n.faulty.Has(uint32(line))
+}

@@ -99,11 +99,22 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 // offer answers a question for as many of its lines as fit in a frame.
 func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover {
 	answer := question.Reply()
+	if len(lines) == 0 {
+		return answer
+	}
 	var last []float64
 	if n := len(c.readings); n > 0 && c.readings[n-1].lineTable.assignment == c.lineTable.assignment {
 		last = c.readings[n-1].values()
 	}
-	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool { return int64(position) >= int64(len(lines)) })
+	news := c.lineTable.faultNotice(c.faults())
+	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool {
+		if int64(position) >= int64(len(lines)) {
+			return true
+		}
+		// A line that is being learnt may have a fault that this collector has yet to take in. It will be asked again.
+		d := c.doubts[lines[position]]
+		return d != nil && d.stage == learning && !news.onlyBlind(c.lineTable.index[lines[position]])
+	})
 	for _, position := range asked {
 		line := c.lineTable.index[lines[position]]
 		answer.Answers[position] = c.expected(line, last != nil && clearFault(last[line]))

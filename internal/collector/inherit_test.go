@@ -107,11 +107,37 @@ func TestTheClusterCannotReplaceTheBaselineOfAKnownLine(t *testing.T) {
 	})
 }
 
+// A question can come before the first close, or before the news of the fault. An answer
+// that the line needs no baseline would let the whole committee learn the fault as normal.
+func TestACollectorThatHasJustMetALineDoesNotAnswerForItsFault(t *testing.T) {
+	for name, news := range map[string]wire.ActiveFaults{
+		"no news":            nil,
+		"older news":         troubleOf(nil, nil),
+		"of another epoch":   wire.ActiveFaults(nil).Append(2, nil, l3),
+		"news not yet taken": troubleOf(l3, l3),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 20)))
+				b.tell(news)
+				if got := b.offered(3); got.Complete {
+					t.Errorf("it vouches for %+v", got)
+				}
+				b.tell(troubleOf(nil, l3))
+				if !b.offered(3).Complete {
+					t.Error("it does not answer for a line that is only blind")
+				}
+			})
+		})
+	}
+}
+
 func TestAnAnswerFitsItsFrame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, wire.MaxAsked)))
 		question := wire.Handover{Epoch: 1}
 		b.mu.Lock()
+		clear(b.doubts)
 		for line := range wire.MaxAsked {
 			question.Asked = append(question.Asked, uint32(line))
 			b.detector.Inherit(line, detect.Baseline{Metric: strings.Repeat("m", 200), Usual: 1, Noise: 1})
