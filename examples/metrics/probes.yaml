@@ -5,7 +5,7 @@ metrics:
   "*jitter*": {kind: gauge, bad: high}
   "*probes_lost": {kind: gauge, bad: high} # a count or a share for each poll
   probe_success: {kind: gauge, bad: low}
-  probe_duration_seconds: {kind: gauge, bad: high, tolerance: 10%}
+  probe_duration_seconds: {kind: gauge, bad: high, tolerance: 0.015} # It includes the prober's own delays.
 others: {ignore: true}
 # Routes change for good. After a day, a new delay becomes the baseline.
 accept_after: 24h

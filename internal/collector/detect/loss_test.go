@@ -164,3 +164,12 @@ func TestALinkThatGoesDownAlertsAtItsFirstPoll(t *testing.T) {
 		b.sighted(3, polled(constant(1)))
 	}
 }
+
+func TestABusyProberIsNoFaultOfItsLines(t *testing.T) {
+	b := newBench(t, 40, Config{})
+	b.metric = probeDuration
+	s := func(int, int) float64 { return 0.03 + 0.0002*b.random.NormFloat64() }
+	b.quiet(100, s)
+	b.quiet(100, with(plus(s, 0.008), s))
+	b.alerting(3, with(plus(s, 0.2), s))
+}

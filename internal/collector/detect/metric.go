@@ -19,6 +19,8 @@ const (
 	// With no tolerance stated, it is a share of the level, or so many decibels. Errors may quadruple.
 	defaultTolerance = 0.1
 	defaultDecibels  = 2
+	// A probe's duration includes its own host's delays, so it may grow by half, and by probeSlack.
+	probeSlack = 10 * time.Millisecond
 )
 
 // The checks that a series may have: its baseline on either side, and a limit.
@@ -83,6 +85,8 @@ func (m *metric) tolerance(level float64) float64 {
 		return t.Size / 100 * math.Abs(level)
 	case t.Stated:
 		return t.Size
+	case m.name == probeDuration:
+		return max(level/2, probeSlack.Seconds())
 	case m.decibels:
 		return defaultDecibels
 	case m.role != noRole:
