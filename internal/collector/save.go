@@ -16,6 +16,7 @@ import (
 
 // Baselines are saved every saveWindows windows, which is the most learning that
 // a crash loses, and no more often than minSaveInterval, to spare the disk.
+// After a start the first saves come sooner, since there may be nothing on the disk yet.
 const (
 	saveWindows     = 30
 	minSaveInterval = 10 * time.Second
@@ -61,9 +62,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
-	for ctx.Err() == nil {
+	for windows := int64(2); ctx.Err() == nil; windows = min(2*windows, saveWindows) {
 		schedule, now := c.schedule(), c.now()
-		after := schedule.LastClosed(now) + max(saveWindows, int64(minSaveInterval/schedule.Window))
+		after := schedule.LastClosed(now) + max(windows, int64(minSaveInterval/schedule.Window))
 		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
 		if err := c.save(); err != nil {
