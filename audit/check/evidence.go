@@ -72,7 +72,9 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			}
 			t.couldBeClear += one(owed && value <= clearP)
 			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
-			swift = swift || value <= 1 && report.Sent <= closed.Add(prompt)
+			// A liar's flood may be read last, so it need not be in time for the set.
+			flood := member.Lies && 2*len(report.Lines) > len(lines)
+			swift = swift || value <= 1 && report.Sent <= closed.Add(prompt) && !flood
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(counts && swift)
