@@ -52,6 +52,9 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		place := builder.next.placeOf[id]
 		return spelt.check(place, builder.next.places[place], row)
 	})
+	if err == nil {
+		err = checkRespeltLines(builder.previous, builder.next, rowOf)
+	}
 	if err != nil {
 		return nil, err
 	}
