@@ -52,10 +52,10 @@ func TestAHalfFilledWindowIsWeakerEvidence(t *testing.T) {
 			if second%10 >= samples {
 				return noSample
 			}
-			return 104
+			return 103
 		})[0]
 		if p <= last || samples == 1 && p < 1e-3 {
-			t.Errorf("%d samples, 4 sigmas high, give p = %g; more gave %g", samples, p, last)
+			t.Errorf("%d samples, 3 sigmas high, give p = %g; more gave %g", samples, p, last)
 		}
 		last = p
 	}
@@ -90,7 +90,7 @@ func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
 		}
 		return trial.Close(int64(firstTest + b.window))
 	}
-	for _, pair := range [][2]float64{{100, 106}, {94, 100}} {
+	for _, pair := range [][2]float64{{100, 103}, {97, 100}} {
 		low, high := pair[0], pair[1]
 		want := verdict(low)
 		if same(want, verdict(high)) {

@@ -91,10 +91,12 @@ func TestMostPingsLostAlerts(t *testing.T) {
 	for name, c := range map[string]struct {
 		feed   func(signal) signal
 		alerts int // of 1,000 windows
+		// ending is for how many windows it may still alert after the repair.
+		ending int
 	}{
-		"ten a window": {func(s signal) signal { return s }, 900},
-		"two a window": {func(s signal) signal { return every(5, s) }, 400}, // Both are lost in 640.
-		"one a window": {polled, 700},
+		"ten a window": {func(s signal) signal { return s }, 900, 1},
+		"two a window": {func(s signal) signal { return every(5, s) }, 400, 2}, // Both are lost in 640.
+		"one a window": {polled, 700, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 200, Config{})
@@ -105,7 +107,7 @@ func TestMostPingsLostAlerts(t *testing.T) {
 			if got := b.alertsOf(1000, with(losing(0.8), losing(0.002))); got < c.alerts {
 				t.Errorf("%d windows alerted, want %d", got, c.alerts)
 			}
-			b.alertsOf(12, c.feed(constant(1)))
+			b.alertsOf(c.ending, c.feed(constant(1)))
 			b.sighted(100, losing(0.002))
 		})
 	}
@@ -131,7 +133,7 @@ func TestOneToTwoIsAFaultOnlyInAStatus(t *testing.T) {
 		clients := newBench(t, 200, Config{})
 		clients.quiet(150, one)
 		clients.quiet(300, with(two, one))
-		clients.within(12, with(every(seconds, constant(0)), one))
+		clients.within(1+min(seconds, 6), with(every(seconds, constant(0)), one))
 		clients.alerting(5, with(every(seconds, constant(0)), one))
 	}
 }
