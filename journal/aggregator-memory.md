@@ -35,6 +35,7 @@ Peak resident memory of the largest aggregator, its start included, on an idle 3
 | 20,000,000 lines | 1,568 MiB | 1,448 MiB; followers about 1,100 | 800 |
 
 The storm's p99 went from 0.80 s to 0.42 s, so the smaller headroom did not cost time.
+Four runs of a later build, with other changes too, peaked at 236 to 255 MiB in calm, **which misses the target**, and at 535 to 588 in storms.
 
 **20,000,000 lines miss the target.** A follower's live heap is about 790 MiB: 530 for the epoch, 44 for its entry in the log until that is compacted, and about 30 each for
 reports, suspects, active faults and TLS buffers. The leader adds 153 for the incidents' history of blind and undecided lines. Reaching 800 needs names and places that stay on disk.

@@ -43,6 +43,7 @@ The new review gave the same findings as the old in 60,000 random windows of 400
 Members now ask only voters for the time, so twenty aggregators make 110 such calls a second and not 380. That is by count, and was not timed.
 
 Together, on an idle 32-core virtual machine: 2.81 to 1.89 core-seconds at 2,000,000 lines, and 7.1 to 5.5 at 20,000,000. The p99 stayed at 0.10 s and 0.16 s.
+Those are single runs. Four runs of a later build, with other changes too, gave 2.12 to 2.16 at 2,000,000 lines. We did not find the cause of the difference.
 
 ## The roofline, and what is left
 
