@@ -135,7 +135,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	for seat, id := range committee.Members {
 		unfed, learning := r.unready(id, len(committee.Lines))
 		switch newcomer := committee.Newcomers>>seat&1 == 1; {
-		case newcomer && many(slices.Concat(unfed, learning)):
+		case newcomer && (!r.running(id) || many(slices.Concat(unfed, learning))):
 			unready = append(unready, seat)
 			lost++
 		case !newcomer && (!r.running(id) || many(learning)): // One from an earlier step may still be learning.

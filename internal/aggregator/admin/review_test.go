@@ -184,6 +184,10 @@ func TestAMomentsBlindnessEndsNoWarmUp(t *testing.T) {
 			if got, want := reviewStaged(head, placement.Constraints{}, heard).mustWait(head), blindFor < state.RecoveryWindows; got != want {
 				t.Fatalf("%s: after %d blind windows, it waits for collectors without samples: %v", name, blindFor, got)
 			}
+			absent := slices.DeleteFunc(heard, func(r Readiness) bool { return r.Collector >= 14 })
+			if !reviewStaged(head, placement.Constraints{}, absent).mustWait(head) {
+				t.Fatalf("%s: after %d blind windows, it does not wait for collectors that are not running", name, blindFor)
+			}
 		}
 	}
 }
