@@ -26,3 +26,9 @@ We built only the last.
 ## Wrong guesses
 
 We took the single blind line for a late report, and then for an inherited baseline that did not fit. A replay of those windows' samples showed neither.
+
+## False alerts
+
+A later run left a third line blind in the drill that wipes all baselines. It had alerted falsely, with an e-value of 1,408, four windows before the wipe, so it had an active fault
+and no baseline. That is as documented, and the samples follow the clock, so it could happen on an idle machine too. The drills that lose baselines on purpose now let a line
+stay blind if it has alerted and they never broke it. Quieter samples would also have done, but chance alerts had found the second cause above.

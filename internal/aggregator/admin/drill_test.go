@@ -48,6 +48,7 @@ type drill struct {
 	perLine  int
 
 	faults  sync.Map // line name to the window in which it collapsed
+	broken  sync.Map // the names of lines that have ever collapsed
 	repairs sync.Map // line name to the first window in which it is well again
 	starved sync.Map // the names of collectors whose feeds are down
 	lying   sync.Map // the names of collectors that see nothing wrong
@@ -55,6 +56,7 @@ type drill struct {
 	stops   sync.Map // a collector's name to the function that stops it
 	slow    slowMetric
 	sent    sentReports
+	lost    *lostBaselines
 }
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
@@ -118,6 +120,7 @@ func (d *drill) collect(name string) {
 					return telemetry.Fault{}
 				}
 				if since, faulty := d.faults.Load(fmt.Sprint("line-", id)); faulty && !lying && number >= since.(int64) {
+					d.broken.Store(fmt.Sprint("line-", id), true)
 					return telemetry.Fault{Kind: telemetry.Collapse, Since: since.(int64)}
 				}
 				return telemetry.Fault{}

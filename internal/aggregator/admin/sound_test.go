@@ -3,6 +3,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -54,7 +55,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 			d.Fatal(err)
 		}
 		missing := slices.DeleteFunc(slices.Clone(alerting), func(line string) bool { return alerts(w, line) })
-		if w.Status != "published" || w.BlindLines > 0 || len(missing) > 0 {
+		if w.Status != "published" || w.BlindLines > 0 && len(d.unexplained(w)) > 0 || len(missing) > 0 {
 			if excused++; w.Status != "published" {
 				d.Fatalf("window %d of %d was %s", w.Number-from, end-from, w.Status)
 			}
@@ -80,10 +81,11 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 	}
 	for _, line := range missing {
 		if !slices.Contains(blind, line) || !slices.Contains(undecided.Lines, line) || !alerts(&client.Window{Alerts: late.Alerts}, line) {
-			return fmt.Errorf("%s is lost: undecided %v, late alerts %v", line, undecided.Lines, late.Alerts)
+			slowest := slices.MaxFunc(append(reports, sentReport{}), func(a, b sentReport) int { return cmp.Compare(a.delay, b.delay) })
+			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest.delay)
 		}
 	}
-	for _, line := range blind {
+	for _, line := range d.unexplained(w) {
 		var members int
 		var delays []time.Duration // of its verdicts
 		for _, r := range reports {

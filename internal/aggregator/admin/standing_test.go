@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -19,6 +20,33 @@ func (d *drill) blind(w *client.Window) []string {
 	var answer struct{ Lines []string }
 	must.Do(json.Unmarshal(must.Get(d.operator.Raw(d.Context(), fmt.Sprint("/v1/windows/", w.Number, "/blind"))), &answer))
 	return answer.Lines
+}
+
+// lostBaselines has the healthy lines that alerted by chance, up to a window.
+type lostBaselines struct {
+	through  int64
+	byChance map[string]bool
+}
+
+// loseBaselines says that the drill is about to do so. A line that has just
+// alerted is then rightly left blind, and that includes the odd false alert.
+func (d *drill) loseBaselines() {
+	d.lost = &lostBaselines{through: d.first, byChance: map[string]bool{}}
+}
+
+// unexplained returns a window's blind lines, but for those that a false alert left without baselines.
+func (d *drill) unexplained(w *client.Window) []string {
+	if d.lost == nil || w.BlindLines == 0 {
+		return d.blind(w)
+	}
+	for ; d.lost.through < w.Number; d.lost.through++ {
+		for _, alert := range must.Get(d.operator.Set(d.Context(), d.lost.through, time.Minute)).Alerts() {
+			if _, broken := d.broken.Load(alert.Line); !broken {
+				d.lost.byChance[alert.Line] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(d.blind(w), func(line string) bool { return d.lost.byChance[line] })
 }
 
 // unresolved checks that no window from the given one up to now called any of
@@ -63,7 +91,7 @@ func (d *drill) untilBlind(lines ...string) {
 	d.Helper()
 	slices.Sort(lines)
 	d.until(fmt.Sprint("just these are blind: ", lines), func(w *client.Window) bool {
-		return w.BlindLines == len(lines) && slices.Equal(slices.Sorted(slices.Values(d.blind(w))), lines)
+		return slices.Equal(slices.Sorted(slices.Values(d.unexplained(w))), lines)
 	})
 }
 
@@ -99,6 +127,7 @@ func TestAFaultOutlivesAnEvacuation(t *testing.T) {
 	lines := d.linesOf(1, 3)
 	since := d.collapse(lines[:2]...)
 	d.until("their incidents open", func(*client.Window) bool { return len(d.incidentsOf(lines[0])) > 0 && len(d.incidentsOf(lines[1])) > 0 })
+	d.loseBaselines()
 	d.run("admin", "evacuate", "1", "--accept-risks")
 	d.pass(detect.WarmUp + 5)
 	d.faults.Store(lines[2], d.now()) // The new committee has seen this one healthy.
@@ -116,6 +145,7 @@ func TestAFaultOutlivesAForcedMove(t *testing.T) {
 	since := d.collapse(lines...)
 	epoch := d.firstEpoch()
 	d.run("admin", "remove", epoch.Collectors[epoch.Committees[1].Members[0]].Name, "--accept-risks")
+	d.loseBaselines()
 	d.run("changes", "--force")
 	d.settle()
 	if all := d.committees(); len(all) != 1 || all[0].Index != 0 {
@@ -131,6 +161,7 @@ func TestAFaultOutlivesTheLossOfBaselines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := newDrill(t, 200, 5, 5)
 			since := d.collapse("line-7", "line-150")
+			d.loseBaselines()
 			d.wipe(collectors(0, wiped)...)
 			d.stop(collectors(0, 5)...) // A restart forgets nothing.
 			for _, name := range collectors(0, 5) {
