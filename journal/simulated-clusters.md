@@ -45,6 +45,26 @@ A first version struck within 4 round trips, before most changes had been forwar
 | `chaos`, and then the act `vouch` | The guard against late attempts read the state before any POST, so `vouch` was refused by every recovering replica. | That route takes no position. |
 | 10061 | Three flooders and one poller's own trouble framed an honest collector. | [Flooders are no witnesses](suspects-vantage.md). |
 
+## The long run
+
+`simulate --seed 10000 --hours 500 --jobs 8` ran on commit a1b988e, built with a profile, for 82 minutes on a crowded machine. It was stopped
+after 983 of its 1,000 seeds, which had judged 192,797 windows: **535 hours**. That commit had the new path, but not the acts `ambush` and `vouch`, nor the later changes to elections and to the last call.
+
+There were 33,688 faults, 286 restores, 170 replaced aggregators, 1,962,576 clear faults and 74,651 late alerts. The mean FDP was 0.23%.
+No seed showed two answers for a window, a broken chain, an invented alert or a false `published`. The run was not clean: 19 seeds broke a rule.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 10048, 10075, 10154, 10594; 10206, 10857; 10317, 10525, 10911; 10240; 10314 | A rule asked for more than is promised: with half the fleet missing; of a collector that was cut off; under a one-way cut; of a removed aggregator; at the horizon. | Their records pass the mended checker, once one-way cuts are listed as `mute`. |
+| 10242, 10372, 10389, 10791 | The audit's JSON reporter starved itself after a long outage. | Mended. Four runs of that outage pass. |
+| 10061 | Flooders framed an honest collector. | Fixed. |
+| 10558 | An honest collector could not see three separate faults that most of its peers saw, and was named a hider. | Left. Its reports are a hider's. |
+| 10741, 10960 | Amid three or more faults, a leader with a stalling disk labelled `deferred` what was readable in time. | Left. The label errs on the safe side. |
+
+On commit 4165604, with all the acts, `--seed 5000 --hours 30` covered 33 hours and 1,820 faults. Two seeds, 5042 and 5052, each had one window that broke
+`not-blinded`, as had seed 4005 of `--work json` before. In each, half the collectors reported in JSON, and a set went without several prompt reports. The lines were named blind, and
+no clear fault was lost. None came back on a second run, and the cause is not known. Each was 50 to 90 s after a fault had ended.
+
 ## Rules that were loosened
 
 A window no longer waits for a line in doubt, so `not-blinded` asked for more than is promised. It now allows for one slow report, for the 30 s after a fault
