@@ -71,3 +71,28 @@ That is the price of the steeper tail.
 
 `lab/incidents carrier` has 2% of modems off, 10% more at night, 10% of lines mute and 5% lossy. At 200,000 lines it gave 68 pages for 48 ports and nodes:
 about once an hour, ten modems going off made a new critical incident across the network. Such a trickle now stays a warning.
+
+## Winning validity back
+
+Printing the baseline at each false alarm showed four causes. The rules were tuned on seed 91 of `lab/trial`; the figures are of seed 123, with all four.
+
+| cause | rule | healthy windows at 1e-7, before and after |
+| --- | --- | --- |
+| Noise grew faster than its estimate, which remembers 256 windows | With no tolerance, the larger of that and the last 24 windows' counts | `idle-by-night` 8 to valid, `clock-holdover` 8,278 to valid |
+| The count kept evidence from samples within the default tolerance | A window of such samples clears it | With the rule above, `microwave-level` 56 to valid |
+| A rise was tested where noise is as large as the level | It is not, and the log says so | `octets-home` 46,809 to 44 |
+| Quicker polls showed a counter's cache | Its baseline is learnt afresh | `octets-cache-3s` 227 and `-15s` 941 to valid, `-10s` 194 to 1 |
+
+Invalid stories fell from 17 to 12, and none is new. Of 301 drills 211 pass, before and after, and the demo alerts in 3,804 of 6,296 faint windows, before and after.
+Both state their tolerances, so the rules barely touch them. The trial states none: its faults' windows moved by under a point at each cadence, but `lte-rsrp` fell from 71% to 61%.
+Other alarms at 1e-9 fell from 13 to 1 on NAB and from 7 to 3 on Cisco. On RIPE they rose from 4 to 5.
+
+Tried and dropped:
+
+- Never calling a sample within the tolerance bad. It left 11 stories invalid and found 65% of faint windows, not 60%. But small bursts no longer taught how long
+  large ones last, and `pareto-bursts` reached 1e-9 on four seeds of four.
+- Not taking zero for death on a line that wanders by half its level. With the quicker noise it changed nothing.
+- Allowing bursts of 5 s in a collector's first ten windows. All the harmless bursts' drills became valid, since their false alarms come at the start.
+  But a line that died in a new collector's second window was no longer found in it.
+- Removing the steeper tail, tried beside the first of these. `correlated-student-4` fell only from 1,300 to 130 times at 1e-12, and obvious faults were no longer clear at once.
+  So the steeper tail is only part of the cause.

@@ -35,6 +35,8 @@ type baseline struct {
 	Level      float64 // over the last levelMemory windows
 	Anchor     float64 // over the last anchorMemory
 	Noise      float64 // standard deviation of a value
+	Lately     float64 // the same, over the last levelMemory windows
+	Pace       float32 // usual nanoseconds between the polls of a counter
 	Smooth     float64 // distance from Level over the last smoothing values
 	Wander     float64 // standard deviation of Smooth
 	Step       float64 // smallest difference between two values in a row; 0 if there was none
@@ -83,7 +85,8 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	tolerated := -y.tolerance[low] <= move && move <= y.tolerance[high] && math.Abs(b.Last-b.Anchor) <= 2*y.tolerance[high]
 	improved := m.config.Bad == High && move < 0 || m.config.Bad == Low && move > 0
 	usual := max(y.wander, y.noise/math.Sqrt(float64(len(values))))
-	if far := math.Abs(move) > 4*usual+y.step; !far || !tolerated && !improved && b.Age >= WarmUp {
+	far := math.Abs(move) > 4*usual+y.step
+	if !far || !tolerated && !improved && b.Age >= WarmUp {
 		b.Away = 0
 	} else if b.Away++; tolerated && b.Away >= settleAfter {
 		b.Level, b.Away = b.Last, 0
@@ -118,6 +121,9 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	gain := 1.5 / min(age, 1.5*noiseMemory) // Faster than a plain mean, to shake off a poor first guess.
 	b.Zeros += float32((zeros/float64(len(values)) - float64(b.Zeros)) / min(age-seeds, noiseMemory))
 	b.Noise += (meanToSigma*distance/float64(len(values)) - b.Noise) * gain
+	if !far { // A shift is not noise.
+		b.Lately += (meanToSigma*distance/float64(len(values)) - b.Lately) / levelMemory
+	}
 	b.Smooth += (min(max(move, -limit), limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
 	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
 	return false

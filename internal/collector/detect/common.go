@@ -19,6 +19,9 @@ const (
 	restlessAlerts = 3
 	restlessMemory = 2048
 
+	// erraticAt is the noise, as a share of the level, from which a line's rises say nothing.
+	erraticAt = 0.4
+
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
 	slowAt = 0.5
 )
@@ -38,12 +41,14 @@ type common struct {
 	varied bool    // some have been neither 0 nor 1
 	// restless says that alerts are the metric's normal life, so its baselines give no verdicts.
 	restless bool
+	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so no rise is surprising.
+	erratic bool
 }
 
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, counters, gauges, restless, shifting, live int
+	var lines, counters, gauges, restless, shifting, live, erratic int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	c := common{likelyCounter: m.counterName}
@@ -63,6 +68,7 @@ func (m *metric) advance() {
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
+		erratic += int(oneIf(s.erratic()))
 		if b.Noise > 0 {
 			c.slow += min(b.Wander/b.Noise, 1)
 		}
@@ -77,6 +83,7 @@ func (m *metric) advance() {
 	c.slow /= float64(max(lines, 1))
 	c.live = 2*live > lines
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
+	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
 	c.habits[limit] = all[limit].habits(commonShare)
 	for _, side := range m.sides {
 		share := float32(commonShare)
@@ -86,8 +93,17 @@ func (m *metric) advance() {
 		c.habits[side] = all[side].habits(share)
 		m.tails[side].refresh()
 	}
-	m.warned = m.warned && c.restless == m.restless
+	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
+}
+
+// erratic reports whether a series' noise is of the size of its level. A count of a few things is always so, and is left out.
+func (s *series) erratic() bool {
+	b, step := &s.Baseline, s.Baseline.Step
+	if s.Reader.Counter {
+		step = 1e9 / float64(s.Reader.Interval)
+	}
+	return b.Level > 20*step && b.Zeros < 0.1 && b.Noise > erraticAt*b.Level
 }
 
 // A survey adds up the healthy histories of one check on all the lines.
@@ -143,6 +159,8 @@ func (d *Detector) Warnings() (warnings []string) {
 		case m.warned:
 		case m.restless:
 			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is not tested, since many lines keep leaving their baselines: %s", m.name, advice))
+		case m.erratic:
+			m.warned, warnings = true, append(warnings, fmt.Sprintf("rises in %s are not tested, since its noise is about as large as its level: say which direction is bad, or %s", m.name, advice))
 		case stay >= slowAt:
 			m.warned, warnings = true, append(warnings, fmt.Sprintf("healthy lines have bursts of about %.0f bad samples in %s, so a fault of like size needs about %.0f to be clear: %s",
 				1/(1-stay), m.name, math.Log(certain/defaultAllowed)/math.Log(stay), advice))

@@ -143,6 +143,10 @@ func (t *sideTest) test(side int) float64 {
 	if side == low && t.mostlyZero { // Nothing is under its usual value.
 		return 1
 	}
+	if side == high && t.m.erratic {
+		s.Sides[side], *c = excursion{}, count{History: c.History}
+		return 1
+	}
 	if !t.teaches && c.idle() && t.harmless() {
 		return 1
 	}
@@ -157,7 +161,9 @@ func (t *sideTest) test(side int) float64 {
 	}
 	counted := c.test(t.buffers.badness, t.doubtful, t.law)
 	if !s.Sides[side].Harmful {
-		counted = 1
+		if counted = 1; t.outside > 0 { // Samples within the tolerance teach how long bursts last, but are no evidence for later.
+			c.Outage, c.Steady, c.Bursty = 0, 0, 0
+		}
 	}
 	sized, rarest := t.size(found)
 	if back && 5*t.outside < len(t.values) {

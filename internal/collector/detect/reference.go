@@ -47,7 +47,11 @@ func (y *reference) measure(m *metric, s *series) {
 	}
 	y.mostlyZero = b.Zeros > 0.3 && !m.signed && size < 3*max(y.step, b.Noise)
 	youth := 1 + 8/float64(b.Age)
-	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
+	room := youth
+	if !m.stated() && b.Noise > 0 { // Noise that has grown, as it does with use or at dawn, is believed at once.
+		room = max(room, b.Lately/b.Noise)
+	}
+	y.noise, y.wander = max(b.Noise*room, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*room
 
 	if m.stated() {
 		y.stated = tolerance

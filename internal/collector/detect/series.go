@@ -16,6 +16,9 @@ const (
 // mostSkipped is for how many windows a verdict stands while its samples give no value.
 const mostSkipped = 2
 
+// quickerBy is how many times more often a counter must be polled for its baseline to be learnt again.
+const quickerBy = 4
+
 // A moment is the window being closed.
 type moment struct {
 	start, length, origin int64
@@ -75,6 +78,10 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if counter := r.classify(m, samples); counter != r.Counter {
 		s.become(counter)
 	}
+	quickened := s.quickened(m, samples, at)
+	if quickened && s.Skipped >= mostSkipped { // It was not just one early poll.
+		s.forgetBaseline()
+	}
 	leaps, before := r.Leaps, r.LastValue
 	values := r.read(buffers.values[:0], samples, at, s.Baseline.Age < seeds)
 	if buffers.values = values; leaps < cachedAfter && r.Leaps == cachedAfter {
@@ -84,7 +91,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		before = samples[0].value
 	}
 	elapsed := s.noteTiming(samples, at)
-	if len(values) == 0 { // A counter's rate is unknown as it falls and as it comes back. The line is not blind for that.
+	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. The line is not blind for that.
 		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped {
 			s.P = 0
 		}
@@ -120,6 +127,25 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 			c.History.advance(alerting, c.Run > 0)
 		}
 	}
+}
+
+// quickened reports whether a healthy counter's last poll came far sooner than those that its baseline was learnt from.
+// Its rate over so short a time has a noise that is unknown: a cache that was hidden may show.
+func (s *series) quickened(m *metric, samples []sample, at moment) bool {
+	r, b, last := &s.Reader, &s.Baseline, len(samples)-1
+	if !r.Counter || r.LastTime == 0 || m.stated() || s.HeldSince != 0 {
+		return false
+	}
+	before := r.LastTime
+	if last > 0 {
+		before = at.timeOf(samples[last-1])
+	}
+	step := float32(at.timeOf(samples[last]) - before)
+	if b.Age >= WarmUp && quickerBy*step < b.Pace {
+		return true
+	}
+	b.Pace += (min(step, 2*r.Interval) - b.Pace) / float32(b.Age+1)
+	return false
 }
 
 // noteTiming learns the polling interval, and returns the time since the last window's samples.
