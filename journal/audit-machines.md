@@ -53,3 +53,35 @@ the delay of whatever else the busy machines do then. The change moved those mom
 
 **A wrong guess.** `QuorvetCannotPublish` once fired for four minutes after the last outage, which looked like a lost resolve.
 It was the leader's incident, which had come back, and so stayed recovering for longer.
+
+## The repeat
+
+It ran run 2's plan at c1feee8. One later change, f70defe in the collector's test, was not audited. **It was not clean.**
+
+| | storms | carrier | ICMP | TCP |
+| --- | --- | --- | --- | --- |
+| Windows; deferred | 376; 10 | 208; 5 | 42; 1 | 208; 5 |
+| Clear faults owed; late alerts | 11,769; 3,005 | 9,216; 279 | 695; 37 | 3,236; 0 |
+| Mean FDP | 0.11% | 0.13% | 1.5% | 0% |
+| From a line's death until Alertmanager had it: median, longest of 7 | | | 14 s, 18 s | 8.8 s, 9.6 s |
+| Windows that broke a rule | 2 | 0 | 5 | 1 |
+
+Promises 1 to 4 and 7 held, no scripted clear fault was hidden, and `verify` passed on all four. The eight windows:
+
+- **Two read a dead line as healthy,** one in each real cluster, at the first close after all collectors restarted. That is run 2's finding again.
+- Four ICMP windows had a line needlessly blind, one of them a dead one. A few lines stayed blind to the end, after the collectors' power cut and the host that was cut off.
+  The cause was not established. Dead lines otherwise alerted again after the power cut, which they had not in run 2.
+- Two storm windows had a line blind despite prompt reports. Half of that fleet reports in JSON. The cause was not found.
+
+The ICMP cluster's false alerts came in the window of that cut. An honest collector that had lost its targets, and two liars, made three of five.
+The target's one core was saturated, and partitions took up to 21 s to take effect, so the first may have been brief.
+
+On one machine:
+
+| `go run ./audit` | commit | result |
+| --- | --- | --- |
+| `simulate --seed 88001 --hours 12` | 5cbdbfc | 13 hours and 698 faults broke no rule. |
+| `simulate --seed 89001 --hours 30` | 28109ca | 32 hours and 1,986 faults. Seed 89037, with JSON reporters, broke `not-blinded` twice and `not-held` once (3.6 s). The cause was not found. |
+| `chaos --seed 490604` | 28109ca | 8,885 windows and 1,845 faults broke no rule. |
+| `mutants --seed 773019` | 28109ca | All 14 were caught. |
+| `scenarios --seed 559385` | 28109ca | **All eleven failed.** After 3.5 minutes the audit's own process ran out of its 20,000 files, and a proxy stops for good when it cannot accept. Before that, `restore` broke `explained` once. |
