@@ -16,7 +16,7 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 | Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md) |
 | Cost and size | [a calm window](idle-cost.md), [memory](aggregator-memory.md), [starts and more lines](starts.md) |
 | Testing | [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md) |
-| The project | [the first baseline](baseline.md), [folders and names](layout.md), [the manual](manual.md) |
+| The project | [the first baseline](baseline.md), [the published figures](figures.md), [folders and names](layout.md), [the manual](manual.md) |
 
 ## Replaced by later entries
 

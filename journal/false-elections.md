@@ -42,4 +42,4 @@ Attendance is taken twice a second, and a large cluster's pings wait a second lo
 | Deafness, the store, evidence and the tracker's pause | 0 in 6 minutes | 1.0 to 1.9 s, in 20 windows |
 | All of it | 0 in 12 minutes | p50 1.10 s and p99 1.63 s, in 60 windows |
 
-We changed several things at once, so we cannot say whether the first alone would have been enough. [performance.md](../docs/performance.md#ten-times-the-size) has the current figures.
+We changed several things at once, so we cannot say whether the first alone would have been enough. [performance.md](../docs/performance.md) has the current figures.
