@@ -84,4 +84,5 @@ On one machine:
 | `simulate --seed 89001 --hours 30` | 28109ca | 32 hours and 1,986 faults. Seed 89037, with JSON reporters, broke `not-blinded` twice and `not-held` once (3.6 s). The cause was not found. |
 | `chaos --seed 490604` | 28109ca | 8,885 windows and 1,845 faults broke no rule. |
 | `mutants --seed 773019` | 28109ca | All 14 were caught. |
-| `scenarios --seed 559385` | 28109ca | **All eleven failed.** After 3.5 minutes the audit's own process ran out of its 20,000 files, and a proxy stops for good when it cannot accept. Before that, `restore` broke `explained` once. |
+| `scenarios --seed 559385` | 28109ca | **All eleven failed.** After 3.5 minutes the audit's own process ran out of its 20,000 files, and a proxy stops for good when it cannot accept. Before that, `restore` broke `explained` once: the restore had lost that window's late list, which the rule does not allow for. |
+| `scenarios NAME --duration 75s`, a process each | 28109ca | These passed: clients, collectors, late-epoch, members, rekey, restore. The rest have no passing run. |
