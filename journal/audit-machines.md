@@ -69,6 +69,8 @@ It ran run 2's plan at c1feee8. One later change, f70defe in the collector's tes
 Promises 1 to 4 and 7 held, no scripted clear fault was hidden, and `verify` passed on all four. The eight windows:
 
 - **Two read a dead line as healthy,** one in each real cluster, at the first close after all collectors restarted. That is run 2's finding again.
+  Fixed afterwards: a series that has only failed since a gap gives no healthy verdict. `TestALineThatIsDeadAfterAGapIsNeverCalledHealthy` failed first, but no audit has run since.
+  Partial loss is still found afresh. Doubting every active fault after a crash would cover it, but would blind repaired lines for up to 32 windows. That was not built.
 - Four ICMP windows had a line needlessly blind, one of them a dead one. A few lines stayed blind to the end, after the collectors' power cut and the host that was cut off.
   The cause was not established. Dead lines otherwise alerted again after the power cut, which they had not in run 2.
 - Two storm windows had a line blind despite prompt reports. Half of that fleet reports in JSON. The cause was not found.

@@ -173,3 +173,27 @@ func TestABusyProberIsNoFaultOfItsLines(t *testing.T) {
 	b.quiet(100, with(plus(s, 0.008), s))
 	b.alerting(3, with(plus(s, 0.2), s))
 }
+
+// After a crash, or a gap in the feed, the line may have been dead for long.
+func TestALineThatIsDeadAfterAGapIsNeverCalledHealthy(t *testing.T) {
+	b := newProbes(t, 2)
+	b.sighted(20, constant(1))
+	for range 3 {
+		b.next(constant(noSample))
+	}
+	back := 10*b.window + 7
+	dead := func(line, second int) float64 {
+		if second < back {
+			return noSample
+		}
+		return oneIf(line != 0)
+	}
+	if p := b.next(dead); !math.IsNaN(p[0]) || !(p[1] > suspectAt) {
+		t.Fatalf("after three probes, the dead line has p = %g and the live one %g; want none, and healthy", p[0], p[1])
+	}
+	b.alerting(2, dead)
+	b.sighted(5, constant(1))
+	// Without a gap, a few lost probes at a window's end cost no verdict.
+	last := 10*b.window + 7
+	b.sighted(3, func(_, second int) float64 { return oneIf(second < last || second >= last+3) })
+}

@@ -52,6 +52,9 @@ type series struct {
 	Alerts    float32 // how often it has left its baseline lately
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
+
+	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
+	unwatched bool
 }
 
 // noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.
@@ -72,6 +75,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if len(samples) == 0 {
 		return
 	}
+	unwatched := s.unwatched || r.LastTime != 0 && s.Until < at.start
 	if s.HeldSince != 0 && at.acceptAfter > 0 && at.start-s.HeldSince >= int64(at.acceptAfter) {
 		s.forget()
 	}
@@ -117,6 +121,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		s.P = float32(max(p*float64(tests), leastChance))
 	}
 	alerting := tests > 0 && p <= alertAt
+	s.unwatched = unwatched && !alerting && int(s.Counts[limit].Run) >= len(values)
 	if alerting {
 		s.HeldSince = cmp.Or(s.HeldSince, at.start)
 	} else if p > suspectAt || m.restless {

@@ -9,7 +9,8 @@ import (
 type verdict struct {
 	cause // the one with the least p-value
 	tests int32
-	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped, or has never worked.
+	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
+	// has never worked, or has only failed since a gap.
 	unknown bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
@@ -53,6 +54,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.unknown = to.unknown || s.Reach == unreached
 		to.waking = to.waking || s.Reach == justReached && !s.Told
 	}
+	to.unknown = to.unknown || current && s.unwatched
 	if !current || s.P == 0 {
 		to.unknown = to.unknown || s.HeldSince != 0 || current && m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m)
 		return
