@@ -32,3 +32,12 @@ We took the single blind line for a late report, and then for an inherited basel
 A later run left a third line blind in the drill that wipes all baselines. It had alerted falsely, with an e-value of 1,408, four windows before the wipe, so it had an active fault
 and no baseline. That is as documented, and the samples follow the clock, so it could happen on an idle machine too. The drills that lose baselines on purpose now let a line
 stay blind if it has alerted and they never broke it. Quieter samples would also have done, but chance alerts had found the second cause above.
+
+## A gauge taken for a counter
+
+`TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes` failed once, with one healthy line still cold after 1,505 windows. Its samples are not seeded, and eight more runs passed.
+So we fed 20,000 such gauges to one detector. 21 rose seven times in their first eight moves, were taken for counters, and needed 30 to 33 polls to warm up, not 21.
+That adds about 300 windows to a step, which fits the failure, although that run's samples are gone.
+
+A series with a fall now needs eleven rises to be a counter, unless its name says so. None of 20,000 was then misread. The test is unchanged.
+The price is four more polls to recognise a counter that wraps in its first eight.

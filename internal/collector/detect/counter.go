@@ -65,7 +65,10 @@ func (r *reader) classify(m *metric, samples []sample) (counter bool) {
 func (r *reader) wanders() bool { return r.Falls >= 2 && int(r.Rises) < 4*int(r.Falls) }
 
 // climbs takes three rises, since a fault on a constant gauge may take one or two.
-func (r *reader) climbs() bool { return r.Rises >= 3 && int(r.Rises) >= 7*int(r.Falls) }
+// Beside a fall it takes eleven, which noise gives about once in a million series.
+func (r *reader) climbs() bool {
+	return r.Rises >= 3 && r.Falls == 0 || r.Rises >= 11 && int(r.Rises) >= 7*int(r.Falls)
+}
 
 // read appends a window's values. Young says that the series has no baseline yet.
 func (r *reader) read(values []float64, samples []sample, at moment, young bool) []float64 {

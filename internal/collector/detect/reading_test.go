@@ -137,3 +137,20 @@ func TestReleasedProbesAndFaultsCarryOn(t *testing.T) {
 		}
 	}
 }
+
+// Noise rises seven times in eight on one series in 700. Taken for a counter, it would warm up twice, and hold up a move.
+func TestNoiseThatRisesByChanceIsNoCounter(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	first := []float64{1, 2, 3, 4, 0, 1, 2, 3, 4, 2, 3, 1, 2, 0}
+	for poll := range WarmUp + 1 {
+		b.next(func(_, second int) float64 {
+			if second%10 != 0 {
+				return noSample
+			}
+			return 30 + first[poll%len(first)]/10
+		})
+	}
+	if b.Learning(0, 90) {
+		t.Errorf("it is still learning after %d polls", WarmUp+1)
+	}
+}
