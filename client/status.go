@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 )
@@ -83,8 +84,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // that was ever committed, so that they recover without one that will never
 // return. If that is untrue, decided windows can be lost. It needs an operator.
 func (c *Client) Vouch(ctx context.Context, address string) error {
-	// That aggregator has no position to give.
-	_, err := c.Pin(address).write(ctx, request{method: http.MethodPost, path: "/v1/vouch", body: []byte("{}")})
+	// That aggregator has no position to give, so it takes this only on a new connection. It closes an old one.
+	pinned, vouch := c.Pin(address), request{method: http.MethodPost, path: "/v1/vouch", body: []byte("{}")}
+	_, err := pinned.write(ctx, vouch)
+	if errors.Is(err, ErrUnavailable) {
+		_, err = pinned.write(ctx, vouch)
+	}
 	return err
 }
 

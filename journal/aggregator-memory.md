@@ -15,8 +15,8 @@ From heap profiles of a follower, with 7,200 links.
 | Pebble's memtables are 8 MiB and its cache 24, not 16 and 48 | 11 MiB | 24 MiB |
 | No scorers for other owners' committees, since [collectors start at their own](starts.md) | 8 MiB | 35 MiB |
 
-`crypto/tls` has no call that frees certificates, so we clear the slices that `ConnectionState` shares with the connection. Its documentation says not to
-change them. A TLS 1.3 server never reads them again, and if a later Go copies the slices, only the saving is lost.
+`crypto/tls` has no call that frees certificates, so we cleared the slices that `ConnectionState` shares with the connection. Its documentation says not to
+change them, so that was [taken out again](caveats.md#certificates). The results below include its saving.
 A record layer of our own would free perhaps 30 MiB more, and is cryptography that we do not want to own.
 
 ## Headroom in bytes

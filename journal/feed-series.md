@@ -40,7 +40,13 @@ These were reasoned out, not measured. The chosen rule holds the other series' n
 overdue by a quarter. It tells a replica from another measurement by its values while both run, and saves what it found.
 `TestAChangeOfSeriesCostsNoVerdict` has 18 cases, of which the old rule failed 13.
 
-The price: if the tested series stops for good and an unlike one goes on, the metric stays without data until `--metric-label` tells them apart.
+## When it stays unlike
+
+At first an unlike series was dropped with a warning, so a fault in it read as healthy. Making such lines blind would be honest, but would blind a whole fleet whose feed has two directions.
+A series that has been unlike for eight polls, beside the first, now gets a metric of its own with the same settings. A renumbered series never runs beside its old self, so it still starts no warm-up.
+`TestAFaultInASecondSeriesAlerts` had 0 of 10 windows alert before, and has at least 9 now.
+
+Which series is first depends on the feed's order. Collectors whose pollers send in different orders should still name the label.
 
 ## What remote write answers
 

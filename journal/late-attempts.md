@@ -26,8 +26,21 @@ A request that changes nothing, such as a cancel with nothing staged, still take
 
 ## Senders that name no position
 
-`curl` and older programs must keep working. We first meant to use the position that the replica had when the request came. But a replica is a few milliseconds behind
-the one that answered the sender last, so a script that changes replica would be refused at random. Such a request now takes the position after its barrier if it has been
-here under a second, and otherwise the one at its arrival. A process that has just been stopped for over a second answers 503.
+`curl` and older programs must keep working. Such a request was first dated from its arrival, and we wrote that no server could tell one that the network had held from a new one.
+That was wrong. A sender cannot send before it has the server's half of the TLS handshake, so it was still waiting then. On HTTP/1 the same goes for the previous answer.
 
-If such a request is held in the network, whole and with its connection open, nothing tells it from a new one. No server could.
+| option | verdict |
+| --- | --- |
+| Require the header (428) | No. It breaks every script, and the release's command line. |
+| Redirect (307) to a URL that holds a position | No. Without `-L`, `curl -f` changes nothing and exits 0. |
+| Ping the sender before committing | No. HTTP/1 has no ping, and `net/http` offers none to a handler. |
+| Date it from its arrival, and watch for pauses of this process | It was this. A `Retain` held for 6 s undid a newer one. |
+| Date it from the handshake, or the previous answer | Chosen. It covers pauses too, so their watch is gone. |
+
+A replica is a few milliseconds behind the one that answered the sender last, so a script that changes replica would be refused at random. A request dated within the last second
+therefore takes the position after its barrier. An older one takes the position that the replica had at its date. If that is overtaken it gets 503, and its connection is closed, so that a repeat is new.
+HTTP/2 gives no date but the handshake, so its connection is also closed after each such change.
+
+A vouch has no position, since a recovering replica has none. It is refused if its date is over 5 s old.
+
+Two cases remain, and the header covers both. A proxy that ends TLS is the sender, as far as any server can see. And a sender may give up, and make its next change, within the second.

@@ -30,7 +30,25 @@ The floor now only sends.
 
 A collector that is cut off loses every probe, and so does one whose lines have all failed. A rule on the share of lost probes cannot
 tell them apart: it either raises 3,500 faults or hides the worst outage. So a loss counts only with other evidence that the network worked:
-an answer from any line or, failing that, a link on the interface and an answer from an aggregator's machine. That check runs only while nothing answers.
+an answer from any line or, failing that, a link on the interface and answers from the machines of a majority of the aggregators. That check runs only while nothing answers.
+
+The first rule was content with any one of three owners. An audit on separate machines cut off a host together with one aggregator, and its
+collectors blamed all their lines: with two liars in a committee of five, 38 false alerts in one window and 74 false late alerts.
+Only one side of a partition can hold a majority, so that is the rule now.
+
+| rule | a collector cut off with one or two of five | two of five down | connections a check |
+| --- | --- | --- | --- |
+| Any of three owners | blames its lines | works | 3 |
+| An aggregator says that it has a leader (not built) | right once it notices | works, but blind in elections and whenever three are stopped | a request each |
+| A majority, asking all (not built) | right | works | 5 |
+| A majority, asking the last one that answered, and the rest after 0.2 s (chosen) | right | works | 3, and 5 when that majority fails |
+
+A collector whose lines are all silent checks once a second at the default rate. If all 12,000 do, each of five aggregators gets 7,200 connections
+a second, as before, or 12,000 with two down. They carry no TLS. These are counts, and the load was not measured.
+
+While most aggregators are out, a loss still counts if any line answers during its wait, or if the machines are up and refuse. If most machines are silent and so is
+every line, a real outage looks just like a partition. The lines are then blind, and an outage that lasts is found once a majority is back.
+A collector that is cut off together with one of its own lines still blames the rest, since that looks like an outage of all lines but one.
 
 If probes and reports use different networks, and the first fails beyond the interface, the collector does report faults. Its committee outvotes it.
 

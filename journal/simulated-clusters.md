@@ -59,11 +59,11 @@ No seed showed two answers for a window, a broken chain, an invented alert or a 
 | 10242, 10372, 10389, 10791 | The audit's JSON reporter starved itself after a long outage. | Mended. Four runs of that outage pass. |
 | 10061 | Flooders framed an honest collector. | Fixed. |
 | 10558 | An honest collector could not see three separate faults that most of its peers saw, and was named a hider. | Left. Its reports are a hider's. |
-| 10741, 10960 | Amid three or more faults, a leader with a stalling disk labelled `deferred` what was readable in time. | Left. The label errs on the safe side. |
+| 10741, 10960 | Amid three or more faults, a leader with a stalling disk labelled `deferred` what was readable in time. | [Two bugs](simulator-breaks.md), since fixed. |
 
 On commit 4165604, with all the acts, `--seed 5000 --hours 30` covered 33 hours and 1,820 faults. Two seeds, 5042 and 5052, each had one window that broke
 `not-blinded`, as had seed 4005 of `--work json` before. In each, half the collectors reported in JSON, and a set went without several prompt reports. The lines were named blind, and
-no clear fault was lost. None came back on a second run, and the cause is not known. Each was 50 to 90 s after a fault had ended.
+no clear fault was lost. None came back on a second run, and the cause was [found only later](simulator-breaks.md).
 
 ## Rules that were loosened
 

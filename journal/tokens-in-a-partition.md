@@ -24,6 +24,9 @@ modification time, because a file that only had to exist would be forgotten. Ten
 
 `status` and `vouch` stay open, since they are how an outage is ended. What a cut-off replica can disclose was all committed before the revocation.
 
+Backups, committees and collectors' names show who sits where, which is worth more to a thief than history is. They get no lease: they need a barrier, or the file.
+The manual already had the last survivor's backup begin with that file.
+
 ## Changing the key
 
 The key could have gone into the log, changed by a command. But then every backup would hold it, a restore would bring the stolen one back, and

@@ -96,9 +96,11 @@ func copyFolder(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
+const corruptBlock = "corrupt-block"
+
 // corrupt flips a bit in a table, a write-ahead log or the manifest.
 func (r *run) corrupt(nodes []int) func() {
-	return r.spoil("corrupt-block", nodes, func(node int) error {
+	return r.spoil(corruptBlock, nodes, func(node int) error {
 		entries, err := os.ReadDir(r.store(node))
 		entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 			info, err := entry.Info()
@@ -178,14 +180,19 @@ func (r *run) pause(nodes []int) func() {
 	}
 }
 
-// stop asks the nodes to finish, as an upgrade does.
+// stop asks the nodes to finish, as an upgrade does. Each is down only once it has, since a leader works on while it hands over.
 func (r *run) stop(nodes []int) func() {
-	ended := r.note("clean-restart", record.Down, nodes, nil)
+	var ends []func()
 	for _, node := range nodes {
+		stopped := r.note(record.Stopping, record.Slow, []int{node}, nil)
 		r.cluster.Aggregator(node).Stop()
+		ends = append(ends, r.note("clean-restart", record.Down, []int{node}, nil))
+		stopped()
 	}
 	return func() {
-		ended()
+		for _, ended := range ends {
+			ended()
+		}
 		r.start(nodes)
 	}
 }

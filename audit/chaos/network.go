@@ -1,9 +1,11 @@
 package chaos
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -98,9 +100,9 @@ func (n *network) pass(ctx context.Context, f flow) {
 	}
 }
 
-// front starts an aggregator's proxy, which runs until ctx ends. It returns the
+// front starts an aggregator's proxy, which runs until ctx ends, or calls abort. It returns the
 // address that others dial, and the one where the aggregator must listen.
-func (n *network) front(ctx context.Context, index int) (public, private string, err error) {
+func (n *network) front(ctx context.Context, abort context.CancelCauseFunc, index int) (public, private string, err error) {
 	self := aggregatorAt(index)
 	listener, err := net.Listen("tcp", fmt.Sprint(n.ip(self), ":0"))
 	if err != nil {
@@ -112,7 +114,8 @@ func (n *network) front(ctx context.Context, index int) (public, private string,
 	go func() {
 		for {
 			conn, err := listener.Accept()
-			if err != nil {
+			if err != nil { // That would be a fault which the record does not list.
+				abort(fmt.Errorf("the proxy of aggregator %d: %w", index, err))
 				return
 			}
 			go n.relay(ctx, conn, self, private)
@@ -121,9 +124,11 @@ func (n *network) front(ctx context.Context, index int) (public, private string,
 	return listener.Addr().String(), private, nil
 }
 
+// relay carries one connection, until either end has closed it and the other has been told.
 func (n *network) relay(ctx context.Context, caller net.Conn, callee endpoint, private string) {
-	defer caller.Close()
-	defer context.AfterFunc(ctx, func() { caller.Close() })()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { caller.Close() })
 	hello := make([]byte, 4096)
 	size, err := caller.Read(hello)
 	if err != nil {
@@ -133,6 +138,15 @@ func (n *network) relay(ctx context.Context, caller net.Conn, callee endpoint, p
 	there := flow{from: dialer, to: callee, dialer: dialer, log: bytes.Contains(hello[:size], []byte("quorvet-log/"))}
 	back := there
 	back.from, back.to = callee, dialer
+
+	// A dial that its caller gives up never arrives, as in TCP. Otherwise a long partition would hold a file for each.
+	waiting, watched := bufio.NewReader(caller), make(chan struct{})
+	go func() {
+		defer close(watched)
+		if _, err := waiting.Peek(1); err != nil {
+			end()
+		}
+	}()
 	n.pass(ctx, there)
 	// The caller's own address is kept, since some limits go by address.
 	server, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: caller.RemoteAddr().(*net.TCPAddr).IP}}).DialContext(ctx, "tcp", private)
@@ -140,25 +154,31 @@ func (n *network) relay(ctx context.Context, caller net.Conn, callee endpoint, p
 		n.pass(ctx, back)
 		return
 	}
-	defer server.Close()
+	context.AfterFunc(ctx, func() { server.Close() })
 	if _, err := server.Write(hello[:size]); err == nil {
-		go n.pump(ctx, there, caller, server)
+		go func() {
+			defer server.Close()
+			if <-watched; n.pump(ctx, there, waiting, server) {
+				end() // Nobody is left to take what a partition holds back.
+			}
+		}()
 		n.pump(ctx, back, server, caller)
 	}
 }
 
-// pump copies one flow. Its end crosses a partition no sooner than its bytes.
-func (n *network) pump(ctx context.Context, f flow, from, to net.Conn) {
-	defer to.Close()
+// pump copies one flow, and reports whether its sender ended it. That crosses a partition no sooner than its bytes.
+func (n *network) pump(ctx context.Context, f flow, from io.Reader, to io.Writer) (hungUp bool) {
 	buffer := make([]byte, 16<<10)
 	for {
 		size, readErr := from.Read(buffer)
 		if f.from.isAggregator() && f.to.isAggregator() {
 			time.Sleep(peerDelay)
 		}
-		n.pass(ctx, f)
+		if n.pass(ctx, f); ctx.Err() != nil {
+			return false
+		}
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
-			return
+			return readErr != nil
 		}
 	}
 }

@@ -14,9 +14,9 @@ import (
 // startRecorders gives one collector in ten a wrong clock throughout. In an upgrade nine in ten
 // stay on the earlier release.
 func (r *run) startRecorders() []*child.Process {
-	var flags []string
+	flags := []string{"--fresh"}
 	if r.Scenario != "" {
-		flags = append([]string{"--keep-up"}, r.scenario.flags...)
+		flags = slices.Concat(flags, []string{"--keep-up"}, r.scenario.flags)
 	}
 	out := r.recordDir()
 	if r.scenario.upgrades {

@@ -4,6 +4,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ func (r *run) create() (err error) {
 		if node < aggregators {
 			r.members = append(r.members, node)
 		}
-		if r.public[node], private[node], err = r.network.front(r.ctx, node); err != nil {
+		if r.public[node], private[node], err = r.network.front(r.ctx, r.abort, node); err != nil {
 			return err
 		}
 	}
@@ -220,7 +221,16 @@ func (r *run) verify() {
 	if len(r.lost) > 0 {
 		return // It rightly fails while a replica does not answer.
 	}
-	if output, err := r.cluster.Command("verify", r.Dir).CombinedOutput(); err != nil {
+	// The last reads may find a bit that was flipped long before. That replica cannot be verified until
+	// it is repaired. A difference between replicas has another message, and fails at once.
+	var output []byte
+	var err error
+	flipped := func(node int) bool { return bytes.Contains(output, []byte(r.public[node]+" was not verified")) }
+	r.until(settleTimeout, func(context.Context) bool {
+		output, err = r.cluster.Command("verify", r.Dir).CombinedOutput()
+		return !slices.ContainsFunc(r.faults, func(f record.Fault) bool { return f.Name == corruptBlock && slices.ContainsFunc(f.Nodes, flipped) })
+	})
+	if err != nil {
 		r.violate(check.Chain, "quorvet verify failed: %s", output)
 	}
 }

@@ -78,8 +78,8 @@ type checker struct {
 	timeline  timeline
 	windows   map[int64]*window
 	sightings map[int64]*[stages]sighting
-	// active has, for each line that has alerted so far, for how many more windows its fault may count as active.
-	active map[string]int
+	// well has in how many windows each line has been seen, since it last alerted or the record began.
+	well   map[string]int
 	result Result
 }
 
@@ -88,7 +88,7 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, active: map[string]int{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, well: map[string]int{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
@@ -107,6 +107,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	for _, report := range c.Reports {
 		reports[report.Window] = append(reports[report.Window], report)
 	}
+	c.startWell(epochs)
 	for number := c.First; number <= c.Last; number++ {
 		w := c.windows[number]
 		if c.lost(number, recordStage) {
@@ -151,7 +152,9 @@ func (c *checker) count(epochs int) {
 	r := &c.result
 	r.Reports, r.Reads, r.Epochs, r.Faults = len(c.Reports), len(c.Reads), epochs, map[string]int{}
 	for _, f := range c.Faults {
-		r.Faults[f.Name]++
+		if f.Name != record.Stopping {
+			r.Faults[f.Name]++
+		}
 		if f.Leader && f.Separates() && c.inFlight(f.Start) {
 			r.LeaderInFlight++
 		}

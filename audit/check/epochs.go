@@ -38,14 +38,11 @@ func (c *checker) epochs() map[uint64]*epoch {
 			e.panels = append(e.panels, &panel{duty.Lines, []*record.Duty{duty}})
 		}
 	}
-	if c.probed() {
-		return epochs // The record lacks the real collectors' duties.
-	}
 	for number, e := range epochs {
 		if at := slices.IndexFunc(c.Tables, func(t record.Table) bool { return t.Epoch == number }); at >= 0 {
 			e.perLine = c.Tables[at].PerLine
 			c.checkTable(c.Tables[at], e)
-		} else if c.decidedUnder(number) {
+		} else if c.decidedUnder(number) && !c.probed() {
 			c.checkSizes(number, e)
 		}
 	}
@@ -71,9 +68,14 @@ func (c *checker) checkSizes(number uint64, e *epoch) {
 }
 
 // checkTable wants each line to have one whole committee, as the table lists it. Only a revoked member may not have been told.
+// The record lacks what real collectors were told.
 func (c *checker) checkTable(table record.Table, e *epoch) {
 	if !c.decidedUnder(table.Epoch) {
 		return // It began as the recorders ended.
+	}
+	seated := slices.Sorted(slices.Values(slices.Concat(table.Committees...)))
+	if len(slices.Compact(seated)) != len(table.Committees)*table.PerLine {
+		c.fail(Seated, 0, "in epoch %d, a committee does not have %d collectors of its own: %v", table.Epoch, table.PerLine, table.Committees)
 	}
 	var lines []string
 	for _, p := range e.panels {
@@ -82,7 +84,7 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		if at := slices.IndexFunc(table.Committees, func(names []string) bool { return slices.Contains(names, p.members[0].Collector) }); at >= 0 {
 			seats = table.Committees[at]
 		}
-		told := slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return e.duties[name] == nil && c.mayBeRevoked(name) })
+		told := slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return e.duties[name] == nil && (c.probed() || c.mayBeRevoked(name)) })
 		if len(seats) != table.PerLine || len(told) != len(p.members) ||
 			slices.ContainsFunc(p.members, func(d *record.Duty) bool { return !slices.Contains(told, d.Collector) }) {
 			c.fail(Seated, 0, "in epoch %d, %d collectors were told to test %s, of a committee of %d that is listed as %v",
@@ -90,7 +92,7 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		}
 	}
 	assigned := len(lines)
-	if slices.Sort(lines); assigned != table.Lines || len(slices.Compact(lines)) != assigned {
+	if slices.Sort(lines); assigned > table.Lines || assigned < table.Lines && !c.probed() || len(slices.Compact(lines)) != assigned {
 		c.fail(Seated, 0, "epoch %d has %d lines, and its committees were given %d, or some line twice", table.Epoch, table.Lines, assigned)
 	}
 }

@@ -13,8 +13,8 @@ const (
 	// transit is the time allowed for a report to arrive. One sent later than this before the cutoff need not count.
 	// While collectors are kept from most aggregators, one may first have to find another.
 	transit, splitTransit = time.Second, 7 * time.Second
-	// settling is how long collectors may take to find working owners.
-	settling = 30 * time.Second
+	// relinking is how long collectors may take to agree on an owner, after one has failed or come back.
+	relinking = cutoff
 	// activeFor is in how many windows a line may be seen well while its fault counts as active: 32, or more if a restore sets the count back.
 	activeFor = 64
 	// prompt is how soon after the close a report must be sent for the set to wait for it.
@@ -31,9 +31,30 @@ type testimony struct {
 	// honestClear counts the honest that sent p <= 1e-12 in time for the cutoff,
 	// and prompt all that sent a verdict promptly.
 	honestClear, prompt int
+	// mayBeClear counts the seats that sent a p-value under the cut before the set was decided, or no prompt report.
+	mayBeClear int
 	// couldBeClear counts the honest that sent p <= 1e-12 at any time, and all that sent no report.
 	couldBeClear int
 	faulty       bool
+}
+
+// startWell clears the lines that cannot have alerted before the first window. In a fresh cluster, that takes an honest outlier.
+func (c *checker) startWell(epochs map[uint64]*epoch) {
+	if !c.Fresh {
+		return
+	}
+	for _, duty := range c.Duties {
+		for _, line := range duty.Lines {
+			c.well[line] = activeFor
+		}
+	}
+	for _, r := range c.Reports {
+		if e := epochs[r.Epoch]; r.Window < c.First && e != nil && e.duties[r.Collector] != nil && !e.lies(r.Collector) {
+			for _, position := range r.Lines {
+				delete(c.well, e.duties[r.Collector].Lines[position])
+			}
+		}
+	}
 }
 
 // hear gathers what a panel sent about each of its lines.
@@ -61,7 +82,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	}
 	for i := range lines {
 		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
-		swift := false
+		swift, heard := false, false
 		for r, report := range reports {
 			value := said[r][i]
 			if report.Sent <= w.decided().Add(c.slack) {
@@ -72,12 +93,14 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			}
 			t.couldBeClear += one(owed && value <= clearP)
 			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
-			// A liar's flood may be read last, so it need not be in time for the set.
-			flood := member.Lies && 2*len(report.Lines) > len(lines)
-			swift = swift || value <= 1 && report.Sent <= closed.Add(prompt) && !flood
+			// A liar's flood in JSON is costly to read. It may be read last, so it need not be in time for the set.
+			if flood := member.Lies && member.JSON && 2*len(report.Lines) > len(lines); counts && report.Sent <= closed.Add(prompt) && !flood {
+				swift, heard = swift || value <= 1, true
+			}
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
-		t.prompt += one(counts && swift)
+		t.prompt += one(swift)
+		t.mayBeClear += one(!heard || early <= member.Cut)
 		t.verdicts += one(early <= 1)
 		if early <= member.Cut {
 			t.p = append(t.p, early)
@@ -118,8 +141,8 @@ type hearing struct {
 	// abandoned says that the window is beyond the time for which reports are kept,
 	// and undisturbed that nothing excuses a blind line.
 	abandoned, undisturbed bool
-	// newEpoch says that it is the first of its epoch, so collectors that changed committees may report to their old owners.
-	newEpoch bool
+	// lateAbandoned says the same of its late list, which admits that it is incomplete.
+	lateAbandoned bool
 
 	falseAlerts, degraded int
 	// failed keeps it to one violation of each rule.
@@ -135,6 +158,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w, e)
+	h.judgeLists()
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {
 		if excluded[report.Collector] {
@@ -162,8 +186,8 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	for line := range h.alerts {
 		h.fail(NotInvented, "%s alerts, and no collector was assigned it", line)
 	}
-	if w.Degraded < max(h.degraded, w.Blind) {
-		h.fail(BlindNamed, "it counts %d degraded lines and %d blind, and %d lacked a third of their verdicts", w.Degraded, w.Blind, h.degraded)
+	if w.Degraded < h.degraded {
+		h.fail(BlindNamed, "it counts %d degraded lines, and %d lacked a third of their verdicts", w.Degraded, h.degraded)
 	}
 	h.count(len(w.Alerts) + len(h.late))
 }
@@ -178,13 +202,10 @@ func (h *hearing) count(alerts int) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	closed := c.Close(w.Number)
 	horizon := max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
-	before := c.windows[w.Number-1]
-	newEpoch := before != nil && before.Epoch != w.Epoch
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, late: map[string]uint64{}, blind: setOf(w.blind.Lines), failed: map[Rule]bool{},
-		newEpoch:    newEpoch,
 		abandoned:   w.committed.Sub(closed) > horizon,
-		undisturbed: c.timeline.steady(closed.Add(-settling), w.committed),
+		undisturbed: c.timeline.working(closed.Add(-deadline), w.committed) && c.timeline.steady(closed.Add(-relinking), w.committed),
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E
@@ -193,6 +214,7 @@ func (c *checker) newHearing(w *window, e *epoch) *hearing {
 		h.undecided = setOf(w.undecided.Lines)
 	}
 	if w.late != nil {
+		h.lateAbandoned = !w.late.Complete && w.final.Sub(closed) > horizon
 		for _, alert := range w.late.Alerts {
 			h.late[alert.Line] = alert.E
 		}
@@ -210,6 +232,24 @@ func (h *hearing) fail(rule Rule, format string, args ...any) {
 	}
 }
 
+// judgeLists checks what needs no report.
+func (h *hearing) judgeLists() {
+	for line := range h.alerts {
+		if h.blind[line] {
+			h.fail(BlindNamed, "%s both alerts and is blind", line)
+		}
+	}
+	for line, e := range h.late {
+		// A clear fault passes the ranking by itself. E-values are rounded down by up to an eighth.
+		if float64(e) < float64(h.lines)/alpha*7/8 {
+			h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
+		}
+	}
+	if w := h.window; w.Degraded < w.Blind {
+		h.fail(BlindNamed, "it counts %d degraded lines, and %d blind", w.Degraded, w.Blind)
+	}
+}
+
 // judge takes one line, of whose collectors so many are honest.
 func (h *hearing) judge(line string, t testimony, honest int) {
 	need := h.perLine/2 + 1
@@ -218,18 +258,11 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	if alerts {
 		h.judgeAlert(line, e, t.p, t.faulty)
 	}
-	if alerts && h.blind[line] {
-		h.fail(BlindNamed, "%s both alerts and is blind", line)
-	}
 	e, late := h.late[line]
 	if late {
 		h.judgeAlert(line, e, t.laterP, t.faulty)
 	}
-	// A clear fault passes the ranking by itself. E-values are rounded down by up to an eighth.
-	if late && float64(e) < float64(h.lines)/alpha*7/8 {
-		h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
-	}
-	if honest >= need && t.honestClear == honest && !h.abandoned {
+	if honest >= need && t.honestClear == honest && h.owes(line) {
 		if h.result.ClearFaults++; !alerts && !late && (h.window.late != nil || !h.blind[line]) {
 			h.fail(NotHidden, "%s is a clear fault and no alert (%s after %d ms, blind %v)", line, h.window.Status, h.window.LatencyMS, h.blind[line])
 		}
@@ -242,23 +275,28 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 			h.fail(BlindNamed, "%s had %d verdicts, and is not named blind", line, t.verdicts)
 		}
 	}
-	// One report may be slow on its way. A line that is faulty, or was lately, is held blind while its collectors disagree.
-	disputed := t.faulty || h.active[line] > 0
-	inDoubt := h.undecided[line] && len(t.p)+h.perLine-t.prompt+1 >= need
-	if h.blind[line] && t.prompt > need && !inDoubt && !disputed && h.undisturbed && !h.newEpoch {
+	// One prompt report may be slow on its way, since owners stop on the arrivals alone.
+	const slow = 1
+	inDoubt := h.undecided[line] && t.mayBeClear+slow >= need
+	// An active fault is held blind if the seats without a verdict could have made it clear.
+	disputed := h.well[line] < activeFor && len(t.p)+h.perLine-t.prompt+slow >= need
+	if h.blind[line] && t.prompt-slow >= need && !inDoubt && !disputed && h.undisturbed {
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
 	}
-	if h.active[line] > 0 && !h.blind[line] {
-		h.active[line]--
-	}
+	h.well[line] += one(!h.blind[line])
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
 	}
 }
 
+// owes reports whether a clear fault on a line must alert. It need not if an outage outlasted the reports.
+func (h *hearing) owes(line string) bool {
+	return !h.abandoned && (!h.lateAbandoned || !h.undecided[line])
+}
+
 // judgeAlert holds an alert's e-value against the p-values under the cut that had been sent.
 func (h *hearing) judgeAlert(line string, e uint64, p []float64, faulty bool) {
-	h.active[line] = activeFor
+	h.well[line] = 0
 	switch need := h.perLine/2 + 1; {
 	case len(p) < need:
 		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(p))

@@ -63,12 +63,25 @@ func (c *checker) checkHistory(read record.Read) {
 			if w == nil || w.blind == nil || c.lost(number, recordStage) {
 				continue
 			}
-			if spell.State == "alert" && !w.alerts(read.Line) && !w.late.alerts(read.Line) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
-				c.fail(Explained, number, "the history of %s says %q, and the window does not", read.Line, spell.State)
+			if spell.State == "alert" && !c.alerted(w, read) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
+				c.fail(Explained, number, "at %v the history of %s said %q, and the window does not", read.Ended, read.Line, spell.State)
 				return
 			}
 		}
 	}
+}
+
+// alerted reports whether a history may say that its line alerted in a window. A restore can take a late list
+// that nobody has read. Until then any undecided line may have been on it, and afterwards none is.
+func (c *checker) alerted(w *window, history record.Read) bool {
+	if gone := c.sighting(w.Number, lateStage).gone; gone != 0 && !w.alerts(history.Line) {
+		if !c.undone(history.Began, record.Never, gone) {
+			return false
+		} else if w.late == nil {
+			return w.undecided == nil || slices.Contains(w.undecided.Lines, history.Line)
+		}
+	}
+	return w.alerts(history.Line) || w.late.alerts(history.Line)
 }
 
 // checkSuspects wants no honest collector to be accused of anything but silence.

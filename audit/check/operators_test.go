@@ -59,7 +59,8 @@ func TestAlertmanagerMustShowTheIncidents(t *testing.T) {
 		"wrongly silenced": {pager: record.Pager{Live: page, Firing: quiet}, want: []Rule{Paged}},
 		"never ended":      {pager: record.Pager{Firing: page}, want: []Rule{Paged}},
 		"no incident":      {pager: record.Pager{Unattended: []string{"bad"}}, want: []Rule{Paged}},
-		"out of reach":     {pager: record.Pager{Live: page}, faults: []string{"1090 1140 no-alertmanager none"}},
+		"out of reach":     {pager: record.Pager{Live: page}, faults: []string{"1090 1140 no-alertmanager unpaged"}},
+		"one wrong clock":  {pager: record.Pager{Live: page}, faults: []string{"1090 1140 wrong-clock none"}, want: []Rule{Paged}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := tellOfVictim(t, nil, c.faults...)

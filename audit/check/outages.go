@@ -14,6 +14,8 @@ const (
 	onset = 10 * time.Second
 	// lastLoss is how long after a repair the last lost probe may count.
 	lastLoss = 2 * time.Second
+	// settling is how long real collectors may take to have verdicts again, after they were down.
+	settling = 30 * time.Second
 )
 
 // probed reports whether the record is of real collectors. The recorder's own are then all liars.
@@ -36,6 +38,10 @@ func (c *checker) checkOutages(w *window) {
 		return // Other rules report that.
 	}
 	closed, h := c.Close(w.Number), c.newHearing(w, &epoch{})
+	if at := slices.IndexFunc(c.Tables, func(t record.Table) bool { return t.Epoch == w.Epoch }); at >= 0 {
+		h.lines = c.Tables[at].Lines
+	}
+	h.judgeLists()
 	for _, o := range c.Outages {
 		if o.End >= closed.Add(c.slack) && o.Start <= closed.Add(-onset-c.slack) {
 			for _, line := range o.Lines {
@@ -50,7 +56,7 @@ func (c *checker) checkOutages(w *window) {
 	h.count(len(alerts))
 	disputed := c.outOfOrder(c.Close(w.Number-activeFor), closed)
 	for _, line := range w.blind.Lines {
-		if h.undisturbed && !h.newEpoch && !h.undecided[line] && !disputed[line] {
+		if h.undisturbed && !c.timeline.split(closed.Add(-settling), closed) && !h.undecided[line] && !disputed[line] {
 			h.fail(NotBlinded, "%s is blind, though it answered", line)
 		}
 	}
@@ -69,7 +75,7 @@ func (h *hearing) judgeDead(line string, unreachable bool) {
 		}
 	case !alerts && !h.blind[line]:
 		h.fail(NotHidden, "%s is dead, and reads as healthy", line)
-	case !h.abandoned && !h.timeline.split(closed.Add(-settling), closed.Add(cutoff)):
+	case h.owes(line) && !h.timeline.split(closed.Add(-settling), closed.Add(cutoff)):
 		if h.result.ClearFaults++; !alerts {
 			h.fail(NotHidden, "%s is dead, and is only named blind", line)
 		}

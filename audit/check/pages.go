@@ -22,7 +22,7 @@ func (c *checker) checkPagers() {
 				first = pager.At
 			}
 			from := pager.At.Add(-pageLimit)
-			if standing[amiss] = first; first <= from && !reported[amiss] && c.timeline.calm(from, pager.At) {
+			if standing[amiss] = first; first <= from && !reported[amiss] && c.timeline.calm(from, pager.At) && !c.timeline.stood(record.Unpaged, from, pager.At) {
 				reported[amiss] = true
 				c.fail(Paged, 0, "from %v to %v, %s", first, pager.At, amiss)
 			}

@@ -150,20 +150,20 @@ func (t timeline) slow(replica int, at record.Time) bool {
 func (t timeline) calm(from, to record.Time) bool {
 	return t.healthy(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
 		absent := f.Effect == record.Down && f.Start < from && f.End > to
-		return f.Start <= to && f.End >= from && !absent
+		return f.Start <= to && f.End >= from && !absent && f.Disturbs()
 	})
 }
 
-// steady reports whether, from one time to another, a majority was connected, no collector was
-// kept from the aggregators, and no fault began or ended.
-func (t timeline) steady(from, to record.Time) bool {
-	return t.healthy(from, to) && !t.split(from, to) && !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
-		return f.Start >= from && f.Start <= to || f.End >= from && f.End <= to
-	})
+// working reports whether, from one time to another, a majority was connected and no collector was kept from the aggregators.
+func (t timeline) working(from, to record.Time) bool {
+	return t.healthy(from, to) && !t.split(from, to)
 }
 
-func (t timeline) split(from, to record.Time) bool {
-	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Effect == record.Split && f.Start <= to && f.End >= from })
+func (t timeline) split(from, to record.Time) bool { return t.stood(record.Split, from, to) }
+
+// stood reports whether a fault with some effect stood at any moment from one time to another.
+func (t timeline) stood(effect record.Effect, from, to record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Effect == effect && f.Start <= to && f.End >= from })
 }
 
 // recovered is what the replica last said. Before the first probe, it is taken as true.
@@ -179,4 +179,11 @@ func (t timeline) recovered(replica int, at record.Time) bool {
 
 func (t timeline) recoveredWithin(replica int, from, to record.Time) bool {
 	return t.ever(from, to, func(at record.Time) bool { return at > from && t.recovered(replica, at) }) || t.recovered(replica, to)
+}
+
+// steady reports whether no aggregator failed or came back from one time to another.
+func (t timeline) steady(from, to record.Time) bool {
+	return !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Disturbs() && (f.Start >= from && f.Start <= to || f.End >= from && f.End <= to)
+	})
 }

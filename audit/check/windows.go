@@ -190,35 +190,27 @@ func (c *checker) checkPublished(w *window) {
 
 // heldUp reports whether a window was slow to be read, though nothing failed.
 func (c *checker) heldUp(w *window) bool {
-	// quiet is how long before the close nothing may have failed.
-	const soon, quiet = 3 * time.Second, 30 * time.Second
+	const soon = 3 * time.Second
 	closed := c.Close(w.Number)
 	// Windows are published in order, so one may have had to wait for the one before.
-	from := closed
-	if before := c.windows[w.Number-1]; before != nil {
-		from = max(from, before.seen)
-	} else if w.Number == c.First { // The one before may have had no reports, and waited until its cutoff.
-		from = max(from, c.Close(w.Number-1).Add(cutoff))
-	}
-	return w.seen > from.Add(soon+c.slack) && c.timeline.calm(closed.Add(-quiet), w.seen)
+	from := max(closed, c.sighting(w.Number-1, setStage).seen)
+	// Collectors have a cutoff's time to come back from an outage or a split.
+	return w.seen > from.Add(soon+c.slack) && c.timeline.calm(closed, w.seen) && c.timeline.working(closed.Add(-cutoff), closed)
 }
 
-// checkHeld wants a window to be read soon if nothing failed and no honest report was late, whatever liars and dead collectors did.
+// checkHeld wants a window to be read soon if nothing failed, whoever was late or silent.
 func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
 	if e == nil || !c.heldUp(w) {
 		return
 	}
-	closed := c.Close(w.Number)
-	reported := map[string]bool{}
+	closed, reported := c.Close(w.Number), map[string]bool{}
 	for _, r := range reports {
-		if late := r.Sent > closed.Add(prompt); late && !e.lies(r.Collector) {
-			return
-		} else if !late && !c.mayBeBanned(r.Collector, w) {
+		if r.Sent <= closed.Add(prompt) && r.Epoch == w.Epoch && !c.mayBeBanned(r.Collector, w) {
 			reported[r.Collector] = true
 		}
 	}
-	// With most of the fleet missing, a set would say little, and may as well wait.
-	if 2*len(reported) > len(e.panels)*e.perLine {
-		c.fail(NotHeld, w.Number, "nothing failed and no honest report was late, and it took %v", w.seen.Sub(closed))
+	// Fewer than a fifth of the reports could be mostly liars'. To stop on them would let liars blind every line.
+	if seats := len(e.panels) * e.perLine; 5*len(reported) >= seats {
+		c.fail(NotHeld, w.Number, "nothing failed and %d of %d reports were prompt, and it took %v", len(reported), seats, w.seen.Sub(closed))
 	}
 }

@@ -64,6 +64,8 @@ func (h Header) LastClosed(t Time) int64 { return (int64(t)/1000-h.LagMS)/h.Wind
 type Span struct {
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
+	// Fresh says that the cluster has had no reports but the record's.
+	Fresh bool `json:"fresh,omitempty"`
 }
 
 // Duty is what a collector was assigned in an epoch.
@@ -73,6 +75,8 @@ type Duty struct {
 	Epoch     uint64   `json:"epoch"`
 	Cut       float64  `json:"cut"`
 	Lines     []string `json:"lines"`
+	// JSON says that it posts its reports, and uses no binary link.
+	JSON bool `json:"json,omitempty"`
 }
 
 // Table is who sits on which committee in an epoch, as an operator was told.

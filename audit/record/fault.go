@@ -36,6 +36,8 @@ const (
 	Leaves Effect = "leaves"
 	// Undone runs from the start of a backup until the cluster is started on it.
 	Undone Effect = "undone"
+	// Unpaged keeps the aggregators from Alertmanager.
+	Unpaged Effect = "unpaged"
 	// None excuses nothing: one wrong clock, a disk that syncs within a second, a change of inventory.
 	None Effect = "none"
 )
@@ -93,6 +95,12 @@ func (f Fault) Victims() []int {
 	}
 	return f.Nodes
 }
+
+// Stopping names the time that a clean stop takes. It is the start of another fault, and does not count as one.
+const Stopping = "stopping"
+
+// Disturbs reports whether the fault excuses anything of a window.
+func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged }
 
 // Separates reports whether the fault keeps any aggregators from working together.
 func (f Fault) Separates() bool { return f.Effect == Down || f.Effect == Cut || f.Effect == Mute }
@@ -162,8 +170,8 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Mute, Split, Slow, Joins, Leaves, Undone, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, mute, split, slow, joins, leaves, undone or none", f.Effect)
+	case !slices.Contains([]Effect{Down, Cut, Mute, Split, Slow, Joins, Leaves, Undone, Unpaged, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, mute, split, slow, joins, leaves, undone, unpaged or none", f.Effect)
 	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, (f.Effect == Cut || f.Effect == Mute) && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}

@@ -92,7 +92,8 @@ func (c *collector) play(ctx context.Context, first int64) {
 func (c *collector) note(duty *wire.Duty) {
 	if !c.noted[duty.Epoch] {
 		c.noted[duty.Epoch] = true
-		c.out.Write(record.Event{Duty: &record.Duty{Collector: c.name, Lies: c.lies, Epoch: duty.Epoch, Cut: duty.Cut, Lines: duty.Lines}})
+		_, posts := c.uplink.(*poster)
+		c.out.Write(record.Event{Duty: &record.Duty{Collector: c.name, Lies: c.lies, Epoch: duty.Epoch, Cut: duty.Cut, Lines: duty.Lines, JSON: posts}})
 	}
 }
 

@@ -82,6 +82,7 @@ func (r *readers) run(ctx context.Context) {
 	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskSet, record.AskUndecided) })
 	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskWindow, record.AskBlind) })
 	group.Go(func() { r.follow(ctx, r.anyReplica, record.AskLate) })
+	group.Go(func() { r.awaitPredecessor(ctx) })
 	group.Go(func() { r.followEvents(ctx) })
 	group.Go(func() { r.followTables(ctx) })
 	group.Go(func() { r.explain(ctx) })
@@ -90,6 +91,20 @@ func (r *readers) run(ctx context.Context) {
 	}
 	group.Go(func() { r.watchDeadlines(ctx) })
 	group.Wait()
+}
+
+// awaitPredecessor reads the set for which the first window has to wait, if the cluster is old enough to have one.
+func (r *readers) awaitPredecessor(ctx context.Context) {
+	_ = pace.Until(ctx, func() bool { // Without it, the first window has no excuse.
+		read := record.Read{Replica: r.anyReplica(), Ask: record.AskSet, Window: r.first - 1}
+		asking, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		code, _ := r.get(asking, read.Replica, pathOf(read)+"?wait=2s")
+		if code == http.StatusOK {
+			code, _ = r.read(ctx, read, "")
+		}
+		return code == http.StatusOK || code == http.StatusGone
+	})
 }
 
 // followEvents reads the newest events, and a few before them, from any replica.

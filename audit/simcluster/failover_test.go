@@ -49,3 +49,36 @@ func TestASetIsReadSoonAfterItsLeaderFails(t *testing.T) {
 		})
 	}
 }
+
+// The leader keeps a bare majority, of which one disk stalls. Three others have good disks, and reach each other.
+func TestALeaderThatNeedsAStallingDiskGivesWayToAWorkingMajority(t *testing.T) {
+	// Aggregators are counted from the leader.
+	for name, fault := range map[string]struct {
+		stalls int
+		apart  [][2]int
+	}{
+		"a follower's disk": {1, [][2]int{{0, 3}, {0, 4}}},
+		"its own disk":      {0, [][2]int{{0, 3}, {0, 4}, {4, 1}, {4, 2}, {4, 3}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				c.StartCollectors(simcluster.Faulty("line-7"))
+				c.Await("the cluster to be whole", c.Whole)
+				leader := c.Leader()
+				node := func(i int) int { return (leader + i) % len(c.Aggregators) }
+				for _, pair := range fault.apart {
+					defer c.Network.Cut(simnet.Between(simcluster.Hosts(node(pair[0])), simcluster.Hosts(node(pair[1]))))()
+				}
+				c.Aggregators[node(fault.stalls)].SetSyncTime(8 * time.Second)
+				first := c.Schedule.At(time.Now().Add(time.Second))
+				for window := first; window < first+4; window++ {
+					time.Sleep(time.Until(c.Schedule.Close(window).Add(3 * time.Second)))
+					if _, err := c.Operator(node(2)).Set(t.Context(), window, 0); err != nil {
+						t.Errorf("window %d: %v", window-first, err)
+					}
+				}
+			})
+		})
+	}
+}

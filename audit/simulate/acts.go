@@ -222,7 +222,7 @@ func (r *run) wrongClocks() {
 // losePager cuts Alertmanager off while any aggregator fails.
 func (r *run) losePager() {
 	touching := simnet.Touching(simcluster.AlertmanagerHost)
-	undo := r.partition("no-alertmanager", record.None, nil, nil, func(f simnet.Flow) bool { return touching(f) && f.Dialer != recorder.ClientsHost })
+	undo := r.partition("no-alertmanager", record.Unpaged, nil, nil, func(f simnet.Flow) bool { return touching(f) && f.Dialer != recorder.ClientsHost })
 	r.overlap(1)
 	r.hold()
 	undo()

@@ -46,8 +46,20 @@ func (r *run) powerLoss(nodes []int) func() {
 	return r.each("power-loss", record.Down, nodes, (*simcluster.Aggregator).PowerOff, (*simcluster.Aggregator).Start)
 }
 
+// stop lists each node as down only once it is. A leader works on for up to a second, while it tries to hand over.
 func (r *run) stop(nodes []int) func() {
-	return r.each("clean-restart", record.Down, nodes, (*simcluster.Aggregator).Stop, (*simcluster.Aggregator).Start)
+	var restarts []func()
+	for _, node := range nodes {
+		stopped := r.note(record.Stopping, record.Slow, []int{node}, nil)
+		r.Aggregators[node].Stop()
+		stopped()
+		restarts = append(restarts, r.each("clean-restart", record.Down, []int{node}, func(*simcluster.Aggregator) {}, (*simcluster.Aggregator).Start))
+	}
+	return func() {
+		for _, restart := range restarts {
+			restart()
+		}
+	}
 }
 
 // spoil is a loss of power that costs the disks, as long as those stay a minority.

@@ -61,13 +61,13 @@ var Mutants = map[string][]Patch{
 	"decides-again": {{"internal/model/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 
 	// These are hunted in simulated time.
-	"no-undecided":   {{"internal/model/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
+	"no-undecided":   {{"internal/model/state/decide.go", "mixed := ", "undecided = make(lineset.Bitmap, len(blind))\nmixed := "}},
 	"no-late-alerts": {{"internal/model/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
-	"waits-for-all": {{"internal/aggregator/window/tally.go", "var live []*account", `for _, c := range t.committees {
+	"waits-for-all": {{"internal/aggregator/window/tally.go", "t.steppedAt = m.now", `for _, c := range t.committees {
 			if t.phase == gathering && c.merged != c.counted && m.now.Sub(m.start) < wire.Cutoff { return nil }
 		}
-		var live []*account`}},
+		t.steppedAt = m.now`}},
 	// An operator's command is applied, whatever has overtaken it.
 	"unguarded": {{"internal/model/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }

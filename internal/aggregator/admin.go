@@ -138,11 +138,14 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 
 // Restore fills an aggregator's empty data folder from a backup, and returns
 // the state that it holds. One voter is enough: the others copy it.
-// With ownMembers, the aggregators are those of the folder, not the backup's.
+// With ownMembers, the aggregators are those of the folder, not the backup's. Either way, the removed are left out.
 func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
 	revoked, err := readRevocations(home.RevokedPath)
 	if err != nil {
 		return nil, err
+	}
+	if revoked.has(peerIdentity(uint64(home.Index) + 1)) {
+		return nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}
 	store := state.NewStore(nil) // Only its head is read.
 	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
@@ -150,13 +153,12 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
 		commands := []state.Command{&state.Restore{Lineage: lineage}, &state.Renumber{Through: home.Schedule.At(clock.Wall())}}
-		for _, revoke := range forgotten(revoked, store.Head()) {
-			if revoke.Role != identity.Aggregator { // The cluster may need that one to start.
-				commands = append(commands, revoke)
-			}
+		for _, revoke := range revoked.missingFrom(store.Head()) {
+			commands = append(commands, revoke)
 		}
 		return encodeAll(commands)
 	}}
+	options.Removed = func(id uint64) bool { return revoked.has(peerIdentity(id)) }
 	if ownMembers {
 		options.Members = logMembers(home)
 	}

@@ -33,6 +33,9 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 	if joined == nil || slices.ContainsFunc(joined, func(said wire.Testimony) bool { return said.Verdict == wire.Missing }) {
 		joined = s.verdicts(ctx, far, question, joined)
 	}
+	if lost, err := s.mostlyLost(ctx, window, line, joined); lost || err != nil {
+		return nil, err
+	}
 	quarantined, err := s.store.QuarantinedIn(window)
 	if err != nil {
 		return nil, err
@@ -43,6 +46,28 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 		}
 	}
 	return joined, nil
+}
+
+// mostlyLost reports whether too few reports are left to have made what the window says of a line.
+// The rest went with their owner's memory, and to call them missing would blame collectors that did report.
+func (s *Server) mostlyLost(ctx context.Context, window int64, line uint32, joined []wire.Testimony) (lost bool, err error) {
+	held := 0
+	for _, said := range joined {
+		if said.Verdict != wire.Missing {
+			held++
+		}
+	}
+	if held == 0 || held > len(joined)/2 {
+		return false, nil
+	}
+	if _, err := s.store.Await(ctx, func(h *state.Head) bool { return h.Last >= window }); err != nil {
+		return false, err
+	}
+	err = s.store.Sightings([]uint32{line}, window, window+1, func(seen state.Sighting) bool {
+		lost = seen.Alert || !seen.Blind
+		return false
+	})
+	return lost, err
 }
 
 func inCurrentEpoch(head *state.Head, window int64) bool {

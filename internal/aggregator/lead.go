@@ -83,6 +83,9 @@ func (s *Server) bootstrap(ctx context.Context) error {
 		var step state.Command
 		switch head := s.store.Head(); {
 		case head.Restored:
+			if err := s.gatherRevocations(ctx); err != nil {
+				return err
+			}
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second))}
 		case head.Faults == nil && head.Cluster != "":
 			step = &state.TrackFaults{}

@@ -43,12 +43,13 @@ func (s *Server) listen(ctx context.Context) {
 		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
+	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering,
 		Routes: []listener.Route{
-			{Protocol: "h2", Serve: public.Admit},
-			{Protocol: "http/1.1", Serve: public.Admit},
+			{Protocol: "h2", Greet: greet, Serve: public.Admit},
+			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
 			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
 			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
@@ -74,8 +75,8 @@ func (s *Server) publicHandler() http.Handler {
 
 func (s *Server) hasToken(r *http.Request) bool {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	who, err := s.Folder.Tokens.Verify(strings.TrimSpace(token))
-	return err == nil && !s.store.Head().IsRevoked(who)
+	_, err := s.Verify(strings.TrimSpace(token))
+	return err == nil
 }
 
 func (s *Server) readersHandler() http.Handler {
@@ -92,7 +93,7 @@ func (s *Server) readersHandler() http.Handler {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s.Folder.Tokens, InContact: s.contact.within, Logger: s.Logger}))
+	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Logger: s.Logger}))
 	return mux
 }
 

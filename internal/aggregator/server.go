@@ -49,7 +49,6 @@ type Config struct {
 // Server is a running aggregator.
 type Server struct {
 	Config
-	pauses
 	id      uint64
 	raftLog *raftlog.Log
 	store   *state.Store
@@ -64,6 +63,8 @@ type Server struct {
 	metrics *metrics
 	admin   administration
 	contact contact
+	// revokedAtStart is from the folder. The state may lack some of it, until this aggregator serves.
+	revokedAtStart revocations
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	reasons   *reason.Asker
@@ -109,6 +110,9 @@ func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	var err error
+	if s.revokedAtStart, err = readRevocations(s.Folder.RevokedPath); err != nil {
+		return nil, err
+	}
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		Machine: s.store, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
@@ -120,7 +124,11 @@ func open(config Config) (*Server, error) {
 	s.mesh = peer.NewMesh(s.id, s.dialPeer)
 	s.reports = reports.New(s.store.Head, s.clock.Now)
 	s.metrics = newMetrics(s)
-	s.ingest = ingest.New(ingest.Config{Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: s.scorers.SetPolling, WarmupReports: &s.admin.warmupReports})
+	polling := func(collector uint32, windows int) {
+		s.scorers.SetPolling(collector, windows)
+		s.admin.warmupReports.SetPolling(collector, windows)
+	}
+	s.ingest = ingest.New(ingest.Config{Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: polling, WarmupReports: &s.admin.warmupReports})
 
 	s.windows = s.newWindows()
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
@@ -133,8 +141,9 @@ func open(config Config) (*Server, error) {
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
-	s.chores = append(s.chores, s.decideWindows, s.watchPauses, s.keepRevocations)
+	s.chores = append(s.chores, s.decideWindows)
 	s.clock.Logged = s.logged
+	s.wireRevocations()
 	s.wireReasons()
 	s.wireIncidents()
 	s.wireAdmin()

@@ -51,6 +51,8 @@ type Collector struct {
 	detector     *detect.Detector
 	lineTable    lineTable
 	doubts       doubts
+	rechecks     rechecks
+	unsaved      bool  // a doubt has moved on since the last save
 	askAt        int64 // the first window in which to ask for more baselines
 	readings     []reading
 	sources      sources

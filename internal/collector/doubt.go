@@ -19,7 +19,7 @@ import (
 // Where nobody can say what was expected, it waits for the line to improve
 // (improve.go), for an operator to accept it, or for the others to see it recover.
 //
-// A line that is not in doubt keeps its own baselines, whatever the cluster says.
+// A line that is not in doubt keeps its own baselines, whatever the cluster says. After a start it is rechecked (recheck.go).
 
 // A stage is how far a collector can judge a line in doubt.
 type stage int
@@ -40,6 +40,10 @@ const (
 	trialWindows = 32
 	// newsDelay is how many windows after a collector's own outlier the cluster's news of it may come, besides a wire.StatusDelay.
 	newsDelay = 8
+	// faintFault is the p-value from which a fault may alert, though it is not clear.
+	faintFault = 1e-7
+	// deadWindows is for how many windows a faulty line must not have answered for that to be its fault.
+	deadWindows = 3
 )
 
 // doubts holds the lines in doubt, by name. The collector's lock guards it.
@@ -51,16 +55,19 @@ type doubt struct {
 
 	p         float64 // the last verdict: NaN for none, and 0 before the first window
 	outlierIn int64   // the last window in which it was an outlier
-	verdicts  int     // that count towards trialWindows
+	verdicts  int     // that count towards its trial, or that it has given as a witness
 
-	askAt     int64 // the first window in which to ask for its baselines
-	inherited bool  // some baseline came from its committee
-	complete  bool  // and it needs no other
+	askAt     int64           // the first window in which to ask for its baselines
+	inherited bool            // some baseline came from its committee
+	complete  bool            // and it needs no other
+	departed  []wire.Baseline // those of them that the line had left
 
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
+	saw        bool              // it was witnessing against inherited baselines when it was saved
+	unreached  int               // windows for which it has never answered
 }
 
 // vouches reports whether a healthy verdict on the line can be believed. A line that is not in doubt has a nil d.
@@ -74,7 +81,7 @@ func clearFault(value float64) bool {
 // withhold returns a window's p-values, by line table index, without those that
 // cannot be trusted. The caller holds the lock.
 func (c *Collector) withhold(window int64, values []float64) []float64 {
-	if len(c.doubts) == 0 {
+	if len(c.doubts)+len(c.rechecks) == 0 {
 		return values
 	}
 	values = slices.Clone(values)
@@ -86,12 +93,13 @@ func (c *Collector) withhold(window int64, values []float64) []float64 {
 		if outlier {
 			d.outlierIn = window
 		}
-		// An unsure line's first outlier may be its repair.
-		if trusted := d.vouches() || outlier && (d.stage == trying || d.worse); !trusted || !d.heard {
+		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair.
+		if trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse); !trusted || !d.heard {
 			values[line] = math.NaN()
 		}
 		d.worse = outlier // Unless reconsider finds otherwise.
 	}
+	c.withholdUnchecked(values)
 	return values
 }
 
@@ -106,16 +114,18 @@ func (c *Collector) reconsider(window int64) {
 	}
 	var met []string
 	for name, d := range c.doubts {
-		line := c.lineTable.index[name]
+		line, before := c.lineTable.index[name], d.stage
 		switch faulty := news.faulty.Has(uint32(line)); {
 		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay+int64(wire.StatusDelay/c.config.Window):
 			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
 		case faulty && d.stage == learning:
 			*d, met = doubt{stage: unsure}, append(met, name)
-		case d.stage != learning && news.recovered(line):
-			*d = doubt{stage: learning, inherited: d.inherited, p: d.p}
+		case d.stage != learning && news.recovered(line), d.saw && news.onlyBlind(line): // The fault may have ended since the save.
+			*d = doubt{stage: learning, inherited: d.inherited || d.saw, p: d.p}
 		}
-		if d.heard = true; c.resolve(line, d, news, &judge) {
+		d.heard = true
+		ended := c.resolve(line, d, news, &judge)
+		if c.unsaved = c.unsaved || ended || d.stage == witnessing && before != witnessing; ended {
 			delete(c.doubts, name)
 		}
 	}
@@ -147,23 +157,41 @@ func (c *Collector) resolve(line int, d *doubt, news *faultNotice, judge *levelJ
 		if judged {
 			d.verdicts++
 		}
-		if over := d.verdicts > trialWindows; clearFault(d.p) || over && d.complete {
+		if over := d.verdicts > trialWindows; clearFault(d.p) || over && d.complete && (d.p <= faintFault || !c.stillDeparted(line, d)) {
 			d.stage, d.verdicts = witnessing, 0
-		} else if over {
+		} else if over && !d.complete {
 			c.detector.Relearn(line)
 			*d = doubt{stage: unsure, heard: true, askAt: never}
 		}
 	case unsure:
 		return c.awaitRepair(line, d, judge)
 	case witnessing:
+		if judged {
+			d.verdicts++
+		}
 	}
 	return false
+}
+
+// stillDeparted reports whether some metric is nearer to the level of its fault than to its inherited baseline.
+// Those may be too wide to show a faint fault, but their silence is then no repair.
+func (c *Collector) stillDeparted(line int, d *doubt) bool {
+	own := c.detector.Baselines(line)
+	return slices.ContainsFunc(d.departed, func(b wire.Baseline) bool {
+		level, ok := levelOf(own, b.Metric)
+		better := level.Bad == detect.High && b.Now < b.Usual || level.Bad == detect.Low && b.Now > b.Usual
+		return ok && (b.Alerting || !better) && math.Abs(b.Now-b.Usual) > min(b.Noise, movedShare*math.Abs(b.Usual)) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
+	})
 }
 
 // awaitRepair reports whether an unsure line has improved, and new baselines have borne that out.
 func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired bool) {
 	levels := slices.DeleteFunc(c.detector.Baselines(line), overflowed)
 	switch {
+	case c.detector.Unreached(line) && !clearFault(d.p):
+		d.unreached++
+	case d.unreached >= deadWindows: // It was dead, and its first answer has started its baselines afresh.
+		c.witness(line, d)
 	case clearFault(d.p) && len(levels)+len(d.baselines) == 0: // The fault is past a limit, and needs no baseline.
 		d.stage = witnessing
 	case d.relearning && judge.improved(d.baselines, levels, usual) && !c.detector.Learning(line, longestPoll):
@@ -195,10 +223,10 @@ func (c *Collector) typicalLevel(metric string) float64 {
 	return all[len(all)/2]
 }
 
-// withheld counts the lines that the collector cannot call healthy.
-func (d doubts) withheld() (lines int) {
-	for _, doubt := range d {
-		if !doubt.vouches() {
+// withheld counts the lines that the collector cannot call healthy. The caller holds the lock.
+func (c *Collector) withheld() (lines int) {
+	for _, name := range c.lineTable.lines {
+		if !c.doubts[name].vouches() || c.rechecks.holds(name) {
 			lines++
 		}
 	}

@@ -71,19 +71,28 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	if d == nil || d.askAt == never {
 		return
 	}
+	line := c.lineTable.index[name]
+	own, worked := c.detector.Baselines(line), c.detector.Worked(line)
+	paired, lost, cold := pairSiblings(expected.Baselines, own)
+	if cold && (d.stage == unsure || d.stage == learning) {
+		d.stage = unsure // It asks again.
+		return
+	}
+	expected.Baselines, expected.Complete = paired, expected.Complete && (!lost || d.vouches())
 	if !expected.Complete && (len(expected.Baselines)+len(expected.Worked) == 0 || d.vouches()) {
 		d.askAt += askAgainIfUnknown
 		return
 	}
-	if d.stage == unsure {
-		*d = doubt{stage: trying, heard: true}
+	wasUnsure := d.stage == unsure
+	if wasUnsure && expected.Complete && len(expected.Baselines) == 0 {
+		c.witness(line, d)
+	} else if wasUnsure {
+		*d = doubt{stage: trying, heard: true, departed: slices.DeleteFunc(slices.Clone(paired), nearBaseline)}
 	}
 	d.askAt, d.complete = never, expected.Complete
-	line := c.lineTable.index[name]
-	own, worked := c.detector.Baselines(line), c.detector.Worked(line)
 	for _, b := range expected.Baselines {
-		// A collector that sees the fault by its own baseline keeps that.
-		if level, ok := levelOf(own, b.Metric); !ok || !level.Alerting || d.stage != witnessing {
+		// A collector that sees the fault by its own baseline keeps that. One that saw the line well needs no spare.
+		if level, ok := levelOf(own, b.Metric); wasUnsure || !b.Spare && (!ok || !level.Alerting || d.stage != witnessing) {
 			c.detector.Inherit(line, detect.Baseline{
 				Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Alerting: b.Alerting, Now: b.Now,
 			})
@@ -94,6 +103,11 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		c.detector.InheritWorked(line, metric)
 		d.inherited = d.inherited || !slices.Contains(worked, metric)
 	}
+}
+
+// nearBaseline reports whether a metric showed no sign of its line's fault. A faint fault can alert in the cluster, and not in one collector's test.
+func nearBaseline(b wire.Baseline) bool {
+	return !b.Alerting && math.Abs(b.Now-b.Usual) <= max(b.Noise, movedShare*math.Abs(b.Usual))
 }
 
 // offer answers a question for as many of its lines as fit in a frame.
@@ -128,20 +142,22 @@ func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover
 	return answer
 }
 
-// expected returns what a new collector must be told of a line. While a fault shows, that
-// is only the metrics that show it: the others go on drifting, and are better learnt afresh.
+// expected returns what a new collector must be told of a line. While a fault shows, the baselines of the other metrics are spare.
 func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
-	if e.Complete = c.doubts[c.lineTable.lines[line]].vouches(); !e.Complete {
+	d := c.doubts[c.lineTable.lines[line]]
+	if e.Complete = d.vouches(); !e.Complete {
 		return e
 	}
-	e.Worked = c.detector.Worked(line)
 	levels := c.detector.Baselines(line)
+	// A witness that has only just met the line may not have had a sample of its levels yet.
+	unmet := d != nil && d.stage == witnessing && d.verdicts < detect.WarmUp && len(levels) == 0
+	e.Worked, e.Early = c.detector.Worked(line), unmet || c.detector.Learning(line, longestPoll)
 	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
 	for _, level := range levels {
 		b := wire.Baseline{
 			Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Wander: level.Wander, Step: level.Step, Strays: level.Strays, Alerting: level.Alerting, Now: level.Now,
 		}
-		if b.Valid() && (level.Alerting || !faulty) {
+		if b.Spare = faulty && !level.Alerting; b.Valid() {
 			e.Baselines = append(e.Baselines, b)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -12,11 +13,15 @@ import (
 
 // expecting has the cluster answer every question about L3 with one baseline.
 func (b *bench) expecting(usual, noise float64, complete bool) {
+	b.answering(wire.Expected{Complete: complete, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: usual, Noise: noise, Alerting: true}}})
+}
+
+func (b *bench) answering(expected wire.Expected) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ask = func(question wire.Handover) {
 		if answer := question.Reply(); slices.Contains(question.Asked, 3) {
-			answer.Answers[3] = wire.Expected{Complete: complete, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: usual, Noise: noise, Alerting: true}}}
+			answer.Answers[3] = expected
 			go b.onHandover(*answer)
 		}
 	}
@@ -145,6 +150,45 @@ func TestAnAnswerFitsItsFrame(t *testing.T) {
 		b.mu.Unlock()
 		if answer := b.onHandover(question); len(answer.Frame()) > wire.MaxHandoverSize || len(answer.Answers[0].Baselines) != 1 {
 			t.Errorf("%d bytes answer for %d lines", len(answer.Frame()), len(answer.Answers))
+		}
+	})
+}
+
+func TestAFaultThatInheritedBaselinesAreTooWideToShowIsBlindUntilItIsRepaired(t *testing.T) {
+	for _, noise := range []float64{8, 14} {
+		synctest.Test(t, func(t *testing.T) {
+			b := meetFaulty(t, "", detect.Low)
+			b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: 28, Now: 15, Noise: noise, Wander: 8, Alerting: true}}})
+			b.neverPasses(150, -15)
+			b.neverAlerts()
+		})
+	}
+}
+
+// The baseline was spare when it was kept, or its fault too faint for one collector to call it alerting.
+func TestABaselineThatWasNotAlertingHasItsTrialToo(t *testing.T) {
+	for _, spare := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := meetFaulty(t, "", detect.Low)
+			b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: 28, Now: 15, Noise: 8, Wander: 8, Spare: spare}}})
+			b.neverPasses(150, -15)
+		})
+	}
+}
+
+// Such an answer would say for 384 windows that the line has no level to lose.
+func TestAWitnessThatHasHadNoSampleAnswersEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 20)))
+		b.tell(troubleOf(l3, l3))
+		b.answering(wire.Expected{Complete: true})
+		time.Sleep(3 * window)
+		if got := b.offered(3); !got.Complete || !got.Early {
+			t.Errorf("before any sample it offers %+v", got)
+		}
+		b.poll(2 * warmUp)
+		if got := b.offered(3); got.Early || len(got.Baselines) != 1 {
+			t.Errorf("once warm it offers %+v", got)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -65,7 +66,12 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.generation++
 	}
 	c.lineTable = r
+	maps.DeleteFunc(c.rechecks, func(name string, _ *recheck) bool { _, stays := r.index[name]; return !stays })
 	c.accept(kept, starting)
+	if starting {
+		c.startRechecks()
+		c.bridgeGap()
+	}
 	revised := c.revise()
 	c.mu.Unlock()
 	for _, report := range revised {
@@ -95,10 +101,11 @@ func (c *Collector) accept(had []bool, starting bool) {
 	}
 	for line := range due {
 		name := c.lineTable.lines[line]
-		d := c.doubts[name]
+		d, unchecked := c.doubts[name], c.rechecks.holds(name)
 		delete(c.doubts, name)
+		delete(c.rechecks, name)
 		// Baselines that were saved, or inherited, before a change do not show which metric it was in.
-		if !c.detector.Accept(line) && (starting && d == nil || d != nil && d.inherited) {
+		if !c.detector.Accept(line) && (starting && d == nil || unchecked || d != nil && d.inherited) {
 			c.detector.Relearn(line)
 			c.doubts[name] = new(doubt)
 		}

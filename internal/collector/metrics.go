@@ -40,7 +40,7 @@ func (c *Collector) metricsHandler() http.Handler {
 	gauge("lines", "Lines covered by the last report.", func() float64 { return float64(c.stats.lines) })
 	gauge("outlier_lines", "Lines at or under the cut in the last report.", func() float64 { return float64(c.stats.outliers) })
 	gauge("no_data_lines", "Lines without a verdict in the last report.", func() float64 { return float64(c.stats.noData) })
-	gauge("doubted_lines", "Faulty lines that this collector cannot yet tell from healthy ones.", func() float64 { return float64(c.doubts.withheld()) })
+	gauge("doubted_lines", "Faulty lines that this collector cannot yet tell from healthy ones.", func() float64 { return float64(c.withheld()) })
 	gauge("test_seconds", "Time from starting on the last close to having its report.", func() float64 { return c.stats.testTime.Seconds() })
 	gauge("aggregator_links", "Open links to aggregators.", func() float64 { return float64(c.uplink.Linked()) })
 	gauge("pending_reports", "Reports whose windows are not known to be decided.", func() float64 { return float64(c.uplink.Pending()) })

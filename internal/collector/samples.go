@@ -59,14 +59,14 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 			return result
 		}
 	}
-	line, metric := int(s.Slot.Line), detect.MetricID(s.Slot.Metric)
-	sources := &c.sources.byMetric[metric]
-	if sources.other(line, s.Source) {
-		return sources.hold(line, reserve{s.Source, t, s.Value})
+	line := int(s.Slot.Line)
+	metric, result := c.sources.route(c.detector, detect.MetricID(s.Slot.Metric), line, reserve{series: s.Source, time: t, value: s.Value})
+	if result != taken {
+		return result
 	}
-	result := detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
+	result = detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
 	if result == taken || result == delayed {
-		sources.hear(line, s.Source, s.Value, uptime)
+		c.sources.byMetric[metric].hear(line, s.Source, s.Value, uptime)
 	}
 	return result
 }

@@ -17,6 +17,7 @@ import (
 // Baselines are saved every saveWindows windows, which is the most learning that
 // a crash loses, and no more often than minSaveInterval, to spare the disk.
 // After a start the first saves come sooner, since there may be nothing on the disk yet.
+// So does one after a doubt has moved on: a crash must not make a line unsure whose fault or health was seen.
 const (
 	saveWindows     = 30
 	minSaveInterval = 10 * time.Second
@@ -63,16 +64,26 @@ func (c *Collector) restore(config *uplink.Config) error {
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
 	for windows := int64(2); ctx.Err() == nil; windows = min(2*windows, saveWindows) {
-		schedule, now := c.schedule(), c.now()
-		after := schedule.LastClosed(now) + max(windows, int64(minSaveInterval/schedule.Window))
-		due := schedule.Close(after).Add(schedule.Window/4 + rand.N(schedule.Window/2))
-		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
+		c.awaitSave(ctx, windows)
 		if err := c.save(); err != nil {
 			c.logger.Error("cannot save the baselines", "error", err)
 			c.mu.Lock()
 			c.saveFailures++
 			c.mu.Unlock()
 		}
+	}
+}
+
+// awaitSave returns after so many windows, or when a doubt has moved on, or ctx ends.
+func (c *Collector) awaitSave(ctx context.Context, windows int64) {
+	for unsaved := false; windows > 0 && !unsaved && ctx.Err() == nil; {
+		schedule, now := c.schedule(), c.now()
+		step := max(1, int64(minSaveInterval/schedule.Window))
+		due := schedule.Close(schedule.LastClosed(now) + step).Add(schedule.Window/4 + rand.N(schedule.Window/2))
+		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
+		c.mu.Lock()
+		unsaved, c.unsaved, windows = c.unsaved, false, windows-step
+		c.mu.Unlock()
 	}
 }
 

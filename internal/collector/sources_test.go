@@ -107,3 +107,55 @@ func TestAnotherMeasurementNeverTakesOver(t *testing.T) {
 		b.wantLast(nil, nil)
 	})
 }
+
+// The fault makes the second series read like the first.
+func TestAFaultInASecondSeriesAlerts(t *testing.T) {
+	up, down, fallen := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}, poller{"way=down", 8, 0}
+	for name, replicas := range map[string][]poller{"alone": nil, "with a replica": {{"way=up,ha=b", 8, 0}}} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, data, assignment(0, names(0, 20)))
+			play := func(polls int, second poller) (alerting, blind int) {
+				return b.play(polls, append([]poller{up, second}, replicas...)...)
+			}
+			play(600, down)
+			b.stop()
+			b = newBench(t, data, assignment(0, names(0, 20)))
+			if alerting, _ := play(100, down); alerting > 0 {
+				t.Errorf("%s: %d windows alerted before the fault", name, alerting)
+			}
+			if alerting, _ := play(100, fallen); alerting < 9 {
+				t.Errorf("%s: %d of 10 windows alerted", name, alerting)
+			}
+			play(50, down)
+			b.wantLast(nil, nil)
+		})
+	}
+}
+
+// A replica of the first series wears its contest down, since the second no longer contests it.
+func TestSiblingsKeepTheirSeriesThroughARestart(t *testing.T) {
+	up, replica, down, data := poller{"way=up", 8, 0}, poller{"way=up,ha=b", 8, 0}, poller{"way=down", 28, 0}, t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		b.play(600, up, down, replica)
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 1)))
+		if alerting, _ := b.play(100, down, up, replica); alerting > 0 {
+			t.Errorf("%d of 10 windows alerted", alerting)
+		}
+	})
+}
+
+func TestASiblingKeepsItsSeriesThroughAChangeOfLines(t *testing.T) {
+	up, down, fallen := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}, poller{"way=down", 8, 0}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.play(600, up, down)
+		b.assign(assignment(0, names(0, 1)))
+		b.polled = names(0, 1)
+		if alerting, _ := b.play(30, up, fallen); alerting < 2 {
+			t.Errorf("%d of 3 windows alerted", alerting)
+		}
+	})
+}

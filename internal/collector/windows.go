@@ -120,6 +120,7 @@ func (c *Collector) learn(window int64) {
 	}
 	c.uplink.SetPolling(c.detector.Interval())
 	c.reconsider(window)
+	c.recheck()
 	c.reportWarmup()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

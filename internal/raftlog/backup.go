@@ -52,6 +52,9 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if options.Members == nil {
 		options.Members = image.header.Head.Membership.Members
 	}
+	if options.Removed != nil {
+		options.Members = slices.DeleteFunc(slices.Clone(options.Members), func(m Member) bool { return options.Removed(m.ID) })
+	}
 	if err := checkMembers(options.Members); err != nil {
 		return err
 	}

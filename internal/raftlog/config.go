@@ -89,6 +89,8 @@ type RestoreOptions struct {
 	ID uint64
 	// Members are those of the new cluster. Nil keeps the backup's.
 	Members []Member
+	// Removed, if set, says which of those must be left out.
+	Removed func(id uint64) bool
 	// Machine is loaded with the backup's state, and applies Commands to it.
 	Machine Machine
 	// Commands is called with the new lineage, once Machine is loaded. It may be nil.

@@ -3,6 +3,7 @@
 //
 //	go run ./lab/probing onset probes dead
 //	go run ./lab/probing cost icmp
+//	go run ./lab/probing crash
 //
 // It runs in namespaces of its own, so it needs no privilege and sends nothing
 // to any real network. It needs Debian's iproute2, nftables, prometheus,
@@ -24,6 +25,7 @@ const workVariable = "QUORVET_PROBING_WORK"
 type options struct {
 	Onset   onset  `cmd:"" help:"Time faults from their onset to Alertmanager."`
 	Cost    cost   `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
+	Crash   crash  `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
 	Floor   floor  `cmd:"" hidden:""`
 	Program string `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
 	Keep    bool   `help:"Keep the folder with the logs."`

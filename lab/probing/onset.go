@@ -18,6 +18,7 @@ type onset struct {
 	Source    string        `arg:"" enum:"probes,prometheus" help:"What measures the lines: probes or prometheus."`
 	Fault     string        `arg:"" enum:"dead,loss,flapping" help:"dead, loss (of 30%) or flapping (down for 15 s in every 30)."`
 	Lines     int           `default:"64"`
+	Lossy     bool          `help:"The last of the nine lines is not timed: it loses 30% of its probes from halfway through the healthy time."`
 	Every     time.Duration `default:"1s" help:"The time between probes of a line."`
 	Config    string        `type:"existingfile" placeholder:"FILE" help:"The collectors' config."`
 	Lag       time.Duration `default:"0s" help:"The cluster's lag. With prometheus and 2s or more, quorvet detect must give the same p-values."`
@@ -65,13 +66,18 @@ func (o *onset) Run(r *rig) error {
 		}
 	}
 	r.nft("table ip faults { chain input { type filter hook input priority 0; }; }")
-	time.Sleep(o.Healthy)
+	time.Sleep(o.Healthy / 2)
+	onsets := make([]time.Time, faults)
+	if o.Lossy {
+		onsets = onsets[:faults-1]
+		r.breakLine(faults-1, "loss")
+	}
+	time.Sleep(o.Healthy / 2)
 
 	began := time.Now()
-	var onsets [faults]time.Time
 	for line := range onsets {
 		time.Sleep(time.Until(began.Add(window * time.Duration(line) / faults)))
-		o.breakLine(r, line)
+		r.breakLine(line, o.Fault)
 		onsets[line] = time.Now()
 	}
 	seen := r.watchEvidence(o.Faulty)
@@ -84,12 +90,12 @@ func (o *onset) Run(r *rig) error {
 
 func (r *rig) nft(script string) { r.output("ip", "netns", "exec", "lines", "nft", script) }
 
-func (o *onset) breakLine(r *rig, line int) {
+func (r *rig) breakLine(line int, fault string) {
 	chain := fmt.Sprint("ip faults line", line)
-	drop := map[string]string{"loss": "numgen random mod 10 < 3"}[o.Fault]
+	drop := map[string]string{"loss": "numgen random mod 10 < 3"}[fault]
 	rule := fmt.Sprintf("add rule %s %s drop", chain, drop)
 	r.nft(fmt.Sprintf("add chain %s; %s; add rule ip faults input ip daddr %s jump line%d", chain, rule, address(line), line))
-	if o.Fault == "flapping" {
+	if fault == "flapping" {
 		go func() {
 			turns := []string{"flush chain " + chain, rule}
 			for range time.Tick(15 * time.Second) {
@@ -130,22 +136,22 @@ func (p *pages) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (p *pages) report(title string, onsets [faults]time.Time) {
+func (p *pages) report(title string, onsets []time.Time) {
 	p.Lock()
 	defer p.Unlock()
 	if len(p.first) == 0 {
 		fmt.Println(title, "raised no alert")
 	}
 	for name, first := range p.first {
-		delays, others := slices.Repeat([]float64{math.Inf(1)}, faults), 0
+		delays, others := slices.Repeat([]float64{math.Inf(1)}, len(onsets)), 0
 		for line, at := range first {
-			if line >= 0 && line < faults && at.After(onsets[line]) {
+			if line >= 0 && line < len(onsets) && at.After(onsets[line]) {
 				delays[line] = at.Sub(onsets[line]).Seconds()
 			} else {
 				others++
 			}
 		}
 		slices.Sort(delays)
-		fmt.Printf("%s: %s after a median of %.1f s %.1f, and %d other alerts\n", title, name, delays[faults/2], delays, others)
+		fmt.Printf("%s: %s after a median of %.1f s %.1f, and %d other alerts\n", title, name, delays[len(delays)/2], delays, others)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	Patience = 4
 	// learningPatience is how many it waits for metrics that are polled seldom: twenty polls, 90 windows apart.
 	learningPatience = 50
+	// learningPolls is how many polls a collector needs to learn a metric, with two to spare.
+	learningPolls = 22
 )
 
 // Cluster is what a Planner needs of the aggregator that it runs in.

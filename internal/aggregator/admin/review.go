@@ -27,11 +27,19 @@ type reviewer struct {
 	head          *state.Head
 	current, next *placement.Epoch
 	heard         map[uint32]Readiness
+	polling       []int64 // by current committee, the windows between polls that most of its members reach
 }
 
 func reviewStaged(head *state.Head, constraints placement.Constraints, answers []Readiness) review {
 	r := reviewer{head: head, current: head.Current.Epoch, next: head.Next.Epoch, heard: latestWord(answers)}
 	maps.DeleteFunc(r.heard, func(id uint32, _ Readiness) bool { return constraints.Excluded[id] })
+	for _, committee := range r.current.Committees {
+		said := make([]int64, len(committee.Members))
+		for seat, id := range committee.Members {
+			said[seat] = r.heard[id].Polling
+		}
+		r.polling = append(r.polling, majorityReaches(said))
+	}
 	for c, committee := range r.next.Committees {
 		if len(committee.Lines) > 0 {
 			r.lines(c, committee)
@@ -62,6 +70,27 @@ func (r *reviewer) dark(line uint32) bool {
 	return faults.Blind(line) && (faults.Kept(line) || faults.Owed(line) == state.RecoveryWindows)
 }
 
+// majorityReaches returns the largest value that most of some are at or over. It sorts them.
+func majorityReaches(values []int64) int64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// watched returns for how many windows a collector can have been learning the staged epoch's lines.
+func (r *reviewer) watched(id uint32) int64 {
+	change := r.next.Change
+	return min(r.heard[id].Known, r.head.Last-change.Ready+change.WarmUp)
+}
+
+// tooSoon reports whether so many windows are too few to learn a committee's lines, at the pace at which they
+// are polled now. A new collector cannot say so itself: it may not have heard of their slowest metric yet.
+func (r *reviewer) tooSoon(committee int, watched int64) bool {
+	return r.polling[committee] > 1 && watched < learningPolls*r.polling[committee]
+}
+
 // unready returns the positions of which a collector has no samples, and those that it is still learning.
 func (r *reviewer) unready(id uint32, lines int) (unfed, learning []uint32) {
 	heard, running := r.heard[id]
@@ -82,8 +111,9 @@ func (r *reviewer) unready(id uint32, lines int) (unfed, learning []uint32) {
 // lines notes which of those that come to a committee are cold.
 func (r *reviewer) lines(c int, committee placement.Committee) {
 	unfed, learning, absent := make([]int, len(committee.Lines)), make([]int, len(committee.Lines)), 0
+	var watched []int64
 	for _, id := range committee.Members {
-		if !r.running(id) {
+		if watched = append(watched, r.watched(id)); !r.running(id) {
 			absent++
 		}
 		lacks, learns := r.unready(id, len(committee.Lines))
@@ -94,10 +124,14 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 			learning[position]++
 		}
 	}
+	mostWatched := majorityReaches(watched)
 	for position, line := range committee.Lines {
 		was, _, moves := r.current.Position(line)
 		if moves && (was == c || r.next.Committees[was].Evacuated) {
 			continue
+		}
+		if moves && r.tooSoon(was, mostWatched) {
+			learning[position] = len(committee.Members)
 		}
 		if r.coming++; r.dark(line) { // It has no samples to warm up on, so it only needs its collectors running.
 			unfed[position], learning[position] = absent, 0
@@ -135,7 +169,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	for seat, id := range committee.Members {
 		unfed, learning := r.unready(id, len(committee.Lines))
 		switch newcomer := committee.Newcomers>>seat&1 == 1; {
-		case newcomer && (!r.running(id) || many(slices.Concat(unfed, learning))):
+		case newcomer && (!r.running(id) || many(slices.Concat(unfed, learning)) || r.tooSoon(c, r.watched(id))):
 			unready = append(unready, seat)
 			lost++
 		case !newcomer && (!r.running(id) || many(learning)): // One from an earlier step may still be learning.
@@ -145,7 +179,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	for _, seat := range unready {
 		id := committee.Members[seat]
 		displaces := seat >= len(before) || r.running(before[seat]) // A seat that is added raises what an alert needs.
-		if _, _, seated := r.current.Seat(id); displaces && (!seated || lost >= degraded(committee)) {
+		if _, _, seated := r.current.Seat(id); displaces && (!seated || lost >= degraded(committee) || r.running(id) && r.tooSoon(c, r.watched(id))) {
 			r.awaited = append(r.awaited, id)
 		}
 	}

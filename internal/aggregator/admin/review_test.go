@@ -98,6 +98,26 @@ func TestAMinorityCannotKeepLinesFromMoving(t *testing.T) {
 	}
 }
 
+func TestASuccessorIsAwaitedForAsLongAsMostMembersPollsTake(t *testing.T) {
+	const every, heir = 360, 14
+	head, constraints := newHead(t, 14)
+	stageFor(t, head, client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}})
+	committee, _, _ := head.Current.Seat(0)
+	for _, c := range []struct {
+		saying        int
+		staged, known int64 // polls since
+		wait          bool
+	}{{3, 1, 1, false}, {4, 20, 99, true}, {4, 99, 20, true}, {4, 23, 23, false}} {
+		heard := append(answers(head, func(_, _ uint32) bool { return false }), Readiness{Collector: 0}, Readiness{Collector: heir, Rehearses: true, Known: c.known * every})
+		for _, id := range head.Current.Committees[committee].Members[:c.saying] {
+			heard = append(heard, Readiness{Collector: id, Rehearses: true, Polling: every})
+		}
+		if head.Last = c.staged * every; reviewStaged(head, constraints, heard).mustWait(head) != c.wait {
+			t.Errorf("want %+v", c)
+		}
+	}
+}
+
 func TestRisksAreNamed(t *testing.T) {
 	for want, request := range map[string]client.ChangeRequest{
 		"it retires 279 of 280 lines": {Lines: []byte("line\nline-0\n")},

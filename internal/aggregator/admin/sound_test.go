@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -46,7 +47,7 @@ func (s *sentReports) of(w *client.Window) []sentReport {
 }
 
 // sound checks that every window from the given one up to now was published with no blind
-// line, and with the given lines among its alerts. Only a late report excuses one that was not.
+// line, and with the given lines among its alerts. Only late reports excuse one that was not, and at most a tenth.
 func (d *drill) sound(from int64, alerting ...string) {
 	d.Helper()
 	end, excused := d.now(), 0
@@ -65,13 +66,16 @@ func (d *drill) sound(from int64, alerting ...string) {
 		}
 		if w.Number >= end {
 			d.Logf("%d windows were sound, %d of them by their late lists", end-from+1, excused)
+			if int64(excused) > 1+(end-from)/10 {
+				d.Fatal("too many reports were late")
+			}
 			return
 		}
 	}
 }
 
 // excuse checks that each fault which a set lacks was named undecided and alerted late,
-// and that each blind line had a majority of verdicts on the way, some of them late.
+// and that each blind line had a majority of verdicts on the way, while the prompt ones left it open.
 func (d *drill) excuse(w *client.Window, missing []string) error {
 	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
 	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
@@ -86,16 +90,26 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 		}
 	}
 	for _, line := range d.unexplained(w) {
-		var members int
+		var members, onTime, strong int
 		var delays []time.Duration // of its verdicts
 		for _, r := range reports {
-			if position := slices.Index(r.duty.Lines, line); position >= 0 {
-				if members++; !slices.Contains(r.NoData, uint32(position)) {
-					delays = append(delays, r.delay)
+			position := slices.Index(r.duty.Lines, line)
+			if position < 0 {
+				continue
+			}
+			if members++; slices.Contains(r.NoData, uint32(position)) {
+				continue
+			}
+			if delays = append(delays, r.delay); r.delay <= prompt {
+				onTime++
+				if i := slices.Index(r.Lines, uint32(position)); i >= 0 && r.P[i] >= fdr.Strong {
+					strong++
 				}
 			}
 		}
-		if 2*len(delays) <= max(members, d.perLine) || slices.Max(delays) <= prompt {
+		seats := max(members, d.perLine)
+		open := 2*strong < seats && 2*(strong+seats-onTime) > seats
+		if 2*len(delays) <= seats || onTime == len(delays) || !open {
 			return fmt.Errorf("%s is blind, and of %d reports those with a verdict were sent after %v", line, members, delays)
 		}
 	}

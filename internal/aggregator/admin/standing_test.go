@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,31 +23,54 @@ func (d *drill) blind(w *client.Window) []string {
 	return answer.Lines
 }
 
-// lostBaselines has the healthy lines that alerted by chance, up to a window.
+// lostBaselines follows the healthy lines that have alerted by chance, up to a window.
 type lostBaselines struct {
 	through  int64
-	byChance map[string]bool
+	byChance map[string]chanceAlert
 }
 
-// loseBaselines says that the drill is about to do so. A line that has just
-// alerted is then rightly left blind, and that includes the odd false alert.
+type chanceAlert struct {
+	wellFor  int // windows since
+	relapsed bool
+}
+
+// loseBaselines says that the drill is about to do so.
 func (d *drill) loseBaselines() {
-	d.lost = &lostBaselines{through: d.first, byChance: map[string]bool{}}
+	d.lost = &lostBaselines{through: d.first, byChance: map[string]chanceAlert{}}
 }
 
-// unexplained returns a window's blind lines, but for those that a false alert left without baselines.
+// unexplained returns a window's blind lines. Once baselines are lost, it leaves out those that
+// nobody could tell from faults: they alerted by chance when they were last seen, or on and off.
 func (d *drill) unexplained(w *client.Window) []string {
 	if d.lost == nil || w.BlindLines == 0 {
 		return d.blind(w)
 	}
 	for ; d.lost.through < w.Number; d.lost.through++ {
-		for _, alert := range must.Get(d.operator.Set(d.Context(), d.lost.through, time.Minute)).Alerts() {
-			if _, broken := d.broken.Load(alert.Line); !broken {
-				d.lost.byChance[alert.Line] = true
-			}
+		d.followChanceAlerts(must.Get(d.operator.Await(d.Context(), d.lost.through, time.Minute)))
+	}
+	return slices.DeleteFunc(d.blind(w), func(line string) bool {
+		a, alerted := d.lost.byChance[line]
+		return alerted && (a.wellFor == 0 || a.relapsed)
+	})
+}
+
+func (d *drill) followChanceAlerts(w *client.Window) {
+	byChance, blind := d.lost.byChance, d.blind(w)
+	for line, a := range byChance {
+		if alerts(w, line) || slices.Contains(blind, line) || len(blind) < w.BlindLines {
+			continue
+		}
+		a.wellFor++
+		if byChance[line] = a; a.wellFor == state.RecoveryWindows {
+			delete(byChance, line)
 		}
 	}
-	return slices.DeleteFunc(d.blind(w), func(line string) bool { return d.lost.byChance[line] })
+	for _, alert := range w.Alerts {
+		if _, broken := d.broken.Load(alert.Line); !broken {
+			a := byChance[alert.Line]
+			byChance[alert.Line] = chanceAlert{relapsed: a.relapsed || a.wellFor > 0}
+		}
+	}
 }
 
 // unresolved checks that no window from the given one up to now called any of
@@ -87,11 +111,12 @@ func (d *drill) incidentOf(line string) client.Incident {
 	return all[0]
 }
 
-func (d *drill) untilBlind(lines ...string) {
+// untilUnwell waits until some lines are blind or alert, as they do if their baselines were handed over in time, and no other is blind.
+func (d *drill) untilUnwell(lines ...string) {
 	d.Helper()
-	slices.Sort(lines)
-	d.until(fmt.Sprint("just these are blind: ", lines), func(w *client.Window) bool {
-		return slices.Equal(slices.Sorted(slices.Values(d.unexplained(w))), lines)
+	d.until(fmt.Sprint("just these are unwell: ", lines), func(w *client.Window) bool {
+		silent := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return alerts(w, line) })
+		return slices.Equal(slices.Sorted(slices.Values(d.unexplained(w))), slices.Sorted(slices.Values(silent)))
 	})
 }
 
@@ -100,13 +125,13 @@ func (d *drill) outlast(since int64, repaired, accepted string) {
 	d.Helper()
 	d.pass(100)
 	d.unresolved(since, repaired, accepted)
-	d.untilBlind(repaired, accepted)
+	d.untilUnwell(repaired, accepted)
 
 	d.faults.Delete(repaired)
-	d.untilBlind(accepted)
+	d.untilUnwell(accepted)
 	d.unresolved(since, accepted)
 	d.run("accept", "--incident", fmt.Sprint(d.incidentOf(accepted).ID))
-	d.untilBlind()
+	d.untilUnwell()
 	d.until("the incidents resolve", func(w *client.Window) bool {
 		return len(w.Alerts) == 0 && d.incidentOf(repaired).State == "resolved" && d.incidentOf(accepted).State == "resolved"
 	})

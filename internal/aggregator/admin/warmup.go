@@ -18,15 +18,21 @@ type Readiness struct {
 	// it is learning. It is nil if the collector has not yet reported on the epoch in question.
 	Window   int64
 	Findings wire.Findings
+	// Polling is how many windows it says pass between its polls, and Known for how many it has been heard of.
+	Polling, Known int64
 }
 
 // latestWord returns, for each collector that is running, the most that any aggregator knows.
 func latestWord(answers []Readiness) map[uint32]Readiness {
 	heard := map[uint32]Readiness{}
 	for _, answer := range answers {
-		if held, ok := heard[answer.Collector]; !ok || answer.Window > held.Window || !held.Rehearses {
-			heard[answer.Collector] = answer
+		held, ok := heard[answer.Collector]
+		polling, known := max(held.Polling, answer.Polling), max(held.Known, answer.Known)
+		if !ok || answer.Window > held.Window || !held.Rehearses {
+			held = answer
 		}
+		held.Polling, held.Known = polling, known
+		heard[answer.Collector] = held
 	}
 	return heard
 }
@@ -34,8 +40,9 @@ func latestWord(answers []Readiness) map[uint32]Readiness {
 // WarmupReports holds what one aggregator has heard. Its zero value is ready, and
 // it is safe for concurrent use.
 type WarmupReports struct {
-	mu    sync.Mutex
-	heard map[uint32]warmupReport
+	mu      sync.Mutex
+	heard   map[uint32]warmupReport
+	polling map[uint32]int
 }
 
 type warmupReport struct {
@@ -47,6 +54,16 @@ type warmupReport struct {
 
 // Seen notes that a collector is running.
 func (r *WarmupReports) Seen(collector uint32) { r.update(collector, func(*warmupReport) {}) }
+
+// SetPolling takes a collector's word for how many windows pass between its polls.
+func (r *WarmupReports) SetPolling(collector uint32, windows int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.polling == nil {
+		r.polling = map[uint32]int{}
+	}
+	r.polling[collector] = windows
+}
 
 // Take keeps a collector's latest warm-up report.
 func (r *WarmupReports) Take(collector uint32, epoch uint64, window int64, findings wire.Findings) {
@@ -81,6 +98,7 @@ func (r *WarmupReports) List(head *state.Head, reporting []uint64, epoch uint64)
 			continue
 		}
 		entry := Readiness{Collector: id, Rehearses: last.epoch != 0 || time.Since(last.first) < firstRehearsal}
+		entry.Polling, entry.Known = int64(r.polling[id]), int64(time.Since(last.first)/head.Schedule.Window)
 		if last.epoch == epoch {
 			entry.Window, entry.Findings = last.window, last.findings
 		}

@@ -84,6 +84,27 @@ func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
 	newCaller(t, c, 0, identity.Reader).get(200, window)
 }
 
+func TestAReplicaThatIsCutOffTellsNobodyWhoSitsWhere(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide(apitest.Lines(0, 1), nil)
+	replica, ana := c.Replicas[0], newCaller(t, c, 0, identity.Operator)
+	const evidence, committees = "/v1/evidence?line=line-0&stale=true", "/v1/committees?stale=true"
+	names := func(path string) bool { return strings.Contains(ana.get(200, path), "collector-") }
+	same(t, "names, with a majority", names(evidence) && names(committees), true)
+
+	replica.Set(apitest.CutOff)
+	c.Commit(&state.Revoke{Role: identity.Operator, Name: "ana"})
+	same(t, "names, when cut off", names(evidence), false)
+	for _, path := range []string{committees, "/v1/suspects?stale=true", "/v1/backup?stale=true"} {
+		if body := ana.get(503, path); !strings.Contains(body, "`alone`") {
+			t.Errorf("%s: %s", path, body)
+		}
+	}
+
+	replica.DeclaredAlone.Store(true)
+	same(t, "names, on an administrator's word", names(evidence) && names(committees), true)
+}
+
 func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 	c := start(t, apitest.Options{})
 	c.Decide(apitest.Lines(0, 48), nil)

@@ -31,8 +31,6 @@ type Cluster interface {
 	// makes of its result. After any error but a state.Refusal it may yet commit.
 	// It passes the command through state.Guard.
 	Submit(ctx context.Context, command state.Command) ([]byte, error)
-	// JustWoke reports whether this process was stopped until a moment ago.
-	JustWoke() bool
 	// Now is the cluster's time.
 	Now() time.Time
 	// Status describes the cluster, even while this node recovers. The API fills

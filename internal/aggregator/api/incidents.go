@@ -130,7 +130,8 @@ func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pageAt(c, kept, func(e state.LineEvidence) client.Evidence { return s.publicEvidence(c, i.Window, e) })
+	named := s.maySeeSeats(c)
+	return pageAt(c, kept, func(e state.LineEvidence) client.Evidence { return s.publicEvidence(i.Window, e, named) })
 }
 
 func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {

@@ -134,9 +134,6 @@ func TestAChangeWithNoPositionDatesFromItsArrival(t *testing.T) {
 	time.Sleep(time.Second)
 	must.Get(io.WriteString(conn, body))
 	same(t, "status", must.Get(bufio.NewReader(conn).ReadString('\n')), "HTTP/1.1 503 Service Unavailable\r\n")
-
-	c.Replicas[0].Woke.Store(true)
-	operator.expect(http.StatusServiceUnavailable, http.MethodPost, "/v1/retention", body)
 	same(t, "retention", c.Head().Retention, 500)
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // historyBudget is how long one page of a line's history may search.
@@ -126,7 +125,7 @@ func (s *server) evidence(c *call) (any, error) {
 	if e.Line = line; err == nil && len(e.Testimonies) == 0 {
 		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
 	}
-	return s.publicEvidence(c, window, e), err
+	return s.publicEvidence(window, e, s.maySeeSeats(c)), err
 }
 
 // keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.
@@ -161,7 +160,7 @@ func publicReason(r wire.Reason) client.Reason {
 var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.NoData, wire.Missing, wire.Quarantined}
 
 // publicEvidence orders testimonies by what they say, which tells a reader nothing of seats.
-func (s *server) publicEvidence(c *call, window int64, e state.LineEvidence) client.Evidence {
+func (s *server) publicEvidence(window int64, e state.LineEvidence, named bool) client.Evidence {
 	epoch := s.Store.Head().Current
 	said := slices.SortedStableFunc(slices.Values(e.Testimonies), func(a, b wire.Testimony) int {
 		return cmp.Or(cmp.Compare(slices.Index(verdictOrder, a.Verdict), slices.Index(verdictOrder, b.Verdict)), cmp.Compare(b.P, a.P))
@@ -171,7 +170,7 @@ func (s *server) publicEvidence(c *call, window int64, e state.LineEvidence) cli
 		if t.Verdict == wire.Outlier {
 			public.P = t.P.Float()
 		}
-		if c.who.Role == identity.Operator {
+		if named {
 			public.Collector = epoch.Collectors[t.Collector].Name
 		}
 		return public

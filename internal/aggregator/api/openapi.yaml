@@ -667,7 +667,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}, description: "The most items on a page."}
     from: {name: from, in: query, schema: {type: string, format: date-time}, description: "The start of a period."}
     to: {name: to, in: query, schema: {type: string, format: date-time}, description: "The end of a period, not included."}
-    stale: {name: stale, in: query, schema: {type: boolean}, description: "Answer even if this replica cannot reach a majority, and so may be behind."}
+    stale: {name: stale, in: query, schema: {type: boolean}, description: "Answer even if this replica cannot reach a majority, and so may be behind. What only operators may read then needs the file `alone` in its folder."}
   schemas:
     Error:
       type: object

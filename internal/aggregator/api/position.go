@@ -9,13 +9,20 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
-// prompt is how long a change that names no position may wait here, and still be taken for new.
+// prompt is how long ago the sender of a change with no position may have been sighted, for it to be taken for new.
 const prompt = time.Second
+
+// vouchLife is the same for a vouch, which speaks of the disks that are running. It allows for a slow network.
+const vouchLife = 5 * time.Second
 
 // mostOvertakes is how often it goes behind other changes before it is sent back.
 const mostOvertakes = 100
 
-var errHeldUp = unavailable("the request was held up, and a newer change may have overtaken it: send it again")
+// heldUp refuses a request that may be late. Only a sender that still wants it will send it again.
+func (c *call) heldUp() error {
+	c.reconnect()
+	return unavailable("the request may have been held up, and overtaken by a newer change: send it again")
+}
 
 // showPosition tells the sender a position that its answer is at least as new as.
 func (s *server) showPosition(c *call) error {
@@ -36,6 +43,9 @@ func (s *server) runChange(r route, c *call) (any, error) {
 		if err := s.admit(r, c); err != nil {
 			return nil, err
 		}
+		if time.Since(s.lastSighting(c).at) > vouchLife {
+			return nil, c.heldUp()
+		}
 		return r.handle(c)
 	}
 	text := c.Header.Get(client.PositionHeader)
@@ -52,29 +62,29 @@ func (s *server) runChange(r route, c *call) (any, error) {
 	return s.runAt(seen, r, c)
 }
 
-// runUnplaced serves a sender that names no position. Its request is taken to date from
-// its arrival. While it makes prompt progress, it goes behind any change that overtakes it.
+// runUnplaced serves a sender that names no position. Its request dates from its last
+// sighting. While it makes prompt progress, it goes behind any change that overtakes it.
 func (s *server) runUnplaced(r route, c *call) (any, error) {
-	if s.Cluster.JustWoke() { // The request may have lain in its socket all that time.
-		return nil, errHeldUp
+	if c.ProtoMajor > 1 { // Or this change would overtake the sender's next.
+		c.reconnect()
 	}
-	since := time.Now()
-	seen, err := s.Store.Position()
-	if err == nil {
-		err = s.admit(r, c)
-	}
+	last := s.lastSighting(c)
+	err := s.admit(r, c)
 	for overtakes := 0; err == nil; overtakes++ {
-		latest, readErr := s.Store.Position()
-		timely := readErr == nil && time.Since(since) < prompt
+		latest := sight(s.Store)
+		timely := latest.at.Sub(last.at) < prompt
 		if timely {
-			seen, since = latest, time.Now()
+			last = *latest
 		}
+		last.position.Window = latest.position.Window // A connection's age says nothing against a request.
 		var answer any
-		switch answer, err = s.runAt(seen, r, c); {
+		switch answer, err = s.runAt(last.position, r, c); {
+		case !timely && errors.Is(err, state.ErrUnseenNews):
+			return nil, c.heldUp()
 		case !errors.Is(err, state.ErrOvertaken):
 			return answer, err
 		case !timely || overtakes == mostOvertakes:
-			return nil, errHeldUp
+			return nil, c.heldUp()
 		}
 		err = s.freshen(c)
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,6 +94,9 @@ func (s *server) handler(r route) http.Handler {
 		if err != nil {
 			answer = s.refusal(c, err)
 		}
+		if c.who.Role == identity.Operator {
+			s.sightAgain(c)
+		}
 		respond(w, answer)
 	})
 }
@@ -106,7 +108,7 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	if r.need != running {
-		if err := s.mayServe(c); err != nil {
+		if err := s.mayServe(c, revocationBound(r, c)); err != nil {
 			return nil, err
 		}
 	}
@@ -126,18 +128,32 @@ func (s *server) run(r route, c *call) (any, error) {
 // which readers still want history, so the bound outlasts a reboot.
 const RevocationBound = 10 * time.Minute
 
-// mayServe refuses all readers of a replica that is recovering, or that may have missed a revocation for too long.
-func (s *server) mayServe(c *call) error {
+// revocationBound allows no time for what only operators may read, since that shows who sits
+// on each committee. All of it passes a barrier anyway, unless it is asked for with ?stale=true.
+func revocationBound(r route, c *call) time.Duration {
+	if r.access == operators && c.query.Has("stale") {
+		return 0
+	}
+	return RevocationBound
+}
+
+// mayServe refuses all readers of a replica that is recovering, or that may have missed a revocation for longer than bound.
+func (s *server) mayServe(c *call, bound time.Duration) error {
 	switch {
 	case !s.Cluster.Serving():
 		return errRecovering
-	case s.InContact == nil || s.InContact(RevocationBound):
+	case s.InContact == nil || s.InContact(bound):
 		return nil
 	case s.barrier(c.Context()) != nil:
-		return unavailable(fmt.Sprintf("this aggregator has reached no majority for %.0f minutes, so it cannot know which tokens are revoked; "+
-			"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day", RevocationBound.Minutes()))
+		return unavailable("this aggregator reaches no majority, so it cannot know which tokens are revoked; " +
+			"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day")
 	}
 	return s.unrevoked(c)
+}
+
+// maySeeSeats reports whether the caller of a readers' route is an operator who has surely not been revoked.
+func (s *server) maySeeSeats(c *call) bool {
+	return c.who.Role == identity.Operator && (!c.query.Has("stale") || s.mayServe(c, 0) == nil)
 }
 
 func (s *server) freshen(c *call) error {

@@ -24,17 +24,20 @@ const (
 // Any majority holds an honest member. So a level that a majority lie close to
 // is close to an honest one, and a metric that a majority leave out is one that
 // an honest member needs no baseline for. The result is complete only if each
-// metric is settled in one of those ways.
+// metric is settled in one of those ways. A spare baseline counts as left out, and is passed on if they agree on it.
 func agree(answers []wire.Expected, majority int) wire.Expected {
 	offered, worked := make([][]wire.Baseline, len(answers)), map[string]int{}
+	warm := 0
 	for i, answer := range answers {
-		offered[i] = answer.Baselines
+		if offered[i] = answer.Baselines; !answer.Early {
+			warm++
+		}
 		for _, metric := range slices.Compact(slices.Sorted(slices.Values(answer.Worked))) {
 			worked[metric]++
 		}
 	}
 	baselines := fdr.ByName(offered, func(b wire.Baseline) string { return b.Metric })
-	result := wire.Expected{Complete: len(answers) >= majority}
+	result := wire.Expected{Complete: len(answers) >= majority, Early: warm < majority}
 	carried := func(votes int) bool {
 		result.Complete = result.Complete && max(votes, len(answers)-votes) >= majority
 		return votes >= majority
@@ -45,11 +48,15 @@ func agree(answers []wire.Expected, majority int) wire.Expected {
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(baselines)) {
-		if carried(len(baselines[metric])) {
-			baseline, agreed := middle(baselines[metric], majority)
-			if result.Complete = result.Complete && agreed; baseline.Valid() {
-				result.Baselines = append(result.Baselines, baseline)
-			}
+		all := baselines[metric]
+		needed := carried(len(slices.DeleteFunc(slices.Clone(all), func(b wire.Baseline) bool { return b.Spare })))
+		if len(all) < majority {
+			continue
+		}
+		baseline, agreed := middle(all, majority)
+		result.Complete, baseline.Spare = result.Complete && (agreed || !needed), !needed
+		if baseline.Valid() && (agreed || needed) {
+			result.Baselines = append(result.Baselines, baseline)
 		}
 	}
 	return result

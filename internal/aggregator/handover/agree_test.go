@@ -57,6 +57,18 @@ func TestLevelsThatDependOnThePollerAreCoveredButNotComplete(t *testing.T) {
 	}
 }
 
+func TestASpareBaselineIsPassedOnOnlyIfItIsAgreed(t *testing.T) {
+	for spread, want := range map[float64]int{0: 1, 5: 0} {
+		var answers []wire.Expected
+		for i := range 5 {
+			answers = append(answers, wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "rtt", Usual: 10 + spread*float64(i), Noise: 0.2, Spare: true}}})
+		}
+		if got := agree(answers, 3); !got.Complete || len(got.Baselines) != want {
+			t.Errorf("levels %g apart give %+v", spread, got)
+		}
+	}
+}
+
 func TestAProbeHasWorkedIfAMajoritySaysSo(t *testing.T) {
 	honest, liar := wire.Expected{Complete: true, Worked: []string{"ping"}}, wire.Expected{Complete: true, Worked: []string{"link", "link", "link"}}
 	if got := agree([]wire.Expected{honest, liar, honest, liar, honest}, 3); !got.Complete || !slices.Equal(got.Worked, honest.Worked) {

@@ -35,12 +35,15 @@ type carrier struct {
 	faulty, off []string
 	faults      sync.Map // a line's name to its telemetry.Fault
 	liars       sync.Map // the names of collectors that see nothing wrong
-	// slow gives every line a second metric, polled every five minutes, and broken names the lines on which it has failed.
-	slow   atomic.Bool
-	broken sync.Map
-	// probed gives every line a probe, and dead names the lines that do not answer it.
+	// slow gives every line a second metric, polled once in so many windows, and broken names the lines on which it has failed.
+	// The polls are spread over those windows, unless together is set.
+	slow     atomic.Int64
+	together atomic.Bool
+	broken   sync.Map
+	// probed gives every line a probe, and loss has the share that some lines lose.
 	probed atomic.Bool
-	dead   sync.Map
+	loss   sync.Map
+	data   map[string]string // the folders of the collectors that have one
 	stops  map[string]func()
 }
 
@@ -78,12 +81,12 @@ func (c *carrier) set(kind telemetry.FaultKind, lines ...string) {
 	}
 }
 
-// start runs a collector that has no baselines.
+// start runs a collector, which has no baselines unless it has a folder.
 func (c *carrier) start(name string) {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
 	running := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: c.Network.Start(name).Dial},
-		Window: c.Schedule.Window, Test: telemetry.Config(),
+		Window: c.Schedule.Window, Test: telemetry.Config(), Data: c.data[name],
 		Poll: func(window int64, lines []string, d *detect.Detector) {
 			ids := make([]uint32, len(lines))
 			for i, line := range lines {
@@ -107,12 +110,17 @@ func (c *carrier) start(name string) {
 }
 
 func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, window int64) {
-	if !c.slow.Load() {
+	every := c.slow.Load()
+	if every == 0 {
 		return
 	}
 	metric, _ := d.Metric("slow")
 	for position, line := range lines {
-		if (window+int64(ids[position]))%30 != 0 {
+		turn := window
+		if !c.together.Load() {
+			turn += int64(ids[position])
+		}
+		if turn%every != 0 {
 			continue
 		}
 		value := 30 + 0.1*rand.NormFloat64()
@@ -131,11 +139,12 @@ func (c *carrier) probe(d *detect.Detector, lines []string, window int64) {
 	}
 	metric, _ := d.Metric("probe_success")
 	for position, line := range lines {
-		success := 1.0
-		if _, dead := c.dead.Load(line); dead {
-			success = 0
-		}
+		loss, _ := c.loss.LoadOrStore(line, 0.0)
 		for second := range time.Duration(10) {
+			success := 1.0
+			if rand.Float64() < loss.(float64) {
+				success = 0
+			}
 			d.Observe(position, metric, c.Schedule.Start(window).Add(second*time.Second), success)
 		}
 	}
@@ -256,14 +265,7 @@ func TestFaultsOutliveTheLossOfEveryBaseline(t *testing.T) {
 			a.Start()
 		}
 		c.Await("the cluster to be whole", c.Whole)
-		for name := range c.stops {
-			c.start(name)
-		}
-		for range 2 * detect.WarmUp {
-			if alerts, blind := c.next(); len(without(c.faulty, slices.Concat(alerts, blind))) > 0 {
-				c.t.Fatalf("of %v, only %v alert and %v are blind", c.faulty, alerts, blind)
-			}
-		}
+		c.wipe()
 		c.finish()
 	})
 }
@@ -273,18 +275,18 @@ func TestADeadLineAlertsAfterAMove(t *testing.T) {
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 1, 1, func(c *carrier) {
 		died, unreachable := []string{"line-1", "line-2", "line-3", "line-4", "line-5", "line-6"}, []string{"line-7", "line-8", "line-9", "line-10"}
 		for _, line := range unreachable {
-			c.dead.Store(line, true)
+			c.loss.Store(line, 1.0)
 		}
 		c.probed.Store(true)
 		c.skip(5)
 		for _, line := range died {
-			c.dead.Store(line, true)
+			c.loss.Store(line, 1.0)
 		}
 		c.skip(5)
 		c.faulty, c.off = append(c.faulty, died...), unreachable
 		c.change(client.ChangeRequest{Remove: c.members(1)[:1]}, 100)
 		c.expect(40, c.faulty, unreachable, nil)
-		c.dead.Clear()
+		c.loss.Clear()
 		c.skip(5)
 		c.expect(10, c.faulty[:1], nil, slices.Concat(died, unreachable))
 	})

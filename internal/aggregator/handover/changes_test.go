@@ -41,17 +41,19 @@ func TestEveryChangeFinishesOnAnOrdinaryCarrier(t *testing.T) {
 	}
 }
 
+var moves = map[string]func(*carrier) client.ChangeRequest{
+	"lines": func(c *carrier) client.ChangeRequest { return client.ChangeRequest{Remove: c.members(1)[:1]} },
+	"seats": func(c *carrier) client.ChangeRequest {
+		old := c.members(1)
+		return client.ChangeRequest{Enrol: []client.Enrolment{{Name: "a", Replaces: old[0]}, {Name: "b", Replaces: old[1]}}}
+	},
+}
+
 func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
-	for name, request := range map[string]func(*carrier) client.ChangeRequest{
-		"lines": func(c *carrier) client.ChangeRequest { return client.ChangeRequest{Remove: c.members(1)[:1]} },
-		"seats": func(c *carrier) client.ChangeRequest {
-			old := c.members(1)
-			return client.ChangeRequest{Enrol: []client.Enrolment{{Name: "a", Replaces: old[0]}, {Name: "b", Replaces: old[1]}}}
-		},
-	} {
+	for name, request := range moves {
 		t.Run(name, func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 2, 2, func(c *carrier) {
-				c.slow.Store(true)
+				c.slow.Store(30)
 				c.skip(30 * (detect.WarmUp + 2))
 				var broken []string
 				breakEveryOther := func(first int) {
@@ -67,6 +69,28 @@ func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
 				breakEveryOther(2)
 				c.skip(4 * 30)
 				c.expect(30, broken, c.off, nil)
+			})
+		})
+	}
+}
+
+// The new collectors do not hear of the metric during an ordinary warm-up.
+func TestAMoveWaitsForAMetricThatIsPolledEveryTwentyMinutes(t *testing.T) {
+	const every = 120
+	for name, request := range moves {
+		t.Run(name, func(t *testing.T) {
+			onCarrier(t, simcluster.Config{Lines: 40, Collectors: 6}, oneMetric, 1, 1, func(c *carrier) {
+				c.together.Store(true)
+				c.slow.Store(every)
+				c.skip(every*(detect.WarmUp+3) - int(c.window%every) + 1)
+				c.change(request(c), 3*every*detect.WarmUp)
+				var broken []string
+				for id := 1; id < 20; id++ {
+					broken = append(broken, fmt.Sprint("line-", id))
+					c.broken.Store(fmt.Sprint("line-", id), true)
+				}
+				c.skip(4 * every)
+				c.expect(10, broken, c.off, nil)
 			})
 		})
 	}

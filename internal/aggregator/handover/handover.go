@@ -2,7 +2,9 @@
 // collectors who saw them healthy to those who come later.
 //
 //  1. Each aggregator asks the committees that are linked to it about the lines
-//     that [state.ActiveFaults] says are owed baselines.
+//     that [state.ActiveFaults] says are owed baselines. They take turns, but a
+//     fault that lasts is asked about at once, before a crash can lose what they know.
+//     If they are still learning the line, it is asked about again until they are warm.
 //  2. It takes what a majority agree on (agree.go), and commits that to the log.
 //  3. A collector that is new to such a line asks any aggregator, and is answered from the log.
 //
@@ -30,7 +32,8 @@ type pace struct {
 	lines int
 	// A line is asked about once it has been owed baselines for so many windows. Most faults and gaps are over sooner.
 	faultyFor, blindFor int
-	// Every so many questions, active faults are asked about again, since other metrics may have come to show them.
+	// Every so many questions, active faults are asked about again, since their lines drift.
+	// One that has relapsed, or whose answer was early, is asked about in every turn.
 	refresh int64
 }
 
@@ -38,6 +41,22 @@ type pace struct {
 var (
 	calm    = pace{every: 32, lines: 16, faultyFor: state.RecoveryWindows, blindFor: state.RecoveryWindows, refresh: 12}
 	hurried = pace{every: 8, lines: 64, faultyFor: 1, blindFor: 4, refresh: 4}
+)
+
+// Out of turn, an aggregator looks at so many lasting faults in a window, and asks at most so many committees.
+const mostLasting, mostUrgent = 1024, 16
+
+// After an early answer it asks again every so many windows, until the collectors are warm.
+const earlyEvery = 4
+
+// An urgency says why a poll was opened. A poll replaces one of a lower urgency.
+// Of those that are out of turn, only a complete result is kept.
+type urgency int
+
+const (
+	afterEarly urgency = iota
+	forLasting
+	inTurn
 )
 
 // The members have so many windows, and so much time, to answer. Each is asked
@@ -63,6 +82,8 @@ type Exchange struct {
 	Config
 	mu    sync.Mutex
 	polls map[int]*poll // by committee
+	// early has the lines whose last answer here was early, and the window of its question. Only Run uses it.
+	early map[uint32]int64
 }
 
 // A poll is a question to a committee, and its answers so far.
@@ -70,6 +91,7 @@ type poll struct {
 	question *wire.Handover
 	head     *state.Head // as it was asked
 	closes   time.Time
+	urgency  urgency
 	// heard masks the seats that have answered, and answers holds what they said, by seat.
 	heard   uint64
 	answers []map[uint32]wire.Expected
@@ -77,7 +99,7 @@ type poll struct {
 
 // New returns an Exchange that asks nothing until it runs.
 func New(config Config) *Exchange {
-	return &Exchange{Config: config, polls: map[int]*poll{}}
+	return &Exchange{Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}}
 }
 
 // Run closes and opens polls after each window, until ctx ends.
@@ -96,44 +118,94 @@ func (x *Exchange) Run(ctx context.Context) {
 			cancel()
 		}
 		head = x.Store.Head()
-		x.open(head, last)
+		if head.Current != nil {
+			x.open(head, last)
+			x.openUrgent(head)
+		}
 		last = head.Last
 	}
 }
 
 // open asks the committees whose turn has come since an earlier window.
 func (x *Exchange) open(head *state.Head, since int64) {
-	if head.Current == nil {
-		return
-	}
 	pace := calm
 	if head.Next != nil || head.Current.Change.Unfinished {
 		pace = hurried
 	}
 	for c, committee := range head.Current.Committees {
 		turn := func(window int64) int64 { return (window + int64(c) + int64(x.ID)*(pace.every/3+1)) / pace.every }
-		if turn(head.Last) == turn(since) || head.Evacuating(c) {
-			continue
+		if turn(head.Last) != turn(since) {
+			early := func(line uint32) bool {
+				found, _ := x.Store.Expected(head, []uint32{line}) // An error shows when a collector asks.
+				return found[line].Early
+			}
+			x.ask(head, c, pace.wanted(head.Faults, committee.Lines, turn(head.Last), early), inTurn)
 		}
-		asked := pace.wanted(head.Faults, committee.Lines, turn(head.Last))
-		if len(asked) == 0 {
-			continue
-		}
-		x.mu.Lock()
-		if x.polls[c] == nil {
-			x.polls[c] = &poll{
-				question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: asked},
-				head:     head, closes: time.Now().Add(answerWindows*head.Schedule.Window + answerTime), answers: make([]map[uint32]wire.Expected, len(committee.Members)),
+	}
+}
+
+// openUrgent asks about lasting faults, and then about those with early answers.
+// It starts at a random line, so that those which get no answer do not keep others out.
+func (x *Exchange) openUrgent(head *state.Head) {
+	asked, seen := map[int][]uint32{}, 0
+	committees := map[urgency][]int{}
+	add := func(line uint32, why urgency) {
+		if c, position, ok := head.Current.Position(line); ok && len(asked[c]) < calm.lines {
+			if asked[c] = append(asked[c], position); len(asked[c]) == 1 {
+				committees[why] = append(committees[why], c)
 			}
 		}
-		x.mu.Unlock()
 	}
+	for line := range head.Faults.Lasting(rand.Uint32()) {
+		add(line, forLasting)
+		if seen++; seen == mostLasting {
+			break
+		}
+	}
+	for line, window := range x.early {
+		if seen++; seen > mostLasting {
+			break
+		}
+		switch {
+		case head.Last-window < earlyEvery: // Its commit may not have reached this replica yet.
+		case head.Faults.Has(line) && head.Faults.Kept(line):
+			add(line, afterEarly)
+		default:
+			delete(x.early, line)
+		}
+	}
+	opened := 0
+	for _, why := range []urgency{forLasting, afterEarly} {
+		for _, c := range committees[why] {
+			if opened < mostUrgent && x.ask(head, c, asked[c], why) {
+				opened++
+			}
+		}
+	}
+}
+
+// ask opens a poll, unless the committee has one that is as urgent.
+func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why urgency) (opened bool) {
+	if len(positions) == 0 || head.Evacuating(committee) {
+		return false
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if p := x.polls[committee]; p != nil && p.urgency >= why {
+		return false
+	}
+	x.polls[committee] = &poll{
+		question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: positions},
+		head:     head, closes: time.Now().Add(answerWindows*head.Schedule.Window + answerTime), urgency: why,
+		answers: make([]map[uint32]wire.Expected, len(head.Current.Committees[committee].Members)),
+	}
+	return true
 }
 
 // wanted returns the positions to ask about, the most urgent first. Each kind
 // starts at a random place, so that lines which get no answer do not keep others out.
-func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64) []uint32 {
-	var faulty, blind, kept []uint32
+func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64, early func(line uint32) bool) []uint32 {
+	var faulty, blind, relapsed, kept []uint32
 	unwell := faults.Unwell()
 	for position, line := range lines {
 		if !unwell.Has(line) {
@@ -144,12 +216,18 @@ func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64) []u
 			faulty = append(faulty, uint32(position))
 		case owed >= p.blindFor:
 			blind = append(blind, uint32(position))
-		case active && owed == 0 && turn%p.refresh == 0:
+		case active && owed == 0 && faults.Relapsed(line):
+			relapsed = append(relapsed, uint32(position))
+		case active && owed == 0:
 			kept = append(kept, uint32(position))
 		}
 	}
+	if turn%p.refresh != 0 {
+		rand.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
+		kept = slices.DeleteFunc(kept[:min(len(kept), p.lines)], func(position uint32) bool { return !early(lines[position]) })
+	}
 	var asked []uint32
-	for _, positions := range [][]uint32{faulty, blind, kept} {
+	for _, positions := range [][]uint32{faulty, blind, slices.Concat(relapsed, kept)} {
 		start := rand.IntN(max(1, len(positions)))
 		asked = append(append(asked, positions[start:]...), positions[:start]...)
 	}
@@ -167,14 +245,20 @@ func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 		x.mu.Unlock()
 		for _, position := range p.question.Asked {
 			expected, settled := p.result(head, c, position)
-			if !settled {
+			line := p.head.Current.Committees[c].Lines[position]
+			if _, was := x.early[line]; expected.Complete && !expected.Early {
+				delete(x.early, line)
+			} else if was || expected.Complete {
+				x.early[line] = p.head.Last
+			}
+			if !settled || p.urgency != inTurn && (!expected.Complete || expected.Early && head.Faults.Kept(line)) {
 				continue
 			}
 			i := slices.IndexFunc(commands, func(k *state.KeepExpected) bool { return k.Asked == p.head.Last })
 			if i < 0 {
 				i, commands = len(commands), append(commands, &state.KeepExpected{Revision: head.Revision, Asked: p.head.Last, Lines: map[uint32]wire.Expected{}})
 			}
-			commands[i].Lines[p.head.Current.Committees[c].Lines[position]] = expected
+			commands[i].Lines[line] = expected
 		}
 	}
 	return commands
@@ -279,9 +363,20 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	}
 	reply := question.Reply()
 	for i, position := range asked {
-		if expected, ok := found[lines[i]]; ok {
+		switch expected, ok := found[lines[i]]; {
+		case err == nil && !expected.Complete && len(expected.Baselines) == 0 && needsNone(head, lines[i]):
+			reply.Answers[position] = wire.Expected{Complete: true, Worked: expected.Worked}
+		case ok:
+			// The line may be alerting for a later fault, on a metric that an early answer lacks.
+			expected.Complete = expected.Complete && (!expected.Early || !head.Faults.Has(lines[i]) || head.Faults.Mended(lines[i]))
 			reply.Answers[position] = expected
 		}
 	}
 	return reply
+}
+
+// needsNone reports whether a line with no baselines in the log may be learnt afresh: it was
+// well when it was last seen, and nobody is left to hand it over. Waiting for it to improve would never end.
+func needsNone(head *state.Head, line uint32) bool {
+	return head.Faults.Mended(line) && head.Faults.Blind(line) && head.Next == nil
 }

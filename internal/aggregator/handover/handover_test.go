@@ -86,3 +86,24 @@ func TestALineThatNoMajorityKnowsHoldsNothingUp(t *testing.T) {
 		}
 	})
 }
+
+// A relapse may be a second fault, which the kept baselines do not cover.
+func TestARelapseIsAskedAboutInEveryTurnHoweverManyFaultsStand(t *testing.T) {
+	replica := newRig(t).replica
+	lines := replica.Head().Current.Committees[0].Lines
+	var alerts []wire.Alert
+	kept := &state.KeepExpected{Revision: replica.Head().Revision, Lines: map[uint32]wire.Expected{}}
+	for _, line := range lines {
+		alerts, kept.Lines[line] = append(alerts, wire.Alert{Line: line, E: 255}), wire.Expected{Complete: true}
+	}
+	for _, alerting := range [][]wire.Alert{alerts, alerts[1:], alerts} {
+		kept.Asked = replica.Head().Last + 1
+		replica.Must(t, state.NewDecide(kept.Asked, 1, alerting, nil, nil, 0), &state.AppendRecord{Window: kept.Asked}, kept)
+	}
+	few := pace{lines: 1, faultyFor: 1, blindFor: 1, refresh: 2}
+	for range 20 {
+		if asked := few.wanted(replica.Head().Faults, lines, 1, func(uint32) bool { return false }); len(asked) != 1 || asked[0] != 0 {
+			t.Fatalf("of %d faulty lines, it asks about %v", len(lines), asked)
+		}
+	}
+}

@@ -11,8 +11,15 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
 
-// A fifth of the lines are faulty for half an hour. An heir takes over early in that, with only the baselines that alert.
+// A fifth of the lines are faulty for half an hour. An heir takes over early in that.
+// It gets the baselines that do not alert only if the committee agrees on them.
 func TestAnHeirKeepsEachFaultAndSeesEachRepair(t *testing.T) {
+	for _, spares := range []bool{false, true} {
+		t.Run(fmt.Sprint("spares=", spares), func(t *testing.T) { takeOver(t, spares) })
+	}
+}
+
+func takeOver(t *testing.T, spares bool) {
 	const lines, begins, inherited, repaired, end = 2500, 100, 120, 280, 380
 	for _, fault := range []telemetry.Fault{{Kind: telemetry.Collapse}, {Kind: telemetry.Dead}, {Kind: telemetry.Loss}, {Kind: telemetry.Fade, Size: 12}} {
 		t.Run(fault.Kind.String(), func(t *testing.T) {
@@ -51,7 +58,7 @@ func TestAnHeirKeepsEachFaultAndSeesEachRepair(t *testing.T) {
 						}
 					}
 					if window == inherited {
-						inherit(heir, old, line)
+						inherit(heir, old, line, spares)
 					}
 				}
 			}
@@ -63,9 +70,9 @@ func TestAnHeirKeepsEachFaultAndSeesEachRepair(t *testing.T) {
 	}
 }
 
-func inherit(heir, old *detect.Detector, line int) {
+func inherit(heir, old *detect.Detector, line int, spares bool) {
 	for _, level := range old.Baselines(line) {
-		if level.Alerting {
+		if level.Alerting || spares {
 			heir.Inherit(line, level)
 		}
 	}

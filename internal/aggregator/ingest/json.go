@@ -85,7 +85,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	}
 	in.polling(c, report.PollWindows)
 	taken := &receipt{Window: key.Window, Decided: c.head.Final}
-	if refusal := in.Reports.Take(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
+	if refusal := in.Reports.TakePosted(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
 		return taken, refusal
 	}
 	if reasons, err := parseReasons(report.Why, position); err != nil {

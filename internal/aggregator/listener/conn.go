@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"context"
 	"errors"
 	"net"
 	"syscall"
@@ -17,6 +18,8 @@ type conn struct {
 	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
 	lane *lane
 	turn chan struct{}
+	// greeting is what its route's Greet returned, if any.
+	greeting func(context.Context) context.Context
 	// who is set once a collector is identified. connections.mu guards it.
 	who identity.Identity
 }

@@ -38,6 +38,9 @@ func (d *server) greet(c *conn) {
 			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
+			if greet := d.Routes[c.route].Greet; greet != nil {
+				c.greeting = greet()
+			}
 			return d.servers[c.route], nil
 		},
 	})
@@ -70,22 +73,12 @@ func (d *server) greet(c *conn) {
 	_ = c.SetDeadline(time.Time{})
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
-		forgetCertificates(secure)
 		served = d.frames(c, secure)
 	}
 	c.owed.Store(0)
 	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))
 	// A new goroutine, since the handshake has grown this one's stack for good.
 	go d.Routes[c.route].Serve(served, who)
-}
-
-// forgetCertificates frees the parsed certificates of a connection whose handshake is over. They are
-// a third of a link's memory, and most of its pointers. crypto/tls has no call for this, but
-// shares its slices with ConnectionState, and a TLS 1.3 server never reads them again.
-func forgetCertificates(secure *tls.Conn) {
-	state := secure.ConnectionState()
-	clear(state.PeerCertificates)
-	clear(state.VerifiedChains)
 }
 
 // tariffOf returns how a connection is charged once its handshake is over. All of

@@ -27,6 +27,8 @@ type Route struct {
 	Open func() bool
 	// Hold, if set, keeps the handshakes of spare links waiting while it is true.
 	Hold func() bool
+	// Greet, if set, is called just before a client's hello is answered. WithConn applies its result.
+	Greet func() func(context.Context) context.Context
 	// Resume lets clients resume sessions that began at this aggregator.
 	Resume bool
 	// Serve takes over the connection. who is zero if there was no certificate.

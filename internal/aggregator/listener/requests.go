@@ -19,6 +19,9 @@ type connKey struct{}
 // WithConn is the ConnContext of an http.Server whose handler uses Screen or Spend.
 func WithConn(ctx context.Context, secure net.Conn) context.Context {
 	if t, ok := secure.(*tls.Conn); ok {
+		if c, ok := t.NetConn().(*conn); ok && c.greeting != nil {
+			ctx = c.greeting(ctx)
+		}
 		return context.WithValue(ctx, connKey{}, t.NetConn())
 	}
 	return ctx

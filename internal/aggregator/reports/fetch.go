@@ -31,6 +31,18 @@ func (s *Store) Held(key Key, active *state.ActiveEpoch) []uint64 {
 	return held
 }
 
+// Posters returns the seats of those members whose last reports came in JSON.
+func (s *Store) Posters(members []uint32) (seats uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for seat, collector := range members {
+		if s.account(collector).posts {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}
+
 // Grown yields a value when a report has been taken since it last did.
 func (s *Store) Grown() <-chan struct{} { return s.grown }
 

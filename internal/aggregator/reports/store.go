@@ -46,6 +46,7 @@ type account struct {
 	heardMS int64 // when it last reported, however late, or connected
 	held    int   // bytes of its reports on windows that are not over
 	taken   uint64
+	posts   bool // its last report came in JSON
 }
 
 type window struct {
@@ -107,6 +108,15 @@ var scratch = sync.Pool{New: func() any { return new(fdr.Report) }}
 // Take holds a collector's report, and keeps findings. The first report stands:
 // the same one again is taken with no effect, and a different one is refused.
 func (s *Store) Take(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
+	return s.take(collector, key, findings, false)
+}
+
+// TakePosted is Take for a report that came in JSON. Those go to several owners at once.
+func (s *Store) TakePosted(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
+	return s.take(collector, key, findings, true)
+}
+
+func (s *Store) take(collector uint32, key Key, findings wire.Findings, posted bool) *wire.Refusal {
 	active, committee, seat, refusal := s.Admit(collector, key)
 	if refusal != nil {
 		return refusal
@@ -132,7 +142,8 @@ func (s *Store) Take(collector uint32, key Key, findings wire.Findings) *wire.Re
 		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
 	}
 	s.put(w, committee, seat, findings)
-	s.account(collector).taken++
+	a := s.account(collector)
+	a.taken, a.posts = a.taken+1, posted
 	return nil
 }
 

@@ -13,6 +13,8 @@ import (
 type Scorers struct {
 	mu      sync.Mutex
 	scorers map[int]*Scorer
+	// newest is the last window that was observed.
+	newest int64
 
 	polls sync.Map // collector id to its windows between polls, once it has been heard
 }
@@ -40,6 +42,10 @@ func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, r
 	if d.scorers == nil {
 		d.scorers = map[int]*Scorer{}
 	}
+	if window != d.newest {
+		d.newest = window
+		d.expire(window)
+	}
 	s, lines := d.scorers[committee], epoch.Committees[committee].Lines
 	if s == nil || !slices.Equal(s.names, names) {
 		s = NewScorer(committee, names)
@@ -55,12 +61,18 @@ func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, r
 func (d *Scorers) Opinions(last int64) (opinions []Opinion) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for committee, s := range d.scorers {
-		if s.expire(last); len(s.windows) == 0 {
-			delete(d.scorers, committee)
-			continue
-		}
+	d.expire(last)
+	for _, s := range d.scorers {
 		opinions = append(opinions, s.Opinion())
 	}
 	return opinions
+}
+
+// expire forgets the committees that were not heard in the Span up to a window, as after their owner's return.
+func (d *Scorers) expire(last int64) {
+	for committee, s := range d.scorers {
+		if s.expire(last); len(s.windows) == 0 {
+			delete(d.scorers, committee)
+		}
+	}
 }

@@ -32,8 +32,9 @@ type Outcome struct {
 // lane is a sequence of commits.
 type lane struct {
 	busy bool
-	// took is how long the last one took, and so how long the next is expected to.
-	took time.Duration
+	// took is how long the last one took, and ended when it did.
+	took  time.Duration
+	ended time.Time
 }
 
 // commit proposes commands, if there are any, and later calls done on the goroutine that owns the tallies.
@@ -45,13 +46,13 @@ func (all *tallies) commit(l *lane, commands []state.Command, done func(ok bool)
 	all.commits.Go(func() {
 		began := time.Now()
 		err := all.Commit(ctx, commands)
-		took := time.Since(began)
+		took, ended := time.Since(began), all.Clock.Now()
 		if err != nil && clock.Sleep(ctx, retry) == nil {
 			all.Logger.Warn("cannot commit a window; trying again", "error", err)
 		}
 		all.committed <- func() {
 			if l.busy = false; err == nil {
-				l.took = took
+				l.took, l.ended = took, ended
 			}
 			done(err == nil)
 		}
@@ -59,8 +60,13 @@ func (all *tallies) commit(l *lane, commands []state.Command, done func(ok bool)
 }
 
 // overdue reports whether a commit that starts now cannot be expected by a window's deadline.
+// It goes by the last one, unless that is from before the close, and so perhaps from a term long past.
 func (all *tallies) overdue(schedule wire.Schedule, window int64, now time.Time) bool {
-	return now.Add(all.sets.took).Sub(schedule.Close(window)) > wire.Deadline
+	closed := schedule.Close(window)
+	if all.sets.ended.After(closed) {
+		now = now.Add(all.sets.took)
+	}
+	return now.Sub(closed) > wire.Deadline
 }
 
 // proposeSets labels the set that is committed, if any, and adds the sets that are ranked. Only one that
@@ -146,8 +152,7 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 			continue
 		}
 		slices.SortFunc(t.late, func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
-		closed := head.Schedule.Close(window)
-		command := state.NewLate(window, t.late, inOrder, inOrder && t.complete(closed, all.couldHold(head, closed)))
+		command := state.NewLate(window, t.late, inOrder, inOrder && t.complete(now, all.couldHold(head, head.Schedule.Close(window))))
 		command.NowMS, command.Deferred = now.UnixMilli(), all.overdue(head.Schedule, window, now)
 		commands, proposed[t], t.late = append(commands, command), t.late, nil
 	}

@@ -24,14 +24,17 @@ type holders struct {
 	*Node
 	windows map[reports.Key]*holder
 	backlog backlog
+	standby standby
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
 	// ledTerm is the last term that was seen to have a leader.
 	ledTerm uint64
+	// turnout is that of the last finished window.
+	turnout float64
 }
 
 func (n *Node) hold(ctx context.Context) {
-	all := holders{Node: n, windows: map[reports.Key]*holder{}}
+	all := holders{Node: n, windows: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -60,7 +63,7 @@ func (n *Node) hold(ctx context.Context) {
 
 func (all *holders) holder(head *state.Head, key reports.Key) *holder {
 	if all.windows[key] == nil {
-		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self)
+		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self, all.turnout)
 	}
 	return all.windows[key]
 }
@@ -96,10 +99,12 @@ func (all *holders) step(head *state.Head) time.Duration {
 	for window := head.Decided() + 1; window <= newest; window++ {
 		all.holder(head, keyOf(head, window))
 	}
-	pause := untilNextClose(head.Schedule, now)
+	pause := min(untilNextClose(head.Schedule, now), all.askAhead(head, at))
 	for key, h := range all.windows {
 		if !unfinished(head, key) {
-			delete(all.windows, key)
+			if delete(all.windows, key); key.Window == head.Final {
+				all.turnout = h.turnout()
+			}
 			continue
 		}
 		if key.Window > newest && !h.requested {
@@ -131,14 +136,14 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores
 	if len(collectors) > 0 {
 		all.Ask(key.Window, collectors)
 	}
-	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() {
+	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
 		all.send(head, all.leader, note{Delivery: &delivery{Key: key, Views: all.merge(key, h, todo.merge[:viewsAtOnce])}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers}
+	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over}
 	for _, pick := range todo.fetch {
 		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))
 	}
@@ -158,6 +163,8 @@ func (all *holders) merge(key reports.Key, h *holder, picks []reports.Pick) []pa
 			held, lines := all.Reports.Fetch(key, pick), len(h.activeEpoch.Committees[pick.Committee].Lines)
 			return held.Decode(h.activeEpoch, func(reports []*fdr.Report) {
 				c.view = pack(held.Pick, c.counted, h.activeEpoch.Merger.MergeAwaiting(lines, reports, count(c.counted&^held.Seats)))
+				linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
+				c.view.Provisional = majority(linked&^held.Seats, linked)
 				views[i] = c.view
 			})
 		})

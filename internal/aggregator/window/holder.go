@@ -1,7 +1,6 @@
 package window
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -37,8 +36,13 @@ type holder struct {
 	phase       holderPhase
 	committees  []holding
 	arrivals    Arrivals
-	// start is when the reports were due, as of the last step.
+	// start is when the reports were due, as of the last step, and seats how many could come here.
 	start time.Time
+	seats int
+	// usual is the turnout of the last finished window. It leaves out the collectors that are dead, but not those that are slow.
+	usual float64
+	// toldOver says that the leader has been told that the rush is over.
+	toldOver bool
 
 	// requested says that the leader has asked for something.
 	requested bool
@@ -69,6 +73,8 @@ type moment struct {
 	now time.Time
 	// start is the window's close, or the end of an outage since then, after which collectors send again.
 	start time.Time
+	// recovered is until when collectors may still be coming back from the last outage.
+	recovered time.Time
 	// decided says that the window's set is committed.
 	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.
@@ -79,10 +85,11 @@ type moment struct {
 type chores struct {
 	ask, held, merge, fetch []reports.Pick
 	answers                 time.Time
+	over                    bool
 }
 
-func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64) *holder {
-	h := &holder{self: self, activeEpoch: active, committees: make([]holding, len(active.Committees))}
+func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
+	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees))}
 	for i := range h.committees {
 		h.committees[i] = holding{owners: head.Owners(i), counted: countedSeats(head, active, i)}
 	}
@@ -100,7 +107,7 @@ func countedSeats(head *state.Head, active *state.ActiveEpoch, committee int) ui
 
 // newLeader forgets what the last one was told. That may be the same one, after a moment in which nothing was sent.
 func (h *holder) newLeader() {
-	h.answered = false
+	h.answered, h.toldOver = false, false
 	for i := range h.committees {
 		c := &h.committees[i]
 		c.told, c.merged, c.fetched = 0, 0, 0
@@ -109,7 +116,7 @@ func (h *holder) newLeader() {
 
 // take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
 func (h *holder) take(r *request, now time.Time) {
-	if h.requested, h.answered = true, false; !r.Call.Equal(h.call) {
+	if h.requested, h.answered, h.toldOver = true, false, false; !r.Call.Equal(h.call) {
 		h.call, h.called, h.replies = r.Call, now, Arrivals{}
 	}
 	for _, w := range r.Wants {
@@ -138,6 +145,11 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 	if answering {
 		todo.answers, h.answered = h.call, true
 	}
+	if !h.toldOver && h.rushIsOver(m) {
+		todo.over, h.toldOver = true, true
+	}
+	// A holder in mid-rush is slow to hear its peers, and must not add to its own load. An answer takes a round trip, though.
+	canStandIn := h.phase != setDecided && (h.phase != collecting || h.seats > 0 && 20*h.arrivals.total() >= 17*h.expected())
 	add := func(picks *[]reports.Pick, committee int, seats uint64) {
 		if seats != 0 {
 			*picks = append(*picks, reports.Pick{Committee: committee, Seats: seats})
@@ -146,8 +158,7 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 	for i := range h.committees {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
-		// A holder in mid-rush is slow to hear its peers, and must not add to its own load.
-		if (h.phase == nearlyAllIn || h.phase == ripe) && h.standsIn(c, m) {
+		if canStandIn && standsIn(h.self, c.owners, m.silent) {
 			c.toAsk = c.counted
 		}
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
@@ -174,7 +185,7 @@ func (h *holder) advance(m moment, held []uint64) {
 		h.phase = collecting
 	}
 	h.start = m.start
-	var got, expected, replies int
+	var got, all, replies int
 	for i := range h.committees {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
@@ -182,28 +193,40 @@ func (h *holder) advance(m moment, held []uint64) {
 			c.majorityAt = m.now
 		}
 		if !c.majorityAt.IsZero() || len(c.owners) > 0 && c.owners[0] == h.self {
-			got, expected = got+count(seats), expected+count(c.counted)
+			got, all = got+count(seats), all+count(c.counted)
 		}
 		if c.wanted {
 			replies += count(seats)
 		}
 	}
+	h.seats = all
 	h.arrivals.Observe(m.now, got)
 	h.replies.Observe(m.now, replies)
 	switch {
 	case m.decided:
 		h.phase = setDecided
-	case h.arrivals.Ripe(expected, m.start):
+	case h.arrivals.Ripe(h.expected(), m.start):
 		h.phase = max(h.phase, ripe)
-	case expected > 0 && h.arrivals.NearlyAll(expected):
+	case all > 0 && h.arrivals.NearlyAll(all):
 		h.phase = max(h.phase, nearlyAllIn)
 	}
 }
 
-// standsIn reports whether a committee has owners before this one, and all of them are silent.
-func (h *holder) standsIn(c *holding, m moment) bool {
-	rank := slices.Index(c.owners, h.self)
-	return rank > 0 && !slices.ContainsFunc(c.owners[:rank], func(id uint64) bool { return !m.silent(id) })
+// rushIsOver reports whether the missing reports are not worth the leader's wait. A fifth of the usual is twice what liars can send.
+func (h *holder) rushIsOver(m moment) bool {
+	got := h.arrivals.total()
+	return h.phase == ripe && got > 0 && 5*got >= h.expected() && h.arrivals.Ripe(h.expected(), m.start)
+}
+
+// expected returns how many reports would come here at the usual turnout.
+func (h *holder) expected() int { return int(h.usual * float64(h.seats)) }
+
+// turnout returns the share that came of the reports that could have. With none, nothing is known of who is alive.
+func (h *holder) turnout() float64 {
+	if h.seats == 0 || h.arrivals.total() == 0 {
+		return 1
+	}
+	return float64(h.arrivals.total()) / float64(h.seats)
 }
 
 // due reports whether the leader should now have what is here of a committee.

@@ -55,11 +55,21 @@ func (t *tally) resolve(committee int, v *view) {
 	})
 }
 
+// noteAsked reports whether wants ask for a seat for the first time.
+func (t *tally) noteAsked(wants []want) (first bool) {
+	for _, w := range wants {
+		c := &t.committees[w.Committee]
+		first, c.asked = first || w.Ask&^c.asked != 0, c.asked|w.Ask
+	}
+	return first
+}
+
 // complete reports whether a finished list can lack no clear fault whose honest reports
 // came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
-// aggregator which could have taken others has told of all that it took. closed is the window's close.
-func (t *tally) complete(closed time.Time, couldHold []uint64) bool {
-	doubt := false
+// aggregator which could have taken others has told of all that it took, before
+// the horizon made it drop any.
+func (t *tally) complete(now time.Time, couldHold []uint64) bool {
+	schedule, doubt := t.head.Schedule, false
 	for i := range t.committees {
 		if c := &t.committees[i]; len(c.doubts) > 0 {
 			if doubt = true; c.known&^c.merged != 0 && majority(c.known, c.counted) {
@@ -67,8 +77,9 @@ func (t *tally) complete(closed time.Time, couldHold []uint64) bool {
 			}
 		}
 	}
-	return !doubt || !slices.ContainsFunc(couldHold, func(id uint64) bool {
+	kept := t.key.Window >= schedule.LastClosed(now)-schedule.Horizon()
+	return !doubt || kept && !slices.ContainsFunc(couldHold, func(id uint64) bool {
 		a := t.holders[id]
-		return a == nil || a.answers.Before(t.calledAt) || a.started.After(closed)
+		return a == nil || a.answers.Before(t.calledAt) || a.started.After(schedule.Close(t.key.Window))
 	})
 }

@@ -62,9 +62,10 @@ func (n *Node) lead(ctx context.Context) {
 }
 
 func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
-	if t := all.windows[key]; t == nil || t.outdated(head) {
+	if all.windows[key] == nil {
 		all.windows[key] = newTally(head, key, all.self)
 	}
+	all.windows[key].recount(head)
 	return all.windows[key]
 }
 

@@ -56,3 +56,39 @@ func TestAMomentWithoutALeaderLosesNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The last honest report comes while there is no leader, and there is none until its holder has dropped it.
+func TestAListWhoseReportsWereDroppedSaysSo(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 0, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
+		}
+		r.at(time.Second, func() { r.elect(0) })
+		r.at(370*time.Second, func() {
+			for _, node := range r.nodes {
+				node.Reports.Sweep()
+			}
+			r.elect(3)
+		})
+		if got := r.result(); got.late.Complete || len(got.found()) > 0 {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}
+
+// The owner freezes once it has delivered its view. The last honest report needs the others again, to be merged with them.
+func TestReportsInADeadOwnersViewAreAskedForAgain(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.elect(r.owners(0)[1])
+		r.prompt(1, normal)
+		for seat := range need {
+			r.send(0, seat, 0, strong([]uint32{5}[:min(seat, 1)]...))
+		}
+		r.freeze(time.Second, r.owners(0)[0])
+		r.send(0, need, 7*time.Second, strong(5))
+		if got := r.result(); len(got.late.Alerts) != 1 {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}

@@ -223,7 +223,12 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			}
 			silent[a.ID] = a.ID != n.self && (missed || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
 		}
-		return moment{now: now, start: later(closed, resumed), decided: decided, silent: func(id uint64) bool { return silent[id] }}
+		// The window whose turn it is keeps its own cutoff, if it can, and so its deadline.
+		recovered := resumed.Add(wire.Cutoff)
+		if own := closed.Add(wire.Cutoff); window == head.Decided()+1 && own.After(resumed) && own.Before(recovered) {
+			recovered = own
+		}
+		return moment{now: now, start: later(closed, resumed), recovered: recovered, decided: decided, silent: func(id uint64) bool { return silent[id] }}
 	}
 }
 

@@ -34,6 +34,8 @@ type delivery struct {
 	Reports []reports.Batch
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
+	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
+	Over bool
 }
 
 // request goes from the leader to every holder. It stands until the window's late list is final.
@@ -58,6 +60,9 @@ type packedView struct {
 	reports.Pick
 	Counted  uint64
 	Degraded int
+	// Provisional says that it lacks most of the collectors that report on links. It then rests on
+	// JSON reports, which every owner gets, and the others are likely to be with another holder.
+	Provisional bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided and contested lines.
 	Lists []byte
 }
@@ -66,6 +71,7 @@ type packedView struct {
 type view struct {
 	seats                       uint64
 	degraded                    int
+	provisional                 bool
 	blind, undecided, contested []uint32
 	// candidates is a packed set, and levels has two bytes for each.
 	candidates, levels []byte
@@ -88,7 +94,7 @@ func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional}
 	candidates, rest, err := lineset.DecodePacked(*scratch, p.Lists, lines)
 	if err != nil || len(rest) < 2*len(candidates) {
 		return nil, errors.Join(errors.New("malformed view"), err)

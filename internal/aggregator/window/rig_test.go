@@ -85,6 +85,7 @@ func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play
 			go node.Run(ctx)
 		}
 		r.elect(1)
+		synctest.Wait() // Or a second election of the same node could reach it first.
 		play(t, r)
 		r.elect(0)
 		stop()

@@ -124,3 +124,36 @@ func TestViewsFromAnOlderStateAreNotUsed(t *testing.T) {
 		}
 	})
 }
+
+// The leader's commits were slow when it last led. When it leads again, its first commit is a late list.
+func TestASlowCommitOfAnEarlierWindowDefersNoList(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.trip.Store(uint64(7 * time.Second))
+		r.prompt(0, normal)
+		r.at(7500*ms, func() { r.elect(2); r.trip.Store(uint64(2 * hop)) })
+		r.result()
+		r.window++
+		r.prompt(1, normal)
+		r.at(5*time.Second, func() { r.elect(1) })
+		if got := r.result(); got.late.Status != wire.Published {
+			t.Errorf("%+v after %v", got.late, got.final)
+		}
+	})
+}
+
+// Most views have come when a collector is quarantined. The leader still awaits the last committee.
+func TestAQuarantineDuringAWindowDoesNotHoldIt(t *testing.T) {
+	for _, touched := range []int{1, committees} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1, strong(3))
+			r.at(120*ms, func() {
+				for _, committee := range r.activeEpoch.Committees[committees-touched:] {
+					r.locked(func() { r.Must(t, &state.Quarantine{Collectors: committee.Members[:1]}) })
+				}
+			})
+			if got := r.result(); got.took > 500*ms || len(got.Alerts) != committees-1 {
+				t.Errorf("in %d committees: %d alerts after %v", touched, len(got.Alerts), got.took)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -17,6 +18,8 @@ const (
 	splitPatience = 300 * time.Millisecond
 	// lastWait bounds the wait for the answers to a last call.
 	lastWait = 2 * time.Second
+	// shortWait is how long a holder may say nothing after a last call, once its late list is lastWait past the cutoff.
+	shortWait = 400 * time.Millisecond
 	// repeat is how often a request is sent again.
 	repeat = time.Second
 )
@@ -50,12 +53,14 @@ type tally struct {
 	phase       tallyPhase
 	committees  []committee
 	holders     map[uint64]*account
+	// viewBytes is the size of the committees' first views.
+	viewBytes int
 	// thin counts the committees that have been thin.
 	thin int
-	// mostAt is when most committees had a view.
-	mostAt time.Time
-	// requestedAt is the time of the last request, and calledAt that of the last call.
-	requestedAt, calledAt time.Time
+	// mostAt is when most committees were accounted for, and turnedOutAt when views had four fifths of all seats.
+	mostAt, turnedOutAt time.Time
+	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
+	steppedAt, requestedAt, calledAt time.Time
 
 	// set is there while the window is ranked.
 	set *rankedSet
@@ -66,7 +71,7 @@ type tally struct {
 
 // committee is the leader's knowledge of one. Each mask has a bit for each seat.
 type committee struct {
-	counted uint64
+	firstOwner, counted uint64
 	// merged are the seats of the best view, and known all that any holder has told of.
 	merged, known uint64
 	// view is the best one, until the set is committed.
@@ -75,40 +80,51 @@ type committee struct {
 	doubts []uint32
 	// splitAt is since when its reports have been split between holders.
 	splitAt time.Time
-	// thin says that its view has lacked many reports that other holders have.
+	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
+	// recounted says that its holders must be told which seats count now.
+	recounted bool
 	// wanted and fetching say what the last request asked for.
 	wanted, fetching bool
+	// asked are the seats that requests have asked for, since the set was committed.
+	asked uint64
 }
 
 // account is what one holder has told.
 type account struct {
-	started, answers time.Time
-	held             []uint64
+	started, answers, heardAt time.Time
+	held                      []uint64
+	over                      bool
 }
 
 func newTally(head *state.Head, key reports.Key, self uint64) *tally {
 	active := head.EpochFor(key.Window)
 	t := &tally{key: key, head: head, activeEpoch: active, self: self, committees: make([]committee, len(active.Committees)), holders: map[uint64]*account{}}
 	for i := range t.committees {
-		t.committees[i].counted = countedSeats(head, active, i)
+		if t.committees[i].counted = countedSeats(head, active, i); len(head.Aggregators) > 0 {
+			t.committees[i].firstOwner = head.Owners(i)[0]
+		}
 	}
 	return t
 }
 
-// outdated reports whether other seats count now, in a window that has no set yet. A new leader
-// takes views before it has applied all of its log, which may hold a quarantine.
-func (t *tally) outdated(head *state.Head) bool {
+// recount starts afresh with the committees in which other seats count now, unless the window has its set.
+// A quarantine can come at any moment, and a new leader takes views before it has applied all of its log.
+func (t *tally) recount(head *state.Head) {
 	if t.head == head || t.key.Window <= head.Decided() {
-		return false
+		return
 	}
 	t.head = head
 	for i := range t.committees {
-		if t.committees[i].counted != countedSeats(head, t.activeEpoch, i) {
-			return true
+		c := &t.committees[i]
+		if counted := countedSeats(head, t.activeEpoch, i); counted != c.counted {
+			*c = committee{firstOwner: c.firstOwner, counted: counted, thin: c.thin, recounted: true}
+			t.phase, t.set, t.calledAt = gathering, nil, time.Time{}
+			for _, a := range t.holders {
+				a.held[i] = 0
+			}
 		}
 	}
-	return false
 }
 
 // take accepts a delivery from a holder that started at the given time.
@@ -126,7 +142,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 			c.known |= pick.Seats & c.counted
 		}
 	}
-	a.answers = later(a.answers, d.Answers)
+	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, packed := range d.Views {
 		c := &t.committees[packed.Committee]
 		if packed.Counted != c.counted || count(packed.Seats) <= count(c.merged) {
@@ -136,10 +152,16 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		if err != nil {
 			return err
 		}
-		if c.merged = v.seats; t.phase < open {
-			c.view = v
-		} else {
-			t.resolve(packed.Committee, v)
+		if t.phase < open {
+			if c.merged == 0 {
+				t.viewBytes += len(packed.Lists)
+			}
+			c.merged, c.view = v.seats, v
+			continue
+		}
+		// A larger view may owe its size to liars who came after the last call. It must not displace reports that came before.
+		if t.resolve(packed.Committee, v); c.merged&c.known&^v.seats == 0 {
+			c.merged = v.seats
 		}
 	}
 	return nil
@@ -151,21 +173,16 @@ func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) 
 	if t.phase != gathering && t.phase != open {
 		return nil
 	}
-	var live []*account
-	answered := true
-	for _, id := range members {
-		if a := t.holders[id]; !m.silent(id) {
-			answered = answered && a != nil && !a.answers.Before(t.calledAt)
-			if a != nil {
-				live = append(live, a)
-			}
-		}
-	}
+	t.steppedAt = m.now
 	lastCall := t.lastCall(m)
 	called := !t.calledAt.Before(lastCall)
+	live, answered := t.live(m, members, called && t.phase == open && m.now.Sub(lastCall) >= lastWait)
 	wants, news, lacking, mendable := t.wants(m, live, lastCall, called && answered)
+	if t.phase == open && t.noteAsked(wants) {
+		called, news = false, true // A holder is gone, and the others need their time to get its reports again.
+	}
 	switch {
-	case !lacking, called && answered && !mendable, called && m.now.Sub(t.calledAt) >= lastWait:
+	case !lacking && !t.recovering(m), called && answered && !mendable, called && m.now.Sub(t.calledAt) >= lastWait:
 		t.end(faulty)
 		return nil
 	case !called && !m.now.Before(lastCall):
@@ -177,24 +194,84 @@ func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) 
 	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
 }
 
-// lastCall returns when to ask once more for all that is lacking, and then go on without it.
-// For the set, that follows the time which most committees took. With few views by then, it would be mostly blind.
-func (t *tally) lastCall(m moment) time.Time {
-	cutoff := m.start.Add(wire.Cutoff)
-	if t.phase == open {
-		return cutoff
+// live returns the accounts of the holders to go by, and whether all have answered the last call.
+//
+// In a hurry, it leaves out a minority that has said nothing for a shortWait since. Each new
+// leader would otherwise wait for the one before, and a few of them would miss the deadline.
+func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account, answered bool) {
+	answers := 0
+	for _, a := range t.holders {
+		if !a.answers.Before(t.calledAt) {
+			answers++
+		}
 	}
-	if t.mostAt.Before(m.start) {
-		var viewed, all int
-		for i := range t.committees {
-			viewed, all = viewed+min(1, count(t.committees[i].merged)), all+min(1, count(t.committees[i].counted))
+	hurried, answered = hurried && 2*answers > len(members), true
+	for _, id := range members {
+		a, heardAt := t.holders[id], t.calledAt
+		if a != nil {
+			heardAt = later(heardAt, a.heardAt)
 		}
-		if 2*viewed < all && (10*viewed < all || m.now.Sub(m.start) < longPatience) {
-			return cutoff
+		owes := a == nil || a.answers.Before(t.calledAt)
+		if m.silent(id) || hurried && owes && m.now.Sub(heardAt) >= shortWait {
+			continue
 		}
+		if answered = answered && !owes; a != nil {
+			live = append(live, a)
+		}
+	}
+	return live, answered
+}
+
+// lastCall returns when to ask once more for all that is lacking, and then go on without it.
+func (t *tally) lastCall(m moment) time.Time {
+	if t.phase == open {
+		return m.start.Add(wire.Cutoff)
+	}
+	t.notePace(m)
+	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
+	turns := time.Duration(t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
+	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
+}
+
+// notePace notes mostAt and turnedOutAt. A committee is accounted for by a view, or by its first owner's word that the rush is over.
+func (t *tally) notePace(m moment) {
+	var all, viewed, accounted, seats, merged int
+	for i := range t.committees {
+		c := &t.committees[i]
+		if c.counted == 0 {
+			continue
+		}
+		all, viewed, seats, merged = all+1, viewed+min(1, count(c.merged)), seats+count(c.counted), merged+count(c.merged)
+		if owner := t.holders[c.firstOwner]; c.merged != 0 || owner != nil && owner.over {
+			accounted++
+		}
+	}
+	if t.mostAt.Before(m.start) && (2*accounted >= all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
 		t.mostAt = later(m.now, m.start)
 	}
-	return m.start.Add(min(max(soonestCall, t.mostAt.Sub(m.start)*5/4+50*time.Millisecond), wire.Cutoff))
+	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {
+		t.turnedOutAt = later(m.now, m.start)
+	}
+}
+
+// beyond returns a time a little after the given one, in proportion to the wait so far. If that has not come yet, it is the cutoff.
+func (m moment) beyond(reached time.Time) time.Time {
+	if reached.Before(m.start) {
+		return m.start.Add(wire.Cutoff)
+	}
+	return m.start.Add(min(max(soonestCall, reached.Sub(m.start)*5/4+50*time.Millisecond), wire.Cutoff))
+}
+
+// recoveredAt returns until when the set waits for collectors that are coming back from an outage.
+// They come in waves, so a lull says nothing. It goes by the turnout instead, which liars are too few to hold down.
+func (t *tally) recoveredAt(m moment) time.Time {
+	return slices.MinFunc([]time.Time{m.recovered, m.beyond(t.turnedOutAt)}, time.Time.Compare)
+}
+
+// recovering reports whether that wait is still on.
+func (t *tally) recovering(m moment) bool {
+	return t.phase == gathering && m.now.Before(t.recoveredAt(m)) &&
+		slices.ContainsFunc(t.committees, func(c committee) bool { return c.merged != c.counted })
 }
 
 // wants lists the committees to ask for. news says that the last request did not, lacking
@@ -206,21 +283,24 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 		if c.merged == c.counted || t.phase == open && len(c.doubts) == 0 {
 			continue
 		}
-		all, most := uint64(0), count(c.merged)
+		held, most := uint64(0), count(c.merged)
 		for _, a := range live {
-			all, most = all|a.held[i], max(most, count(a.held[i]))
+			held, most = held|a.held[i], max(most, count(a.held[i]))
 		}
+		all := held | c.merged
 		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
 		split := majority(all, c.counted) && count(all) > most
 		if t.phase == open {
-			w.Ask &^= all
-		} else if c.merged != 0 {
-			split = split && (3*(count(all)-most) > count(c.counted) || 2*len(c.view.undecided) > len(t.activeEpoch.Committees[i].Lines))
-			if split && !c.thin {
+			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
+		} else if c.merged != 0 && !c.view.provisional {
+			// The rest may be just behind, or its holder may not have told of it yet.
+			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
+			untold := bare && m.now.Sub(m.start) < soonestCall
+			if split = split && (bare || 3*(count(all)-most) > count(c.counted)); (split || untold) && !c.thin {
 				c.thin, t.thin = true, t.thin+1
 			}
 			// Liars can make a few views thin, and an owner's trouble makes many so. A set waits only for many, and not for long.
-			if split = split && 100*t.thin > len(t.committees) && m.now.Sub(lastCall) < splitPatience; !split {
+			if !split && !untold || 100*t.thin <= len(t.committees) || m.now.Sub(lastCall) >= splitPatience {
 				continue
 			}
 		}
@@ -230,7 +310,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 		} else if c.splitAt.IsZero() {
 			c.splitAt = m.now
 		}
-		if t.phase == gathering && !split && !overdue {
+		if t.phase == gathering && !split && !overdue && !c.recounted {
 			continue
 		}
 		fetching := split && (answered || m.now.Sub(c.splitAt) >= splitTime)

@@ -11,7 +11,9 @@ const (
 	// seeds is how many windows give a baseline its first estimate, by their median.
 	seeds = 5
 	// levelMemory is how many windows the level is averaged over: few enough to follow a daily cycle.
+	// A count of which nothing is known may treble in an hour, so its level is at most countMemory old.
 	levelMemory = 24
+	countMemory = 20 * time.Minute
 	// noiseMemory is how many windows the noise is averaged over.
 	noiseMemory = 256
 	// anchorMemory is how long a stated tolerance remembers a level, so that a slow decay uses it up.
@@ -34,13 +36,15 @@ const (
 type baseline struct {
 	Level      float64 // over the last levelMemory windows
 	Anchor     float64 // over the last anchorMemory
+	Lead       float64 // how far the first of its two stages is ahead of Anchor
 	Noise      float64 // standard deviation of a value
-	Lately     float64 // the same, over the last levelMemory windows
 	Pace       float32 // usual nanoseconds between the polls of a counter
 	Smooth     float64 // distance from Level over the last smoothing values
 	Wander     float64 // standard deviation of Smooth
 	Step       float64 // smallest difference between two values in a row; 0 if there was none
 	Last       float64 // the last window's level
+	Kept       float64 // the least of its distances from Level while it has been Away
+	Rate       errorRate
 	Seeds      [seeds]float64
 	Zeros      float32 // share of the values that are exactly 0
 	Fractional bool    // some value was not a whole number
@@ -48,7 +52,7 @@ type baseline struct {
 	Rejoined   uint8   // windows in Seeds since the series came back near Level
 	Steps      uint8   // windows that had a step, up to trustedSteps
 	Age        uint16  // windows learnt from, up to patience
-	Away       uint16  // windows in a row in which the level was far from Level
+	Away       uint16  // windows in a row in which the level was far from Level, on one side
 }
 
 // seed takes one of the first windows, whose values are sorted.
@@ -77,7 +81,7 @@ func (b *baseline) rejoin() {
 	}
 }
 
-func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Away = to, to, 0 }
+func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0 }
 
 // learn takes a healthy window, which came so long after the one before. It reports whether the level jumped.
 func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time.Duration) (jumped bool) {
@@ -86,10 +90,14 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	improved := m.config.Bad == High && move < 0 || m.config.Bad == Low && move > 0
 	usual := max(y.wander, y.noise/math.Sqrt(float64(len(values))))
 	far := math.Abs(move) > 4*usual+y.step
+	if b.Away == 0 || move*b.Kept < 0 {
+		b.Away, b.Kept = 0, move
+	}
+	b.Kept = math.Copysign(min(math.Abs(move), math.Abs(b.Kept)), move)
 	if !far || !tolerated && !improved && b.Age >= WarmUp {
 		b.Away = 0
 	} else if b.Away++; tolerated && b.Away >= settleAfter {
-		b.Level, b.Away = b.Last, 0
+		b.Level, b.Away = b.Level+b.Kept, 0
 		return true
 	} else if b.Away >= max(b.Age, settleAfter) && improved {
 		b.move(b.Last)
@@ -104,8 +112,15 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 		trusted = y.tolerance[low]
 	}
 	age, limit := float64(b.Age), max(clip*usual, trusted)
-	b.Level += min(max(move, -limit), limit) / min(age, levelMemory)
-	b.Anchor += (b.Level - b.Anchor) * max(min(float64(elapsed)/float64(anchorMemory), 1), oneIf(b.Age <= WarmUp))
+	reach, memory := limit, min(age, levelMemory)
+	if y.count {
+		reach, memory = max(limit, y.tolerance[high]), min(memory, max(float64(countMemory)/float64(elapsed), 4))
+	}
+	b.Level += min(max(move, -reach), reach) / memory
+	// The anchor follows in two stages, so the start of a decay hardly moves it.
+	pull := max(min(2*float64(elapsed)/float64(anchorMemory), 1), oneIf(b.Age <= WarmUp))
+	b.Lead += (b.Level - b.Anchor - b.Lead) * pull
+	b.Anchor, b.Lead = b.Anchor+b.Lead*pull, b.Lead*(1-pull)
 	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level {
 		return false // A decay is under way, and is not noise.
 	}
@@ -121,9 +136,6 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	gain := 1.5 / min(age, 1.5*noiseMemory) // Faster than a plain mean, to shake off a poor first guess.
 	b.Zeros += float32((zeros/float64(len(values)) - float64(b.Zeros)) / min(age-seeds, noiseMemory))
 	b.Noise += (meanToSigma*distance/float64(len(values)) - b.Noise) * gain
-	if !far { // A shift is not noise.
-		b.Lately += (meanToSigma*distance/float64(len(values)) - b.Lately) / levelMemory
-	}
 	b.Smooth += (min(max(move, -limit), limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
 	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
 	return false

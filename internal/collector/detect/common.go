@@ -13,13 +13,16 @@ const (
 	commonWithin = 2000
 	commonFor    = 12 * time.Hour
 
+	// With no tolerance, it takes only shiftShare of the lines to show that levels shift and stay.
+	shiftShare = 0.1
+
 	// A metric with no tolerance is restless if commonShare of its lines, and at least restlessLines,
 	// have each left their baselines restlessAlerts times in about restlessMemory windows.
 	restlessLines  = 8
 	restlessAlerts = 3
 	restlessMemory = 2048
 
-	// erraticAt is the noise, as a share of the level, from which a line's rises say nothing.
+	// erraticAt is the noise, as a share of the level, from which a line's moves say nothing. It must then fall to a quarter of that.
 	erraticAt = 0.4
 
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
@@ -30,28 +33,28 @@ const (
 // windows, so the order in which they are tested does not matter.
 type common struct {
 	habits [checks]habits
-	// These are the guess for a series that has hardly moved: an error counter at rest looks like a constant.
-	likelyCounter, likelyGauge bool
+	kinds  kinds
 
 	step   float64 // the smallest that they are known to take
-	shifts float64 // their mean Shifts, if commonShare of them shift and no tolerance is stated
+	shifts float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
 	slow   float64 // the mean share of their noise that is slow
 	signed bool    // some run below zero, so zero is a value like any other
 	live   bool    // most of them run well above zero
 	varied bool    // some have been neither 0 nor 1
+	even   bool    // most of those with many errors have them one by one
 	// restless says that alerts are the metric's normal life, so its baselines give no verdicts.
 	restless bool
-	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so no rise is surprising.
+	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
 	erratic bool
 }
 
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, counters, gauges, restless, shifting, live, erratic int
+	var lines, restless, shifting, live, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
-	c := common{likelyCounter: m.counterName}
+	var c common
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline
 		if s.Reader.LastTime == 0 {
@@ -68,20 +71,20 @@ func (m *metric) advance() {
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
-		erratic += int(oneIf(s.erratic()))
+		erratic += int(oneIf(s.erratic(erraticAt / (1 + 3*oneIf(m.erratic)))))
+		if b.Rate.known() {
+			even, uneven = even+int(oneIf(b.Rate.even())), uneven+int(oneIf(!b.Rate.even()))
+		}
 		if b.Noise > 0 {
 			c.slow += min(b.Wander/b.Noise, 1)
 		}
 		grown += float64(b.Age) / patience
 		lines, restless = lines+1, restless+int(oneIf(s.Alerts > restlessAlerts-1))
-		gauges, counters = gauges+int(oneIf(s.Reader.wanders())), counters+int(oneIf(s.Reader.climbs()))
+		c.kinds.add(&s.Reader)
 	}
-	if counters+gauges >= 2 {
-		c.likelyCounter, c.likelyGauge = counters > 3*gauges, gauges > 3*counters
-	}
-	c.shifts *= oneIf(!m.stated() && float64(shifting) > commonShare*grown) / float64(max(lines, 1))
+	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
-	c.live = 2*live > lines
+	c.live, c.even = 2*live > lines, even > uneven
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
 	c.habits[limit] = all[limit].habits(commonShare)
@@ -91,19 +94,19 @@ func (m *metric) advance() {
 			share /= 10
 		}
 		c.habits[side] = all[side].habits(share)
-		m.tails[side].refresh()
+		m.tails[side].refresh(!m.stated())
 	}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
 }
 
 // erratic reports whether a series' noise is of the size of its level. A count of a few things is always so, and is left out.
-func (s *series) erratic() bool {
+func (s *series) erratic(from float64) bool {
 	b, step := &s.Baseline, s.Baseline.Step
 	if s.Reader.Counter {
 		step = 1e9 / float64(s.Reader.Interval)
 	}
-	return b.Level > 20*step && b.Zeros < 0.1 && b.Noise > erraticAt*b.Level
+	return b.Level > 20*step && b.Zeros < 0.1 && b.Noise > from*b.Level
 }
 
 // A survey adds up the healthy histories of one check on all the lines.
@@ -125,6 +128,7 @@ func (s *survey) add(t *tally, interval float32) {
 
 // habits is the noise that a check's healthy lines have in common.
 type habits struct {
+	samples    float32 // that it is learnt from
 	strays     bool    // they leave their bound now and then
 	stay, near float64 // as in a law
 }
@@ -132,6 +136,7 @@ type habits struct {
 // habits believes what the given share of the lines have shown.
 func (s *survey) habits(share float32) (h habits) {
 	common := share * s.grown
+	h.samples = s.Samples
 	if h.strays = s.straying > common; s.bursting <= common {
 		return h
 	}
@@ -155,12 +160,13 @@ func chanceOf(bad, tries float32) float64 {
 func (d *Detector) Warnings() (warnings []string) {
 	const advice = "give it a tolerance or a limit that healthy lines stay within, or ignore it"
 	for _, m := range d.metrics {
+		warnings = m.warnOfKind(warnings)
 		switch stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay); {
 		case m.warned:
 		case m.restless:
 			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is not tested, since many lines keep leaving their baselines: %s", m.name, advice))
 		case m.erratic:
-			m.warned, warnings = true, append(warnings, fmt.Sprintf("rises in %s are not tested, since its noise is about as large as its level: say which direction is bad, or %s", m.name, advice))
+			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is tested only for a fall to zero, since its noise is about as large as its level: say which direction is bad, or %s", m.name, advice))
 		case stay >= slowAt:
 			m.warned, warnings = true, append(warnings, fmt.Sprintf("healthy lines have bursts of about %.0f bad samples in %s, so a fault of like size needs about %.0f to be clear: %s",
 				1/(1-stay), m.name, math.Log(certain/defaultAllowed)/math.Log(stay), advice))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"path"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -121,6 +122,7 @@ func (m MetricConfig) check() error {
 
 // of returns the settings for a metric, and whether the config names it exactly.
 func (c Config) of(name string) (MetricConfig, bool) {
+	name, _, _ = strings.Cut(name, siblingMark)
 	if m, ok := c.Metrics[name]; ok {
 		return m, true
 	}

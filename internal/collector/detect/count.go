@@ -23,10 +23,12 @@ const (
 	// Evidence is a natural logarithm of odds against the law.
 	mostEvidence = 42
 	// keptEvidence is what survives a repair: too little to alert, and enough to link the outages of a flapping line.
-	keptEvidence = 8
-	// An episode has begun at episodeEvidence, and a burst is an outage by itself at outageEvidence.
+	keptEvidence = 12
+	// An episode has begun at episodeEvidence, and is a fault at faultEvidence. A burst that has so much by itself is an outage.
 	episodeEvidence = 5
-	outageEvidence  = 23
+	faultEvidence   = 23
+	// The evidence stands through a clean stretch of heldGaps usual gaps.
+	heldGaps = 4
 
 	// A sample that is partly bad, as a loss ratio may be, is in a burst from burstShare, and is clean under cleanShare.
 	burstShare = 0.5
@@ -46,7 +48,7 @@ type count struct {
 	Clean                  uint16  // clean samples in a row
 	Run                    uint16  // samples of a burst in a row
 	Near                   uint8   // samples left in the state of that name
-	Going                  bool    // the episode was close to an alert before the latest burst
+	Going                  bool    // the episode was a fault before the latest burst
 	History                history
 }
 
@@ -71,9 +73,9 @@ func (c *count) test(badness []float64, doubtful float64, stated func() law) flo
 		return 1
 	}
 	null := stated()
-	lossy := min(max(5*null[calm], 0.15), (1+null[calm])/2)
+	lossy := min(max(5*null[calm], 0.2), (1+null[calm])/2)
 	onset := min(4*max(null[calm], 0.01), lossy)
-	steady := [states]bet{betOn(lossy, null[calm]), betOn(max(lossy, min(2*null[near], 0.5)), null[near]), betOn(max(lossy, 0.3), null[bursting])}
+	steady := [states]bet{betOn(lossy, null[calm]), betOn(max(lossy, min(2*null[near], 0.5)), null[near]), betOn(lossy, null[bursting])}
 	bursty := [states]bet{betOn(onset, null[calm]), betOn(onset, null[near]), betOn(max(0.85, (1+null[bursting])/2), null[bursting])}
 	var outage, loss float32
 	for _, bad := range badness {
@@ -86,15 +88,15 @@ func (c *count) test(badness []float64, doubtful float64, stated func() law) flo
 			c.Outage = min(c.Outage+float32(math.Log(bad/null[after])), mostEvidence)
 		}
 		c.Steady, c.Bursty = steady[after].add(c.Steady, bad), bursty[after].add(c.Bursty, bad)
-		if clean := float32(c.Clean); clean <= 4*c.Gap {
+		if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
 			outage, loss = max(outage, c.Outage), max(loss, c.Steady, c.Bursty)
-		} else if clean > 8*c.Gap+2 {
+		} else if clean > 2*heldGaps*c.Gap+2 {
 			c.Steady, c.Bursty = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence)
 		}
 	}
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
 	chances := float64(len(badness)) + null[bursting]/(1-null[bursting])
-	return min(1, chances*min(1.25*math.Exp(-float64(outage)), 10*math.Exp(-float64(loss))))
+	return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
 }
 
 // follow keeps track of the bursts and the gaps between them.
@@ -102,24 +104,31 @@ func (c *count) follow(bad float64) {
 	if bad < burstShare && c.Run > 0 {
 		c.History.addBurst(c.Run)
 	}
-	switch {
-	case bad >= cleanShare && c.Clean > 0 && max(c.Steady, c.Bursty) < episodeEvidence:
-		c.Gap, c.Pause, c.Clean = 0, 0, 0
-	case bad >= cleanShare && c.Clean > 0:
-		c.Pause, c.Clean = c.Clean, 0
-		c.Going = max(c.Steady, c.Bursty) > keptEvidence+episodeEvidence
+	switch evidence := max(c.Steady, c.Bursty); {
 	case bad < cleanShare:
-		if pause := float32(c.Pause); pause > 0 && c.Outage < outageEvidence {
-			c.Gap = max(c.Gap+(pause-c.Gap)/8, pause/2)
-		} else if c.Outage >= outageEvidence && !c.Going {
-			c.Gap = 0
-		}
+		c.learnGap()
 		c.Pause, c.Clean = 0, min(c.Clean, math.MaxUint16-1)+1
+	case c.Clean == 0:
+	case evidence < episodeEvidence:
+		c.Gap, c.Pause, c.Clean = 0, 0, 0
+	default:
+		c.Pause, c.Clean, c.Going = c.Clean, 0, evidence >= faultEvidence
 	}
 	if bad < burstShare {
 		c.Run, c.Outage, c.Near = 0, 0, max(c.Near, 1)-1
 	} else {
 		c.Run, c.Near = min(c.Run, math.MaxUint16-1)+1, nearSamples+1
+	}
+}
+
+// learnGap takes the pause before a burst that has just ended.
+func (c *count) learnGap() {
+	switch pause := float32(c.Pause); {
+	case c.Outage >= faultEvidence: // A line that only has outages is repaired as each ends.
+		c.Gap *= float32(oneIf(c.Going))
+	case c.Going && c.Gap > 0 && pause > heldGaps*c.Gap: // It may be a chance loss after the repair.
+	case pause > 0:
+		c.Gap = max(c.Gap+(pause-c.Gap)/8, pause/2)
 	}
 }
 
@@ -143,5 +152,5 @@ func (c *count) withdraw() {
 // resume makes the count that of a fault which is known to be going on.
 func (c *count) resume() {
 	c.Outage, c.Steady, c.Bursty, c.Run, c.Clean = mostEvidence, mostEvidence, mostEvidence, 1, 0
-	c.History.Spoilt = true
+	c.History.Spoilt, c.History.Windows = true, WarmUp
 }

@@ -4,30 +4,56 @@ const (
 	// A series' own rises and falls decide its kind from enoughMoves on. Both are halved at mostMoves.
 	enoughMoves = 8
 	mostMoves   = 64
+	// Noise gives sureRises beside one fall about once in a million series.
+	sureRises = 11
 	// longestStep is the most polling intervals over which a counter's rate is believed.
 	longestStep = 8
 	// A counter is cached if it stands still and then leaps by leapAt or more, in cachedAfter of its first windows.
 	leapAt      = 1000
 	cachedAfter = 3
+	// wrapsFrom is the total from which a fall is taken for the wrap of 32 bits.
+	wrapsFrom = 1 << 31
 )
 
 // A reader turns a series' samples into the values to test: a gauge's own, or a counter's rates.
 type reader struct {
 	LastTime   int64 // of the last sample, in Unix nanoseconds; 0 before the first
 	LastValue  float64
-	FirstValue float64
+	FirstValue float64 // the least of its warm-up
 	Interval   float32 // usual time between samples, in nanoseconds
 
-	Rises, Falls uint8
+	Rises, Falls uint8 // a restart is neither
 	Leaps        uint8
 	Counter      bool
-	Rested       bool // the last sample was the same as the one before
-	Fell         bool // it has not risen since it last fell
+	Rested       bool // the last two samples were above zero, and did not fall
+	Fell         bool // it has not risen since it last restarted
 }
 
-// classify decides whether the series is a counter, taking this window's
-// samples into account. A counter rises, and falls only when it wraps or is reset.
-func (r *reader) classify(m *metric, samples []sample) (counter bool) {
+// kinds counts the series of a metric whose own moves suggest their kind.
+type kinds struct{ gauges, counters, sureCounters int }
+
+func (k *kinds) add(r *reader) {
+	k.gauges += int(oneIf(r.wanders()))
+	k.counters += int(oneIf(r.climbs()))
+	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
+}
+
+// mixed reports whether gauges share their name with a fair number of counters.
+func (k kinds) mixed() bool { return k.sureCounters >= 2 && 10*k.sureCounters > k.gauges }
+
+// warnOfKind names, once, a metric that is taken for a counter only because it rises. No test can tell it from a rising gauge.
+func (m *metric) warnOfKind(warnings []string) []string {
+	if m.warnedOfKind || m.config.Kind == Gauge || m.config.Kind == Counter || m.kinds.sureCounters == 0 || m.counterName {
+		return warnings
+	}
+	m.warnedOfKind = true
+	return append(warnings, m.name+" is read as a counter where it has only risen, so a step in it may be missed: say kind: gauge or kind: counter")
+}
+
+// classify decides whether the series is a counter, taking this window's samples into account.
+// A counter rises, and falls only when it wraps or restarts. A series that may be either is read
+// as a counter, which is the safe way: a step in it is then one rate, and not a lasting change.
+func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bool) {
 	if m.config.Kind == Gauge || m.config.Kind == Counter {
 		return m.config.Kind == Counter
 	}
@@ -37,13 +63,16 @@ func (r *reader) classify(m *metric, samples []sample) (counter bool) {
 		}
 		r.Rises, r.Falls = r.Rises/2, r.Falls/2 // A smooth gauge rises for hours, so a counter is never settled.
 	}
-	last := r.LastValue
+	peers, last := m.kinds, r.LastValue
+	known := peers.counters+peers.gauges >= 2
+	amongCounters := known && peers.counters > 3*peers.gauges
+	likely := amongCounters || peers.mixed() || !known && m.counterName
 	if r.LastTime == 0 {
 		last, r.FirstValue = samples[0].value, samples[0].value
 	}
 	for _, one := range samples {
-		// An idle counter may be reset, and a busy one wrap, as often as it rises.
-		restarts := m.likelyCounter && one.value >= 0 && one.value < last/2 && (r.Rested || last >= 1<<31)
+		// An idle counter may restart as often as it rises.
+		restarts := likely && one.value >= 0 && one.value < last/2 && (amongCounters || r.Rested)
 		switch {
 		case restarts || r.Rises+r.Falls >= mostMoves:
 		case one.value < last || one.value < 0:
@@ -51,23 +80,27 @@ func (r *reader) classify(m *metric, samples []sample) (counter bool) {
 		case one.value > last:
 			r.Rises++
 		}
-		r.Rested, last = one.value == last, one.value
+		if r.Rested, last = one.value >= last && last > 0, one.value; warming {
+			r.FirstValue = min(r.FirstValue, last)
+		}
 	}
 	switch {
+	case known && likely && r.Falls < enoughMoves/2: // A restart may hide in a busy poll, or come before the peers are known.
+		return true
 	case r.wanders():
 		return false
 	case r.Rises+r.Falls < enoughMoves:
-		return m.likelyCounter || !m.likelyGauge && r.FirstValue == 0 && r.climbs()
+		return likely
 	}
 	return r.Counter || r.climbs()
 }
 
+// wanders reports whether the series has fallen too often for a counter.
 func (r *reader) wanders() bool { return r.Falls >= 2 && int(r.Rises) < 4*int(r.Falls) }
 
 // climbs takes three rises, since a fault on a constant gauge may take one or two.
-// Beside a fall it takes eleven, which noise gives about once in a million series.
 func (r *reader) climbs() bool {
-	return r.Rises >= 3 && r.Falls == 0 || r.Rises >= 11 && int(r.Rises) >= 7*int(r.Falls)
+	return r.Rises >= 3 && r.Falls == 0 || r.Rises >= sureRises && int(r.Rises) >= 7*int(r.Falls)
 }
 
 // read appends a window's values. Young says that the series has no baseline yet.
@@ -85,8 +118,8 @@ func (r *reader) read(values []float64, samples []sample, at moment, young bool)
 		switch {
 		case lastTime == 0:
 		case !(change >= 0 && change <= 2*MaxValue): // It wrapped or was reset, or its agent gave no reading.
-			r.Fell = one.value <= 0 || one.value > MaxValue
-		case r.Fell && change > 0: // It may be back at its old total.
+			r.Fell = one.value <= 0 || one.value > MaxValue || last < wrapsFrom
+		case r.Fell && change > 0: // It may be back at its old total, or have restarted again.
 			r.Fell = false
 		case r.Interval == 0 || float32(now-lastTime) <= longestStep*r.Interval:
 			rate := change * 1e9 / float64(now-lastTime)

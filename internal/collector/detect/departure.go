@@ -11,10 +11,18 @@ const (
 	grossAt   = 1e-16
 	// shiftIndex is the power by which harmless shifts get rarer with their size.
 	shiftIndex = 6
+	// A passing rise ends within spell on average, in seconds. Its size is that of most of its last grossSamples.
+	spell        = 40
+	grossSamples = 3
+	// mostStay bounds what noise may say of the chance that a burst goes on.
+	mostStay = 0.9
 	// deadScore is how many standard deviations away a value of exactly zero is, at least.
 	deadScore = 200
 	// A tail of loneAfter samples says whether single ones spike.
 	loneAfter = 2000
+	// A repair may leave leftOfFault of a deep fault, if that is at most mostDrift times what the series' slow noise allows.
+	leftOfFault = 0.05
+	mostDrift   = 4
 )
 
 // An excursion is what a series remembers of one side of its baseline.
@@ -24,6 +32,8 @@ type excursion struct {
 	// Harmful says that the last samples outside the bound were mostly past the tolerance too.
 	Harmful bool
 	Move    float32 // how far they were from the baseline
+	Lasted  float32 // seconds for which it has been unusual
+	Gross   int8    // by how many its samples that are too large to be passing outnumber the rest
 }
 
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
@@ -54,9 +64,10 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0
 	}
-	t := sideTest{series: s, m: m, values: values, teaches: at.teaches, buffers: buffers}
+	t := sideTest{series: s, m: m, values: values, previous: previous, teaches: at.teaches, buffers: buffers}
 	t.measure(m, s)
-	warm, p := b.Age >= WarmUp, 1.0
+	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
+	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
 	silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
 	if read && t.rejoins(previous, silent) {
 		b.rejoin()
@@ -66,17 +77,21 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	b.Rejoined = 0
 	for _, side := range m.sides {
-		if found := t.test(side); found < p && warm {
-			p, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
+		found := t.test(side)
+		if !warm {
+			continue
+		}
+		if p, found = min(p, found), max(found, t.mayPass(found, elapsed)); found < told {
+			told, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
 		}
 	}
 	s.Inherited = s.Inherited && p <= suspectAt
-	if p <= alertAt && !s.Departed {
+	if told <= alertAt && !s.Departed {
 		s.Alerts = min(s.Alerts+1, restlessAlerts+1)
 	}
 	s.Alerts *= 1 - 1.0/restlessMemory
-	s.Departed = p <= alertAt || s.Departed && p <= suspectAt
-	if p > suspectAt && read && !at.trial {
+	s.Departed = told <= alertAt || s.Departed && p <= suspectAt
+	if roams := !s.Departed && math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && read && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
@@ -84,7 +99,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		shifted := jumped && warm && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
-	return p * oneIf(warm && !m.restless)
+	return told * oneIf(warm && !m.restless)
 }
 
 // neverLive reports whether a series has only ever been zero, where that is the reading of a dead line. Its first signs of life are no fault.
@@ -104,11 +119,12 @@ func (s *series) endExcursions() {
 // A sideTest compares one window's values with a series' baseline.
 type sideTest struct {
 	reference
-	series  *series
-	m       *metric
-	values  []float64
-	teaches bool
-	buffers *scratch
+	series   *series
+	m        *metric
+	values   []float64
+	previous float64 // the level of the window before
+	teaches  bool
+	buffers  *scratch
 
 	// These are of the side in hand.
 	side, outside int
@@ -123,14 +139,18 @@ func (t *sideTest) rejoins(previous float64, silent bool) bool {
 	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
-	distance, within := math.Abs(b.Last-b.Level), 2*max(t.tolerance[low], wanderMargin*t.wander)
+	drift := 2 * wanderMargin * t.wander
+	if s.Departed {
+		drift = min(max(drift, leftOfFault*math.Abs(previous-b.Level)), mostDrift*drift)
+	}
+	distance, within := math.Abs(b.Last-b.Level), max(2*t.tolerance[low], drift)
 	if !t.m.stated() {
 		within = max(within, 5*t.tolerance[low])
 	}
 	switch {
-	case distance > within || b.Rejoined > 0:
-		return distance <= within
-	case distance <= wanderMargin*t.wander/2+t.step:
+	case b.Rejoined > 0: // It need only stay near where it came back.
+		return distance <= within || math.Abs(b.Last-b.Seeds[0]) <= drift/2
+	case distance > within || distance <= wanderMargin*t.wander/2+t.step:
 		return false
 	}
 	return !s.Departed || distance < math.Abs(previous-b.Level)/3
@@ -141,16 +161,17 @@ func (t *sideTest) test(side int) float64 {
 	s, c := t.series, &t.series.Counts[side]
 	t.side, t.outside, t.doubtful, t.glitch = side, 0, 0, false
 	if side == low && t.mostlyZero { // Nothing is under its usual value.
+		s.Sides[side].Recent = recent{}
 		return 1
 	}
-	if side == high && t.m.erratic {
-		s.Sides[side], *c = excursion{}, count{History: c.History}
+	rated := 1.0
+	if t.m.quantity == impulses && !t.m.config.Tolerance.Stated {
+		rated = s.Baseline.Rate.test(t.m, s, t.values)
+	}
+	if !t.teaches && c.idle() && rated == 1 && t.harmless() {
 		return 1
 	}
-	if !t.teaches && c.idle() && t.harmless() {
-		return 1
-	}
-	back := !t.events && !t.m.errors && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
+	back := !t.events && !t.m.errors() && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
 	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
 	}
@@ -159,7 +180,11 @@ func (t *sideTest) test(side int) float64 {
 	if s.Baseline.Age < WarmUp/2 {
 		return 1
 	}
+	bursts := c.History.Fresh.Past
 	counted := c.test(t.buffers.badness, t.doubtful, t.law)
+	if t.shifted() { // No burst has ended: the bound has caught up with it.
+		c.History.Fresh.Past = bursts
+	}
 	if !s.Sides[side].Harmful {
 		if counted = 1; t.outside > 0 { // Samples within the tolerance teach how long bursts last, but are no evidence for later.
 			c.Outage, c.Steady, c.Bursty = 0, 0, 0
@@ -169,12 +194,15 @@ func (t *sideTest) test(side int) float64 {
 	if back && 5*t.outside < len(t.values) {
 		counted = 1
 	}
+	if s.Baseline.Rate.steady(t.m) { // Rare errors are bad samples all the time, so only their rate counts.
+		counted = min(max(counted, oneIf(t.events)), rated)
+	}
 	if sized <= grossAt {
 		c.withdraw()
 	}
 	p := min(2*counted, 2*sized, 1)
 	if t.m.shifts > 0 && p < t.m.shifts && !t.glitch { // Where levels often shift and stay, as routes do, a larger shift is not much rarer.
-		p = max(p, t.m.shifts*math.Pow(max(float64(s.Sides[side].Move)/t.tolerance[side], 1), -shiftIndex))
+		p = max(p, t.m.shifts*math.Pow(max((heightOf(int(found[1])+1)-origin)*t.noise/t.tolerance[side], 1), -shiftIndex))
 	}
 	if t.teaches {
 		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
@@ -193,6 +221,35 @@ func (t *sideTest) test(side int) float64 {
 		s.Sides[side].Pending = lesson{Spoilt: true}
 	}
 	return p
+}
+
+// shifted reports whether a young series stays at a level that its baseline has yet to reach.
+func (t *sideTest) shifted() bool {
+	last := t.values[len(t.values)-1]
+	return t.series.Baseline.Age < 2*WarmUp && signs[t.side]*(last-t.level) > max(t.tolerance[t.side], 4*math.Abs(last-t.previous))
+}
+
+// mayPass returns the chance that a healthy spell lasts as long as an excursion with p-value p has, or 0 if it is too large for one.
+func (t *sideTest) mayPass(p float64, elapsed time.Duration) float64 {
+	s, e := t.series, &t.series.Sides[t.side]
+	if p > unusualAt {
+		e.Lasted, e.Gross = e.Lasted/2, 0
+		return 0
+	}
+	passing, lasted := t.m.passing(s), float64(e.Lasted)
+	if passing <= 0 || t.side == low || s.Departed {
+		return 0
+	}
+	for i, v := range t.values {
+		if t.buffers.badness[i] > 0 {
+			e.Gross = min(max(e.Gross+int8(2*oneIf(v-t.level > passing+t.bound)-1), -grossSamples), grossSamples)
+		}
+	}
+	if c := &s.Counts[t.side]; p <= alertAt { // It may be a fault, so it must not become a habit.
+		c.History.advance(true, c.Run > 0)
+	}
+	e.Lasted += float32(elapsed.Seconds())
+	return oneIf(e.Gross <= 0) * 0.1 * math.Exp(-lasted/spell)
 }
 
 // harmless is the short cut for most windows: one whose worst value is within both the bound
@@ -252,7 +309,7 @@ func (t *sideTest) grade() {
 		bad, doubt := t.judge(v, move)
 		if bad > 0 {
 			t.outside, moved = t.outside+1, moved+sign*(v-t.level)
-			harmful += int(oneIf(move > t.tolerance[t.side]+t.least))
+			harmful += int(oneIf(move > t.harm[t.side]+t.least || t.dead(v)))
 		}
 		badness, rungs, t.doubtful = append(badness, bad), append(rungs, rungOf(z)), t.doubtful+doubt
 	}
@@ -264,12 +321,13 @@ func (t *sideTest) grade() {
 // law is the stated one, loosened to the series' own share of samples outside its bound.
 func (t *sideTest) law() law {
 	share, h := t.m.allowed(), &t.series.Counts[t.side].History
-	if t.m.habits[t.side].strays || h.Healthy.Bad > 0 {
+	if t.m.habits[t.side].strays || h.Healthy.Bad > 0 || t.m.passing(t.series) > 0 {
 		share = max(share, h.share())
 	}
 	null := t.m.law(t.side, share, t.series.Reader.Interval)
-	if t.bound > t.stated+t.noise { // Noise that is mostly slow stays outside a bound of its own making for long.
-		null[bursting] = max(null[bursting], min(2.5*t.wander/t.noise-1.4, 0.9))
+	null[bursting] = max(null[bursting], min(t.m.tails[t.side].stay, mostStay))
+	if t.m.stated() && t.bound > t.stated+t.noise { // Slow noise that is larger than the tolerance stays outside its bound for long.
+		null[bursting] = max(null[bursting], min(2.5*t.wander/t.noise-1.4, mostStay))
 	}
 	return null
 }
@@ -278,25 +336,21 @@ func (t *sideTest) law() law {
 func (t *sideTest) size(found peaks) (p, rarest float64) {
 	m, tails, samples := t.m, &t.m.tails[t.side], float64(len(t.values))
 	// One sample may be a glitch. It counts only if it is all that there is, and something says that healthy ones do not spike.
-	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter)
+	// A cache or an unseen restart can make one rate of a counter wrong.
+	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter && (m.errors() || !t.series.Reader.Counter))
 	kept := t.stated > 2*t.noise && m.role == noRole && !m.habits[t.side].strays &&
-		(m.config.Tolerance.Stated || !t.events && t.series.Counts[t.side].History.Healthy.Bad == 0)
-	drift, perNoise, margin := signs[t.side]*(t.level-t.anchor), 1/t.noise, 2*t.noise
+		(m.config.Tolerance.Stated || !t.events && m.quantity != corrections && t.series.Counts[t.side].History.Healthy.Bad == 0)
+	drift, perNoise := signs[t.side]*(t.level-t.anchor), 1/t.noise
 	p, rarest = 1, 1
 	for span, rung := range found {
 		move := (heightOf(int(rung))-origin)*t.noise - t.step
 		chance := float64(tails.chance[span][rungOf(move*perNoise)]) * samples
-		if margin /= 2; chance < rarest {
-			rarest = chance
-		}
-		if span == 0 && !lone || move+drift <= t.tolerance[t.side]+margin {
+		rarest = min(rarest, chance)
+		if span == 0 && !lone || move+drift <= t.harm[t.side] {
 			continue
 		}
 		if kept {
 			chance = statedChance(1<<span, move+drift, &t.reference) * samples
-		}
-		if t.events && m.errors && !m.config.Tolerance.Stated { // An impulse may cause any number of errors, whatever has been seen.
-			chance = max(chance, math.Pow(m.allowed()*min(t.step/move, 1), float64(int(1)<<span))*samples)
 		}
 		if chance*spans < p {
 			if p = chance * spans; t.outside == 0 {

@@ -3,7 +3,8 @@
 //
 // Healthy is stated, not learnt. A healthy line is outside its bound in at most
 // 1% of its samples, and in brief bursts. The bound is a limit, or the line's
-// baseline and a tolerance. A sample passes through these steps:
+// baseline and a tolerance, which tolerance.go guesses if the config has none.
+// A sample passes through these steps:
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - counter.go turns a counter's totals into rates.
@@ -11,6 +12,7 @@
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
+//   - rate.go tests the rate of errors that come one by one.
 //   - verdicts.go joins a line's metrics.
 //
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.

@@ -3,6 +3,8 @@ package detect
 import (
 	"cmp"
 	"math"
+	"slices"
+	"time"
 )
 
 // A reach says whether a probe or a link has ever worked.
@@ -15,14 +17,37 @@ const (
 	reached
 )
 
-// testLimit counts the samples past the limit. It returns 0 for a probe or link that has
-// never worked. It explains the verdict if its p-value is under the baseline's.
-func (s *series) testLimit(m *metric, values []float64, baseline float64, buffers *scratch) float64 {
+const (
+	// Congestion may lose lightLoss of the probes for some seconds, but seldom from one poll to another that is slowPoll later.
+	lightLoss = 0.1
+	slowPoll  = 30 * time.Second
+	// A poll that lost heavyLoss of its probes is as bad as one that lost them all.
+	heavyLoss = 0.3
+	// Past grossLoss, its size counts too. That is the default tolerance of a loss ratio.
+	grossLoss = 0.4
+
+	// Whether healthy lines lose probes in bursts is known after firstWindows, or from firstProbes on all the lines.
+	firstWindows = 6
+	firstProbes  = 20_000
+	// Under fewestLines, waiting so long would teach nothing.
+	fewestLines = 100
+
+	// noLight is the least power that an optical module can report, in dBm.
+	noLight = -40
+)
+
+// testLimit counts the samples past the limit, the first of which follows before. It returns 0 for a probe
+// or link that has never worked. It explains the verdict if its p-value is under the baseline's.
+func (s *series) testLimit(m *metric, before float64, values []float64, baseline float64, buffers *scratch) float64 {
 	badness, total, sum, weight := buffers.badness[:0], 0.0, 0.0, 0.0
 	works := s.Reach >= justReached || m.role == noRole
 	for _, v := range values {
 		bad := m.pastLimit(v)
-		if works = works || bad < 1; !works {
+		works = works || bad < 1
+		if m.role == lossRatio || m.role == lossPercent {
+			bad, before = s.weighLoss(bad, m.pastLimit(before)), v
+		}
+		if !works {
 			continue
 		}
 		badness, total = append(badness, bad), total+bad
@@ -49,4 +74,31 @@ func (s *series) testLimit(m *metric, values []float64, baseline float64, buffer
 		}
 	}
 	return p
+}
+
+// dark reports whether a signal has had no light in any sample. Its line is then unreachable, like one that has never answered.
+func (s *series) dark(m *metric, values []float64) bool {
+	lit := func(v float64) bool { return v != noLight && !math.IsInf(v, -1) }
+	if s.Reach = untried; m.quantity == decibels && m.config.Bad == Low && s.Baseline.Age == 0 && !slices.ContainsFunc(values, lit) {
+		s.Reach = unreached
+	}
+	return s.Reach == unreached
+}
+
+// weighLoss returns how bad a poll is that lost a share of its probes. That is the share
+// itself, or more if neither one unlucky probe nor light congestion explains it.
+func (s *series) weighLoss(lost, before float64) float64 {
+	if step := float32(math.Abs(lost - before)); step > 0 {
+		s.OneProbe = min(cmp.Or(s.OneProbe, step), step)
+	}
+	if lost <= max(lightLoss, 1.5*float64(cmp.Or(s.OneProbe, 1))) {
+		return lost
+	}
+	return min(max(lost, 2*lost/heavyLoss-1, float64(s.Reader.Interval)/float64(slowPoll)), 1)
+}
+
+// tooEarly reports whether lost probes may be a harmless burst that a new collector has not yet learnt of.
+func (s *series) tooEarly(m *metric) bool {
+	return m.role != noRole && m.role != linkState && m.config.Burst == 0 && s.Reader.Interval < float32(slowPoll) &&
+		len(m.series) >= fewestLines && m.habits[limit].samples < firstProbes && s.Counts[limit].History.Windows < firstWindows
 }

@@ -197,3 +197,76 @@ func TestALineThatIsDeadAfterAGapIsNeverCalledHealthy(t *testing.T) {
 	last := 10*b.window + 7
 	b.sighted(3, func(_, second int) float64 { return oneIf(second < last || second >= last+3) })
 }
+
+func TestANewCollectorWithholdsLossUntilItKnowsTheUsualBursts(t *testing.T) {
+	b := newProbes(t, 200)
+	b.sighted(1, constant(1))
+	dead := with(constant(0), constant(1))
+	b.blind(firstWindows-1, dead)
+	b.alerting(3, dead)
+
+	large := newProbes(t, firstProbes/10)
+	large.sighted(1, constant(1))
+	large.alerting(3, dead)
+
+	stated := newBench(t, 200, Config{Others: MetricConfig{Burst: defaultBurst}})
+	stated.metric = probeSuccess
+	stated.sighted(1, constant(1))
+	stated.alerting(3, dead)
+}
+
+// losingOf is the percentage lost of so many probes.
+func (b *bench) losingOf(probes int, share float64) signal {
+	return func(int, int) (percent float64) {
+		for range probes {
+			percent += b.chance(share, 100/float64(probes))
+		}
+		return percent
+	}
+}
+
+func TestLightCongestionInALossRatioIsNoFault(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	b.metric = "percent_packet_loss"
+	b.quiet(100, constant(0))
+	b.quiet(1, func(_, second int) float64 { return [10]float64{0, 15, 15, 20, 5, 25, 10}[second%10] })
+	b.within(3, b.losingOf(20, 0.3))
+}
+
+func TestALossRatioAtSlowPollsCountsAllButALoneProbe(t *testing.T) {
+	for probes, polls := range map[int]int{5: 40, 20: 10} {
+		b := newBench(t, 50, Config{})
+		b.metric = "percent_packet_loss"
+		healthy := every(60, b.losingOf(probes, 0.01))
+		b.quiet(6*300, healthy)
+		b.within(6*polls, with(every(60, b.losingOf(probes, 0.3)), healthy))
+	}
+}
+
+func TestAChanceLossAfterARepairDoesNotProlongTheAlert(t *testing.T) {
+	b := newProbes(t, 1)
+	b.within(20, func(_, second int) float64 { return oneIf(second%5 < 4) })
+	b.alerting(30, func(_, second int) float64 { return oneIf(second%5 < 4) })
+	b.alertsOf(3, constant(1))
+	stray := 10 * b.window
+	b.alertsOf(2, func(_, second int) float64 { return oneIf(second != stray) })
+	b.sighted(20, constant(1))
+}
+
+func TestALineThatWasDarkWhenAddedIsBlindAndItsRepairNoFault(t *testing.T) {
+	for _, dark := range []float64{-40, math.Inf(-1)} {
+		b := newBench(t, 1, Config{})
+		b.metric = "rx_power_dbm"
+		other, _ := b.Metric("tx_power_dbm")
+		beside := func(s signal) signal {
+			return func(line, second int) float64 {
+				b.Observe(line, other, timeOf(second), 2)
+				return s(line, second)
+			}
+		}
+		b.blind(100, beside(constant(dark)))
+		b.quiet(WarmUp, beside(b.light(-20)))
+		b.sighted(50, beside(b.light(-20)))
+		b.within(2, beside(constant(dark)))
+	}
+}

@@ -3,6 +3,7 @@ package detect
 import (
 	"cmp"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -16,11 +17,6 @@ const (
 	congestion = 5 * time.Second
 	// linkAllowed makes one reading of a link that is down a clear fault.
 	linkAllowed = 1e-15
-	// With no tolerance stated, it is a share of the level, or so many decibels. Errors may quadruple.
-	defaultTolerance = 0.1
-	defaultDecibels  = 2
-	// A probe's duration includes its own host's delays, so it may grow by half, and by probeSlack.
-	probeSlack = 10 * time.Millisecond
 )
 
 // The checks that a series may have: its baseline on either side, and a limit.
@@ -40,22 +36,24 @@ type metric struct {
 	config MetricConfig
 	role   role
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
-	sides                                 []int
-	counterName, decibels, errors, status bool
+	sides               []int
+	counterName, status bool
+	quantity            quantity
 
 	series []series
 	tails  [2]tails
 	common
-	warned bool
+	warned, warnedOfKind bool
 }
 
-func (d *Detector) newMetric(name string) *metric {
+func (d *Detector) newMetric(fullName string) *metric {
+	name, _, _ := strings.Cut(fullName, siblingMark)
 	config, _ := d.config.of(name)
-	m := &metric{name: name, role: roleOf(name, config), decibels: decibelName.MatchString(name)}
+	m := &metric{name: fullName, role: roleOf(name, config)}
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
 	m.config = config.completed(name, m.role)
 	m.status = statusName.MatchString(name)
-	m.errors = m.config.Bad == High && errorName.MatchString(name)
+	m.quantity = quantityOf(name, m.config.Bad)
 	switch {
 	case m.role == success || m.role == linkState:
 	case m.config.Bad == High:
@@ -78,27 +76,6 @@ func (m *metric) pastLimit(v float64) float64 {
 	}
 	return oneIf(signs[m.sides[0]]*(v-*m.config.Limit) > 0 || noReading(v))
 }
-
-func (m *metric) tolerance(level float64) float64 {
-	switch t := m.config.Tolerance; {
-	case t.Percent:
-		return t.Size / 100 * math.Abs(level)
-	case t.Stated:
-		return t.Size
-	case m.name == probeDuration:
-		return max(level/2, probeSlack.Seconds())
-	case m.decibels:
-		return defaultDecibels
-	case m.role != noRole:
-		return m.oneProbe()
-	case m.errors:
-		return 3 * math.Abs(level)
-	}
-	return defaultTolerance * math.Abs(level)
-}
-
-// stated reports whether the config or the name says how far a healthy line may move.
-func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors || m.role != noRole }
 
 // oneProbe is the loss of one probe in twenty, in the metric's units.
 func (m *metric) oneProbe() float64 { return 0.05 / m.role.failure(1) }

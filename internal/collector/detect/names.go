@@ -17,6 +17,11 @@ var (
 	// Of errors and delays, less is never worse. The word for errors must end the name, as it does not in an alarm's margin.
 	errorName = regexp.MustCompile(`(?i)(errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|alarm|failures|` +
 		`(^|[^a-z])(crc|drops|dropped|lost))(_(total|count|percent|ratio|rate))?$`)
+	// Of those, these are caused by impulse noise, and these do no harm of themselves.
+	impulseName   = regexp.MustCompile(`(?i)errors|errs|crc|correct|violations`)
+	correctedName = regexp.MustCompile(`(?i)(^|[^a-z])fec[^a-z]|(^|[^n])corrected`)
+	// usageName is of counts that start from nothing, and so look like flags at first.
+	usageName = regexp.MustCompile(`(?i)calls|sessions|clients|users|connections|requests`)
 	delayName = regexp.MustCompile(`(?i)rtt|latency|jitter|duration_seconds$|response_(ms|time)`)
 	// Of a signal, more is never worse.
 	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|cqi|sync_rate`)

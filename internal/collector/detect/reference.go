@@ -7,11 +7,12 @@ const (
 	// and from the baseline by noiseMargin of them, and by wanderMargin of the slow noise's.
 	noiseMargin  = 2.5
 	wanderMargin = 7
-	// fewCounts is the tolerance of a whole number of which nothing is known.
-	// It may be a count of calls, which grows from nothing every morning.
-	fewCounts = 10
-	// fewSteps is the least tolerance of a metric that runs through zero.
-	fewSteps = 3
+	// From walkingAt, the share of their noise that is slow, lines may be on random walks.
+	walkingAt = 0.7
+	// A whole number of which nothing is known may be a count of calls, which grows from nothing every
+	// morning. Its tolerance is at least fewCounts, and countMargin standard deviations of a Poisson count.
+	fewCounts   = 10
+	countMargin = 5
 )
 
 // A reference is a baseline as the tests of one window use it.
@@ -25,8 +26,13 @@ type reference struct {
 	// bound is how far from the anchor a sample is outside. The series' share of such
 	// samples is taken at nearer, so that it still holds when the bound moves.
 	bound, nearer float64
+	// roam is how far the series may go by a walk of its own, which its baseline must follow unless it alerts.
+	roam float64
+	// harm is how far a healthy series may go, by side: its tolerance, or more if its noise cannot be vouched for.
+	harm [2]float64
 	// events marks a count of a few things, of which one matters. In any other series one step is no change.
 	events, mostlyZero bool
+	count              bool    // it may be one of calls
 	least              float64 // the move that is a change
 }
 
@@ -37,7 +43,9 @@ func (y *reference) measure(m *metric, s *series) {
 	if s.Reader.Counter {
 		unit = 1e9 / float64(s.Reader.Interval)
 	} else if m.role != noRole {
-		unit = m.oneProbe()
+		if unit = m.oneProbe(); !m.config.Tolerance.Stated && s.Reader.Interval >= float32(slowPoll) {
+			tolerance = unit // Congestion seldom spans two polls.
+		}
 	}
 	*y = reference{level: b.Level, anchor: b.Level, tolerance: [2]float64{tolerance, tolerance}, step: max(unit, b.Step)}
 	if b.Step == 0 {
@@ -47,19 +55,13 @@ func (y *reference) measure(m *metric, s *series) {
 	}
 	y.mostlyZero = b.Zeros > 0.3 && !m.signed && size < 3*max(y.step, b.Noise)
 	youth := 1 + 8/float64(b.Age)
-	room := youth
-	if !m.stated() && b.Noise > 0 { // Noise that has grown, as it does with use or at dawn, is believed at once.
-		room = max(room, b.Lately/b.Noise)
-	}
-	y.noise, y.wander = max(b.Noise*room, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*room
+	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
 
 	if m.stated() {
 		y.stated = tolerance
-	} else if m.signed && b.Fractional && tolerance < fewSteps*y.step { // A tenth of a level near zero is nothing.
-		y.tolerance = [2]float64{fewSteps * y.step, fewSteps * y.step}
-	} else if m.config.Bad == "" && !m.status && !b.Fractional && (b.Varied || m.varied) {
-		y.tolerance[high] = max(tolerance, fewCounts*unit)
-		if b.Steps == trustedSteps || y.mostlyZero {
+	} else if y.count = m.config.Bad == "" && !m.status && !b.Fractional && (b.Varied || m.varied || m.quantity == usage); y.count {
+		y.tolerance[high] = max(tolerance, fewCounts*unit, countMargin*math.Sqrt(size*unit))
+		if b.Steps == trustedSteps || b.Zeros > 0.3 || m.quantity == usage {
 			y.tolerance[low] = y.tolerance[high]
 		}
 	}
@@ -74,6 +76,17 @@ func (y *reference) measure(m *metric, s *series) {
 		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2))
 	}
 	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
+	y.harm = y.tolerance
+	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
+		noisy = max(noisy, 2*wanderMargin*y.wander)
+		y.roam = noisy * oneIf(m.slow > walkingAt)
+		if b.Age < patience { // It has not seen much of a day yet.
+			y.harm = [2]float64{max(y.harm[high], noisy), max(y.harm[low], noisy)}
+		}
+	}
+	if m.erratic {
+		y.harm = [2]float64{high: math.Inf(1), low: size}
+	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
 }
 

@@ -39,10 +39,12 @@ type series struct {
 	Counts   [checks]count
 	Sides    [2]excursion
 	Reach    reach
+	OneProbe float32 // the smallest step of a loss ratio, or 0
 
 	Until     int64   // the last verdict stands in windows that end by then
 	P, Before float32 // the last verdict and the one before it; 0 is none
 	Told      bool    // P has been a window's verdict
+	Withheld  bool    // it would be suspect, but it is too early to say
 	Skipped   uint8   // windows in a row whose samples gave no value
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
@@ -79,7 +81,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if s.HeldSince != 0 && at.acceptAfter > 0 && at.start-s.HeldSince >= int64(at.acceptAfter) {
 		s.forget()
 	}
-	if counter := r.classify(m, samples); counter != r.Counter {
+	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
 	}
 	quickened := s.quickened(m, samples, at)
@@ -103,19 +105,29 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	s.Before, s.P, s.Told, s.Skipped = s.P, 0, false, 0
 
+	if !m.limited() && s.dark(m, values) {
+		return
+	}
+
 	p, tests := 1.0, 0
 	if len(m.sides) > 0 {
 		if p = s.testBaseline(m, values, elapsed, at, buffers); p > 0 {
 			tests = len(m.sides)
+		}
+		if m.role != noRole && !m.config.Tolerance.Stated && r.Interval < float32(congestion) {
+			p = math.Ceil(p) // One burst may spoil several polls, so only their number counts.
 		}
 		if !r.Counter && !at.trial && !(p > 0 && p <= suspectAt) {
 			s.Baseline.learnStep(before, values)
 		}
 	}
 	if m.limited() {
-		if limited := s.testLimit(m, values, cmp.Or(p, 1), buffers); limited > 0 {
+		if limited := s.testLimit(m, before, values, cmp.Or(p, 1), buffers); limited > 0 {
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
+	}
+	if s.Withheld = p <= suspectAt && s.tooEarly(m); s.Withheld {
+		tests = 0
 	}
 	if tests > 0 {
 		s.P = float32(max(p*float64(tests), leastChance))
@@ -183,15 +195,17 @@ func (s *series) become(counter bool) {
 	if r.Counter = counter; s.Inherited {
 		return
 	}
-	if moved := b.Wander > math.Abs(r.FirstValue)/1e6+1e8/float64(r.Interval); b.Age < seeds || b.Wander > 0 && b.Age < WarmUp || moved && !s.Departed {
+	// A slow rise has small and even rates, so it shows only in how many of them were not zero.
+	rose := !counter && float64(1-b.Zeros)*min(float64(b.Age)-seeds, noiseMemory) > enoughMoves
+	if moved := rose || b.Wander > math.Abs(r.FirstValue)/1e6+1e8/float64(r.Interval); b.Age < seeds || moved && !s.Departed {
 		s.forget()
 		return
 	}
 	level := r.FirstValue
 	if counter {
-		level, r.FirstValue = 0, b.Level
+		level = 0
 	}
-	*b = baseline{Level: level, Anchor: level, Age: b.Age}
+	*b = baseline{Level: level, Anchor: level, Age: b.Age, Zeros: float32(oneIf(level == 0))}
 }
 
 // forget drops all that the series has learnt, so that it warms up again.

@@ -21,6 +21,11 @@ const (
 	// A run that is unheardOf times further out than any healthy one has been gets an index that is steeper.
 	unheardOf = 3
 	steeper   = 8
+	// That holds for a pair only from pairsAfter samples, since fewer may have missed the usual spikes.
+	pairsAfter = 500
+	// The sizes of bursts have an index of at least burstIndex, and those of Gaussian noise about gaussianIndex.
+	burstIndex    = 3
+	gaussianIndex = 7
 	// steepest bounds the power law's index, and tailMemory the samples that a tail remembers.
 	steepest   = 24
 	tailMemory = 1e8
@@ -85,6 +90,7 @@ type tails struct {
 
 	chance *[spans][rungs]float32 // for each sample; never changed once made, so clones share it
 	fitted float64                // Samples then
+	stay   float64                // chance that one of the furthest excursions goes on, if keepLasting has found it
 	idle   int                    // windows since
 }
 
@@ -102,8 +108,8 @@ func (t *tails) learn(l *lesson, usual peaks, glitches bool) {
 	*l = lesson{}
 }
 
-// refresh fits the tails again when they have had time to change.
-func (t *tails) refresh() {
+// refresh fits the tails again when they have had time to change. Wary says that nothing bounds a healthy burst.
+func (t *tails) refresh(wary bool) {
 	if t.idle++; t.chance != nil && t.idle < 8 && t.Samples < 1.1*t.fitted {
 		return
 	}
@@ -135,15 +141,38 @@ func (t *tails) refresh() {
 			t.chance[span][rung] = float32(shorter[rung])
 		}
 	}
+	if wary && t.Samples >= enoughSamples {
+		t.keepLasting()
+	}
 }
 
-// fit gives the chance of reaching each rung: what was counted, and at least the power law past the top.
-func (t *tails) fit(span int, chance *[rungs]float64) (furthest int) {
-	top := max(topCount, topShare*t.Samples)
-	upper, lower, above := 0, 0, 0.0
-	for rung := rungs - 1; rung >= 0; rung-- {
+// keepLasting takes the furthest excursions to last as often, however much further they go.
+func (t *tails) keepLasting() {
+	upper, lower, _ := t.top(0)
+	upper--
+	from := heightOf(upper) - origin
+	if lower--; heightOf(lower) <= origin || lower == upper {
+		return
+	}
+	// Near the noise a heavy tail looks lighter than it is. Only one as steep as a Gaussian's is believed.
+	index := math.Log(float64(t.chance[0][lower]/t.chance[0][upper])) / math.Log(from/(heightOf(lower)-origin))
+	index = max(index*index/gaussianIndex, burstIndex)
+	single := float64(t.chance[0][upper])
+	t.stay = float64(t.chance[1][upper] / t.chance[0][upper])
+	for span := 1; span < spans; span++ {
+		chance := &t.chance[span]
+		lasting := max(float64(chance[upper]), single*math.Pow(t.stay, float64(int(1)<<span-1)))
+		for rung := upper; rung < rungs; rung++ {
+			chance[rung] = max(chance[rung], float32(lasting*math.Pow((heightOf(rung)-origin)/from, -index)))
+		}
+	}
+}
+
+// top returns the first rungs that a span's top does not reach, that spread times as many do not, and that nothing does.
+func (t *tails) top(span int) (upper, lower, furthest int) {
+	top, above := max(topCount, topShare*t.Samples), 0.0
+	for rung := rungs - 1; rung >= 0 && above < spread*top; rung-- {
 		above += float64(t.Peaks[span][rung])
-		chance[rung] = above / (t.Samples + 1)
 		if above == 0 {
 			furthest = rung
 		}
@@ -154,12 +183,26 @@ func (t *tails) fit(span int, chance *[rungs]float64) (furthest int) {
 			lower = rung
 		}
 	}
+	return upper, lower, furthest
+}
+
+// fit gives the chance of reaching each rung: what was counted, and at least the power law past the top. It returns the furthest rung reached.
+func (t *tails) fit(span int, chance *[rungs]float64) int {
+	top, above := max(topCount, topShare*t.Samples), 0.0
+	upper, lower, furthest := t.top(span)
+	for rung := rungs - 1; rung >= 0; rung-- {
+		above += float64(t.Peaks[span][rung])
+		chance[rung] = above / (t.Samples + 1)
+	}
 	index := math.Log(max(min(spread, above/top), 1)) / math.Log(heightOf(upper+1)/heightOf(lower)) * (0.9 - 0.4/math.Sqrt(top))
 	index = min(max(index, float64(1+span)), steepest)
 	for rung := range chance {
 		chance[rung] = max(chance[rung], top/(t.Samples+1)*math.Pow(heightOf(max(rung, upper))/heightOf(upper), -index))
-		if past := heightOf(rung) / heightOf(furthest) / unheardOf; past > 1 && span > 0 && furthest > 0 {
-			chance[rung] *= math.Pow(past, -steeper)
+		switch past := heightOf(rung) / heightOf(furthest); {
+		case span == 0 && past > 1 && heightOf(furthest) > unheardOf*heightOf(upper): // A few spikes say nothing of the size of the next.
+			chance[rung] = max(chance[rung], 1/(t.Samples+1)/past)
+		case span > 0 && past > unheardOf && furthest > 0 && (span > 1 || t.Samples > pairsAfter):
+			chance[rung] *= math.Pow(past/unheardOf, -steeper)
 		}
 	}
 	return furthest - 1

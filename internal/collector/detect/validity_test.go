@@ -30,7 +30,7 @@ func TestRisesOfAnErraticMetricAreNotTestedAndItIsNamed(t *testing.T) {
 	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
 	b.quiet(100, idle)
 	b.sighted(20, with(plus(idle, 6e5), idle))
-	if warnings := b.Warnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], "rises in value are not tested") || len(b.Warnings()) > 0 {
+	if warnings := b.Warnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], "value is tested only for a fall to zero") || len(b.Warnings()) > 0 {
 		t.Errorf("want one warning, once: got %q", warnings)
 	}
 

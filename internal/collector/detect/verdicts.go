@@ -10,7 +10,7 @@ type verdict struct {
 	cause // the one with the least p-value
 	tests int32
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
-	// has never worked, or has only failed since a gap.
+	// has never worked, has only failed since a gap, or is withheld.
 	unknown bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
@@ -50,11 +50,10 @@ func (v *verdicts) reset(line int) {
 func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
-	if current && m.role != noRole {
-		to.unknown = to.unknown || s.Reach == unreached
+	if current {
+		to.unknown = to.unknown || s.Reach == unreached || s.unwatched || s.Withheld
 		to.waking = to.waking || s.Reach == justReached && !s.Told
 	}
-	to.unknown = to.unknown || current && s.unwatched
 	if !current || s.P == 0 {
 		to.unknown = to.unknown || s.HeldSince != 0 || current && m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m)
 		return

@@ -62,7 +62,8 @@ type Host interface {
 	Targets() (lines, addresses []string, changed bool)
 	// Take is as in [feed.Sink].
 	Take(samples []feed.Sample, local bool, receipt *feed.Receipt)
-	// Reachable reports whether something beyond the collector's own network answers.
+	// Reachable reports whether the collector is joined to the main part of the network.
+	// Calls never overlap, and ctx has a deadline.
 	Reachable(ctx context.Context) bool
 }
 

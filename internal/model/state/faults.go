@@ -1,7 +1,9 @@
 package state
 
 import (
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -68,6 +70,35 @@ func (f *ActiveFaults) Has(line uint32) bool {
 func (f *ActiveFaults) Blind(line uint32) bool {
 	w, bit := f.locate(line)
 	return w.blind&bit != 0
+}
+
+// Relapsed reports whether a line has alerted again after it was seen well, within its active fault.
+func (f *ActiveFaults) Relapsed(line uint32) bool {
+	w, bit := f.locate(line)
+	return w.relapsed&bit != 0
+}
+
+// Mended reports whether a line's active fault was one run of alerts, after which the line was seen well.
+func (f *ActiveFaults) Mended(line uint32) bool {
+	w, bit := f.locate(line)
+	return w.well.counting()&^w.relapsed&bit != 0
+}
+
+// Lasting yields the lines that alerted in the last window, and have been owed baselines
+// since an earlier one. It starts at about the given line, and goes round.
+func (f *ActiveFaults) Lasting(from uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for step := range f.blocks {
+			index := (int(from/blockLines) + step) % len(f.blocks)
+			for i, w := range f.block(index) {
+				for lines := w.lasting(); lines != 0; lines &= lines - 1 {
+					if !yield(uint32(index*blockLines + 64*i + bits.TrailingZeros64(lines))) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // Kept reports whether the log holds what is expected of a line.

@@ -20,8 +20,10 @@ var keyFaults = []byte("faults")
 const (
 	prefixBlock    = "faults/"
 	prefixExpected = "expected/"
-	wordFields     = 5 + 2*counterBits
-	blockBytes     = 8 * wordFields * blockWords
+	wordFields     = 6 + 2*counterBits
+	// faultsFormat is the first byte of each stored value. Format 1 lacks a word's last field.
+	faultsFormat = 2
+	blockBytes   = 8 * wordFields * blockWords
 	// mostDeleted bounds the baselines that one command deletes. The rest are
 	// unreachable, and are overwritten when their lines next need some.
 	mostDeleted = 2048
@@ -37,6 +39,7 @@ func (w *word) fields() (fields [wordFields]*uint64) {
 	for bit := range counterBits {
 		fields[5+bit], fields[5+counterBits+bit] = &w.well[bit], &w.waited[bit]
 	}
+	fields[wordFields-1] = &w.relapsed
 	return fields
 }
 
@@ -54,12 +57,12 @@ func onlyCounted(was, now *block) bool {
 
 // stamped starts a stored value.
 func (f *ActiveFaults) stamped() []byte {
-	return binary.BigEndian.AppendUint64([]byte{valueVersion}, f.windows)
+	return binary.BigEndian.AppendUint64([]byte{faultsFormat}, f.windows)
 }
 
 func cutStamp(value []byte) (windows uint64, rest []byte, err error) {
 	const size = 9
-	if len(value) < size || value[0] != valueVersion {
+	if len(value) < size || value[0] < 1 || value[0] > faultsFormat {
 		return 0, nil, errors.New("the active faults are stored in an unknown format: run a newer quorvet")
 	}
 	return binary.BigEndian.Uint64(value[1:]), value[size:], nil
@@ -123,6 +126,9 @@ func decodeBlock(value []byte, windows uint64) (*block, error) {
 		return nil, err
 	}
 	raw, err := s2.Decode(nil, packed)
+	if value[0] == 1 {
+		raw = append(raw, make([]byte, 8*blockWords)...)
+	}
 	if err != nil || len(raw) != blockBytes {
 		return nil, errors.Join(errors.New("it is damaged"), err)
 	}

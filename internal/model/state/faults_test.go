@@ -48,6 +48,7 @@ func faultsReplica(t testing.TB, lines, collectors, perLine int) *statetest.Repl
 // lineModel is what ActiveFaults should hold for one line.
 type lineModel struct {
 	active, blind, kept bool
+	relapsed, alerting  bool
 	well, owed          int
 }
 
@@ -55,15 +56,15 @@ func (m *lineModel) alert() {
 	if m.kept && !m.active {
 		m.kept = false
 	}
-	m.active, m.well = true, 0
+	m.active, m.relapsed, m.well = true, m.relapsed || m.well > 0, 0
 }
 
 func (m *lineModel) observe(alerts, blind bool) {
-	if m.blind = blind; alerts {
+	if m.alerting, m.blind = alerts, blind; alerts {
 		m.alert()
 	} else if m.active && !blind {
 		if m.well++; m.well == state.RecoveryWindows {
-			m.active, m.well = false, 0
+			m.active, m.relapsed, m.well = false, false, 0
 		}
 	}
 	if !m.active && !m.blind {
@@ -136,6 +137,10 @@ func TestActiveFaultsAreAFunctionOfTheLog(t *testing.T) {
 					if faults.Has(line) != m.active || faults.Blind(line) != m.blind || found[line].Complete != m.kept || faults.Owed(line) != owed {
 						rt.Fatalf("line %d should be %+v, and is active %v, blind %v, kept %v, owed %d", line, *m, faults.Has(line), faults.Blind(line), found[line].Complete, faults.Owed(line))
 					}
+					lasting := slices.Contains(slices.Collect(faults.Lasting(1500)), line)
+					if faults.Relapsed(line) != m.relapsed || faults.Mended(line) != (m.well > 0 && !m.relapsed) || lasting != (m.alerting && m.owed > 1) {
+						rt.Fatalf("line %d should be %+v, and is mended %v, lasting %v", line, *m, faults.Mended(line), lasting)
+					}
 				}
 			},
 		})
@@ -146,10 +151,20 @@ func TestCollectorsAreToldWhichLinesAreFaultyOrBlind(t *testing.T) {
 	r := faultsReplica(t, 300, 3, 3) // Its one committee has each line at the position of its id.
 	play(t, r, 1, []uint32{5, 200}, nil)
 	play(t, r, 100, nil, []uint32{7, 200})
-	faulty, blind, ok := r.Head().Faults.Notice(r.Head().Current, 0).Of(&wire.Duty{Epoch: 1, Lines: make([]string, 300)})
-	if !ok || !slices.Equal(faulty, []uint32{200}) || !slices.Equal(blind, []uint32{7, 200}) {
-		t.Errorf("%v are faulty and %v blind (%v)", faulty, blind, ok)
+	told := func(wantFaulty, wantBlind []uint32) {
+		t.Helper()
+		faulty, blind, ok := r.Head().Faults.Notice(r.Head().Current, 0).Of(&wire.Duty{Epoch: 1, Lines: make([]string, 300)})
+		if !ok || !slices.Equal(faulty, wantFaulty) || !slices.Equal(blind, wantBlind) {
+			t.Errorf("%v are faulty and %v blind (%v)", faulty, blind, ok)
+		}
 	}
+	told([]uint32{200}, []uint32{7, 200})
+	r.Must(t, &state.KeepExpected{Revision: r.Head().Revision, Asked: r.Head().Last, Lines: map[uint32]wire.Expected{7: {}}})
+	told([]uint32{200}, []uint32{7, 200})
+	r.Must(t, &state.Accept{Lines: []uint32{200}})
+	told(nil, []uint32{7, 200})
+	play(t, r, 1, []uint32{9}, nil)
+	told([]uint32{9}, nil)
 }
 
 func TestBaselinesThatMayBeOutOfDateAreNotKept(t *testing.T) {

@@ -4,6 +4,8 @@ package state
 type word struct {
 	// alerting and blind are as in the last window.
 	active, alerting, blind uint64
+	// relapsed lines have alerted again after they were seen well, within one fault.
+	relapsed uint64
 	// kept lines have baselines in the log. overdue lines have been owed them for RecoveryWindows.
 	kept, overdue uint64
 	// well counts an active line's good windows, and waited the windows for which a line has been owed baselines.
@@ -26,12 +28,27 @@ func (c *counter) reset(lines uint64) {
 	}
 }
 
+// counting returns the lines whose count is not zero.
+func (c counter) counting() (lines uint64) {
+	for _, bit := range c {
+		lines |= bit
+	}
+	return lines
+}
+
 func (w *word) owed() uint64 { return (w.active | w.blind) &^ w.kept }
+
+func (w *word) lasting() uint64 {
+	twice := w.waited
+	twice[0] = w.overdue
+	return w.alerting & w.owed() & twice.counting()
+}
 
 // alert drops what was kept before a fault began: only now can the committee say which metrics show it.
 func (w *word) alert(lines uint64) {
 	w.drop(lines & w.kept &^ w.active)
 	w.active |= lines
+	w.relapsed |= lines & w.well.counting()
 	w.well.reset(lines)
 }
 
@@ -40,6 +57,7 @@ func (w *word) observe(alerts, blind uint64) {
 	w.alert(alerts)
 	w.alerting, w.blind = alerts, blind
 	w.active &^= w.well.increment(w.active &^ alerts &^ blind)
+	w.relapsed &= w.active
 	w.drop(^(w.active | w.blind))
 	w.overdue |= w.waited.increment(w.owed() &^ w.overdue)
 }
@@ -59,5 +77,6 @@ func (w *word) keep(lines uint64) {
 func (w *word) accept(lines uint64) {
 	w.drop(lines)
 	w.active &^= lines
+	w.relapsed &^= lines
 	w.well.reset(lines)
 }

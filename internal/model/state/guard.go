@@ -23,6 +23,9 @@ var guardCommands = []func() Command{
 // ErrOvertaken refuses a command whose position is out of date.
 const ErrOvertaken = Refusal("the request is over 5 minutes old, or a newer change has overtaken it, so nothing was changed")
 
+// ErrUnseenNews refuses an acknowledgement whose sender had not seen the incident as it is.
+const ErrUnseenNews = Refusal("the incident has just escalated, widened or reopened: look at it again")
+
 // positionLife is how long a position can be used.
 const positionLife = 5 * time.Minute
 
@@ -160,7 +163,7 @@ func (c *change) noNews(id incident.ID, seen Position) error {
 	var before uint64
 	err := load(c.tx, tableNews.key(uint64(id)), &before)
 	if err == nil && before != 0 && seen.Event <= before {
-		_, err = refuse("incident %d has just escalated, widened or reopened: look at it again", id)
+		return ErrUnseenNews
 	}
 	return err
 }

@@ -51,12 +51,15 @@ func (a *Assignment) Schedule() Schedule {
 	return Schedule{Window: time.Duration(a.WindowMS) * time.Millisecond, Lag: time.Duration(a.LagMS) * time.Millisecond}
 }
 
+// ByteTime is how long a byte is taken to need on an aggregator's link: 1 Gbit/s.
+const ByteTime = 8 * time.Nanosecond
+
 // Turn returns how long after the close to send a report of some size. In a storm all are large, and
 // a burst that overflows the aggregator's link loses packets, which TCP takes 200 ms or more to send
 // again. So they are spread over the time that 1 Gbit/s needs, less a queue of 4 MiB. A committee's
 // members have the same turn, which lets the first committees be merged while the last report.
 func (a *Assignment) Turn(window int64, size int) time.Duration {
-	spread, lines := min(time.Duration(size*a.Senders-4<<20)*8*time.Nanosecond, Cutoff/4), a.For(window).Lines
+	spread, lines := min(time.Duration(size*a.Senders-4<<20)*ByteTime, Cutoff/4), a.For(window).Lines
 	if spread <= 0 || len(lines) == 0 {
 		return 0
 	}

@@ -39,6 +39,8 @@ type Expected struct {
 	// Complete says that a line which meets these baselines is healthy. A collector
 	// that cannot tell the line's fault from its health answers without it.
 	Complete bool `json:"complete,omitempty"`
+	// Early says that some metric was still being learnt, so this covers only the fault that the line had then.
+	Early bool `json:"early,omitempty"`
 }
 
 // Baseline is one metric's healthy level, in the metric's units, and how much it varies.
@@ -54,6 +56,8 @@ type Baseline struct {
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`
 	Now      float64 `json:"now"`
+	// Spare says that another metric shows the line's fault. This one may come to show a second.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.

@@ -194,11 +194,15 @@ func (n *Node) fence(term uint64) {
 // majority has lost the leader too.
 func (n *Node) Disconnected(peer uint64) {
 	if status := n.raft.BasicStatus(); status.Lead == peer {
-		n.campaignIn(0)
-		n.forgetLeader()
-		n.tickElection()
+		n.giveUpOnLeader()
 	}
 	n.Unreachable(peer)
+}
+
+func (n *Node) giveUpOnLeader() {
+	n.campaignIn(0)
+	n.forgetLeader()
+	n.tickElection()
 }
 
 // Unreachable reports that messages to a peer may have been lost.

@@ -47,6 +47,7 @@ type Node struct {
 	guard    *guard
 	survey   *survey
 	election election
+	stall    stall
 	barriers barriers
 	pieces   assembler
 
@@ -59,6 +60,8 @@ type Node struct {
 	unsynced unsynced
 	// receipts holds each voter's latest, and this node's own.
 	receipts map[uint64]Receipt
+	// probed holds the term and place of the last large probe to each peer.
+	probed map[uint64]Point
 	// busy is the driver's word that an election would come at a bad time.
 	busy bool
 	// reached is the last entry that Raft knows to be applied.
@@ -103,7 +106,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
-	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}}
+	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}, probed: map[uint64]Point{}}
 	n.appended, n.synced = log.last(), log.last().Index
 	n.start = n.nonce()
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
@@ -183,12 +186,15 @@ func (n *Node) Receive(m Message) {
 }
 
 func (n *Node) receiveRaft(m *pb.Message) {
-	n.heard[m.GetFrom()] = n.now
+	if n.heard[m.GetFrom()] = n.now; n.shuns(m) {
+		return
+	}
 	led := n.leads()
 	if m.GetType() == pb.MsgPreVote {
 		// A candidacy thus proves that a majority holds the term before it,
 		// which is what bounds the votes that a lost disk can have cast.
 		n.raiseTerm(m.GetTerm() - 1)
+		n.watchStall()
 	}
 	if m.GetType() == pb.MsgSnap && n.needsFetch(m) {
 		n.fetchFrom(m.GetFrom())
@@ -256,6 +262,7 @@ func (n *Node) collect() {
 			case raft.LocalApplyThread:
 				n.queueSteps(m.GetEntries()) // Only what a majority has durably committed.
 			default:
+				n.lightenProbe(m)
 				n.sendRaft(m)
 			}
 		}

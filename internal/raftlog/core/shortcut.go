@@ -107,15 +107,31 @@ func (n *Node) sendBehindProbes(entries []*pb.Entry) {
 // spareBytes is the most that entries may hold and be sent twice.
 const spareBytes = 32 << 10
 
-// sendSpare repeats small entries on the connection for heartbeats. TCP takes
-// over 200 ms to replace a lost packet that no other follows.
-func (n *Node) sendSpare(m *pb.Message) {
+func entryBytes(m *pb.Message) (size int) {
 	const perEntry = 16
-	size := 0
 	for _, e := range m.GetEntries() {
 		size += perEntry + len(e.GetData())
 	}
-	if size > 0 && size <= spareBytes {
+	return size
+}
+
+// lightenProbe takes the entries off a large probe that has been sent before. Raft repeats a probe
+// whenever a heartbeat is answered, and a lagging peer would have to read every copy before it got any further.
+func (n *Node) lightenProbe(m *pb.Message) {
+	if m.GetType() != pb.MsgApp || entryBytes(m) <= spareBytes || n.raft.Status().Progress[m.GetTo()].State != tracker.StateProbe {
+		return
+	}
+	if probe := (Point{Term: m.GetTerm(), Index: m.GetIndex()}); n.probed[m.GetTo()] == probe {
+		m.Entries = nil
+	} else {
+		n.probed[m.GetTo()] = probe
+	}
+}
+
+// sendSpare repeats small entries on the connection for heartbeats. TCP takes
+// over 200 ms to replace a lost packet that no other follows.
+func (n *Node) sendSpare(m *pb.Message) {
+	if size := entryBytes(m); size > 0 && size <= spareBytes {
 		n.send(Message{To: m.GetTo(), Raft: &pb.Message{
 			Type: m.Type, From: m.From, To: m.To, Term: m.Term,
 			LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: m.Entries, Context: []byte("spare"),

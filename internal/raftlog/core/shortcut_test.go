@@ -104,3 +104,34 @@ func TestCandidateDefersToABetterOneOnlyOnce(t *testing.T) {
 		s.campaign()
 	}
 }
+
+// Voter 2 answers heartbeats at once, while the entries that it lacks are long on their way.
+func TestALaggingFollowerIsNotSentItsBacklogAtEveryHeartbeat(t *testing.T) {
+	const backlog = 500 << 10
+	s := elected(t)
+	sent := func() (size int, last *pb.Message) {
+		for _, m := range s.sent {
+			if m.To == 2 && m.Raft.GetType() == pb.MsgApp {
+				size, last = size+entryBytes(m.Raft), m.Raft
+			}
+		}
+		return size, last
+	}
+	if err := s.Propose(s.Prepare(1, make([]byte, backlog))); err != nil {
+		t.Fatal(err)
+	}
+	s.settle()
+	s.sent = nil
+	s.hear(pb.MsgHeartbeatResp, s.term(), slices.Repeat([]uint64{2}, 20)...)
+	size, probe := sent()
+	if size < backlog || size >= 2*backlog {
+		t.Fatalf("it was sent %d bytes", size)
+	}
+	// The entries were lost, and only the last probe is answered.
+	s.sent = nil
+	s.Receive(Message{From: 2, Raft: &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), Term: new(s.term()), Index: probe.Index}})
+	s.settle()
+	if size, _ := sent(); size < backlog {
+		t.Errorf("after its answer it was sent %d bytes", size)
+	}
+}

@@ -32,10 +32,15 @@ type Clock struct {
 	origin time.Time
 	// epoch is the cluster's time at origin, in Unix nanoseconds, or 0 while unknown.
 	epoch atomic.Int64
+	// skew is this machine's own opinion of epoch, as of the last look at suspended.
+	skew      atomic.Int64
+	suspended func() time.Duration
 
 	mu       sync.Mutex
 	readings map[uint64]reading
 	jump     *jump
+	// slept is the part of suspended that epoch allows for.
+	slept time.Duration
 }
 
 // reading is one voter's opinion of Clock.epoch.
@@ -49,7 +54,7 @@ func New(wall func() time.Time) *Clock {
 	if wall == nil {
 		wall = Wall
 	}
-	return &Clock{wall: wall, origin: time.Now(), readings: map[uint64]reading{}}
+	return &Clock{wall: wall, origin: time.Now(), readings: map[uint64]reading{}, suspended: timeSuspended, slept: timeSuspended()}
 }
 
 // Wall returns the machine's own idea of the time.
@@ -60,6 +65,7 @@ func (c *Clock) Known() bool { return c.epoch.Load() != 0 }
 
 // Now returns the cluster's time.
 func (c *Clock) Now() time.Time {
+	c.wake()
 	epoch := c.epoch.Load()
 	if epoch == 0 {
 		return c.wall()
@@ -70,6 +76,7 @@ func (c *Clock) Now() time.Time {
 // Observe takes what a voter's Wall showed in answer to a question asked at
 // the given moment. voters is how many the cluster has.
 func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
+	c.wake()
 	possible := c.spanOf(wall, asked)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,6 +103,7 @@ func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
 
 // Borrow takes a peer's Now, if this clock has nothing better, or if it confirms a jump.
 func (c *Clock) Borrow(now, asked time.Time) {
+	c.wake()
 	possible := c.spanOf(now, asked)
 	c.mu.Lock()
 	defer c.mu.Unlock()

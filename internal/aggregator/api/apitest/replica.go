@@ -46,10 +46,10 @@ type Replica struct {
 	Barriers atomic.Int64
 	// LongAlone says that it has passed no barrier for longer than api.RevocationBound.
 	LongAlone atomic.Bool
+	// DeclaredAlone says that an administrator has touched its file `alone`.
+	DeclaredAlone atomic.Bool
 	// Submits counts the commands that it has sent on.
 	Submits atomic.Int64
-	// Woke has it say that it was stopped until just now.
-	Woke atomic.Bool
 
 	cluster   *Cluster
 	index     int
@@ -73,14 +73,17 @@ func newReplica(c *Cluster, index int) *Replica {
 }
 
 func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, wrap func(http.Handler) http.Handler) {
-	handler := api.New(api.Config{Store: r.store, Cluster: r, Tokens: node.Tokens, InContact: func(time.Duration) bool { return !r.LongAlone.Load() }})
+	handler := api.New(api.Config{Store: r.store, Cluster: r, Tokens: node.Tokens, InContact: func(limit time.Duration) bool {
+		return r.DeclaredAlone.Load() || limit > 0 && !r.LongAlone.Load()
+	}})
 	if wrap != nil {
 		handler = wrap(handler)
 	}
 	r.Address = node.Address()
 	r.server = &http.Server{
-		TLSConfig: node.Credentials.ServerTLS("h2", "http/1.1"),
-		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		TLSConfig:   node.Credentials.ServerTLS("h2", "http/1.1"),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return api.Greet(r.store)(ctx) },
+		ErrorLog:    slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if r.Condition() == Paused {
 				<-request.Context().Done()
@@ -160,9 +163,6 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 	}
 	return result, err
 }
-
-// JustWoke implements api.Cluster.
-func (r *Replica) JustWoke() bool { return r.Woke.Load() }
 
 // Now implements api.Cluster.
 func (r *Replica) Now() time.Time { return r.cluster.Now() }

@@ -1,0 +1,134 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// An excuse is something that befell a window which breaks a rule, and whether the rule allows for it.
+type excuse struct {
+	faults []string
+	after  func(*record.Record)
+	holds  bool
+}
+
+func tryExcuses(t *testing.T, rule Rule, tell func(*told), excuses map[string]excuse) {
+	for name, c := range excuses {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, tell, c.faults...)
+			if c.after != nil {
+				c.after(r)
+			}
+			if result := Check(r, 100*time.Millisecond); result.Broke(rule) == c.holds {
+				t.Errorf("want %q broken: %v, got %v", rule, !c.holds, result.Violations)
+			}
+		})
+	}
+}
+
+// reportsOf changes what some collectors sent in the victim's window.
+func reportsOf(change func(*record.Report), collectors ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		for i, report := range r.Reports {
+			if report.Window == victim && slices.Contains(collectors, report.Collector) {
+				change(&r.Reports[i])
+			}
+		}
+	}
+}
+
+func sentLate(r *record.Report) { r.Sent = r.Sent.Add(time.Second) }
+
+func TestWhatExcusesAHeldWindow(t *testing.T) {
+	// opens makes the victim the record's first window. Nobody read the one before, or only its set, at a time.
+	opens := func(seen ...record.Time) func(*record.Record) {
+		return func(r *record.Record) {
+			r.First, r.Reads = victim, slices.DeleteFunc(r.Reads, func(read record.Read) bool { return read.Window < victim })
+			for _, at := range seen {
+				r.Reads = append(r.Reads, record.Read{Ask: record.AskSet, Window: victim - 1, Began: at, Ended: at, Code: 200, Sum: fmt.Sprint(record.AskSet, victim-1)})
+			}
+		}
+	}
+	tryExcuses(t, NotHeld, func(t *told) { t.latency, t.seenAfter = 9800, 9800*time.Millisecond }, map[string]excuse{
+		"a late honest report":            {after: reportsOf(sentLate, "a")},
+		"most reports late":               {after: reportsOf(sentLate, "a", "c")},
+		"no prompt report":                {after: reportsOf(sentLate, "a", "b", "c"), holds: true},
+		"the first of the record":         {after: opens()},
+		"the first, behind a held window": {after: opens(second(victim + 10)), holds: true},
+		"one wrong clock":                 {faults: []string{"1000 never wrong-clock none"}},
+		"an aggregator that was dead":     {faults: []string{"1100.9 1130 kill down 0"}},
+		"one that has just come back":     {faults: []string{"1090 1100.5 kill down 0"}},
+		"one that fails meanwhile":        {faults: []string{"1101.5 1130 kill down 0"}, holds: true},
+		"an outage just before":           {faults: []string{"1090 1095 kill down 0,1"}, holds: true},
+		"an outage a cutoff before":       {faults: []string{"1085 1090 kill down 0,1"}},
+	})
+}
+
+func TestWhatExcusesABlindLine(t *testing.T) {
+	flood := reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 1, 2}, []float64{0, 0, 0} }, "c")
+	tryExcuses(t, NotBlinded, func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, map[string]excuse{
+		"the start of the record":        {after: func(r *record.Record) { r.First = victim - 10 }, holds: true},
+		"the start of a fresh cluster's": {after: func(r *record.Record) { r.First, r.Fresh = victim-10, true }},
+		"an outlier before that": {holds: true, after: func(r *record.Record) {
+			r.First, r.Fresh = victim-10, true
+			r.Reports = append(r.Reports, record.Report{Collector: "a", Epoch: 1, Window: r.First - 1, Lines: []uint32{0, 1, 2}, P: []float64{0, 0, 0}})
+		}},
+		"a liar's flood":                  {after: flood},
+		"a liar's flood in JSON":          {after: func(r *record.Record) { flood(r); r.Duties[2].JSON = true }, holds: true},
+		"no verdict to spare":             {after: reportsOf(sentLate, "a"), holds: true},
+		"an aggregator that fails":        {faults: []string{"1101 1130 kill down 0"}, holds: true},
+		"one that failed a cutoff before": {faults: []string{"1090 1130 kill down 0"}},
+		"one wrong clock":                 {faults: []string{"1101 1130 wrong-clock none"}},
+		"an outage just before":           {faults: []string{"1085 1090 kill down 0,1"}, holds: true},
+		"an outage 20 s before":           {faults: []string{"1075 1081 kill down 0,1"}},
+		"collectors kept away":            {faults: []string{"1100 1102 split split"}, holds: true},
+		"the start of an epoch": {after: func(r *record.Record) {
+			sum := fmt.Sprint(record.AskWindow, victim-1)
+			r.Bodies[sum] = bytes.Replace(r.Bodies[sum], []byte(`"epoch":1`), []byte(`"epoch":0`), 1)
+		}},
+	})
+}
+
+func TestAHistoryShowsALostLateAlertOnlyUntilTheRestore(t *testing.T) {
+	// history says at some time that a line alerted in the victim's window, whose late list nobody had read when it was lost.
+	history := func(line string, at int64) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Reads = slices.DeleteFunc(r.Reads, func(read record.Read) bool { return read.Window == victim && read.Ask == record.AskLate })
+			r.Reads = append(r.Reads, record.Read{Ask: record.AskLate, Window: victim, Began: second(1120), Ended: second(1120), Code: 410})
+			r.Bodies["history"] = []byte(`{"items":[{"state":"alert","from_window":1100,"through_window":1100}]}`)
+			r.Explanations = []record.Read{{Ask: record.AskHistory, Line: line, Began: second(at), Ended: second(at), Code: 200, Sum: "history"}}
+		}
+	}
+	restore := []string{"1102 1110 restore undone"}
+	tryExcuses(t, Explained, inDoubt, map[string]excuse{
+		"before the restore":      {faults: restore, after: history("bad", 1105), holds: true},
+		"after it":                {faults: restore, after: history("bad", 1115)},
+		"a line that was decided": {faults: restore, after: history("ok", 1105)},
+		"with no restore":         {after: history("bad", 1105)},
+	})
+}
+
+func TestWhatExcusesAClearFaultThatStaysUndecided(t *testing.T) {
+	// final has the late list first read so many seconds after the close.
+	final := func(seconds int64, complete string) func(*record.Record) {
+		return func(r *record.Record) {
+			replace(`"complete":true`, `"complete":`+complete, record.AskLate)(r)
+			for i, read := range r.Reads {
+				if read.Window == victim && read.Ask == record.AskLate {
+					r.Reads[i].Ended = second(victim + seconds)
+				}
+			}
+		}
+	}
+	outage := []string{"1102 1500 kill down 0,1"}
+	tryExcuses(t, NotHidden, inDoubt, map[string]excuse{
+		"an outage beyond the horizon":    {faults: outage, after: final(400, "false"), holds: true},
+		"a list that says it is complete": {faults: outage, after: final(400, "true")},
+		"a shorter outage":                {faults: outage, after: final(200, "false")},
+	})
+}

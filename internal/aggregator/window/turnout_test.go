@@ -1,0 +1,154 @@
+package window
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// weakFault alerts only if six of a committee's seven seats report it.
+func weakFault() fdr.Report {
+	return fdr.Report{Lines: []uint32{5}, P: []fdr.P{must.Get(fdr.ParseP(3e-5))}}
+}
+
+// The site has most seats of every committee but one. A sudden loss of so many could be a slow network, until a cutoff has passed.
+func TestADeadSiteHoldsNoWindowWhateverItsSize(t *testing.T) {
+	for alive, sudden := range map[int]time.Duration{3: 850 * ms, 2: 3 * time.Second, 1: wire.Cutoff + time.Second} {
+		scenario(t, func(t *testing.T, r *rig) {
+			first := r.window
+			for ; r.window < first+5; r.window++ {
+				r.prompt(committees-1, strong(3))
+				for i := range alive * (committees - 1) {
+					r.send(i/alive, i%alive, 0, normal)
+				}
+			}
+			for r.window = first; r.window < first+5; r.window++ {
+				limit := map[bool]time.Duration{true: sudden, false: 500 * ms}[r.window < first+2]
+				if got := r.result(); got.took > limit || len(got.Alerts) != 1 {
+					t.Errorf("%d seats alive: window %d had %d alerts after %v", alive, r.window-first, len(got.Alerts), got.took)
+				}
+			}
+		})
+	}
+}
+
+// Every window is as slow as the last, and the liars always come first.
+func TestASlowFleetIsNeverTakenForADeadOne(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		first := r.window
+		for ; r.window < first+5; r.window++ {
+			for i := range seats * committees {
+				if committee, seat := i/seats, i%seats; seat == 0 {
+					r.send(committee, seat, 0, normal)
+				} else {
+					r.send(committee, seat, 6*time.Second, weakFault())
+				}
+			}
+		}
+		for r.window = first; r.window < first+5; r.window++ {
+			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+				t.Errorf("window %d: %d alerts and %d blind lines", r.window-first, len(got.Alerts), got.BlindLines)
+			}
+		}
+	})
+}
+
+// Collectors come back in waves, as their pauses between attempts end. The liars never do.
+func TestALullAfterAnOutageIsNotTheEndOfTheReports(t *testing.T) {
+	for _, firstWave := range []float64{0.3, 0.55, 0.75} {
+		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 115*time.Second, func(t *testing.T, r *rig) {
+			random, resumed, first := rand.New(rand.NewPCG(5, 6)), time.Now(), r.window
+			back := make([]time.Time, seats*committees)
+			for i := range back {
+				back[i] = resumed.Add(map[bool]time.Duration{true: 500 * ms, false: 7 * time.Second}[random.Float64() < firstWave])
+			}
+			for ; r.closed().Before(resumed.Add(wire.Cutoff)); r.window++ {
+				for i, at := range back {
+					if i%seats > 0 {
+						r.send(i/seats, i%seats, max(0, at.Sub(r.closed())), weakFault())
+					}
+				}
+			}
+			for r.window = first; r.closed().Before(resumed.Add(wire.Cutoff)); r.window++ {
+				got := r.result()
+				if len(got.Alerts) != committees || got.BlindLines > 0 || !got.late.Complete || r.closed().After(resumed) && got.Status != wire.Published {
+					t.Errorf("first wave %v, window %d: %v with %d alerts and %d blind lines", firstWave, r.window-first, got.Status, len(got.Alerts), got.BlindLines)
+				}
+			}
+		})
+	}
+}
+
+func TestLiarsHoldNoBacklog(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 15*time.Second, func(t *testing.T, r *rig) {
+		resumed := time.Now()
+		for i := range seats * committees {
+			r.send(i/seats, i%seats, resumed.Sub(r.closed())+time.Duration(1-min(1, i%seats))*time.Duration(i)*50*ms, normal)
+		}
+		if took := r.closed().Add(r.result().took).Sub(resumed); took > 500*ms {
+			t.Errorf("the set came %v after the outage", took)
+		}
+	})
+}
+
+// A third of the fleet died in the outage.
+func TestAnOutageDefersNoWindowThatCanStillBeOnTime(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: time.Second}, 8*time.Second, func(t *testing.T, r *rig) {
+		resumed, first := time.Now(), r.window
+		for ; r.closed().Before(resumed.Add(wire.Deadline)); r.window++ {
+			for i := range seats * committees {
+				if i%3 > 0 {
+					r.send(i/seats, i%seats, max(0, resumed.Sub(r.closed())), normal)
+				}
+			}
+		}
+		for r.window = first; r.closed().Before(resumed.Add(wire.Deadline)); r.window++ {
+			if got := r.result(); got.Status != wire.Published {
+				t.Errorf("window %d took %v", r.window-first, got.took)
+			}
+		}
+	})
+}
+
+// An owner has just come back. A bare majority of one committee has moved to it, with a liar among them, and the standby is further away.
+func TestAnOwnersReturnLeavesNoCommitteeUndecided(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		flood, owners := fdr.Report{}, r.owners(0)
+		for position := range uint32(50) {
+			flood.Lines, flood.P = append(flood.Lines, position), append(flood.P, fdr.Strong)
+		}
+		standby := owners[slices.IndexFunc(owners[1:], func(id uint64) bool { return id != 1 })+1]
+		r.locked(func() { r.slow[standby] = 30 * ms })
+		r.prompt(1, normal)
+		r.send(0, 0, 0, flood)
+		for seat := 1; seat < seats; seat++ {
+			r.post(0, seat, 0, normal, map[bool]uint64{true: owners[0], false: standby}[seat < need])
+		}
+		if got := r.result(); got.BlindLines > 0 || got.took > 600*ms {
+			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
+		}
+	})
+}
+
+// Three collectors have lost their baselines, so every line needs all four of the others. One of those is held up a little.
+func TestAViewThatIsBlindForWantOfOneReportWaitsAMoment(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		var blank fdr.Report
+		for position := range uint32(50) {
+			blank.NoData = append(blank.NoData, position)
+		}
+		r.prompt(1, normal)
+		r.send(0, 0, 120*ms, normal)
+		for seat := 1; seat < seats; seat++ {
+			r.send(0, seat, 0, map[bool]fdr.Report{true: normal, false: blank}[seat < need])
+		}
+		if got := r.result(); got.BlindLines > 0 || got.took > 250*ms {
+			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
+		}
+	})
+}

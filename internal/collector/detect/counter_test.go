@@ -1,0 +1,98 @@
+package detect
+
+import (
+	"math"
+	"strings"
+	"testing"
+)
+
+func TestACounterThatRestartsEveryFewPollsIsNoGauge(t *testing.T) {
+	b, totals := newBench(t, 1000, Config{}), make([]float64, 1000)
+	b.metric = "Curr15MCodingViolations"
+	b.quiet(6*150, every(60, func(line, second int) float64 {
+		totals[line] = totals[line]*oneIf(second%900 > 0) + b.chance(0.15+0.1*float64(line%8), math.Ceil(3*math.Exp(b.random.NormFloat64())))
+		return totals[line]
+	}))
+}
+
+func TestAnIdleCounterAmongGaugesMayRestartAndTheMetricIsNamed(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.quiet(200, func(line, second int) float64 {
+		switch {
+		case line == 0:
+			return 5000 * oneIf(second < 1000)
+		case line < 5:
+			return 100 * float64(second)
+		}
+		return b.noisy(line, second)
+	})
+	if warnings := b.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "kind: gauge") || len(b.Warnings()) > 0 {
+		t.Errorf("want one warning, once: got %q", warnings)
+	}
+}
+
+func TestTwoRestartsInTwoPollsGiveNoRate(t *testing.T) {
+	for _, config := range []Config{{}, tolerant(10)} {
+		b := newBench(t, 50, config)
+		uptime := polled(func(_, second int) float64 { return 100*float64(second) + b.random.Float64() })
+		b.quiet(200, uptime)
+		b.quiet(1, with(polled(constant(700)), uptime))
+		b.quiet(20, with(plus(uptime, 750-201_000), uptime))
+	}
+}
+
+func TestSlowerPollsOfACachedCounterAreNoFault(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	cached := func(_, second int) float64 { return 1e6*float64(second/10*10) + 1e4*math.Sin(float64(second/10)) }
+	b.quiet(200, every(5, cached))
+	b.quiet(200, every(25, cached))
+}
+
+func TestTwoShallowRestartsMakeNoGaugeAmongCounters(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	falls := func(_, second int) float64 {
+		return [...]float64{0, 8, 6, 28, 27, 35, 47, 56}[min(max(second/100-2, 0), 7)]
+	}
+	b.quiet(200, polled(with(falls, func(_, second int) float64 { return float64(second / 50) })))
+}
+
+// A third of its windows show no change, so its low side is tested in some and not in others.
+func TestACacheLongerThanAWindowIsNeverSuspect(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	cached := func(line, second int) float64 {
+		read := float64((second + 5*line) / 15 * 15)
+		return 1e6*read + 4e5*math.Sin(read*read+float64(line))
+	}
+	b.quiet(200, every(30, cached))
+	for range 100 {
+		for line, p := range b.next(every(5, cached)) {
+			if p <= suspectAt {
+				t.Fatalf("window %d: line %d has p = %g", b.window, line, p)
+			}
+		}
+	}
+}
+
+func TestRestartsBeforeThePeersAreKnownMakeNoGauge(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.quiet(300, polled(func(line, second int) float64 {
+		switch {
+		case line == 0 && second < 20:
+			return 5000 / float64(1+100*second)
+		case line == 0:
+			return 1000 * float64(second/800)
+		case line < 5:
+			return 100 * float64(second)
+		}
+		return b.noisy(line, second)
+	}))
+}
+
+// It is read as a counter while it rises. What it read at first is no baseline for later.
+func TestAGaugeThatRoseSlowlyAndTurnsIsNoFault(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.quiet(400, polled(with(func(_, second int) float64 {
+		poll := second / 10
+		return 10 + 0.05*float64(min(poll, 60-poll%2))
+	}, b.noisy)))
+}

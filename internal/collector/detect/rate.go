@@ -1,0 +1,70 @@
+package detect
+
+import "math"
+
+const (
+	// A line's errors are steady once it has had steadyErrors in at least steadyFor seconds, at
+	// steadyRate a second or more, with a variance of at most steadySpread times that of chance.
+	steadyErrors = 10
+	steadyFor    = 600
+	steadyRate   = 0.01
+	steadySpread = 2
+	// Steady errors may come healthyTimes as often as usual. A fault is taken to bring faultTimes as many.
+	healthyTimes = 3
+	faultTimes   = 9
+	// From signEvidence of a fault nothing is learnt, and from as much of a repair nothing is reported.
+	// From repairEvidence the fault is forgotten.
+	signEvidence   = 3
+	repairEvidence = 7
+)
+
+// An errorRate tests errors that come one by one, too seldom for one window
+// to show that their rate has risen. It runs Page's CUSUM on a Poisson law.
+type errorRate struct {
+	Errors, Seconds float32 // of healthy windows, over about anchorMemory
+	Spread          float32 // sum of their squared distances from the usual count
+	Fault, Repair   float32 // evidence
+}
+
+func (r *errorRate) known() bool {
+	return r.Seconds >= steadyFor && r.Errors >= max(steadyErrors, steadyRate*r.Seconds)
+}
+
+func (r *errorRate) even() bool { return r.Spread <= steadySpread*r.Errors }
+
+// steady needs the other lines' word too, since among many whose errors come in bursts, a few look even by luck.
+func (r *errorRate) steady(m *metric) bool { return m.even && r.known() && r.even() }
+
+// test returns the p-value of a window's values, and learns from them if the series is healthy.
+func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
+	interval, scale := float64(s.Reader.Interval)/1e9, 1.0
+	if s.Reader.Counter {
+		scale = interval
+	} else if s.Baseline.Fractional { // It is a ratio, not a count.
+		*r = errorRate{}
+		return 1
+	}
+	usual, steady, errors := float64(r.Errors/max(r.Seconds, 1))*interval, r.steady(m), 0.0
+	for _, v := range values {
+		count := min(max(v*scale, 0), math.MaxUint32)
+		if errors += count; !steady {
+			continue
+		}
+		// An impulse may cause any number of errors, so a sample counts for no more than any bad one.
+		fault := min(count*math.Log(faultTimes/healthyTimes)-(faultTimes-healthyTimes)*usual, -math.Log(defaultAllowed))
+		repair := (faultTimes-1)*usual - count*math.Log(faultTimes)
+		r.Fault, r.Repair = min(max(r.Fault+float32(fault), 0), mostEvidence), min(max(r.Repair+float32(repair), 0), repairEvidence)
+		if r.Repair == repairEvidence {
+			r.Fault = 0
+		}
+	}
+	if seconds := interval * float64(len(values)); !s.Departed && r.Fault < signEvidence && seconds > 0 {
+		kept, surprise := float32(max(0.9, 1-seconds/anchorMemory.Seconds())), errors-usual*float64(len(values))
+		r.Spread = r.Spread*kept + float32(surprise*surprise)*(r.Seconds/(r.Seconds+float32(seconds)))
+		r.Errors, r.Seconds = r.Errors*kept+float32(errors), r.Seconds*kept+float32(seconds)
+	}
+	if r.Repair >= signEvidence {
+		return 1
+	}
+	return math.Exp(-float64(r.Fault))
+}

@@ -1,0 +1,21 @@
+package detect
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Those lines learn their faults, and that is all that they may cost.
+func TestAStormDuringTheWarmUpDeafensNoOtherLine(t *testing.T) {
+	for _, onset := range []int{10, 11, 13} {
+		t.Run(fmt.Sprint(onset), func(t *testing.T) {
+			b := newBench(t, 200, Config{})
+			b.metric = "dsl_snr_margin_db"
+			healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+			b.alertsOf(onset, healthy)
+			b.alertsOf(30-onset, func(line, second int) float64 { return healthy(line, second) - 14*oneIf(line%10 == 1) })
+			b.alertsOf(70, healthy)
+			b.within(3, with(plus(healthy, -14), healthy))
+		})
+	}
+}

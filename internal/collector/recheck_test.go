@@ -1,0 +1,201 @@
+package collector
+
+import (
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// copyOf returns a data folder as a power cut would now leave it.
+func copyOf(t *testing.T, data string) string {
+	left := t.TempDir()
+	must.Do(os.CopyFS(left, os.DirFS(data)))
+	return left
+}
+
+// ping probes L2 and L3 for some windows, and returns their reports. L3 loses a share of its probes.
+func (b *bench) ping(windows int, loss float64) []wire.Report {
+	from := len(b.sent())
+	for range windows * int(window/b.every) {
+		b.write("probe,line=L2 success=1")
+		if b.random.Float64() < loss {
+			b.write("probe,line=L3 success=0")
+		} else {
+			b.write("probe,line=L3 success=1\nprobe,line=L3 duration_seconds=0.02")
+		}
+		time.Sleep(b.every)
+	}
+	return b.sent()[from:]
+}
+
+// story has a letter for what each report says of a line: A for a clear fault, ? for no verdict, and a dot for any other.
+func story(reports []wire.Report, line uint32) (letters string) {
+	for _, r := range reports {
+		switch i := slices.Index(r.Lines, line); {
+		case i >= 0 && r.P[i] >= fdr.Strong:
+			letters += "A"
+		case slices.Contains(r.NoData, line):
+			letters += "?"
+		default:
+			letters += "."
+		}
+	}
+	return letters
+}
+
+func wantStory(t *testing.T, reports []wire.Report, line uint32, pattern string) {
+	t.Helper()
+	if got := story(reports, line); !regexp.MustCompile("^" + pattern + "$").MatchString(got) {
+		t.Errorf("L%d reads %s, want %s", line, got, pattern)
+	}
+}
+
+// restartBeforeAFault starts a collector on what it had saved ten windows before. The cluster has found L3 faulty since.
+func restartBeforeAFault(t *testing.T, seed uint64) (_ *bench, data string) {
+	data = t.TempDir()
+	b := newBench(t, data, assignment(0, names(0, 4)))
+	b.ping(40, 0)
+	b.stop()
+	time.Sleep(10 * window)
+	b = newBench(t, data, assignment(0, names(0, 4)))
+	b.random = rand.New(rand.NewPCG(seed, 0))
+	b.tell(troubleOf(l3, nil))
+	return b, data
+}
+
+func TestAFaultThatBeganAfterTheLastSaveIsBlindUntilItIsFoundAgain(t *testing.T) {
+	for _, loss := range []float64{1, 0.3, 0.15} {
+		for seed := range uint64(5) {
+			synctest.Test(t, func(t *testing.T) {
+				b, _ := restartBeforeAFault(t, seed)
+				reports := b.ping(45, loss)
+				wantStory(t, reports, 3, `\?*A.*`)
+				wantStory(t, reports, 2, `\.+`)
+			})
+		}
+	}
+}
+
+func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, data := restartBeforeAFault(t, 1)
+		b.ping(2, 0)
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 4)))
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.ping(45, 0.15), 3, `\?+A.*`)
+	})
+}
+
+func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := restartBeforeAFault(t, 1)
+		wantStory(t, b.ping(10, 0), 3, `\?{6}\.+`)
+	})
+}
+
+// A line that has been silent for long may come back at a level near its old one, and is then not faulty.
+func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap  time.Duration
+		news wire.ActiveFaults
+		want string
+	}{
+		"the cluster knows it":     {24 * time.Hour, troubleOf(l3, nil), `\?*A+`},
+		"it began with the outage": {30 * window, troubleOf(nil, nil), `.?A+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				a := assignment(0, names(0, 20))
+				b := newBench(t, data, a)
+				b.poll(warmUp)
+				b.polled = names(0, 19) // The last is switched off.
+				b.poll(5 * window)
+				b.stop()
+				time.Sleep(c.gap)
+
+				b = newBench(t, data, a)
+				b.tell(c.news)
+				b.shift = map[string]float64{"L3": -3.5, "L19": -3.5}
+				b.poll(warmUp)
+				wantStory(t, b.sent(), 3, c.want)
+				b.wantLast(l3, nil)
+			})
+		})
+	}
+}
+
+// The collector is still learning its lines, and the last regular save is from before the fault.
+func TestAPowerCutDoesNotBlindALineThatWasRepairedDuringItsWarmUp(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 4))
+		b := newBench(t, data, a)
+		b.tell(troubleOf(nil, nil))
+		b.ping(16, 0)
+		b.ping(2, 1)
+		b.tell(troubleOf(l3, nil))
+		b.ping(2, 1)
+		left := copyOf(t, data)
+		b.stop()
+
+		b = newBench(t, left, a)
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.ping(10, 0), 3, `\?*\.+`)
+	})
+}
+
+func TestALineThatWasDeadWhenItWasMetIsHealthyOnceItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, a := t.TempDir(), assignment(0, names(0, 4))
+		b := newBench(t, data, a)
+		b.tell(troubleOf(l3, l3))
+		wantStory(t, b.ping(50, 1), 3, `\?+`)
+		b.ping(3, 0)
+		b.stop()
+		b = newBench(t, data, a)
+		b.tell(troubleOf(l3, l3))
+		wantStory(t, b.ping(10, 0), 3, `\?+\.+`)
+	})
+}
+
+// loseAfterAWipe starts a collector with no baselines on a line whose probes show its fault.
+func loseAfterAWipe(t *testing.T, data string) *bench {
+	b := newBench(t, data, assignment(0, names(0, 4)))
+	b.tell(troubleOf(l3, l3))
+	b.ping(1, 0)
+	b.onHandover(wire.Handover{Epoch: 1, Answers: map[uint32]wire.Expected{3: {Complete: true, Worked: []string{"probe_success", "link_up"}}}})
+	return b
+}
+
+func TestLossIsBlindAfterAWipeUntilItIsClear(t *testing.T) {
+	for every, windows := range map[time.Duration]int{time.Second: 30, 10 * time.Second: 200} {
+		synctest.Test(t, func(t *testing.T) {
+			b := loseAfterAWipe(t, "")
+			b.every = every
+			wantStory(t, b.ping(windows, 0.25), 3, `\?+A.*`)
+		})
+	}
+}
+
+// The cluster has dropped the line's baselines, and cannot see it well while this collector abstains.
+func TestAFaultThatEndedAfterTheLastSaveLeavesNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := t.TempDir()
+		b := loseAfterAWipe(t, data)
+		b.ping(3, 1)
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 4)))
+		b.tell(troubleOf(nil, l3))
+		wantStory(t, b.ping(5, 0), 3, `.*\.`)
+	})
+}
