@@ -120,7 +120,7 @@ func (f *field) besiege(p plan, seed uint64) outcome {
 	}
 	members, n := []uint64{1, 2, 3, 4, 5}, len(s.tally.committees)
 	for _, id := range members {
-		s.posts = append(s.posts, &post{newHolder(f.head, s.tally.activeEpoch, id), make([]uint64, n), map[seat]*fdr.Report{}, map[cue][]sending{}})
+		s.posts = append(s.posts, &post{newHolder(f.head, s.tally.activeEpoch, id, 1), make([]uint64, n), map[seat]*fdr.Report{}, map[cue][]sending{}})
 	}
 	prompt := s.muster()
 	for ; s.tally.phase == gathering; s.now += ms {
@@ -278,14 +278,14 @@ func (s *siege) hold(p *post, m moment) {
 	eachSeat(todo.fetch, func(at seat) {
 		s.carry(p, func() { s.posts[0].put(sending{seat: at, report: p.reports[at]}) })
 	})
-	d := &delivery{Held: todo.held, Answers: todo.answers}
+	d := &delivery{Held: todo.held, Answers: todo.answers, Over: todo.over}
 	for _, pick := range todo.merge {
 		batch, counted := make([]*fdr.Report, p.activeEpoch.Rule.PerLine), p.committees[pick.Committee].counted
 		eachSeat([]reports.Pick{pick}, func(at seat) { batch[at.seat] = p.reports[at] })
 		merged := p.activeEpoch.Merger.MergeAwaiting(len(p.activeEpoch.Committees[pick.Committee].Lines), batch, count(counted&^pick.Seats))
 		d.Views = append(d.Views, pack(pick, counted, merged))
 	}
-	if len(d.Held)+len(d.Views) > 0 || !d.Answers.IsZero() {
+	if len(d.Held)+len(d.Views) > 0 || !d.Answers.IsZero() || d.Over {
 		s.carry(p, func() {
 			must.Do(s.tally.take(p.self, time.Time{}, d))
 			s.heard = true

@@ -318,7 +318,7 @@ func TestAContestedLineIsBlindOnlyIfItHasAnActiveFault(t *testing.T) {
 				must.Do(tally.take(2, time.Time{}, &delivery{Views: []packedView{packed}}))
 			}
 			set := tally.rank(func(line uint32) bool { return active && line == r.line(0, 7) })
-			if (set.Blind.Len() == 1) != active || set.Degraded != committees {
+			if (len(set.Blind) == 1) != active || set.Degraded != committees {
 				t.Errorf("active %v: %+v", active, set)
 			}
 		}
