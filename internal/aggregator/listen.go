@@ -19,8 +19,8 @@ import (
 
 // The ALPN names of what aggregators speak among themselves.
 const (
-	logProtocol  = "quorvet-log/1"
-	peerProtocol = "quorvet-peer/1"
+	logProtocol  = "quorvet-log/2"
+	peerProtocol = "quorvet-peer/2"
 )
 
 const dialTimeout = 3 * time.Second

@@ -18,10 +18,10 @@ import (
 type Kind uint16
 
 // KnownCommandLevel is the highest level of commands that this build can apply.
-const KnownCommandLevel = 3
+const KnownCommandLevel = 4
 
 // baseLevel is the level of the oldest build that can run beside this one.
-const baseLevel = 3
+const baseLevel = 4
 
 // CommandLevel is the first KnownCommandLevel that has the kind. Each level has 256 kinds.
 func (k Kind) CommandLevel() int { return int(k>>8) + 1 }
