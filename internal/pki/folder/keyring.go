@@ -9,13 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // A key file has a row for each key: keyPrefix, which gives the format's
-// version, and the key in hex. The first key signs. During a change of keys, a
-// second row holds the one before.
+// version, and the key in hex. The first key signs. During a change of keys,
+// further rows hold those before it.
 const keyPrefix = "qvkey1:"
 
 func keyFile(keys []identity.TokenKey) file {
@@ -51,25 +52,58 @@ type Keyring struct {
 	mu       sync.Mutex
 	keys     []identity.TokenKey
 	loadedAs fs.FileInfo
+	// brokenAt is when the file was first found unusable, or zero.
+	brokenAt time.Time
 }
+
+// copyTime is how long callers wait for a key file that may be in the middle of a copy.
+const copyTime = time.Second
 
 func loadKeyring(dir string) (*Keyring, error) {
 	keys, err := loadTokenKeys(dir)
 	return &Keyring{dir: dir, keys: keys}, err
 }
 
-// current returns the newest usable keys. A file that is half copied leaves the old ones in use.
-func (k *Keyring) current() []identity.TokenKey {
+// load returns the file's keys. With an error, they are the last that it held.
+func (k *Keyring) load() ([]identity.TokenKey, error) {
+	for {
+		keys, brokenFor, err := k.reload()
+		if err == nil || brokenFor >= copyTime {
+			return keys, err
+		}
+		time.Sleep(copyTime / 50)
+	}
+}
+
+func (k *Keyring) reload() (keys []identity.TokenKey, brokenFor time.Duration, err error) {
 	info, err := os.Stat(filepath.Join(k.dir, tokenKeyFile))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if err != nil || (os.SameFile(info, k.loadedAs) && info.ModTime().Equal(k.loadedAs.ModTime()) && info.Size() == k.loadedAs.Size()) {
-		return k.keys
+	if err == nil && (!os.SameFile(info, k.loadedAs) || !info.ModTime().Equal(k.loadedAs.ModTime()) || info.Size() != k.loadedAs.Size()) {
+		if keys, err = loadTokenKeys(k.dir); err == nil {
+			k.keys, k.loadedAs = keys, info
+		}
 	}
-	if keys, err := loadTokenKeys(k.dir); err == nil {
-		k.keys, k.loadedAs = keys, info
+	if err == nil {
+		k.brokenAt = time.Time{}
+		return k.keys, 0, nil
 	}
-	return k.keys
+	if k.brokenAt.IsZero() {
+		k.brokenAt = time.Now()
+	}
+	return k.keys, time.Since(k.brokenAt), fmt.Errorf("%w: %w", identity.ErrKeyUnreadable, err)
+}
+
+// current returns the keys that were last read.
+func (k *Keyring) current() []identity.TokenKey {
+	keys, _ := k.load()
+	return keys
+}
+
+// Check says whether a change of keys is unfinished, or why no token is accepted.
+func (k *Keyring) Check() (rekeying bool, err error) {
+	keys, _, err := k.reload()
+	return len(keys) > 1, err
 }
 
 // Newest returns the key that signs new tokens.
@@ -78,9 +112,15 @@ func (k *Keyring) Newest() identity.TokenKey { return k.current()[0] }
 // Issue returns a token under the newest key.
 func (k *Keyring) Issue(id identity.Identity) string { return k.Newest().Issue(id) }
 
-// Verify returns whom a token was issued to, under any of the keys.
+// Verify returns whom a token was issued to, under any of the keys. While the file is unusable it returns
+// identity.ErrKeyUnreadable, and names the holder only of a token under the newest key that was read.
 func (k *Keyring) Verify(token string) (who identity.Identity, err error) {
-	for _, key := range k.current() {
+	keys, err := k.load()
+	if err != nil {
+		who, _ = keys[0].Verify(token)
+		return who, err
+	}
+	for _, key := range keys {
 		if who, err = key.Verify(token); err == nil {
 			break
 		}
@@ -88,15 +128,11 @@ func (k *Keyring) Verify(token string) (who identity.Identity, err error) {
 	return who, err
 }
 
-// Rekey makes a new token key, and issues every token in the folder again
-// under it. The old key stays valid until DropOldKey. If a change is already
-// under way, its files are written again. It returns the number of tokens.
+// Rekey makes a new token key, and issues every token in the folder again under it. It does
+// so even if a change is under way, whose key may be the one that was lost. All older keys
+// stay valid until DropOldKey. It returns the number of tokens.
 func (o *Operator) Rekey() (int, error) {
-	keys := o.Tokens.current()
-	if len(keys) == 1 {
-		keys = []identity.TokenKey{identity.NewTokenKey(), keys[0]}
-	}
-	if err := o.writeKeys(keys); err != nil {
+	if err := o.writeKeys(append([]identity.TokenKey{identity.NewTokenKey()}, o.Tokens.current()...)); err != nil {
 		return 0, err
 	}
 	return o.reissue()

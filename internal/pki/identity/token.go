@@ -18,6 +18,9 @@ var tokenEncoding = base64.RawURLEncoding
 // ErrBadToken says that a token is not one that this cluster issued.
 var ErrBadToken = errors.New("the token was not issued by this cluster")
 
+// ErrKeyUnreadable refuses every token, since the keys that were last read may be those that were to end.
+var ErrKeyUnreadable = errors.New("no token is accepted until the key file can be read")
+
 // TokenKey signs and checks bearer tokens.
 type TokenKey [32]byte
 

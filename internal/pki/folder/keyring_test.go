@@ -1,0 +1,31 @@
+package folder
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestBothStepsOfARekeyEndEveryEarlierKey(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	token := func() string { return must.Get(LoadClient(dir, identity.Operator)).Token }
+	keyring, lost := must.Get(LoadAggregator(AggregatorDir(dir, 0))).Tokens, []string{}
+	for range 2 { // The first is never finished.
+		lost = append(lost, token())
+		must.Get(must.Get(LoadOperator(dir)).Rekey())
+	}
+	valid := func(want bool, tokens ...string) {
+		t.Helper()
+		for i, token := range tokens {
+			if _, err := keyring.Verify(token); (err == nil) != want {
+				t.Errorf("token %d: %v", i, err)
+			}
+		}
+	}
+	valid(true, lost...)
+	must.Do(must.Get(LoadOperator(dir)).DropOldKey())
+	valid(false, lost...)
+	valid(true, token())
+}
