@@ -12,6 +12,10 @@ import (
 // have one. A change that has one is refused with 412 if a newer change has overtaken it.
 const PositionHeader = "Quorvet-Position"
 
+// KeyHeader carries any text that is unique to one note or silence. However often a request with
+// that key is sent, it takes effect once. The same words under another key are another request.
+const KeyHeader = "Idempotency-Key"
+
 // Position is the answer of /v1/position.
 type Position struct {
 	Position string `json:"position"`

@@ -61,7 +61,7 @@ var Mutants = map[string][]Patch{
 	"decides-again": {{"internal/model/state/restore.go", "return (&Lose{Through: r.Through}).apply(c)", "return c.saveSetup()"}},
 
 	// These are hunted in simulated time.
-	"no-undecided":   {{"internal/model/state/decide.go", "mixed := ", "undecided = make(lineset.Bitmap, len(blind))\nmixed := "}},
+	"no-undecided":   {{"internal/model/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
 	"no-late-alerts": {{"internal/model/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
 	"waits-for-all": {{"internal/aggregator/window/tally.go", "t.steppedAt = m.now", `for _, c := range t.committees {

@@ -19,6 +19,8 @@ import (
 type membership struct {
 	home    *folder.Operator
 	cluster *client.Client
+	// listed are the members that the folder had.
+	listed []folder.Member
 }
 
 // withMembership runs a change on the cluster's present members, then says who they are.
@@ -27,7 +29,7 @@ func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger
 	if err != nil {
 		return err
 	}
-	r := membership{home, cluster}
+	r := membership{home, cluster, home.Aggregators}
 	status, err := r.leaderStatus(ctx)
 	if err != nil {
 		return err
@@ -63,6 +65,15 @@ func (r membership) member(index int) (folder.Member, error) {
 		return member, fmt.Errorf("there is no aggregator %d", index)
 	}
 	return member, nil
+}
+
+// leaver also finds one that only the folder still lists, so that an interrupted removal can be repeated.
+func (r membership) leaver(index int) (folder.Member, error) {
+	member, err := r.member(index)
+	if at := slices.IndexFunc(r.listed, func(m folder.Member) bool { return m.Index == index }); err != nil && at >= 0 {
+		return r.listed[at], nil
+	}
+	return member, err
 }
 
 // add may be repeated for an address that it has already added.
@@ -189,7 +200,7 @@ func (removeAggregatorCommand) Help() string {
 
 func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
-		member, err := r.member(c.Index)
+		member, err := r.leaver(c.Index)
 		if err != nil {
 			return err
 		}
@@ -214,7 +225,7 @@ Example:
 
 func (c replaceAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
-		old, err := r.member(c.Index)
+		old, err := r.leaver(c.Index)
 		if err != nil {
 			return err
 		}

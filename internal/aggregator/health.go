@@ -35,6 +35,9 @@ type health struct {
 	Links      int
 	Heard      []uint64
 	Expires    time.Time
+	// Rekeying says that it takes tokens of an old key too, and KeyError why it takes none.
+	Rekeying bool
+	KeyError string
 	// Uptime is how long the cluster has had a majority, or 0 while there is no leader.
 	Uptime time.Duration
 }
@@ -44,6 +47,10 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	h := health{
 		Level: state.KnownCommandLevel, Version: s.Version, Log: s.raftLog.Status(),
 		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(),
+	}
+	var err error
+	if h.Rekeying, err = s.Folder.Tokens.Check(); err != nil {
+		h.KeyError = err.Error()
 	}
 	if head.Current != nil && head.Current.Number == ask.Epoch {
 		h.Heard = s.reports.Heard(head.Current)
@@ -172,6 +179,11 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 	}
 	if h.Level < state.KnownCommandLevel {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build: upgrade it.", row.Index))
+	}
+	if h.KeyError != "" {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d: %s.", row.Index, h.KeyError))
+	} else if h.Rekeying {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d still takes tokens of an old key: run `quorvet admin rekey --finish`, and copy token.key to it.", row.Index))
 	}
 	if h.Log.Damaged {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))

@@ -20,12 +20,13 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// A script sends an operator's requests to aggregator 0. It keeps its connection, and knows nothing of positions.
+// A script sends an operator's requests to one aggregator. It keeps its connection, and knows nothing of positions.
 type script struct {
 	t       *testing.T
 	cluster *simcluster.Cluster
 	http    *http.Client
 	token   string
+	to      int
 	// midHandshake, if set, is called once the aggregator has answered the next hello.
 	midHandshake atomic.Pointer[func()]
 }
@@ -48,7 +49,7 @@ func newScript(t *testing.T, c *simcluster.Cluster, http2 bool) *script {
 }
 
 func (s *script) send(method, path, body string) (code int) {
-	request := must.Get(http.NewRequestWithContext(s.t.Context(), method, "https://"+s.cluster.Aggregators[0].Address+path, strings.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(s.t.Context(), method, "https://"+s.cluster.Aggregators[s.to].Address+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+s.token)
 	answer := must.Get(s.http.Do(request)) //nolint:bodyclose // The next line does.
 	defer answer.Body.Close()

@@ -19,8 +19,9 @@ import (
 
 // The ALPN names of what aggregators speak among themselves.
 const (
-	logProtocol  = "quorvet-log/2"
-	peerProtocol = "quorvet-peer/2"
+	logProtocol     = "quorvet-log/2"
+	peerProtocol    = "quorvet-peer/2"
+	revokedProtocol = "quorvet-revoked/1"
 )
 
 const dialTimeout = 3 * time.Second
@@ -52,6 +53,7 @@ func (s *Server) listen(ctx context.Context) {
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
 			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
 			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)},
+			{Protocol: revokedProtocol, Role: identity.Aggregator, Serve: s.serveSwap},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(conn, identity.Identity{})
 			})},
@@ -106,8 +108,17 @@ func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
 	return nil, fmt.Errorf("aggregator %d is not a member", id-1)
 }
 
-// dial connects to a member, and checks that it is that member which answers.
+// dial connects to a member, for as long as that may be heard.
 func (s *Server) dial(ctx context.Context, m raftlog.Member, protocol string) (net.Conn, error) {
+	conn, err := s.dialTLS(ctx, m, protocol)
+	if err != nil {
+		return nil, err
+	}
+	return s.guardDialled(conn, m.ID, protocol)
+}
+
+// dialTLS connects to an aggregator, and checks that it is that one which answers.
+func (s *Server) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := s.Host.connect(ctx, m.Address)
@@ -123,5 +134,5 @@ func (s *Server) dial(ctx context.Context, m raftlog.Member, protocol string) (n
 		conn.Close()
 		return nil, fmt.Errorf("%s is aggregator %s, not %d", m.Address, who.Name, m.ID-1)
 	}
-	return s.guardDialled(conn, m.ID, protocol)
+	return conn, nil
 }

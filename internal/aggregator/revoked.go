@@ -5,140 +5,188 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
-	"os"
+	"io"
+	"net"
+	"slices"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/aggregator/peer"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
-	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // Each aggregator copies the revocations to a file outside its data, so that neither a
 // restore nor a lost disk lets the revoked back in. A removed aggregator is revoked too.
-// A restore applies its own folder's file, and the leader adds the others' before it resumes.
+//
+// Two aggregators can swap their files' entries, whatever their logs hold. They do so
+//
+//   - before a revocation is confirmed, so that most voters' files have it;
+//   - before a restored cluster resumes, so that it knows what any member knows;
+//   - when one does not serve, since a restore may have left it out, with the only file.
+//
+// Any aggregator that is not revoked may swap. It holds the key to operators' tokens, so it gains no power by that.
 
-const revocationsCall peer.Method[struct{}, revocations] = "revocations"
+const (
+	// swapTimeout leaves an operator's request time for its answer, though a member hangs.
+	swapTimeout = 2 * time.Second
+	// maxSwapBytes is room for ten times the fleet.
+	maxSwapBytes = 64 << 20
+)
 
-// revocations has the marks by role and name, as state.Head.Revoked does.
-type revocations map[string]state.Mark
-
-func (r revocations) has(who identity.Identity) bool {
-	return (&state.Head{Setup: state.Setup{Revoked: r}}).IsRevoked(who)
+// swapAnswer has the entries of the aggregator that was dialled. Saved says that its disk has the dialler's.
+type swapAnswer struct {
+	Held  revocations `json:"held"`
+	Saved bool        `json:"saved"`
 }
 
 func (s *Server) wireRevocations() {
-	revocationsCall.Serve(s.mesh, func(context.Context, struct{}) (revocations, error) { return s.revokedAtStart, nil })
-	s.chores = append(s.chores, s.keepRevocations)
+	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.watchKeys)
 }
 
 // Verify implements api.Verifier.
 func (s *Server) Verify(token string) (identity.Identity, error) {
 	who, err := s.Folder.Tokens.Verify(token)
-	if err == nil && (s.revokedAtStart.has(who) || s.store.Head().IsRevoked(who)) {
-		err = fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
+	if s.isRevoked(who) {
+		return identity.Identity{}, fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
 	}
 	return who, err
 }
 
-// gatherRevocations commits what any member's file has, and the restored state lacks.
-// One that does not answer adds its own when it serves.
-func (s *Server) gatherRevocations(ctx context.Context) error {
-	asking, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	all := revocations{}
-	for _, answer := range revocationsCall.CallAll(asking, s.mesh, memberIDs(s.raftLog.Status()), struct{}{}) {
-		maps.Copy(all, answer.Reply)
+// watchKeys logs each spell in which the tokens' key file cannot be used.
+func (s *Server) watchKeys(ctx context.Context) {
+	for told := false; clock.Tick(ctx, pulse) == nil; {
+		_, err := s.Folder.Tokens.Check()
+		if err != nil && !told {
+			s.Logger.Error("copy token.key to this aggregator again", "error", err)
+		}
+		told = err != nil
 	}
-	return s.revokeAgain(ctx, all)
 }
 
-// revokeAgain commits those revocations that the state lacks, and removes their aggregators.
-func (s *Server) revokeAgain(ctx context.Context, kept revocations) error {
-	for _, revoke := range kept.missingFrom(s.store.Head()) {
-		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)
-		seen, err := s.store.Position()
-		if err != nil {
-			return err
+func (s *Server) isRevoked(who identity.Identity) bool {
+	head := s.store.Head()
+	return head.IsRevoked(who) || s.revoked.has(who, head)
+}
+
+func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(dialTimeout))
+	var theirs revocations
+	if s.isRevoked(who) || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&theirs) != nil {
+		return
+	}
+	saved := s.revoked.add(theirs) == nil // keepRevocations tries again, and says why it fails.
+	_ = json.NewEncoder(conn).Encode(swapAnswer{s.revoked.all(), saved})
+}
+
+// swap reports whether an aggregator's disk now has what this one holds.
+func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
+	defer cancel()
+	if s.isRevoked(peerIdentity(m.ID)) {
+		return false
+	}
+	conn, err := s.dialTLS(ctx, m, revokedProtocol)
+	if err != nil {
+		return false
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	var answer swapAnswer
+	if json.NewEncoder(conn).Encode(s.revoked.all()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
+		return false
+	}
+	_ = s.revoked.add(answer.Held) // As in serveSwap.
+	return answer.Saved
+}
+
+// swapAll returns those of the other aggregators that did not save.
+func (s *Server) swapAll(ctx context.Context, members []raftlog.Member) (failed []raftlog.Member) {
+	var swaps sync.WaitGroup
+	saved := make([]bool, len(members))
+	for i, m := range members {
+		swaps.Go(func() { saved[i] = m.ID == s.id || s.swap(ctx, m) })
+	}
+	swaps.Wait()
+	for i, m := range members {
+		if !saved[i] {
+			failed = append(failed, m)
 		}
-		if index, bad := strconv.Atoi(revoke.Name); bad == nil && revoke.Role == identity.Aggregator {
-			err = s.admin.ChangeMembers(state.WithPosition(ctx, seen), client.Membership{Action: "remove", Index: index}, revoke.Mark)
-		} else {
-			_, err = s.Submit(ctx, revoke)
+	}
+	return failed
+}
+
+// SaveRevocations implements api.Cluster.
+func (s *Server) SaveRevocations(ctx context.Context) error {
+	own, members := s.revoked.addCommitted(s.store.Head()), s.raftLog.Status().Members
+	failed, margin := s.swapAll(ctx, members), 0
+	for _, m := range members {
+		switch {
+		case !m.Voter:
+		case slices.Contains(failed, m) || m.ID == s.id && own != nil:
+			margin--
+		default:
+			margin++
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if margin <= 0 {
+		return errors.Join(errors.New("it is in force, but most voters have not saved it in revoked.json, so a restore could undo it"), own)
 	}
 	return nil
 }
 
-// keepRevocations adds the log's revocations to the file, and the file's to the log.
-func (s *Server) keepRevocations(ctx context.Context) {
-	for known, retry := -1, pulse; ; {
-		head, err := s.store.Await(ctx, func(h *state.Head) bool { return h.Current != nil && len(h.Revoked) != known })
-		if err != nil {
+// offerRevocations gives this aggregator's file to each that its folder lists, for as long as it does not serve.
+func (s *Server) offerRevocations(ctx context.Context) {
+	left := logMembers(s.Folder)
+	for pause := pulse / 20; len(s.revoked.all()) > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
+		if left = s.swapAll(ctx, left); clock.Sleep(ctx, pause) != nil {
 			return
 		}
-		pause := pulse
-		if !s.Serving() { // It may be behind the log.
-			pause /= 10
-		} else if err := s.mergeRevocations(ctx, head); err != nil {
-			s.Logger.Warn("cannot keep the revocations safe from a restore", "error", err)
-			pause, retry = retry, min(2*retry, time.Hour)
-		} else {
-			known, retry = len(head.Revoked), pulse
-		}
-		_ = clock.Sleep(ctx, pause) // Await sees its error.
 	}
 }
 
-func (s *Server) mergeRevocations(ctx context.Context, head *state.Head) error {
-	kept, err := readRevocations(s.Folder.RevokedPath)
-	if err != nil {
-		return err
-	}
-	if err := s.revokeAgain(ctx, kept); err != nil {
-		return err
-	}
-	before := len(kept)
-	if maps.Copy(kept, head.Revoked); len(kept) == before {
+// gatherRevocations commits what any member's file has, and the restored state lacks.
+// One that does not answer adds its own when it starts.
+func (s *Server) gatherRevocations(ctx context.Context) error {
+	s.swapAll(ctx, s.raftLog.Status().Members)
+	return s.revokeAgain(ctx)
+}
+
+// revokeAgain commits those of the file's revocations that the state lacks, and removes their aggregators.
+func (s *Server) revokeAgain(ctx context.Context) error {
+	if len(s.revoked.missingFrom(s.store.Head())) == 0 {
 		return nil
 	}
-	text, err := json.MarshalIndent(kept, "", "  ")
-	if err != nil {
+	if err := s.Barrier(ctx); err != nil { // The file may only be ahead of this replica.
 		return err
 	}
-	return durable.Replace(s.Folder.RevokedPath, 0o600, durable.Bytes(text))
+	var failed error
+	for _, revoke := range s.revoked.missingFrom(s.store.Head()) {
+		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)
+		var err error
+		if index, bad := strconv.Atoi(revoke.Name); bad == nil && revoke.Role == identity.Aggregator {
+			err = s.admin.ChangeMembers(ctx, client.Membership{Action: "remove", Index: index}, revoke.Mark)
+		} else {
+			_, err = s.Submit(ctx, revoke)
+		}
+		failed = errors.Join(failed, err)
+	}
+	return failed
 }
 
-func readRevocations(path string) (revocations, error) {
-	var kept revocations
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &kept)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading %s: %w; copy it from another aggregator's folder, or remove it", path, err)
-	}
-	if kept == nil {
-		kept = revocations{}
-	}
-	return kept, nil
-}
-
-func (r revocations) missingFrom(head *state.Head) (missing []*state.Revoke) {
-	for key, mark := range r {
-		role, name, _ := strings.Cut(key, "/")
-		if who := (identity.Identity{Role: identity.Role(role), Name: name}); !head.IsRevoked(who) {
-			missing = append(missing, &state.Revoke{Role: who.Role, Name: name, Mark: mark})
+// keepRevocations adds the log's revocations to the file, and the file's to the log.
+func (s *Server) keepRevocations(ctx context.Context) {
+	for pause := pulse; clock.Sleep(ctx, pause) == nil; {
+		if !s.Serving() {
+			continue
+		}
+		if err := errors.Join(s.revoked.addCommitted(s.store.Head()), s.revokeAgain(ctx)); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot keep the revocations safe from a restore", "error", err)
+			pause = min(2*pause, time.Minute)
+		} else {
+			pause = pulse
 		}
 	}
-	return missing
 }

@@ -3,8 +3,10 @@ package aggregator_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,13 +23,12 @@ func restoreBefore(t *testing.T, c *simcluster.Cluster, uninformed bool, change 
 	var backup bytes.Buffer
 	must.Get(c.Operator().Backup(t.Context(), &backup, false))
 	change()
-	time.Sleep(2 * time.Second)
 	for _, a := range c.Aggregators {
 		a.PowerOff()
 		a.Disk = simcluster.NewDisk()
 	}
 	if uninformed {
-		must.Do(os.Remove(filepath.Join(folder.AggregatorDir(c.Dir, 1), "revoked.json")))
+		must.Do(os.Remove(revokedPath(c, 1)))
 	}
 	must.Do(c.Aggregators[1].Restore(backup.Bytes()))
 }
@@ -72,15 +73,20 @@ func revokeReader(t *testing.T, c *simcluster.Cluster) {
 	must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: reader.Name}))
 }
 
+// firstAnswer reads until a reader is served or refused.
+func firstAnswer(t *testing.T, c *simcluster.Cluster) error {
+	reader, err := c.Client(identity.Reader, 1), client.ErrUnavailable
+	for began := time.Now(); errors.Is(err, client.ErrUnavailable) && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		_, err = reader.Raw(t.Context(), "/v1/incidents")
+	}
+	return err
+}
+
 func TestARevokedTokenIsNotServedForAMomentAfterARestore(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		restoreBefore(t, c, true, func() { revokeReader(t, c) })
 		start(c.Aggregators)
-		reader, err := c.Client(identity.Reader, 1), client.ErrUnavailable
-		for began := time.Now(); errors.Is(err, client.ErrUnavailable) && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
-			_, err = reader.Raw(t.Context(), "/v1/incidents")
-		}
-		if !errors.Is(err, client.ErrDenied) {
+		if err := firstAnswer(t, c); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("the first answer was %v", err)
 		}
 	})
@@ -94,5 +100,106 @@ func TestAnAggregatorThatLostItsDiskRefusesARevokedToken(t *testing.T) {
 		if _, err := c.Client(identity.Reader, 0).Status(t.Context()); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("status gave %v", err)
 		}
+	})
+}
+
+func revokedPath(c *simcluster.Cluster, index int) string {
+	return filepath.Join(folder.AggregatorDir(c.Dir, index), "revoked.json")
+}
+
+func TestARevocationIsInEveryFileWhenItIsConfirmed(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		for _, name := range []string{"ana", "bob"} {
+			must.Do(c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: name}))
+			for index := range c.Aggregators {
+				if text, _ := os.ReadFile(revokedPath(c, index)); !bytes.Contains(text, []byte("reader/"+name)) {
+					t.Errorf("the file of aggregator %d lacks %s", index, name)
+				}
+			}
+		}
+		for index := range 2 { // A folder in its place cannot be replaced.
+			must.Do(errors.Join(os.Remove(revokedPath(c, index)), os.MkdirAll(filepath.Join(revokedPath(c, index), "x"), 0o700)))
+		}
+		if err := c.Operator().Revoke(t.Context(), client.Revocation{Role: "reader", Name: "eve"}); !errors.Is(err, client.ErrUncertain) {
+			t.Errorf("with one file of three, got %v", err)
+		}
+	})
+}
+
+func TestAnAggregatorThatARestoreLeftOutPassesOnItsRevocations(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		restoreBefore(t, c, false, func() {
+			added := c.NewAggregator()
+			must.Do(c.Operator(0).ChangeMembers(t.Context(), client.Membership{Action: "add", Index: 3, Address: added.Address}))
+			home, member := must.Get(folder.LoadOperator(c.Dir)), folder.Member{Index: 3, Address: added.Address}
+			must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
+			added.Start()
+			time.Sleep(5 * time.Second)
+			revokeReader(t, c)
+			for index := range 3 {
+				c.Aggregators[index].PowerOff()
+				must.Do(os.Remove(revokedPath(c, index)))
+			}
+		})
+		start(c.Aggregators)
+		if err := firstAnswer(t, c); !errors.Is(err, client.ErrDenied) {
+			t.Errorf("the first answer was %v", err)
+		}
+	})
+}
+
+func TestOnlyThisClustersRevocationsCount(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		now := time.Now().UnixMilli()
+		for _, test := range []struct {
+			entry   string
+			revoked bool
+		}{
+			{fmt.Sprintf(`{"at_ms": %d, "cluster": "another"}`, now), false},
+			{fmt.Sprintf(`{"at_ms": %d}`, now-3600_000), false},
+			{fmt.Sprintf(`{"at_ms": %d}`, now), true}, // As 4fb5333 wrote it.
+		} {
+			name := must.Get(c.Client(identity.Reader).Me(t.Context())).Name
+			c.Aggregators[0].Stop()
+			must.Do(os.WriteFile(revokedPath(c, 0), fmt.Appendf(nil, `{"reader/%s": %s}`, name, test.entry), 0o600))
+			c.Aggregators[0].Start()
+			time.Sleep(10 * time.Second)
+			for index := range c.Aggregators {
+				if _, err := c.Client(identity.Reader, index).Status(t.Context()); errors.Is(err, client.ErrDenied) != test.revoked {
+					t.Errorf("with %s, aggregator %d gave %v", test.entry, index, err)
+				}
+			}
+		}
+	})
+}
+
+func TestAKeyFileThatCannotBeReadAdmitsNobodyAndSaysSo(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		old := c.Operator(0)
+		must.Get(must.Get(folder.LoadOperator(c.Dir)).Rekey())
+		warns := func(want string) {
+			t.Helper()
+			if got := must.Get(c.Operator(0).Status(t.Context())).Warnings; !strings.Contains(strings.Join(got, " "), want) {
+				t.Errorf("status warns of %q, and not of %q", got, want)
+			}
+		}
+		warns("rekey --finish")
+		path := filepath.Join(folder.AggregatorDir(c.Dir, 0), "token.key")
+		keys := must.Get(os.ReadFile(path))
+
+		must.Do(os.Truncate(path, 0))
+		time.AfterFunc(100*time.Millisecond, func() { must.Do(os.WriteFile(path, keys, 0o600)) })
+		if _, err := old.Retention(t.Context()); err != nil {
+			t.Errorf("in the middle of a copy: %v", err)
+		}
+
+		must.Do(os.Truncate(path, 0))
+		_, status := old.Status(t.Context())
+		for _, err := range []error{old.Retain(t.Context(), client.Retention{}), c.Operator(0).Retain(t.Context(), client.Retention{}), status} {
+			if !errors.Is(err, client.ErrDenied) {
+				t.Errorf("with an empty file: %v", err)
+			}
+		}
+		warns("token.key is damaged")
 	})
 }

@@ -63,8 +63,8 @@ type Server struct {
 	metrics *metrics
 	admin   administration
 	contact contact
-	// revokedAtStart is from the folder. The state may lack some of it, until this aggregator serves.
-	revokedAtStart revocations
+	// revoked may have more than the state, until this aggregator serves.
+	revoked *revocationFile
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	reasons   *reason.Asker
@@ -110,7 +110,7 @@ func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	var err error
-	if s.revokedAtStart, err = readRevocations(s.Folder.RevokedPath); err != nil {
+	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return nil, err
 	}
 	s.raftLog, err = raftlog.Open(raftlog.Config{

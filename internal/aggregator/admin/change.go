@@ -3,13 +3,15 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
+
+const maxWarmUp = 365 * 24 * time.Hour
 
 // Invalid says what is wrong with a request. Nothing was changed.
 type Invalid struct{ error }
@@ -32,7 +34,7 @@ func (o *Planner) Change(ctx context.Context, request client.ChangeRequest, mark
 			return client.ChangePlan{}, err
 		}
 		plan, err := o.attempt(ctx, head, request, mark)
-		if _, refused := errors.AsType[state.Refusal](err); !refused || o.store.Head().Tenures == head.Tenures {
+		if _, refused := errors.AsType[state.Refusal](err); !refused || errors.Is(err, state.ErrOvertaken) || o.store.Head().Tenures == head.Tenures {
 			return plan, err
 		}
 	}
@@ -53,21 +55,15 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 		return plan, state.Refusal(strings.Join(plan.Risks, "; "))
 	}
 	next.Change.By = mark.By
-	if err := o.stage(ctx, head, next); err != nil {
-		return plan, err
-	}
-	plan.Epoch = next.Number
-	if len(request.Evacuate) == 0 {
-		return plan, nil
-	}
-	quarantine := &state.Quarantine{Mark: mark}
+	quarantine := state.Quarantine{Mark: mark}
 	quarantine.Reason = "its committee was evacuated"
 	for _, c := range request.Evacuate {
 		quarantine.Collectors = append(quarantine.Collectors, head.Current.Committees[c].Members...)
 	}
-	if _, err := o.cluster.Submit(ctx, quarantine); err != nil {
-		return plan, fmt.Errorf("the move is staged, but the quarantine failed: %w", err)
+	if err := o.stage(ctx, head, next, quarantine); err != nil {
+		return plan, err
 	}
+	plan.Epoch = next.Number
 	return plan, nil
 }
 
@@ -81,8 +77,8 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 		return nil, client.ChangePlan{}, errors.New("the request asks for no change")
 	case request.Cancel && what != "cancel":
 		return nil, client.ChangePlan{}, errors.New("cancel cannot be combined with another change")
-	case request.WarmUpMS < 0:
-		return nil, client.ChangePlan{}, errors.New("a warm-up cannot be negative")
+	case request.WarmUpMS < 0 || request.WarmUpMS > maxWarmUp.Milliseconds():
+		return nil, client.ChangePlan{}, errors.New("a warm-up must be from 0 to 365 days; warm_up_ms is in milliseconds")
 	case request.Cancel:
 		next = placement.Cancel(current, staged(head))
 	default:

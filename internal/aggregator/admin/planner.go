@@ -66,21 +66,26 @@ func latest(head *state.Head) *placement.Epoch {
 	return head.Next.Epoch
 }
 
-// stage announces an epoch, and starts its warm-up if it needs one.
-func (o *Planner) stage(ctx context.Context, head *state.Head, next *placement.Epoch) error {
+// stage announces an epoch, and starts its warm-up if it needs one. Any evacuated collectors are quarantined in the same command.
+func (o *Planner) stage(ctx context.Context, head *state.Head, next *placement.Epoch, evacuated state.Quarantine) error {
 	next.Change.Ready = head.Schedule.At(o.cluster.Now())
 	if placement.Compare(head.Current.Epoch, next).NeedsWarmUp() {
 		next.Change.Ready += 1 + next.Change.WarmUp
 	}
-	return o.submit(ctx, head, next)
+	return o.submit(ctx, head, next, evacuated)
 }
 
-func (o *Planner) submit(ctx context.Context, head *state.Head, next *placement.Epoch) error {
+func (o *Planner) submit(ctx context.Context, head *state.Head, next *placement.Epoch, evacuated state.Quarantine) error {
 	encoded, err := next.MarshalBinary()
 	if err != nil {
 		return err
 	}
-	if _, err := o.cluster.Submit(ctx, &state.Stage{Epoch: encoded, After: head.Current.Number}); err != nil {
+	stage := state.Stage{Epoch: encoded, After: head.Current.Number}
+	var command state.Command = &stage
+	if len(evacuated.Collectors) > 0 {
+		command = &state.Evacuate{Stage: stage, Quarantine: evacuated}
+	}
+	if _, err := o.cluster.Submit(ctx, command); err != nil {
 		return err
 	}
 	o.logger.Info("epoch staged", "epoch", next.Number, "change", next.Change.What, "by", next.Change.By, "ready", next.Change.Ready)

@@ -62,7 +62,7 @@ func (o *Planner) carryOn(ctx context.Context, head *state.Head, constraints pla
 	if err != nil || (head.Next == nil && !draft.Moved() && next.Change.Unfinished) {
 		return err
 	}
-	return o.stage(ctx, head, next)
+	return o.stage(ctx, head, next, state.Quarantine{})
 }
 
 // activate commits the staged epoch's first window, once its collectors are
@@ -86,7 +86,7 @@ func (o *Planner) activate(ctx context.Context, head *state.Head, constraints pl
 		}
 	}
 	if held := placement.HoldBack(head.Current.Epoch, next, constraints); held != next {
-		if err := o.submit(ctx, head, held); err != nil {
+		if err := o.submit(ctx, head, held, state.Quarantine{}); err != nil {
 			return err
 		}
 		next = held

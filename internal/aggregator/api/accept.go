@@ -9,7 +9,7 @@ import (
 
 func (s *server) accept(c *call) (any, error) {
 	var change client.Acceptance
-	if c.decode(&change); c.invalid != nil {
+	if c.decode(&change, "lines"); c.invalid != nil {
 		return nil, c.invalid
 	}
 	inventory := s.Store.Head().Current.Inventory

@@ -106,7 +106,7 @@ func seated(head *state.Head, id uint32) client.Member {
 
 func (s *server) revoke(c *call) (any, error) {
 	var request client.Revocation
-	c.decode(&request)
+	c.decode(&request, "role", "name")
 	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Operator)
 	switch {
 	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
@@ -122,8 +122,10 @@ func (s *server) revoke(c *call) (any, error) {
 			return nil, err
 		}
 	}
-	_, err := s.submit(c, &state.Revoke{Role: role, Name: request.Name, Mark: s.mark(c, request.Reason)})
-	return struct{}{}, err
+	if _, err := s.submit(c, &state.Revoke{Role: role, Name: request.Name, Mark: s.mark(c, request.Reason)}); err != nil {
+		return nil, err
+	}
+	return struct{}{}, outcome(s.Cluster.SaveRevocations(c.Context()))
 }
 
 // mayRevoke refuses a collector that is unknown, or that a committee cannot do without.
@@ -150,7 +152,7 @@ func (s *server) mayRevoke(request client.Revocation) error {
 
 func (s *server) changeMembers(c *call) (any, error) {
 	var step client.Membership
-	c.decode(&step)
+	c.decode(&step, "action", "index")
 	if choice(c, "action", step.Action, "add", "promote", "remove") == "" || step.Index < 0 || step.Index > 1<<20 {
 		c.reject("give an action and an aggregator's index")
 	}
@@ -168,7 +170,7 @@ func (s *server) retention(*call) (any, error) {
 
 func (s *server) retain(c *call) (any, error) {
 	var request client.Retention
-	if c.decode(&request); c.invalid != nil {
+	if c.decode(&request, "windows"); c.invalid != nil {
 		return nil, c.invalid
 	}
 	_, err := s.submit(c, &state.Retain{Windows: request.Windows, Mark: s.mark(c, "")})

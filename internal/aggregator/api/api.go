@@ -45,6 +45,8 @@ type Cluster interface {
 	Suspects(ctx context.Context) ([]suspects.Finding, error)
 	// Vouch declares that the voters which answer this node hold all that was committed.
 	Vouch() error
+	// SaveRevocations returns once most voters hold this replica's revocations where a restore finds them.
+	SaveRevocations(ctx context.Context) error
 }
 
 // Verifier says whom a token was issued to.

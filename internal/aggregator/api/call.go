@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -135,11 +137,36 @@ func (c *call) receive() (err error) {
 }
 
 // decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
-func (c *call) decode(change any) {
-	if err := decodeStrictly(c.content, change); err != nil {
+// Go would read a required member that is absent, or a null in a list, as zero, so those are refused too.
+func (c *call) decode(change any, required ...string) {
+	var members map[string]stated
+	if err := cmp.Or(decodeStrictly(c.content, change), json.Unmarshal(c.content, &members)); err != nil {
 		c.reject("the body is not the JSON that this path takes: %v", err)
 	}
+	for _, name := range required {
+		if !members[name] {
+			c.reject("the body needs %q", name)
+		}
+	}
 }
+
+// stated says that a JSON value is not null.
+type stated bool
+
+func (s *stated) UnmarshalJSON(value []byte) error {
+	*s = value[0] != 'n'
+	if value[0] != '[' {
+		return nil
+	}
+	var items []stated
+	if err := json.Unmarshal(value, &items); err != nil || !slices.Contains(items, false) {
+		return err
+	}
+	return errors.New("a list holds null")
+}
+
+// key is the sender's own name for a request, if it gave one.
+func (c *call) key() string { return c.Header.Get(client.KeyHeader) }
 
 func decodeStrictly(text []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))

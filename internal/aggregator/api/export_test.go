@@ -8,3 +8,5 @@ func Routes() map[string]string {
 	}
 	return tags
 }
+
+var Respond = respond

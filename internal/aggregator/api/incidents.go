@@ -142,10 +142,10 @@ func (s *server) addNote(c *call, i *incident.Incident) (any, error) {
 	var note struct {
 		Text string `json:"text"`
 	}
-	if c.decode(&note); c.invalid != nil {
+	if c.decode(&note, "text"); c.invalid != nil {
 		return nil, c.invalid
 	}
-	return s.annotate(c, &state.AddNote{Incident: i.ID, Note: incident.Note{Stamp: c.stamp(), Text: note.Text}})
+	return s.annotate(c, &state.AddNote{Incident: i.ID, Note: incident.Note{Stamp: c.stamp(), Text: note.Text}, Key: c.key()})
 }
 
 // annotate commits a command, and answers with the incident as it then stands.

@@ -309,6 +309,7 @@ paths:
       tags: [operator]
       summary: Add a note.
       parameters:
+        - {$ref: '#/components/parameters/key'}
         - {$ref: '#/components/parameters/id'}
       requestBody:
         required: true
@@ -353,7 +354,9 @@ paths:
     post:
       operationId: addSilence
       tags: [operator]
-      summary: Start or schedule a silence.
+      summary: Start or schedule a silence. Without a key, the same request gets the same silence until that is over, and may prolong it.
+      parameters:
+        - {$ref: '#/components/parameters/key'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SilenceRequest'}}}
@@ -661,6 +664,7 @@ components:
   parameters:
     number: {name: number, in: path, required: true, schema: {type: integer, format: int64}, description: "The window's start in Unix milliseconds, divided by its length."}
     id: {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "Any text that is unique to this request, which then takes effect once."}
     line: {name: line, in: query, required: true, schema: {type: string}, description: "The line's name."}
     wait: {name: wait, in: query, schema: {type: string}, description: "How long to wait for it, such as 20s; 60s at most."}
     cursor: {name: cursor, in: query, schema: {type: string}, description: "The next of the page before."}
@@ -1115,7 +1119,7 @@ components:
         evacuate: {type: array, items: {type: integer}}
         force: {type: boolean, description: "Do not wait for collectors, or for lines that alert or are blind."}
         cancel: {type: boolean}
-        warm_up_ms: {type: integer, format: int64}
+        warm_up_ms: {type: integer, format: int64, description: "At most 365 days."}
         dry_run: {type: boolean}
         accept_risks: {type: boolean}
     ChangePlan:
@@ -1194,7 +1198,7 @@ components:
       properties:
         action: {type: string, enum: [add, promote, remove]}
         index: {type: integer, format: int64}
-        address: {type: string}
+        address: {type: string, description: "Needed to add one. Otherwise it must be that of the index, if it is given."}
     Retention:
       type: object
       required: [windows]

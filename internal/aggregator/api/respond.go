@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,6 +59,13 @@ func respond(w http.ResponseWriter, answer any) {
 		s.send(w)
 		return
 	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(answer); err != nil {
+		respond(w, refuse(http.StatusInternalServerError, "the answer cannot be written as JSON: %v", err))
+		return
+	}
 	header.Set("Content-Type", jsonType)
 	allow(w, partTimeout)
 	if refusal, ok := answer.(*client.Error); ok {
@@ -69,9 +77,7 @@ func respond(w http.ResponseWriter, answer any) {
 		}
 		w.WriteHeader(refusal.Code)
 	}
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(answer) // It fails only if the caller has gone.
+	_, _ = text.WriteTo(w) // It fails only if the caller has gone.
 }
 
 func noSuchPath(w http.ResponseWriter, _ *http.Request) {

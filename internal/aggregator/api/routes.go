@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -191,7 +192,11 @@ func (s *server) authenticate(c *call, allowed access) error {
 
 // unrevoked checks the caller's token against the present keys and revocations.
 func (s *server) unrevoked(c *call) (err error) {
-	if c.who, err = s.Tokens.Verify(c.token); err != nil {
+	c.who, err = s.Tokens.Verify(c.token)
+	if errors.Is(err, identity.ErrKeyUnreadable) && c.who.Role != "" && c.Pattern == "GET /v1/status" {
+		err = nil // It changes nothing, and is how an operator learns of this.
+	}
+	if err != nil {
 		return refuse(http.StatusUnauthorized, "%v", err)
 	}
 	if s.Store.Head().IsRevoked(c.who) {

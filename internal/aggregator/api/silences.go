@@ -41,20 +41,20 @@ func (s *server) publicSilence(silence incident.Silence) client.Silence {
 }
 
 func (s *server) addSilence(c *call) (any, error) {
-	silence := s.requestedSilence(c)
+	var request client.SilenceRequest
+	c.decode(&request, "reason")
+	silence := s.requestedSilence(c, request)
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	stored, err := s.submit(c, &state.AddSilence{Silence: silence})
+	stored, err := s.submit(c, &state.AddSilence{Silence: silence, StatedFrom: request.From.UTC(), StatedUntil: request.Until.UTC(), Key: c.key()})
 	if err == nil {
 		err = json.Unmarshal(stored, &silence)
 	}
 	return s.publicSilence(silence), err
 }
 
-func (s *server) requestedSilence(c *call) incident.Silence {
-	var request client.SilenceRequest
-	c.decode(&request)
+func (s *server) requestedSilence(c *call, request client.SilenceRequest) incident.Silence {
 	silence := incident.Silence{
 		Place: incident.Place(request.Place), From: request.From.UTC(), Until: request.Until.UTC(),
 		Reason: strings.TrimSpace(request.Reason), Created: c.stamp(),
@@ -70,6 +70,8 @@ func (s *server) requestedSilence(c *call) incident.Silence {
 		c.reject("name a place to silence, or else set everything")
 	case request.Until.IsZero() == (request.Seconds == 0):
 		c.reject("give either until or seconds")
+	case min(silence.From.Year(), silence.Until.Year()) < 0 || max(silence.From.Year(), silence.Until.Year()) > 9999:
+		c.reject("a silence must lie within the years 0 to 9999, in UTC")
 	case silence.Reason == "":
 		c.reject("a silence needs a reason")
 	case !holdsLine(s.Store.Head().Current.Inventory, silence.Place):

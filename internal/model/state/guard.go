@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -73,17 +74,23 @@ type order struct {
 	Latest map[Kind]uint64 `json:"latest,omitempty"`
 }
 
-// topic is shared by the kinds that can undo each other.
-func topic(command Command) Kind {
+// topics are shared by the kinds that can undo each other. Each is the number of the first such kind.
+func topics(command Command) []Kind {
 	switch command := command.(type) {
 	case *Touch:
-		return command.Topic
+		return []Kind{command.Topic}
+	case *Evacuate:
+		return []Kind{command.Stage.Kind(), command.Quarantine.Kind()}
+	case *BeginMemberChange:
+		return []Kind{new(SetAggregators).Kind()}
 	case *Release:
-		return new(Quarantine).Kind()
-	case *LiftSilence:
-		return new(AddSilence).Kind()
+		return []Kind{new(Quarantine).Kind()}
+	case *AddNote:
+		return []Kind{new(addUnlikeNote).Kind()}
+	case *AddSilence, *LiftSilence:
+		return []Kind{new(addUnlikeSilence).Kind()}
 	}
-	return command.Kind()
+	return []Kind{command.Kind()}
 }
 
 type positionKey struct{}
@@ -100,7 +107,7 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 }
 
 // Guard ties a command to the position of the request that it serves, if there is one.
-// A request may submit one command on each topic.
+// A request submits one such command, so that a refusal leaves nothing half done.
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
 	if !ok {
@@ -129,7 +136,8 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 	if err := load(c.tx, keyOrder, &o); err != nil {
 		return nil, err
 	}
-	if g.Seen.Command < max(o.Floor, o.Latest[topic(command)]) || g.Seen.Command > o.Count ||
+	overtaken := func(topic Kind) bool { return g.Seen.Command < max(o.Floor, o.Latest[topic]) }
+	if slices.ContainsFunc(topics(command), overtaken) || g.Seen.Command > o.Count ||
 		g.Seen.Window < c.head.Last-int64(positionLife/c.head.Schedule.Window)-1 {
 		return nil, ErrOvertaken
 	}
@@ -145,7 +153,9 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	o.Count++
-	o.Latest[topic(command)] = o.Count
+	for _, topic := range topics(command) {
+		o.Latest[topic] = o.Count
+	}
 	return result, c.save(keyOrder, o)
 }
 
@@ -169,7 +179,7 @@ func (c *change) noNews(id incident.ID, seen Position) error {
 }
 
 // Touch changes nothing, but takes its turn on a topic. It stands for a request
-// that needed no command, or whose change is not made by one.
+// that needed no command.
 type Touch struct {
 	Topic Kind `json:"topic"`
 }

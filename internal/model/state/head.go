@@ -39,6 +39,10 @@ type Setup struct {
 	// Quarantined is keyed by collector id, and Revoked by role and name.
 	Quarantined map[uint32]Mark `json:"quarantined,omitempty"`
 	Revoked     map[string]Mark `json:"revoked,omitempty"`
+	// Removals has, by id, each aggregator that an operator has asked to remove. Once it is no member, it is revoked.
+	Removals map[uint64]Mark `json:"removals,omitempty"`
+	// MemberTurn counts the changes of members that have begun.
+	MemberTurn uint64 `json:"member_turn,omitempty"`
 	// Accepted holds the recent acceptances, oldest first.
 	Accepted []Acceptance `json:"accepted,omitempty"`
 	// Retention is how many windows are kept. 0 keeps all.
@@ -194,11 +198,12 @@ func (h *Head) Allows(kind Kind) bool { return kind.CommandLevel() <= h.CommandL
 
 // IsRevoked reports whether an identity's credentials must be refused.
 func (h *Head) IsRevoked(who identity.Identity) bool {
-	_, revoked := h.Revoked[revocationKey(who)]
+	_, revoked := h.Revoked[RevocationKey(who)]
 	return revoked
 }
 
-func revocationKey(who identity.Identity) string { return string(who.Role) + "/" + who.Name }
+// RevocationKey returns the key of an identity in Revoked.
+func RevocationKey(who identity.Identity) string { return string(who.Role) + "/" + who.Name }
 
 // Excluded returns the seats of a committee whose reports count as missing:
 // those of quarantined, revoked and retired collectors.

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // withIncidents runs a test on three incidents: a resolved port, an open line and an open node.
@@ -118,7 +119,7 @@ func TestANoteOrASilenceSentAgainIsAddedOnce(t *testing.T) {
 			{silence("bob", time.Minute, time.Hour), 1},
 			{silence("ada", time.Minute, 2*time.Hour), 1},
 			{silence("eve", 0, time.Minute), 1},
-			{silence("eve", 50*time.Second, time.Minute), 1}, // This prolongs it.
+			{silence("eve", 50*time.Second, time.Minute), 0}, // This prolongs it.
 			{&state.LiftSilence{ID: 1, Stamp: incident.Stamp{By: "ada", At: began.Add(time.Minute)}}, 1},
 			{silence("ada", 2*time.Minute, time.Hour), 1},
 		} {
@@ -127,6 +128,9 @@ func TestANoteOrASilenceSentAgainIsAddedOnce(t *testing.T) {
 			if after, _ := c.LastEvent(); after-before != step.adds {
 				t.Errorf("step %d added %d events, want %d", n, after-before, step.adds)
 			}
+		}
+		if eves := must.Get(c.Silences())[3]; !eves.From.Equal(began) || !eves.Until.Equal(began.Add(110*time.Second)) {
+			t.Errorf("the silence that was asked for twice is %+v", eves)
 		}
 	})
 }

@@ -1,5 +1,12 @@
 package state
 
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
 // retiredCommands are the kinds that nothing proposes any more. A stored log can
 // still hold them, so each keeps its meaning.
 var retiredCommands = []func() Command{
@@ -7,6 +14,8 @@ var retiredCommands = []func() Command{
 	func() Command { return new(stageWider) },
 	func() Command { return new(trackKeepingAcks) },
 	func() Command { return new(trackWithoutLate) },
+	func() Command { return new(addUnlikeNote) },
+	func() Command { return new(addUnlikeSilence) },
 }
 
 // pack switched to the denser records, which are now the only ones written.
@@ -33,4 +42,43 @@ func (*trackKeepingAcks) Kind() Kind { return 32 }
 func (t *trackKeepingAcks) apply(c *change) ([]byte, error) {
 	t.keepsAcks = true
 	return t.Track.apply(c)
+}
+
+// addUnlikeNote is an AddNote that takes any recent note with the same words for a repeat.
+type addUnlikeNote struct{ AddNote }
+
+func (*addUnlikeNote) Kind() Kind { return 35 }
+
+func (a *addUnlikeNote) apply(c *change) ([]byte, error) {
+	return a.add(c, func(notes []incident.Note) bool { return slices.ContainsFunc(notes, a.repeats) })
+}
+
+// addUnlikeSilence is an AddSilence that takes one with nearly the same times for a repeat.
+type addUnlikeSilence struct {
+	Silence incident.Silence `json:"silence"`
+}
+
+func (*addUnlikeSilence) Kind() Kind { return 36 }
+
+func (a *addUnlikeSilence) apply(c *change) ([]byte, error) {
+	s := a.Silence
+	if err := checkSilence(s); err != nil {
+		return nil, err
+	}
+	all, err := readSilences(c.tx)
+	if err != nil {
+		return nil, err
+	}
+	leeway := min(retrySpan, s.Until.Sub(s.From)/20)
+	for _, other := range all {
+		alike := other.Created.By == s.Created.By && other.Place == s.Place && other.Reason == s.Reason &&
+			s.From.Sub(other.From).Abs() <= leeway && s.Until.Sub(other.Until).Abs() <= leeway
+		if alike && (other.Lifted == nil || !c.guarded && !other.Lifted.At.Before(s.Created.At)) {
+			return json.Marshal(other)
+		}
+	}
+	if err := c.newSilence(&s); err != nil {
+		return nil, err
+	}
+	return json.Marshal(s)
 }

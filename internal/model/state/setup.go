@@ -19,6 +19,8 @@ var setupCommands = []func() Command{
 	func() Command { return new(Revoke) },
 	func() Command { return new(Retain) },
 	func() Command { return new(Accept) },
+	func() Command { return new(Evacuate) },
+	func() Command { return new(BeginMemberChange) },
 }
 
 // Bootstrap is a cluster's first command.
@@ -147,12 +149,19 @@ type Quarantine struct {
 // Kind implements Command.
 func (*Quarantine) Kind() Kind { return 20 }
 
+func (q *Quarantine) check(h *Head) (err error) {
+	if at := slices.IndexFunc(q.Collectors, func(id uint32) bool { return h.Current == nil || int(id) >= len(h.Current.Collectors) }); at >= 0 {
+		_, err = refuse("there is no collector with id %d", q.Collectors[at])
+	}
+	return err
+}
+
 func (q *Quarantine) apply(c *change) ([]byte, error) {
+	if err := q.check(c.head); err != nil {
+		return nil, err
+	}
 	marks := map[uint32]Mark{}
 	for _, id := range q.Collectors {
-		if c.head.Current == nil || int(id) >= len(c.head.Current.Collectors) {
-			return refuse("there is no collector with id %d", id)
-		}
 		marks[id] = q.Mark
 	}
 	if err := c.keepPastQuarantine(); err != nil {
@@ -161,6 +170,27 @@ func (q *Quarantine) apply(c *change) ([]byte, error) {
 	maps.Copy(marks, c.head.Quarantined) // An earlier mark stands.
 	c.head.Quarantined = marks
 	return c.saveSetup()
+}
+
+// Evacuate stages the move of some committees' lines and quarantines their members, or does neither.
+type Evacuate struct {
+	Stage      Stage      `json:"stage"`
+	Quarantine Quarantine `json:"quarantine"`
+}
+
+// Kind implements Command.
+func (*Evacuate) Kind() Kind { return 770 }
+
+func (e *Evacuate) bulk() *[]byte { return e.Stage.bulk() }
+
+func (e *Evacuate) apply(c *change) ([]byte, error) {
+	if err := e.Quarantine.check(c.head); err != nil {
+		return nil, err
+	}
+	if _, err := e.Stage.apply(c); err != nil {
+		return nil, err
+	}
+	return e.Quarantine.apply(c)
 }
 
 // Release ends a Quarantine.
@@ -194,7 +224,7 @@ type Revoke struct {
 func (*Revoke) Kind() Kind { return 22 }
 
 func (r *Revoke) apply(c *change) ([]byte, error) {
-	marks := map[string]Mark{revocationKey(identity.Identity{Role: r.Role, Name: r.Name}): r.Mark}
+	marks := map[string]Mark{RevocationKey(identity.Identity{Role: r.Role, Name: r.Name}): r.Mark}
 	maps.Copy(marks, c.head.Revoked)
 	c.head.Revoked = marks
 	return c.saveSetup()

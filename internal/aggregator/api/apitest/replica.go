@@ -164,6 +164,9 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 	return result, err
 }
 
+// SaveRevocations implements api.Cluster. These replicas are never restored.
+func (r *Replica) SaveRevocations(context.Context) error { return nil }
+
 // Now implements api.Cluster.
 func (r *Replica) Now() time.Time { return r.cluster.Now() }
 

@@ -1,0 +1,48 @@
+package aggregator
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// Restore fills an aggregator's empty data folder from a backup, and returns
+// the state that it holds. One voter is enough: the others copy it.
+// With ownMembers, the aggregators are those of the folder, not the backup's. Either way, the removed are left out.
+func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
+	revoked, err := openRevocations(home)
+	if err != nil {
+		return nil, err
+	}
+	store := state.NewStore(nil) // Only its head is read.
+	if revoked.has(peerIdentity(uint64(home.Index)+1), store.Head()) {
+		return nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
+	}
+	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
+		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
+			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
+		}
+		commands := []state.Command{&state.Restore{Lineage: lineage}, &state.Renumber{Through: home.Schedule.At(clock.Wall())}}
+		for _, revoke := range revoked.missingFrom(store.Head()) {
+			commands = append(commands, revoke)
+		}
+		return encodeAll(commands)
+	}}
+	options.Removed = func(id uint64) bool { return revoked.has(peerIdentity(id), store.Head()) }
+	if ownMembers {
+		options.Members = logMembers(home)
+	}
+	err = raftlog.Restore(data, backup, options)
+	return store.Head(), err
+}
+
+func logMembers(home *folder.Aggregator) (members []raftlog.Member) {
+	for _, m := range home.Aggregators {
+		members = append(members, raftlog.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
+	}
+	return members
+}

@@ -1,0 +1,107 @@
+package aggregator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// revocation is one entry of revoked.json.
+type revocation struct {
+	state.Mark
+	// Cluster made it. Names recur, so a file that an earlier cluster left behind must not count.
+	Cluster string `json:"cluster,omitempty"`
+}
+
+// counts tells this cluster's entries from others'. One that names no cluster is another's if it is older than this one.
+func (r revocation) counts(head *state.Head) bool {
+	return r.Cluster != "" || head.Current == nil || r.AtMS >= head.Schedule.End(head.First-2).Add(-time.Minute).UnixMilli()
+}
+
+// revocations are by role and name, as in state.Head.Revoked.
+type revocations map[string]revocation
+
+// revocationFile is an aggregator's copy of the revocations, outside its data. It only grows.
+type revocationFile struct {
+	path, cluster string
+	// held includes what could not be written yet. It is replaced, never modified.
+	held atomic.Pointer[revocations]
+
+	mu      sync.Mutex
+	unsaved bool
+}
+
+func openRevocations(home *folder.Aggregator) (*revocationFile, error) {
+	var stored revocations
+	text, err := os.ReadFile(home.RevokedPath)
+	if err == nil {
+		err = json.Unmarshal(text, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading %s: %w; copy it from another aggregator's folder, or remove it", home.RevokedPath, err)
+	}
+	maps.DeleteFunc(stored, func(_ string, r revocation) bool { return r.Cluster != "" && r.Cluster != home.ID })
+	f := &revocationFile{path: home.RevokedPath, cluster: home.ID}
+	f.held.Store(&stored)
+	return f, nil
+}
+
+func (f *revocationFile) all() revocations { return *f.held.Load() }
+
+func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {
+	r, found := f.all()[state.RevocationKey(who)]
+	return found && r.counts(head)
+}
+
+// add returns once the entries are on the disk.
+func (f *revocationFile) add(more revocations) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := revocations{}
+	maps.Copy(all, f.all())
+	for key, r := range more {
+		if held, found := all[key]; !found || held.Cluster == "" && (r.Cluster != "" || r.AtMS > held.AtMS) {
+			all[key], f.unsaved = r, true
+		}
+	}
+	if f.held.Store(&all); !f.unsaved {
+		return nil
+	}
+	text, err := json.MarshalIndent(all, "", "  ")
+	if err == nil {
+		err = durable.Replace(f.path, 0o600, durable.Bytes(text))
+	}
+	f.unsaved = err != nil
+	return err
+}
+
+// addCommitted adds the revocations of a state.
+func (f *revocationFile) addCommitted(head *state.Head) error {
+	committed := revocations{}
+	for key, mark := range head.Revoked {
+		committed[key] = revocation{mark, f.cluster}
+	}
+	return f.add(committed)
+}
+
+func (f *revocationFile) missingFrom(head *state.Head) (missing []*state.Revoke) {
+	for key, r := range f.all() {
+		if _, committed := head.Revoked[key]; !committed && r.counts(head) {
+			role, name, _ := strings.Cut(key, "/")
+			missing = append(missing, &state.Revoke{Role: identity.Role(role), Name: name, Mark: r.Mark})
+		}
+	}
+	return missing
+}
