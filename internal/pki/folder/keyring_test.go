@@ -1,6 +1,9 @@
 package folder
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -28,4 +31,19 @@ func TestBothStepsOfARekeyEndEveryEarlierKey(t *testing.T) {
 	must.Do(must.Get(LoadOperator(dir)).DropOldKey())
 	valid(false, lost...)
 	valid(true, token())
+}
+
+func TestACopyOfPrivateFromBeforeARekeyIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	path := filepath.Join(dir, privateDir, tokenKeyFile)
+	ended, home := must.Get(os.ReadFile(path)), must.Get(LoadOperator(dir))
+	must.Get(home.Rekey())
+	must.Do(home.DropOldKey())
+	must.Do(os.WriteFile(path, ended, 0o600))
+	if _, err := LoadOperator(dir); err == nil || !strings.Contains(err.Error(), "before a rekey") {
+		t.Errorf("got %v", err)
+	}
+	must.Do(os.WriteFile(path, must.Get(os.ReadFile(filepath.Join(AggregatorDir(dir, 0), tokenKeyFile))), 0o600))
+	must.Get(LoadOperator(dir))
 }

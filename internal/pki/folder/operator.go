@@ -49,8 +49,21 @@ func LoadOperator(dir string) (*Operator, error) {
 	if o.authority, err = identity.ParseAuthority(ca); err != nil {
 		return nil, err
 	}
-	o.Tokens, err = loadKeyring(private)
-	return o, err
+	if o.Tokens, err = loadKeyring(private); err != nil {
+		return nil, err
+	}
+	return o, o.checkKeyIsCurrent()
+}
+
+// checkKeyIsCurrent refuses a copy of private/ from before a change of keys, which would hand out the key that was ended.
+func (o *Operator) checkKeyIsCurrent() error {
+	for _, role := range []identity.Role{identity.Operator, identity.Reader} {
+		if _, err := o.TokenHolder(string(role)); errors.Is(err, identity.ErrBadToken) {
+			return fmt.Errorf("%s did not sign %s, so one of them is from before a rekey: if it is the key, copy %s there from a running aggregator's folder; if it is the token, remove it",
+				filepath.Join(o.Tokens.dir, tokenKeyFile), TokenFile(role), tokenKeyFile)
+		}
+	}
+	return nil
 }
 
 // file is one file of a folder.
