@@ -16,6 +16,8 @@ type Reader interface {
 	Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error
 	// Item returns one item of a stream, or nil if there is none.
 	Item(stream Stream, seq uint64) ([]byte, error)
+	// Trimmed returns the seq below which a stream's items have been dropped, or 0.
+	Trimmed(stream Stream) (uint64, error)
 	// Items visits the items in [from, to) in order, or in reverse, until visit returns false.
 	Items(stream Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error
 }

@@ -132,6 +132,11 @@ func (v *view) Item(s Stream, seq uint64) ([]byte, error) {
 	return v.get(itemKey(s, seq))
 }
 
+func (v *view) Trimmed(s Stream) (uint64, error) {
+	b, err := v.bounds(s)
+	return b.first, err
+}
+
 func (v *view) Items(s Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error {
 	b, err := v.bounds(s)
 	if err != nil {

@@ -58,9 +58,13 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 	return found, s.unexpired(after, found.Last)
 }
 
-// unexpired refuses to resume before the oldest event that is kept. A later
+// unexpired refuses to resume before an event that has expired. Any other
 // gap is no loss: a restore skips numbers.
 func (s *server) unexpired(after, last uint64) error {
+	expired, err := s.Store.ExpiredEvent()
+	if err != nil || after == 0 || after >= expired {
+		return err
+	}
 	oldest, err := s.Store.Events(0, 1)
 	if err != nil {
 		return err
@@ -69,10 +73,7 @@ func (s *server) unexpired(after, last uint64) error {
 	if len(oldest) > 0 {
 		first = oldest[0].Seq
 	}
-	if after == 0 || first <= after+1 {
-		return nil
-	}
-	gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, first-1)
+	gone := refuse(http.StatusGone, "the events from %d to %d have expired", after+1, expired)
 	gone.Next = int64(first)
 	return gone
 }

@@ -76,6 +76,14 @@ func (s *Store) Events(after uint64, limit int) ([]incident.Event, error) {
 	})
 }
 
+// ExpiredEvent returns the sequence number of the newest event that has expired, or 0.
+func (s *Store) ExpiredEvent() (uint64, error) {
+	return view(s, func(r raftlog.Reader) (uint64, error) {
+		trimmed, err := r.Trimmed(streamEvents)
+		return max(trimmed, 1) - 1, err
+	})
+}
+
 // LastEvent returns the newest event's sequence number, or 0.
 func (s *Store) LastEvent() (uint64, error) {
 	return view(s, func(r raftlog.Reader) (seq uint64, err error) {

@@ -13,6 +13,7 @@ import (
 type Disk struct {
 	keys    map[string][]byte
 	streams map[raftlog.Stream][]item
+	trimmed [256]uint64
 }
 
 type item struct {
@@ -59,8 +60,13 @@ func (d *Disk) Append(stream raftlog.Stream, seq uint64, value []byte) {
 }
 
 func (d *Disk) Trim(stream raftlog.Stream, seq uint64) {
+	if items := d.streams[stream]; len(items) > 0 {
+		d.trimmed[stream] = max(d.trimmed[stream], min(seq, items[len(items)-1].seq+1))
+	}
 	d.streams[stream] = d.streams[stream][len(d.span(stream, 0, seq)):]
 }
+
+func (d *Disk) Trimmed(stream raftlog.Stream) (uint64, error) { return d.trimmed[stream], nil }
 
 // Stored returns an item's own bytes, for a test to spoil.
 func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
@@ -68,7 +74,7 @@ func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
 }
 
 func (d *Disk) clone() *Disk {
-	twin := &Disk{keys: maps.Clone(d.keys), streams: map[raftlog.Stream][]item{}}
+	twin := &Disk{keys: maps.Clone(d.keys), trimmed: d.trimmed, streams: map[raftlog.Stream][]item{}}
 	for stream, items := range d.streams {
 		twin.streams[stream] = slices.Clone(items)
 	}
