@@ -64,14 +64,15 @@ func (v *Verification) Err() error {
 
 // Verify walks the chain on every replica, also those that the client was not
 // told of, and compares them. The replicas do the reading, so millions of
-// windows cost few requests. One that is behind is compared as far as it goes.
+// windows cost few requests. One that is behind is compared as far as it goes,
+// and fails if that is no window at all.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
 	v := &verifier{client: c, Verification: Verification{Problems: []ChainProblem{}}}
 	if err := v.survey(ctx); err != nil {
 		return nil, err
 	}
 	if options.Last > 0 {
-		v.From = max(v.From, v.Through-options.Last+1)
+		v.From = max(v.From, min(v.Through-options.Last+1, v.leastLast()))
 	}
 	deepFrom := v.From
 	if options.Contents > 0 {
@@ -79,6 +80,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	}
 	v.compare(ctx, deepFrom)
 	v.compareLate(ctx, deepFrom)
+	v.failUnchecked(ctx)
 	return &v.Verification, ctx.Err()
 }
 
@@ -88,6 +90,32 @@ type verifier struct {
 	// late says that it walks the chain of late lists, and not that of records.
 	late     bool
 	diverged bool
+}
+
+// leastLast returns the last window of the replica that is furthest behind.
+func (v *verifier) leastLast() int64 {
+	least := v.Through
+	for _, r := range v.Replicas {
+		if r.Error == "" && r.last != 0 {
+			least = min(least, r.last)
+		}
+	}
+	return least
+}
+
+// failUnchecked fails each replica of which nothing was compared, unless the cluster has no window yet and the replica serves.
+func (v *verifier) failUnchecked(ctx context.Context) {
+	for i := range v.Replicas {
+		switch r := &v.Replicas[i]; {
+		case r.Error != "" || r.Windows > 0 || len(v.Problems) > 0:
+		case v.Through != 0:
+			r.Error = "it holds none of the windows that were compared"
+		default:
+			if _, err := v.client.walk(ctx, r.Address, 0, 0, false, false); err != nil {
+				r.Error = err.Error()
+			}
+		}
+	}
 }
 
 // compare walks one chain, and checks its contents from a window on.
@@ -123,16 +151,33 @@ func (v *verifier) survey(ctx context.Context) error {
 	if len(statuses) == 0 {
 		return err
 	}
-	var unlisted []string
+	answered := func(member AggregatorStatus) bool {
+		return slices.ContainsFunc(statuses, func(s Status) bool { return s.Self == member.Index })
+	}
+	for i := 0; i < len(statuses); i++ { // Each status may name members that those before it did not.
+		var unasked []string
+		for _, member := range statuses[i].Aggregators {
+			if !answered(member) && v.replica(member.Address) == nil {
+				unasked = append(unasked, member.Address)
+			}
+		}
+		more, _ := v.enrol(ctx, unasked) // Each failure is in its ReplicaCheck.
+		statuses = append(statuses, more...)
+	}
 	for _, status := range statuses {
 		for _, member := range status.Aggregators {
-			answered := slices.ContainsFunc(statuses, func(s Status) bool { return s.Self == member.Index })
-			if !answered && !slices.Contains(v.client.addresses, member.Address) && !slices.Contains(unlisted, member.Address) {
-				unlisted = append(unlisted, member.Address)
+			if r := v.replica(member.Address); !answered(member) && r.Error == "" {
+				r.Error = fmt.Sprintf("another aggregator answers at the address of aggregator %d", member.Index)
 			}
 		}
 	}
-	_, _ = v.enrol(ctx, unlisted) // Each failure is in its ReplicaCheck.
+	return nil
+}
+
+func (v *verifier) replica(address string) *ReplicaCheck {
+	if i := slices.IndexFunc(v.Replicas, func(r ReplicaCheck) bool { return r.Address == address }); i >= 0 {
+		return &v.Replicas[i]
+	}
 	return nil
 }
 
@@ -146,10 +191,10 @@ func (v *verifier) enrol(ctx context.Context, addresses []string) (answered []St
 	asking.Wait()
 	for i, status := range statuses {
 		r := ReplicaCheck{Address: addresses[i], last: status.LastWindow}
-		switch self, listed := status.Aggregator(status.Self); {
+		switch self, _ := status.Aggregator(status.Self); {
 		case errs[i] != nil:
 			r.Error, failure = errs[i].Error(), errs[i]
-		case listed && !self.Serving:
+		case !self.Serving:
 			r.Error = "it is recovering"
 		case status.LastWindow != 0:
 			v.From, v.Through = max(v.From, status.FirstWindow), max(v.Through, status.LastWindow)

@@ -116,3 +116,24 @@ func expectBlame(t *testing.T, found *client.Verification, window int64, replica
 		t.Errorf("a wrong %s gave %+v", what, found.Problems)
 	}
 }
+
+func TestVerifyFailsAReplicaOfWhichItChecksNothing(t *testing.T) {
+	c := withWindows(t, 0)
+	c.Replicas[1].Set(apitest.CutOff)
+	c.Decide(nil, nil)
+	if found := verify(t, c, 0); found.Err() == nil || found.Replicas[1].Error == "" || found.Replicas[0].Error != "" {
+		t.Errorf("a replica without a window gave %+v", found)
+	}
+}
+
+func TestVerifyOfTheLastWindowsReachesAReplicaThatIsBehind(t *testing.T) {
+	c := withWindows(t, 3)
+	c.Replicas[1].Set(apitest.CutOff)
+	for range 5 {
+		c.Decide(nil, nil)
+	}
+	c.Replicas[1].AlterItem(records, apitest.First+2, func(stored []byte) { stored[34] ^= 2 })
+	if found, err := c.Client(identity.Reader).Verify(t.Context(), client.VerifyOptions{Last: 2}); err != nil || found.Err() == nil {
+		t.Errorf("got %+v, %v", found, err)
+	}
+}
