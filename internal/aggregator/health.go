@@ -75,6 +75,9 @@ func (s *Server) keepTime(ctx context.Context) {
 				voters++
 			}
 		}
+		if status.Leader == s.id {
+			s.clock.BreakTie()
+		}
 		for _, m := range status.Members {
 			if m.Voter || m.ID == s.id || status.Leader == s.id {
 				go s.askTime(ctx, m, voters)
@@ -160,6 +163,10 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	if ahead := s.clock.Disputed().Round(time.Second); ahead != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Most voters' clocks differ from the cluster's time by %v, and it is not following them. "+
 			"If they are right, see \"Clocks\" in the operations manual.", ahead))
+	}
+	if apart := s.clock.Tied().Round(time.Second); apart != 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Only two voters tell the time, and their clocks differ by %v. "+
+			"The cluster may be following the wrong one: set it, or start another voter.", apart))
 	}
 	return status
 }

@@ -39,6 +39,7 @@ type Clock struct {
 	mu       sync.Mutex
 	readings map[uint64]reading
 	jump     *jump
+	tie      *tie
 	// slept is the part of suspended that epoch allows for.
 	slept time.Duration
 }
@@ -95,8 +96,13 @@ func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
 		}
 	}
 	slices.Sort(epochs)
-	// Of two clocks that differ, nobody can tell which is right.
-	if len(epochs) > voters/2 && (len(epochs) != 2 || epochs[1]-epochs[0] <= int64(tolerance)) {
+	switch {
+	case len(epochs) <= voters/2:
+		c.tie = nil
+	case len(epochs) == 2 && !near(epochs[0], epochs[1]):
+		c.noteTie(epochs[0], epochs[1])
+	default:
+		c.tie = nil
 		c.weigh(epochs[(len(epochs)-1)/2])
 	}
 }
