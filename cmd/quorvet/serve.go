@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 type aggregatorCommand struct {
@@ -29,6 +31,15 @@ func (aggregatorCommand) Help() string {
 }
 
 func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	err := c.serve(ctx, logger)
+	if errors.Is(err, raftlog.ErrForked) {
+		logger.Error("starting again with empty data, to copy the cluster's", "cause", err)
+		return c.serve(ctx, logger)
+	}
+	return err
+}
+
+func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error {
 	home, err := folder.LoadAggregator(c.Folder)
 	if err != nil {
 		return err

@@ -128,7 +128,6 @@ func TestAVouchHeldInTheNetworkIsRefused(t *testing.T) {
 		must.Get(operator.Status(t.Context()))
 		code := s.sendLate(true, "/v1/vouch", "{}", func() {
 			c.Aggregators[1].PowerOff()
-			c.Aggregators[1].Disk = simcluster.NewDisk()
 			c.Aggregators[1].Start()
 		})
 		if code != http.StatusServiceUnavailable {

@@ -86,7 +86,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 			if err := s.gatherRevocations(ctx); err != nil {
 				return err
 			}
-			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second))}
+			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
 		case head.Faults == nil && head.Cluster != "":
 			step = &state.TrackFaults{}
 		case head.Current != nil:

@@ -38,6 +38,12 @@ func peerIdentity(id uint64) identity.Identity {
 	return identity.Identity{Role: identity.Aggregator, Name: strconv.FormatUint(id-1, 10)}
 }
 
+// isRemoved goes by the folder as well as the state, so it knows of removals that an old disk does not.
+func (s *Server) isRemoved(id uint64) bool {
+	head, who := s.store.Head(), peerIdentity(id)
+	return head.IsRevoked(who) || s.revoked.has(who, head)
+}
+
 // isMember also says yes while no members are known.
 func (s *Server) isMember(id uint64) bool {
 	members := s.raftLog.Status().Members

@@ -7,7 +7,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/raftlog"
-	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // Restore fills an aggregator's empty data folder from a backup, and returns
@@ -22,11 +21,11 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 	if revoked.has(peerIdentity(uint64(home.Index)+1), store.Head()) {
 		return nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}
-	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
+	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, MembersPath: home.MembersPath, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
 			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
 		}
-		commands := []state.Command{&state.Restore{Lineage: lineage}, &state.Renumber{Through: home.Schedule.At(clock.Wall())}}
+		commands := []state.Command{&state.Restore{Lineage: lineage}}
 		for _, revoke := range revoked.missingFrom(store.Head()) {
 			commands = append(commands, revoke)
 		}

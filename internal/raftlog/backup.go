@@ -62,6 +62,11 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if slices.ContainsFunc(options.Members, func(m Member) bool { return m.ID == options.ID && !m.Voter }) {
 		return errors.New("this member does not vote: restore on a voter, and start this one with an empty data folder")
 	}
+	members, err := openMembersFile(options.MembersPath, options.Cluster)
+	if err != nil {
+		return err
+	}
+	lineage := lineageAfter(max(image.header.Head.Lineage, members.read().Lineage), time.Now())
 	f, err := openFolder(options.FS, dir, options.Cluster)
 	if err != nil {
 		return err
@@ -75,7 +80,7 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	}
 	s, err := openStore(f, restoringName, slog.New(slog.DiscardHandler))
 	if err == nil {
-		if err = s.fs.await(func() error { return s.refound(image, options) }); s.fs.failed.Err() == nil {
+		if err = s.fs.await(func() error { return s.refound(image, options, lineage) }); s.fs.failed.Err() == nil {
 			err = errors.Join(err, s.close())
 		}
 	}
@@ -85,7 +90,7 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	return f.rename(restoringName, storeName)
 }
 
-func (s *store) refound(image *imageReader, options RestoreOptions) error {
+func (s *store) refound(image *imageReader, options RestoreOptions, lineage uint64) error {
 	install, err := s.stage(image)
 	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
@@ -93,7 +98,6 @@ func (s *store) refound(image *imageReader, options RestoreOptions) error {
 	if err := s.commit(install, false); err != nil {
 		return err
 	}
-	lineage := lineageAfter(image.header.Head.Lineage, time.Now())
 	commands, err := s.restoreCommands(options, lineage)
 	if err != nil {
 		return err
@@ -107,12 +111,17 @@ func (s *store) refound(image *imageReader, options RestoreOptions) error {
 	return s.bootstrap(t.batch, lineage, options.Members)
 }
 
+// randomBits are the low bits of a lineage.
+const randomBits = 22
+
+// LineageTime returns when a lineage began, or a later time if clocks were wrong. It grows from each lineage to the next.
+func LineageTime(lineage uint64) time.Time { return time.UnixMilli(int64(lineage >> randomBits)) }
+
 // lineageAfter draws a lineage that no other restore has, even of the same backup.
 // Its top bits are the time, so that it also supersedes restores that the backup knows nothing of.
 func lineageAfter(backup uint64, now time.Time) uint64 {
-	const randomBits = 22
 	ms := now.UnixMilli()
-	if earlier := int64(backup >> randomBits); ms <= earlier { // One of the two clocks was wrong.
+	if earlier := LineageTime(backup).UnixMilli(); ms <= earlier { // One of the two clocks was wrong.
 		ms = earlier + 1 + rand.Int64N(time.Hour.Milliseconds())
 	}
 	return uint64(ms)<<randomBits | rand.Uint64N(1<<randomBits)

@@ -89,7 +89,9 @@ type node struct {
 	listener net.Listener
 	token    string
 	dir      string
-	disk     vfs.FS
+	// membersPath is empty if the node keeps nothing outside its disk.
+	membersPath string
+	disk        vfs.FS
 	// wrap, if set, stands between the replica and its disk.
 	wrap    func(vfs.FS) vfs.FS
 	machine *journal
@@ -215,7 +217,7 @@ func (n *node) config() Config {
 		output = n.c.t.Output()
 	}
 	return Config{
-		Dir: n.dir, Cluster: testCluster, ID: n.id, Members: n.c.members, TokenPath: n.token,
+		Dir: n.dir, Cluster: testCluster, ID: n.id, Members: n.c.members, TokenPath: n.token, MembersPath: n.membersPath,
 		Machine: n.machine, Dial: n.dial, FS: disk, Logger: slog.New(slog.NewTextHandler(output, nil)).With("id", n.id),
 	}
 }

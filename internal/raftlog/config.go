@@ -29,7 +29,12 @@ type Config struct {
 	// TokenPath names the one-use file that lets an empty disk found a
 	// cluster. Open removes it. It is not looked up through FS.
 	TokenPath string
-	Machine   Machine
+	// MembersPath, if set, names a file outside Dir in which the latest members are kept, so
+	// that an old or empty disk knows whom to ask. It is not looked up through FS.
+	MembersPath string
+	// Removed, if set, says which of Members are known to have left. It is called once Machine is loaded.
+	Removed func(id uint64) bool
+	Machine Machine
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
@@ -77,6 +82,8 @@ var (
 	ErrRecovering = errors.New("this replica is recovering")
 	// ErrDamaged says that a read met a corrupt block. Another replica can answer it.
 	ErrDamaged = errors.New("this replica's disk is damaged")
+	// ErrForked says that Run has set the store aside. The caller must forget all that it has read from the log, and may open it again.
+	ErrForked = errors.New("this replica's disk is from before the cluster grew, and has run without the newer members")
 	// ErrStopped says that Run has returned.
 	ErrStopped = errors.New("the log has stopped")
 )
@@ -91,6 +98,8 @@ type RestoreOptions struct {
 	Members []Member
 	// Removed, if set, says which of those must be left out.
 	Removed func(id uint64) bool
+	// MembersPath is as in Config. The new lineage is later than the one that it names.
+	MembersPath string
 	// Machine is loaded with the backup's state, and applies Commands to it.
 	Machine Machine
 	// Commands is called with the new lineage, once Machine is loaded. It may be nil.

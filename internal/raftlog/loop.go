@@ -24,7 +24,6 @@ func (r *replica) loop(ctx context.Context) {
 	defer reminders.Stop()
 	asked, ticked := ctx.Done(), time.Now()
 	var leaveBy <-chan time.Time
-	r.raftLog.mesh.SetMembers(r.peers())
 	for {
 		status := r.flush()
 		if leaveBy != nil && status.Leader != 0 && status.Leader != r.raftLog.cfg.ID {
@@ -82,6 +81,8 @@ func (r *replica) remind() {
 		r.log.Warn("this replica is not a member of the cluster; it waits to be added")
 	case status.Phase == PhaseSuperseded:
 		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
+	case r.node.Status().Lacking:
+		r.log.Warn("the voters that answer all have disks from before the members last changed: start the others, or restore a backup")
 	case !status.Serving && len(status.WaitingFor) > 0:
 		var members []int
 		for _, id := range status.WaitingFor {
@@ -100,9 +101,9 @@ func (r *replica) flush() core.Status {
 	r.answerCalls(status)
 	r.writes.push(out.Writes)
 	r.steps.push(out.Steps)
-	if membership := r.node.KnownMembership(); membership.Index != r.meshMembership {
-		r.meshMembership = membership.Index
-		r.raftLog.mesh.SetMembers(r.peers())
+	if peers := r.peers(status); !slices.Equal(peers, r.meshMembers) {
+		r.meshMembers = peers
+		r.raftLog.mesh.SetMembers(peers)
 	}
 	for _, m := range out.Messages {
 		if !r.raftLog.mesh.Send(m) {
@@ -112,18 +113,21 @@ func (r *replica) flush() core.Status {
 	if out.FetchFrom != 0 {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
 	}
-	if out.Discard {
+	if out.Forked {
+		r.stop(ErrForked)
+	} else if out.Discard {
 		r.stop(errDiscarded)
 	}
 	return status
 }
 
-// peers returns the members, or the seeds until those are known.
-func (r *replica) peers() []Member {
-	if members := r.node.KnownMembership().Members; len(members) > 0 {
-		return members
+// peers returns the members to stay connected to. An empty disk waits for word of their
+// addresses, which a restore may have changed. Until then the mesh dials the seeds that it polls.
+func (r *replica) peers(status core.Status) []Member {
+	if status.Applied == 0 && status.Polling {
+		return nil
 	}
-	return r.raftLog.cfg.Members
+	return r.node.KnownMembership().Members
 }
 
 func (r *replica) report(node core.Status) {
@@ -146,9 +150,20 @@ func (r *replica) report(node core.Status) {
 		status.Phase, status.Serving = PhaseServing, true
 	}
 	if was := r.serving.Swap(status.Serving); status.Serving && !was {
-		r.work(func() error { return r.raftLog.folder.fs.RemoveAll(r.raftLog.folder.path(damagedName)) })
+		r.raftLog.mesh.SetMembers(membership.Members) // This hangs up on the seeds that are not members.
+		r.work(r.recovered)
 	}
 	r.raftLog.publish(status, node.Leading && status.Serving)
+}
+
+// recovered notes that the disk and its members are the cluster's.
+func (r *replica) recovered() error {
+	r.machineMu.Lock()
+	head := r.head
+	r.machineMu.Unlock()
+	l := r.raftLog
+	l.remember(head, l.highestListed())
+	return l.folder.fs.RemoveAll(l.folder.path(damagedName))
 }
 
 // answerCalls answers the calls whose outcome the status shows.

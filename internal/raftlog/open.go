@@ -23,11 +23,15 @@ func Open(cfg Config) (*Log, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
+	members, err := openMembersFile(cfg.MembersPath, cfg.Cluster)
+	if err != nil {
+		return nil, err
+	}
 	f, err := openFolder(cfg.FS, cfg.Dir, cfg.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{cfg: cfg, folder: f}
+	l := &Log{cfg: cfg, folder: f, members: members}
 	l.published.Store(&publishedStatus{Status: Status{Phase: PhaseRecovering}, superseded: make(chan struct{})})
 	err = l.openReplica()
 	if errors.Is(err, ErrDamaged) {
@@ -38,7 +42,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, fmt.Errorf("open the log in %s: %w", cfg.Dir, err)
 	}
 	l.mesh = mesh.New(mesh.Config{
-		Cluster: cfg.Cluster, ID: cfg.ID, Dial: cfg.Dial, Logger: cfg.Logger,
+		Cluster: cfg.Cluster, ID: cfg.ID, Seeds: l.seeds(), Dial: cfg.Dial, Logger: cfg.Logger,
 		Receive: l.receive, Lost: l.lost, Transfer: l.serveTransfer,
 	})
 	return l, nil

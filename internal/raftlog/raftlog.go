@@ -12,9 +12,10 @@ import (
 
 // Log is one member's copy of the log. It is safe for concurrent use.
 type Log struct {
-	cfg    Config
-	folder *folder
-	mesh   *mesh.Mesh
+	cfg     Config
+	folder  *folder
+	mesh    *mesh.Mesh
+	members *membersFile
 	// replica is replaced when a damaged store is rebuilt.
 	replica   atomic.Pointer[replica]
 	published atomic.Pointer[publishedStatus]
@@ -22,13 +23,16 @@ type Log struct {
 
 // Run takes part in the cluster until ctx ends, and then returns nil. A leader
 // hands over first, so Dial and Serve should work until Run has returned. It
-// returns an error if the disk cannot be written, or if the machine fails.
+// returns an error if the disk cannot be written or has forked, or if the machine fails.
 func (l *Log) Run(ctx context.Context) error {
 	defer l.folder.lock.Close()
 	defer l.mesh.Close()
 	defer l.publish(Status{Phase: PhaseStopped}, false)
 	for {
 		err := l.replica.Load().run(ctx)
+		if errors.Is(err, ErrForked) {
+			return errors.Join(err, l.folder.setAside())
+		}
 		if !errors.Is(err, ErrDamaged) {
 			return err
 		}

@@ -46,8 +46,8 @@ type replica struct {
 	echo      *echo
 	proposals map[uint64]proposal
 	barriers  []barrier
-	// meshMembership is the index of the membership that the mesh was last given.
-	meshMembership uint64
+	// meshMembers are those that the mesh was last given.
+	meshMembers []Member
 }
 
 const eventBacklog = 256
@@ -62,18 +62,16 @@ func newReplica(l *Log, s *store) (*replica, error) {
 		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
 		proposals: map[uint64]proposal{},
 	}
-	cfg := core.Config{ID: l.cfg.ID, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
-	for _, seed := range l.cfg.Members {
-		cfg.Seeds = append(cfg.Seeds, seed.ID)
-	}
-	if r.node, err = core.New(cfg, stored); err != nil {
-		return nil, s.classify(err)
-	}
 	// During a repair the machine keeps what it holds until a copy is installed.
 	if l.replica.Load() == nil {
 		if err := r.loadMachine(); err != nil {
 			return nil, err
 		}
+	}
+	cfg := core.Config{ID: l.cfg.ID, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
+	l.recollect(&cfg)
+	if r.node, err = core.New(cfg, stored); err != nil {
+		return nil, s.classify(err)
 	}
 	if r.echo, err = newEcho(l.cfg.Pipe); err != nil {
 		return nil, err

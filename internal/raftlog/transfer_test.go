@@ -159,7 +159,7 @@ func (c *cluster) backup() []byte {
 
 func (n *node) restore(backup []byte, commands ...[]byte) error {
 	return Restore(n.dir, bytes.NewReader(backup), RestoreOptions{
-		Cluster: testCluster, ID: n.id, Machine: &journal{}, FS: n.disk,
+		Cluster: testCluster, ID: n.id, MembersPath: n.membersPath, Machine: &journal{}, FS: n.disk,
 		Commands: func(uint64) ([][]byte, error) { return commands, nil },
 	})
 }

@@ -57,6 +57,7 @@ func (r *replica) tell(news func(core.Write), writes []core.Write) {
 func (r *replica) install(w core.Write) error {
 	r.machineMu.Lock()
 	defer r.machineMu.Unlock()
+	r.raftLog.remember(*w.Install, 0)
 	if err := r.store.writeLog(r.staged.Swap(nil), []core.Write{w}, true); err != nil {
 		return err
 	}
@@ -95,6 +96,7 @@ func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 	r.head.Applied = step.Point
 	if step.Membership != nil {
 		r.head.Membership = *step.Membership
+		r.raftLog.remember(r.head, 0)
 	}
 	setJSON(t.batch, headKey, r.head)
 	if err := r.store.commit(t.batch, false); err != nil {

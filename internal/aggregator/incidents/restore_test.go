@@ -25,7 +25,7 @@ func TestARestoreIssuesNoNumberTwice(t *testing.T) {
 			c.Replica = backup.Restarted(t)
 			c.Runner.Store = c.Store
 			now := incidentstest.Schedule.At(time.Now())
-			c.Must(t, &state.Restore{}, &state.Renumber{Through: now}, &state.Resume{Through: now})
+			c.Must(t, &state.Restore{}, &state.Resume{Through: now, NowMS: time.Now().UnixMilli()})
 			stop = c.Lead()
 			c.Play(1, 9000)
 			if news := must.Get(c.Events(seen, 10)); len(news) == 0 || news[0].Incident <= lost {

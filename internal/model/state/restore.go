@@ -1,13 +1,17 @@
 package state
 
+import "github.com/quorvet/quorvet/internal/raftlog"
+
 var restoreCommands = []func() Command{
 	func() Command { return new(Restore) },
 	func() Command { return new(Resume) },
-	func() Command { return new(Renumber) },
 }
 
 // Restore marks a state that came from a backup. Nothing is decided or served
 // until Resume, since the cluster that was backed up may have gone on.
+//
+// It lifts the retention. That may have been lifted or lengthened since the backup, and
+// would otherwise count from the present, and so delete what has just been restored.
 type Restore struct {
 	// Lineage is the restored log's. It follows the time, and no other restore has it.
 	Lineage uint64 `json:"lineage,omitempty"`
@@ -21,7 +25,7 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	h := c.head
-	h.Restored, h.Lineage = true, r.Lineage
+	h.Restored, h.Lineage, h.Retention = true, r.Lineage, 0
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
 	// restores too. It stays below 2^53, where readers of JSON lose digits.
 	h.Revision = max(h.Revision+1, r.Lineage>>11)
@@ -39,6 +43,8 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 // Resume ends a Restore. The windows up to Through, by the cluster's own clock, are lost.
 type Resume struct {
 	Through int64 `json:"through"`
+	// NowMS is the cluster's time, which gives the new numbers. An entry without it leaves them as they are.
+	NowMS int64 `json:"now_ms,omitempty"`
 }
 
 // Kind implements Command.
@@ -49,42 +55,35 @@ func (r *Resume) apply(c *change) ([]byte, error) {
 		return refuse("the cluster was not restored")
 	}
 	c.head.Restored = false
+	if c.head.Current != nil && r.NowMS != 0 {
+		if err := c.renumber(r.NowMS); err != nil {
+			return nil, err
+		}
+	}
 	if c.head.Current == nil || r.Through <= c.head.Last {
 		return c.saveSetup()
 	}
 	return (&Lose{Through: r.Through}).apply(c)
 }
 
-// numbersPerWindow is far more incidents, events or silences than a cluster
-// issues in an average window.
-const numbersPerWindow = 100
+// spareNumbers are skipped in any case, for a burst just after the backup.
+const spareNumbers = 1000
 
-// Renumber skips every number that the cluster may have given to an incident,
-// an event or a silence between a backup and its restore. Followers of events
-// and Alertmanager remember those, and would take a second use for a repeat.
-// It is applied to the restored state, and never enters the log.
-type Renumber struct {
-	// Through is a window by which the cluster that was backed up had stopped.
-	Through int64 `json:"through"`
-}
-
-// Kind implements Command.
-func (*Renumber) Kind() Kind { return 352 }
-
-func (r *Renumber) apply(c *change) ([]byte, error) {
-	if c.head.Current == nil {
-		return nil, nil
-	}
-	const spareWindows = 10 // for a burst just after the backup
-	skipped := numbersPerWindow * uint64(spareWindows+max(0, r.Through-c.head.Last))
+// renumber skips every number that may have been given to an incident, an event or a silence, before
+// this restore or after any other. Followers of events and Alertmanager remember those, and would take
+// a second use for a repeat. The numbers go on from the cluster's age in milliseconds, which outruns any
+// count and does not depend on the backup. The lineage's time stands in for a clock that has been set back.
+func (c *change) renumber(nowMS int64) error {
+	h := c.head
+	age := max(0, max(nowMS, raftlog.LineageTime(h.Lineage).UnixMilli())-h.Schedule.End(h.First-1).UnixMilli())
 	for _, key := range [][]byte{keyIncidentCount, keyEventCount, keySilenceCount} {
 		var issued uint64
 		if err := load(c.tx, key, &issued); err != nil {
-			return nil, err
+			return err
 		}
-		if err := c.save(key, issued+skipped); err != nil {
-			return nil, err
+		if err := c.save(key, max(issued, uint64(age))+spareNumbers); err != nil {
+			return err
 		}
 	}
-	return nil, nil
+	return nil
 }

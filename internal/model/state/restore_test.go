@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestEachRestorePassesEveryEarlierRevision(t *testing.T) {
@@ -21,5 +23,41 @@ func TestEachRestorePassesEveryEarlierRevision(t *testing.T) {
 		if earlier = r.Head().Setup; restores == 1 { // A backup of a restored cluster is restored twice too.
 			backup = r
 		}
+	}
+}
+
+func TestARestoreDeletesNoWindowThatItBringsBack(t *testing.T) {
+	r := newChain(t, 10)
+	r.Must(t, &state.Retain{Windows: 5})
+	for range 5 {
+		publishNext(t, r, nil, nil)
+	}
+	r.Must(t, &state.Restore{}, &state.Resume{Through: r.Head().Last + 100})
+	for range 10 {
+		publishNext(t, r, nil, nil)
+	}
+	recordOf(t, r, firstWindow)
+}
+
+func TestEachRestorePassesTheNumbersOfEveryEarlierOne(t *testing.T) {
+	older := newChain(t, 10)
+	newer := older.Restarted(t)
+	for range 500 {
+		publishNext(t, newer, nil, nil)
+	}
+	at, seen := tenSeconds.End(firstWindow+600), uint64(0)
+	for i, restore := range []struct {
+		backup *statetest.Replica
+		// The clocks may be behind, but a lineage never is.
+		clock time.Duration
+	}{{older, 0}, {newer, 0}, {older, -time.Hour}, {newer, 0}} {
+		at = at.Add(5 * time.Second)
+		r, now := restore.backup.Restarted(t), at.Add(restore.clock)
+		r.Must(t, &state.Restore{Lineage: uint64(at.UnixMilli()) << 22}, &state.Resume{Through: tenSeconds.At(now), NowMS: now.UnixMilli()})
+		last := must.Get(r.LastEvent())
+		if last <= seen {
+			t.Errorf("restore %d goes on from event %d, after %d was seen", i, last, seen)
+		}
+		seen = last + 2000 // A storm follows each.
 	}
 }

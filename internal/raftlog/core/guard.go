@@ -37,6 +37,8 @@ type guard struct {
 
 	// membership is the latest that any replica knows to be committed.
 	membership Membership
+	// contacts are the seeds, and all that have called. expected are those that may be new members, until they answer.
+	contacts, expected []uint64
 	// peers holds each replica's run, as last heard.
 	peers map[uint64]sighting
 	// vouchers are those that name this run, the latest last.
@@ -44,6 +46,8 @@ type guard struct {
 
 	// supersededAt is the tick at which a later lineage last answered.
 	supersededAt *int
+	// outlived says that this replica has been in a later lineage than its disk's.
+	outlived bool
 
 	// busy is the leader that last asked for the fence to wait, at the tick busyAt.
 	busy   uint64
@@ -70,6 +74,7 @@ const (
 type sighting struct {
 	start uint64
 	at    int
+	last  Point
 }
 
 const (
@@ -81,6 +86,8 @@ const (
 
 func newGuard(n *Node) *guard {
 	g := &guard{n: n, membership: n.log.committedMembership(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
+	g.contacts, g.expected = slices.Clone(n.cfg.Seeds), slices.Clone(n.cfg.Expected)
+	g.outlived = !n.log.empty() && n.cfg.Remembered.Lineage > n.log.head.Lineage
 	g.copier = copier{n: n, nonce: n.nonce()}
 	g.begin(listen, 0)
 	return g
@@ -102,13 +109,13 @@ func (g *guard) begin(s stage, raise uint64) {
 }
 
 // poll asks the voters again, even those that have answered: they may have
-// ceased to be suspect. The seeds are asked until this node is known to belong.
+// ceased to be suspect. The first round asks every contact too.
 func (g *guard) poll() {
-	targets := append(g.membership.Voters(), g.n.cfg.ID)
+	targets := append(append(g.membership.Voters(), g.n.cfg.ID), g.unheard()...)
 	if g.stage == listen {
-		targets = append(append(targets, g.membership.ids(false)...), g.n.cfg.Seeds...)
+		targets = append(append(targets, g.membership.ids(false)...), g.contacts...)
 	}
-	poll := &Poll{Nonce: g.nonce, Raise: g.raise}
+	poll := &Poll{Nonce: g.nonce, Raise: g.raise, Membership: g.membership}
 	if len(g.vouchers) > 0 {
 		poll.Voucher = g.vouchers[len(g.vouchers)-1]
 	}
@@ -131,7 +138,9 @@ func (g *guard) tick() {
 func (g *guard) receive(m Message) {
 	a := *m.Answer
 	if a.Nonce == g.copier.nonce && m.Lineage == g.n.log.head.Lineage {
-		g.copier.receive(m.From, a, *g.floor)
+		if g.floor != nil {
+			g.copier.receive(m.From, a, *g.floor)
+		}
 		return
 	}
 	if a.Busy {
@@ -139,14 +148,15 @@ func (g *guard) receive(m Message) {
 	} else if m.From == g.busy {
 		g.busy = 0
 	}
-	if a.Nonce != g.nonce || !g.sameLineage(m) {
+	if a.Nonce != g.nonce {
 		return
 	}
-	if a.Membership.Index > g.membership.Index {
-		g.membership = a.Membership
+	g.expected = slices.DeleteFunc(g.expected, func(id uint64) bool { return id == m.From })
+	if !g.sameLineage(m) {
+		return
 	}
 	known := g.peers[m.From].start == a.Start
-	g.peers[m.From] = sighting{a.Start, g.n.now}
+	g.peers[m.From] = sighting{a.Start, g.n.now, a.Last}
 	if a.Suspect && !known {
 		// Suspects count only if they were all running before the round
 		// began. Otherwise disks that were lost one after another could
@@ -174,6 +184,7 @@ func (g *guard) sameLineage(m Message) bool {
 	case g.n.log.empty():
 		head.Lineage, g.membership = m.Lineage, m.Answer.Membership
 		g.begin(listen, 0)
+		g.n.recall()
 	case g.n.log.last().Term == BootstrapTerm && (head.Lineage == 0 || m.Answer.Last.Term == BootstrapTerm):
 		// It has never run: it was founded by a token, or is one of several restored together.
 		g.n.out.Discard = true
@@ -183,16 +194,9 @@ func (g *guard) sameLineage(m Message) bool {
 	return false
 }
 
-// meet has an empty node poll a restored replica that has polled it, since its seeds may not name that one.
-func (g *guard) meet(m Message) {
-	if n := g.n; n.log.empty() && m.Lineage > n.log.head.Lineage && !slices.Contains(n.cfg.Seeds, m.From) {
-		n.cfg.Seeds = append(slices.Clone(n.cfg.Seeds), m.From)
-	}
-}
-
-// superseded says that a replica of a later lineage has answered lately.
+// superseded says that the disk is outlived, or that a replica of a later lineage has answered lately.
 func (g *guard) superseded() bool {
-	return g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
+	return g.outlived || g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
 }
 
 func (g *guard) advance() {

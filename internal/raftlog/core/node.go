@@ -14,6 +14,9 @@ type Config struct {
 	ID uint64
 	// Seeds are the replicas to poll until the membership is known.
 	Seeds []uint64
+	// Expected are the seeds that may have joined since the disk was written.
+	Expected   []uint64
+	Remembered Remembered
 	// Rand must give a different sequence at each start.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -46,6 +49,7 @@ type Node struct {
 	// guard is nil once the disk is known to hold all that the replica ever acknowledged.
 	guard    *guard
 	survey   *survey
+	rival    *rival
 	election election
 	stall    stall
 	barriers barriers
@@ -111,6 +115,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	n.start = n.nonce()
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
 	n.Barrier()
+	n.recall()
 	return n, nil
 }
 
@@ -164,10 +169,16 @@ func (n *Node) Idle() int {
 
 // Receive takes a message from a peer.
 func (n *Node) Receive(m Message) {
+	if n.guard != nil {
+		n.guard.meet(m)
+	}
 	switch {
 	case m.Poll != nil:
 		n.receivePoll(m)
 	case m.Answer != nil:
+		if m.Lineage == n.log.head.Lineage {
+			n.learn(m.Answer.Membership)
+		}
 		if n.guard != nil {
 			n.guard.receive(m)
 		}
@@ -180,7 +191,7 @@ func (n *Node) Receive(m Message) {
 	case m.Raft == nil || n.overtook(m.Raft):
 	case n.guard != nil:
 		n.guard.hold(m.Raft)
-	default:
+	case !n.challenges(m.From):
 		n.receiveRaft(m.Raft)
 	}
 }
@@ -241,6 +252,7 @@ func (n *Node) Drain() Output {
 	n.askBarrier()
 	n.collect()
 	n.barriers.pass(n.reached.Index)
+	n.weighRival()
 	out := n.out
 	n.out = Output{}
 	return out
@@ -307,7 +319,7 @@ func (n *Node) Status() Status {
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
-		status.Superseded = n.guard.superseded()
+		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.lacking()
 		return status
 	}
 	status.Barrier = n.barriers.done

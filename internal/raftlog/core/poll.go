@@ -12,6 +12,8 @@ type Poll struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// Voucher passes on an operator's word.
 	Voucher Voucher `json:"voucher,omitempty"`
+	// Membership is the latest that the sender knows to be committed.
+	Membership Membership `json:"roster,omitzero"`
 }
 
 // Voucher names the replicas that an operator has vouched for, each with its
@@ -26,7 +28,7 @@ type Answer struct {
 	Term  uint64 `json:"term"`
 	// Last ends the log. It is zero if the disk is empty.
 	Last Point `json:"last"`
-	// Membership is the latest that the disk knows to be committed.
+	// Membership is the latest that the replica knows to be committed.
 	Membership Membership `json:"roster"`
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
@@ -42,6 +44,9 @@ func (a Answer) empty() bool { return a.Last.Index == 0 }
 // receivePoll queues the answer behind every write so far, its own raise
 // included, so that it covers all that the node has acknowledged in earlier terms.
 func (n *Node) receivePoll(m Message) {
+	if m.Lineage == n.log.head.Lineage {
+		n.learn(m.Poll.Membership)
+	}
 	if m.Lineage == n.log.head.Lineage || n.log.empty() {
 		n.fence(m.Poll.Raise)
 		if n.guard != nil && m.Poll.Voucher != nil {
@@ -50,9 +55,6 @@ func (n *Node) receivePoll(m Message) {
 	}
 	if n.survey != nil && m.Poll.Damaged && m.From < n.cfg.ID {
 		n.survey.overtaken = true
-	}
-	if n.guard != nil {
-		n.guard.meet(m)
 	}
 	n.collect()
 	n.out.Writes = append(n.out.Writes, Write{polls: []Message{m}})
@@ -68,6 +70,9 @@ func (n *Node) answer(poll Message) {
 		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),
+	}
+	if n.guard != nil && n.guard.membership.Index > a.Membership.Index {
+		a.Membership = n.guard.membership
 	}
 	if poll.Poll.After > 0 && poll.Lineage == n.log.head.Lineage {
 		a.Stretch = n.stretchAfter(poll.Poll.After)

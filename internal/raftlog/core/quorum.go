@@ -40,27 +40,43 @@ func (g *guard) tally() tally {
 func (g *guard) quorate() bool {
 	t, majority := g.tally(), g.membership.majority()
 	_, member := g.membership.Member(g.n.cfg.ID)
-	if _, stored := g.answers[g.n.cfg.ID]; !stored || !member || t.last.Index == 0 {
+	if _, stored := g.answers[g.n.cfg.ID]; !stored || !member || t.last.Index < g.membership.Index || t.last.Index == 0 || g.superseded() {
 		return false
 	}
-	// A cluster restored on one disk, and never run, has nothing to lose.
-	restored := g.n.log.head.Lineage > 0 && t.last.Term == BootstrapTerm
+	proved := t.answered-t.suspect >= majority
 	switch {
-	case t.answered >= majority+min(t.suspect, g.membership.minority()) && t.answered-t.empty >= majority:
+	case !proved && t.last.Term > BootstrapTerm && g.n.now < callTicks:
+		return false
+	case slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
 		return true
-	case restored && t.answered == len(g.membership.Voters()):
-		return true
+	case g.justRestored(t.last):
+		return t.answered == len(g.membership.Voters()) || t.answered-t.empty >= majority && g.outnumbersSuspects(t)
 	}
-	return t.answered >= majority && slices.ContainsFunc(g.vouchers, g.heardAll)
+	return (proved || len(g.unheard()) == 0) && t.answered-t.empty >= majority && g.outnumbersSuspects(t)
 }
 
-func (g *guard) heardAll(v Voucher) bool {
-	for id, start := range v {
-		if m, _ := g.membership.Member(id); m.Voter && g.answers[id].Start != start {
+func (g *guard) outnumbersSuspects(t tally) bool {
+	return t.answered >= g.membership.majority()+min(t.suspect, g.membership.minority())
+}
+
+// justRestored says that the best log is a restored one that has never run, so that an empty disk has lost nothing.
+func (g *guard) justRestored(best Point) bool {
+	return g.n.log.head.Lineage > 0 && best.Term == BootstrapTerm
+}
+
+// covers says that all the voters in a voucher have answered, and that a majority of the voters did so
+// from the disks vouched for. An empty disk is not one: it may have held what only the silent voters hold now.
+func (g *guard) covers(v Voucher, best Point) bool {
+	disks := 0
+	for _, id := range g.membership.Voters() {
+		start, named := v[id]
+		if a := g.answers[id]; named && a.Start != start {
 			return false
+		} else if named && (!a.empty() || g.justRestored(best)) {
+			disks++
 		}
 	}
-	return true
+	return disks >= g.membership.majority()
 }
 
 func (g *guard) accept(v Voucher) {
@@ -81,7 +97,23 @@ func (g *guard) present() []uint64 {
 	})
 }
 
-// waitingFor lists the voters that have not answered an unfinished round.
+// best returns the end of the most up-to-date log among the voters that are present.
+func (g *guard) best() (best Point) {
+	for _, id := range g.present() {
+		if last := g.peers[id].last; best.Before(last) {
+			best = last
+		}
+	}
+	return best
+}
+
+// lacking says that the voters which are present hold logs, and that none reaches the latest membership.
+func (g *guard) lacking() bool {
+	best := g.best()
+	return best.Index > 0 && best.Index < g.membership.Index
+}
+
+// waitingFor lists the voters, and the replicas that may be voters by now, that have not answered an unfinished round.
 func (g *guard) waitingFor() []uint64 {
 	if g.stage == rest {
 		return nil
@@ -89,6 +121,8 @@ func (g *guard) waitingFor() []uint64 {
 	voters := g.membership.Voters()
 	if len(voters) == 0 {
 		voters = slices.Clone(g.n.cfg.Seeds)
+	} else {
+		voters = append(voters, g.unheard()...)
 	}
 	return slices.DeleteFunc(voters, func(id uint64) bool {
 		_, answered := g.answers[id]
@@ -104,16 +138,20 @@ func (n *Node) Vouch() error {
 	if g == nil {
 		return nil
 	}
-	if len(g.membership.Members) == 0 {
+	present, best := g.present(), g.best()
+	if best.Index == 0 {
 		return errors.New("no replica that holds the log has answered, so there is no disk to vouch for")
 	}
 	if g.superseded() {
 		return errors.New("the cluster has been restored from a backup since this disk was written: empty its data folder")
 	}
-	present := g.present()
-	if len(present) < g.membership.majority() {
-		return fmt.Errorf("only %d of %d voters answer, and the log needs %d: start more of them, with empty disks if need be",
-			len(present), len(g.membership.Voters()), g.membership.majority())
+	disks := slices.DeleteFunc(slices.Clone(present), func(id uint64) bool { return g.peers[id].last.Index == 0 && !g.justRestored(best) })
+	if len(disks) < g.membership.majority() {
+		return fmt.Errorf("only %d of %d voters answer with their data, and the log needs %d: start more of them on the disks that they last ran on, or restore a backup if those are gone",
+			len(disks), len(g.membership.Voters()), g.membership.majority())
+	}
+	if g.lacking() {
+		return errors.New("the voters that answer all have disks from before the members last changed: start the others, or restore a backup")
 	}
 	v := Voucher{n.cfg.ID: n.start}
 	for _, id := range present {

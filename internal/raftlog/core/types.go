@@ -111,6 +111,8 @@ type Output struct {
 	// Discard says that the peers can rebuild this replica, and that its disk
 	// is damaged or of no use.
 	Discard bool
+	// Forked gives the reason for that: the node has gone on from an old disk, without members that it had never heard of.
+	Forked bool
 }
 
 // Status is a summary of a Node.
@@ -124,6 +126,8 @@ type Status struct {
 	Polling bool
 	// Superseded says that the cluster has been restored without this disk.
 	Superseded bool
+	// Lacking says that the voters which answer all lack an entry that is known to be committed.
+	Lacking bool
 	// Current says that the node has applied all that was committed before it started.
 	Current    bool
 	WaitingFor []uint64

@@ -21,7 +21,9 @@ import (
 type Config struct {
 	Cluster string
 	ID      uint64
-	Dial    func(context.Context, core.Member) (net.Conn, error)
+	// Seeds gives addresses to try for replicas that are not known to be members.
+	Seeds []core.Member
+	Dial  func(context.Context, core.Member) (net.Conn, error)
 	// Receive takes a message. It may block, which holds up only that connection.
 	Receive func(core.Message)
 	// Lost reports that messages to a peer may not have arrived, and whether
@@ -41,7 +43,7 @@ type Mesh struct {
 	refusals rate.Sometimes
 
 	mu sync.Mutex
-	// members come from the membership, and newcomers from peers' hellos.
+	// members come from the membership, and newcomers from the seeds and from peers' hellos.
 	members, newcomers map[uint64]core.Member
 	links              map[route]*link
 }
@@ -54,6 +56,9 @@ type route struct {
 // New returns a mesh that knows no peers yet.
 func New(cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, newcomers: map[uint64]core.Member{}, links: map[route]*link{}}
+	for _, seed := range cfg.Seeds {
+		m.newcomers[seed.ID] = seed
+	}
 	m.refusals.Interval = 10 * time.Second
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
@@ -126,13 +131,20 @@ func (m *Mesh) DialTransfer(ctx context.Context, peer uint64) (net.Conn, error) 
 	return m.dial(ctx, route{peer, transfer}, maxDialTimeout)
 }
 
+// find returns where a replica is. The caller holds mu.
+func (m *Mesh) find(id uint64) (core.Member, bool) {
+	if member, known := m.members[id]; known {
+		return member, true
+	}
+	member, known := m.newcomers[id]
+	return member, known
+}
+
 func (m *Mesh) dial(ctx context.Context, r route, timeout time.Duration) (net.Conn, error) {
 	m.mu.Lock()
-	member, known := m.members[r.peer]
-	if !known {
-		member, known = m.newcomers[r.peer]
-	}
-	greeting := hello{protocolVersion, m.cfg.Cluster, r.lane, r.peer, m.members[m.cfg.ID].Address}
+	member, known := m.find(r.peer)
+	self, _ := m.find(m.cfg.ID)
+	greeting := hello{protocolVersion, m.cfg.Cluster, r.lane, r.peer, self.Address}
 	m.mu.Unlock()
 	if !known {
 		return nil, fmt.Errorf("the address of member %d is not known", core.Index(r.peer))
