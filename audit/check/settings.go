@@ -28,7 +28,10 @@ func (c *checker) checkSettings() {
 				newest = a
 			}
 		}
-		if newest.Confirmed() && !slices.ContainsFunc(attempts[read.Key], func(a record.Setting) bool {
+		lifted := read.Kind == record.Retain && read.Value == "0" && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+			return f.Effect == record.Undone && newest.Began <= f.End && f.Start < read.Ended // A restore lifts the retention.
+		})
+		if newest.Confirmed() && !lifted && !slices.ContainsFunc(attempts[read.Key], func(a record.Setting) bool {
 			return a.Value == read.Value && a.Ended >= newest.Began && a.Began < read.Ended
 		}) {
 			reported[read.Key] = true
