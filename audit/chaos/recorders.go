@@ -14,7 +14,7 @@ import (
 // startRecorders gives one collector in ten a wrong clock throughout. In an upgrade nine in ten
 // stay on the earlier release.
 func (r *run) startRecorders() []*child.Process {
-	flags := []string{"--fresh"}
+	var flags []string
 	if r.Scenario != "" {
 		flags = slices.Concat(flags, []string{"--keep-up"}, r.scenario.flags)
 	}

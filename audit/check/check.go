@@ -78,9 +78,7 @@ type checker struct {
 	timeline  timeline
 	windows   map[int64]*window
 	sightings map[int64]*[stages]sighting
-	// well has in how many windows each line has been seen, since it last alerted or the record began.
-	well   map[string]int
-	result Result
+	result    Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
@@ -88,7 +86,7 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, well: map[string]int{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
@@ -107,7 +105,6 @@ func Check(r *record.Record, slack time.Duration) Result {
 	for _, report := range c.Reports {
 		reports[report.Window] = append(reports[report.Window], report)
 	}
-	c.startWell(epochs)
 	for number := c.First; number <= c.Last; number++ {
 		w := c.windows[number]
 		if c.lost(number, recordStage) {

@@ -15,8 +15,6 @@ const (
 	transit, splitTransit = time.Second, 7 * time.Second
 	// relinking is how long collectors may take to agree on an owner, after one has failed or come back.
 	relinking = cutoff
-	// activeFor is in how many windows a line may be seen well while its fault counts as active: 32, or more if a restore sets the count back.
-	activeFor = 64
 	// prompt is how soon after the close a report must be sent for the set to wait for it.
 	prompt = 50 * time.Millisecond
 )
@@ -35,26 +33,11 @@ type testimony struct {
 	mayBeClear int
 	// couldBeClear counts the honest that sent p <= 1e-12 at any time, and all that sent no report.
 	couldBeClear int
-	faulty       bool
-}
-
-// startWell clears the lines that cannot have alerted before the first window. In a fresh cluster, that takes an honest outlier.
-func (c *checker) startWell(epochs map[uint64]*epoch) {
-	if !c.Fresh {
-		return
-	}
-	for _, duty := range c.Duties {
-		for _, line := range duty.Lines {
-			c.well[line] = activeFor
-		}
-	}
-	for _, r := range c.Reports {
-		if e := epochs[r.Epoch]; r.Window < c.First && e != nil && e.duties[r.Collector] != nil && !e.lies(r.Collector) {
-			for _, position := range r.Lines {
-				delete(c.well, e.duties[r.Collector].Lines[position])
-			}
-		}
-	}
+	// abstained counts the seats that said that they had no data, or may have been banned.
+	abstained int
+	// unrefuted counts the honest that sent p <= 1e-12 before the set was decided, and all that had sent no verdict by then.
+	unrefuted int
+	faulty    bool
 }
 
 // hear gathers what a panel sent about each of its lines.
@@ -82,9 +65,10 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	}
 	for i := range lines {
 		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
-		swift, heard := false, false
+		swift, heard, abstained := false, false, !counts
 		for r, report := range reports {
 			value := said[r][i]
+			abstained = abstained || value > 1
 			if report.Sent <= w.decided().Add(c.slack) {
 				early = min(early, value)
 			}
@@ -100,6 +84,8 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(swift)
+		t.abstained += one(abstained)
+		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
 		t.mayBeClear += one(!heard || early <= member.Cut)
 		t.verdicts += one(early <= 1)
 		if early <= member.Cut {
@@ -275,15 +261,17 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 			h.fail(BlindNamed, "%s had %d verdicts, and is not named blind", line, t.verdicts)
 		}
 	}
+	if t.unrefuted >= need && !alerts && !h.blind[line] {
+		h.fail(BlindNamed, "the seats without a verdict could have made %s a clear fault, and it reads as healthy", line)
+	}
 	// One prompt report may be slow on its way, since owners stop on the arrivals alone.
 	const slow = 1
 	inDoubt := h.undecided[line] && t.mayBeClear+slow >= need
-	// An active fault is held blind if the seats without a verdict could have made it clear.
-	disputed := h.well[line] < activeFor && len(t.p)+h.perLine-t.prompt+slow >= need
+	// A line is also blind if seats that give no verdict could have made it a clear fault.
+	disputed := t.abstained > 0 && len(t.p)+h.perLine-t.prompt+slow >= need
 	if h.blind[line] && t.prompt-slow >= need && !inDoubt && !disputed && h.undisturbed {
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
 	}
-	h.well[line] += one(!h.blind[line])
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
 	}
@@ -296,7 +284,6 @@ func (h *hearing) owes(line string) bool {
 
 // judgeAlert holds an alert's e-value against the p-values under the cut that had been sent.
 func (h *hearing) judgeAlert(line string, e uint64, p []float64, faulty bool) {
-	h.well[line] = 0
 	switch need := h.perLine/2 + 1; {
 	case len(p) < need:
 		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(p))

@@ -72,12 +72,7 @@ func TestWhatExcusesAHeldWindow(t *testing.T) {
 func TestWhatExcusesABlindLine(t *testing.T) {
 	flood := reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 1, 2}, []float64{0, 0, 0} }, "c")
 	tryExcuses(t, NotBlinded, func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, map[string]excuse{
-		"the start of the record":        {after: func(r *record.Record) { r.First = victim - 10 }, holds: true},
-		"the start of a fresh cluster's": {after: func(r *record.Record) { r.First, r.Fresh = victim-10, true }},
-		"an outlier before that": {holds: true, after: func(r *record.Record) {
-			r.First, r.Fresh = victim-10, true
-			r.Reports = append(r.Reports, record.Report{Collector: "a", Epoch: 1, Window: r.First - 1, Lines: []uint32{0, 1, 2}, P: []float64{0, 0, 0}})
-		}},
+		"the start of the record":         {after: func(r *record.Record) { r.First = victim - 10 }},
 		"a liar's flood":                  {after: flood},
 		"a liar's flood in JSON":          {after: func(r *record.Record) { flood(r); r.Duties[2].JSON = true }, holds: true},
 		"no verdict to spare":             {after: reportsOf(sentLate, "a"), holds: true},

@@ -54,6 +54,8 @@ func (c *checker) checkOutages(w *window) {
 		h.falseAlerts += one(!faulty[a.Line])
 	}
 	h.count(len(alerts))
+	// Collectors may disagree on a line that has lately been dead, and some may be in doubt of it.
+	const activeFor = 64
 	disputed := c.outOfOrder(c.Close(w.Number-activeFor), closed)
 	for _, line := range w.blind.Lines {
 		if h.undisturbed && !c.timeline.split(closed.Add(-settling), closed) && !h.undecided[line] && !disputed[line] {

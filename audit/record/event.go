@@ -64,8 +64,6 @@ func (h Header) LastClosed(t Time) int64 { return (int64(t)/1000-h.LagMS)/h.Wind
 type Span struct {
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
-	// Fresh says that the cluster has had no reports but the record's.
-	Fresh bool `json:"fresh,omitempty"`
 }
 
 // Duty is what a collector was assigned in an epoch.

@@ -164,7 +164,7 @@ func (r *Record) add(e Event) error {
 	case e.Header != nil:
 		r.Header = *e.Header
 	case e.Span != nil:
-		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last), Fresh: r.Fresh || e.Span.Fresh}
+		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last)}
 	case e.Duty != nil:
 		r.Duties = append(r.Duties, *e.Duty)
 	case e.Table != nil:

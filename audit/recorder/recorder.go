@@ -33,7 +33,6 @@ type Config struct {
 	Parts        int           `default:"1" help:"Deal the collectors into this many parts."`
 	Part         []int         `placeholder:"I" help:"The parts to host, counted from 0. The default is all. The recorder with part 0 also reads."`
 	Source       netip.Addr    `placeholder:"IP" help:"Dial from this address for the first collector, from the next for the second, and so on."`
-	Fresh        bool          `help:"The cluster has had no reports before, so no line can be blind for an earlier fault."`
 	JSON         bool          `help:"Have every other collector report in JSON, as a program of one's own would."`
 	Revise       bool          `help:"Report a window again if its epoch proves to be over, as Quorvet's collector does."`
 	KeepUp       bool          `help:"Add a reader that skips any backlog, to see whether the windows behind it are on time."`
@@ -103,7 +102,7 @@ func Run(ctx context.Context, config Config, ready func()) error {
 }
 
 func (c Config) record(ctx context.Context, access *folder.Client, header record.Header, fleet *fleet, out *record.Writer) error {
-	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1, Fresh: c.Fresh}
+	span := record.Span{First: header.LastClosed(now().Add(margin)) + 1}
 	readers, err := newReaders(c, access, header, out, span.First)
 	if err != nil {
 		return err

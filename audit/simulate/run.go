@@ -138,7 +138,6 @@ func (r *run) startRecorder() (stop func()) {
 	config := r.work.config
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
 	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
-	config.Fresh = true
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
 		config.Aggregators = append(config.Aggregators, a.Address)

@@ -38,7 +38,7 @@ type health struct {
 	// Rekeying says that it takes tokens of an old key too, and KeyError why it takes none.
 	Rekeying bool
 	KeyError string
-	// Uptime is how long the cluster has had a majority, or 0 while there is no leader.
+	// Uptime is how long the cluster has had a majority that takes reports, or 0 while there is no leader or this aggregator takes none.
 	Uptime time.Duration
 }
 
@@ -55,7 +55,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if head.Current != nil && head.Current.Number == ask.Epoch {
 		h.Heard = s.reports.Heard(head.Current)
 	}
-	if h.Log.Leader != 0 {
+	if h.Log.Leader != 0 && s.ready() {
 		h.Uptime = s.uptime.Extend(0)
 	}
 	if h.Wall = s.clock.Wall(); s.clock.Known() {

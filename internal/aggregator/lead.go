@@ -119,6 +119,14 @@ func (s *Server) newWindows() *window.Node {
 			status := s.raftLog.Status()
 			return status.Leader, status.Term
 		},
+		Voters: func() (ids []uint64) {
+			for _, m := range s.raftLog.Status().Members {
+				if m.Voter {
+					ids = append(ids, m.ID)
+				}
+			}
+			return ids
+		},
 		Vote: func() uint64 { return s.raftLog.Status().Vote },
 		Commit: func(ctx context.Context, commands []state.Command) error {
 			_, err := s.commitAll(ctx, commands)

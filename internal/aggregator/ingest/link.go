@@ -124,7 +124,7 @@ func (l *link) serveFrame() error {
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
 		taken := l.Reports.Taken(c.id)
-		if err = l.take(c, body); l.Reports.Taken(c.id) > taken {
+		if err = l.take(c, kind, body); l.Reports.Taken(c.id) > taken {
 			price = 0 // There is one for each window, and an outage's backlog must not delay the next.
 			acknowledge = kind == wire.KindReport
 		}
@@ -163,12 +163,16 @@ func (l *link) serveFrame() error {
 	return err
 }
 
-func (l *link) take(c caller, body []byte) error {
+func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 	epoch, window, findings, err := wire.SplitReport(body)
 	if err != nil {
 		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}
-	refusal := l.answered(l.Reports.Take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
+	take := l.Reports.Take
+	if kind == wire.KindCopy {
+		take = l.Reports.TakeCopy
+	}
+	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
 	if refusal != nil && refusal.Code != http.StatusConflict {
 		l.refuse(refusal)
 	}

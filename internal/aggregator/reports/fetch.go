@@ -20,15 +20,21 @@ type Batch struct {
 
 // Held returns, for each of a window's committees, the seats whose reports are here.
 func (s *Store) Held(key Key, active *state.ActiveEpoch) []uint64 {
-	held := make([]uint64, len(active.Committees))
+	held, _ := s.HeldAndCopies(key, active)
+	return held
+}
+
+// HeldAndCopies is Held, and those of the seats that have come only as second copies.
+func (s *Store) HeldAndCopies(key Key, active *state.ActiveEpoch) (held, copies []uint64) {
+	held, copies = make([]uint64, len(active.Committees)), make([]uint64, len(active.Committees))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w := s.windows[key]; w != nil {
 		for c := range w.slots {
-			held[c] = w.slots[c].seats
+			held[c], copies[c] = w.slots[c].seats, w.slots[c].copies
 		}
 	}
-	return held
+	return held, copies
 }
 
 // Posters returns the seats of those members whose last reports came in JSON.

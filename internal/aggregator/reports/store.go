@@ -1,5 +1,6 @@
 // Package reports holds the reports that have reached one aggregator. Nothing here
-// is durable: collectors keep each report until its window is final, and send it again on need.
+// is durable: collectors give each report to two aggregators, keep it until its window is final,
+// and send it again on need.
 package reports
 
 import (
@@ -19,7 +20,7 @@ const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
 	// keptBytes bounds the reports of windows that are over, which are kept as evidence.
-	keptBytes = 24 << 20
+	keptBytes = wire.Copies * 24 << 20
 	// keptAtLeast is how long after it is over a window is kept regardless.
 	keptAtLeast = 5 * time.Second
 )
@@ -34,6 +35,8 @@ type Store struct {
 	windows map[Key]*window
 	// collectors is indexed by collector id, and grows as needed.
 	collectors []account
+	// epochs are those that have been current, back to the last that may still take reports.
+	epochs []*state.ActiveEpoch
 }
 
 // Key names one window's reports. The epoch gives meaning to seats and positions.
@@ -47,6 +50,9 @@ type account struct {
 	held    int   // bytes of its reports on windows that are not over
 	taken   uint64
 	posts   bool // its last report came in JSON
+	// fullFrom is the most that it can hold and surely go on sending, and fullAt when it last held more.
+	fullFrom int
+	fullAt   time.Time
 }
 
 type window struct {
@@ -61,8 +67,9 @@ type window struct {
 
 // slot is one committee's reports. A seat's findings never change once set.
 type slot struct {
-	seats    uint64
-	findings []wire.Findings
+	// copies are those of the seats that have come only as second copies.
+	seats, copies uint64
+	findings      []wire.Findings
 }
 
 // New returns an empty report store that follows a state and the cluster's time.
@@ -76,6 +83,33 @@ func over(head *state.Head, now time.Time) int64 {
 	return max(head.First-1, min(head.Final, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
 }
 
+// gone reports whether a window is beyond the horizon. One that has its set is not, since late alerts may rest on its reports.
+func gone(head *state.Head, now time.Time, window int64) bool {
+	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.Horizon()
+}
+
+// epochFor is Head.EpochFor, also for a final window that still takes reports. It is nil if this store never saw that epoch.
+func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.epochs) == 0 || s.epochs[len(s.epochs)-1].Number != head.Current.Number {
+		s.epochs = append(s.epochs, head.Current)
+	}
+	for len(s.epochs) > 1 && s.epochs[1].First <= over(head, s.now())+1 {
+		s.epochs = slices.Delete(s.epochs, 0, 1)
+	}
+	active := head.EpochFor(window)
+	for _, before := range slices.Backward(s.epochs) {
+		if window < active.First && before.First < active.First {
+			active = before
+		}
+	}
+	if window < active.First {
+		return nil
+	}
+	return active
+}
+
 // Admit returns the epoch and committee in which a collector may report on a window.
 func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, committee, seat int, refusal *wire.Refusal) {
 	head, now := s.head(), s.now()
@@ -83,13 +117,13 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	refuse := func(code int, format string, args ...any) (*state.ActiveEpoch, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
-	active = head.EpochFor(key.Window)
+	active = s.epochFor(head, key.Window)
 	switch current := head.Schedule.At(now.Add(lead)); {
 	case key.Window > current:
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
-	case key.Window <= over(head, now):
+	case key.Window <= over(head, now), active == nil:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
-	case key.Window < head.Schedule.LastClosed(now)-head.Schedule.Horizon():
+	case gone(head, now, key.Window):
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
 	case key.Epoch > active.Number: // This replica may be the one that is behind.
 		return refuse(http.StatusTooEarly, "window %d is in epoch %d, not %d", key.Window, active.Number, key.Epoch)
@@ -108,15 +142,29 @@ var scratch = sync.Pool{New: func() any { return new(fdr.Report) }}
 // Take holds a collector's report, and keeps findings. The first report stands:
 // the same one again is taken with no effect, and a different one is refused.
 func (s *Store) Take(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
-	return s.take(collector, key, findings, false)
+	return s.take(collector, key, findings, onLink)
 }
 
 // TakePosted is Take for a report that came in JSON. Those go to several owners at once.
 func (s *Store) TakePosted(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
-	return s.take(collector, key, findings, true)
+	return s.take(collector, key, findings, posted)
 }
 
-func (s *Store) take(collector uint32, key Key, findings wire.Findings, posted bool) *wire.Refusal {
+// TakeCopy is Take for the second copy of a report that has gone to another aggregator.
+func (s *Store) TakeCopy(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
+	return s.take(collector, key, findings, copied)
+}
+
+// manner is how a report came.
+type manner int
+
+const (
+	onLink manner = iota
+	posted
+	copied
+)
+
+func (s *Store) take(collector uint32, key Key, findings wire.Findings, how manner) *wire.Refusal {
 	active, committee, seat, refusal := s.Admit(collector, key)
 	if refusal != nil {
 		return refusal
@@ -132,18 +180,25 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, posted b
 	allowance := s.head().Schedule.Allowance(lines)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w := s.open(key, active)
-	switch first := w.slots[committee].at(seat); {
+	w, a := s.open(key, active), s.account(collector)
+	slot := &w.slots[committee]
+	switch first := slot.at(seat); {
 	case first != nil && bytes.Equal(first, findings):
+		if how != copied && slot.copies>>seat&1 == 1 { // Its first owner has failed it.
+			slot.copies, a.taken = slot.copies&^(1<<seat), a.taken+1
+			s.notify()
+		}
 		return nil
 	case first != nil:
 		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
 	case !s.hasRoom(collector, allowance-len(findings)):
 		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
 	}
-	s.put(w, committee, seat, findings)
-	a := s.account(collector)
-	a.taken, a.posts = a.taken+1, posted
+	if s.put(w, committee, seat, findings); how == copied {
+		slot.copies |= 1 << seat
+	}
+	a = s.account(collector) // The table may have grown.
+	a.taken, a.posts, a.fullFrom = a.taken+1, how == posted, allowance-slackReports*largest(lines)
 	return nil
 }
 
@@ -161,14 +216,15 @@ func (s *Store) Sweep() (ended []Key) {
 	if head.Current == nil {
 		return nil
 	}
-	last, horizon := over(head, now), head.Schedule.LastClosed(now)-head.Schedule.Horizon()
+	last := over(head, now)
+	s.epochFor(head, head.Last+1) // It notes the current epoch.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	keys := slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
 	kept := 0
 	for _, key := range slices.Backward(keys) {
 		w := s.windows[key]
-		if key.Window > last && key.Window >= horizon {
+		if key.Window > last && !gone(head, now, key.Window) {
 			continue
 		}
 		if w.ended.IsZero() {
@@ -217,37 +273,13 @@ func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
 	if !w.released {
 		s.account(members[seat]).held += len(findings) + wire.ReportOverhead
 	}
+	s.notify()
+}
+
+func (s *Store) notify() {
 	select {
 	case s.grown <- struct{}{}:
 	default:
-	}
-}
-
-// hasRoom reports whether a collector's reports on open windows take at most so many
-// bytes. It does not wait for Sweep: a Status may have told of a decision already.
-func (s *Store) hasRoom(collector uint32, most int) bool {
-	if s.account(collector).held > most {
-		last := over(s.head(), s.now())
-		for key, w := range s.windows {
-			if key.Window <= last {
-				s.release(w)
-			}
-		}
-	}
-	return s.account(collector).held <= most
-}
-
-func (s *Store) release(w *window) {
-	if w.released {
-		return
-	}
-	w.released = true
-	for committee, slot := range w.slots {
-		for seat, findings := range slot.findings {
-			if findings != nil {
-				s.account(w.activeEpoch.Committees[committee].Members[seat]).held -= len(findings) + wire.ReportOverhead
-			}
-		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (all *tallies) overdue(schedule wire.Schedule, window int64, now time.Time)
 	return now.Sub(closed) > wire.Deadline
 }
 
-// proposeSets labels the set that is committed, if any, and adds the sets that are ranked. Only one that
+// proposeSets labels the set that is committed, if any, and adds the sets that are gathered. Only one that
 // can still be on time needs a further commit for its label, so a backlog clears in a few.
 func (all *tallies) proposeSets(head *state.Head) {
 	if all.sets.busy {
@@ -85,17 +85,18 @@ func (all *tallies) proposeSets(head *state.Head) {
 	if head.Pending {
 		label()
 	}
-	if gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1; gone >= next {
-		through := min(gone, next-1+state.MaxAbandoned)
+	gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1
+	if through := all.lastWithoutViews(head, next, min(gone, next-1+state.MaxAbandoned)); through >= next {
 		all.Logger.Warn("deferring windows whose reports are gone", "from", next, "through", through)
 		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
 	}
 	for lines := 0; lines < linesAtOnce; label() {
 		t := all.windows[keyOf(head, next)]
-		if t == nil || t.phase != ranked {
+		if t == nil || t.phase != gathered && (next > gone || !t.hasViews()) { // Beyond the horizon, no more will come.
 			break
 		}
-		set, closed := t.set, head.Schedule.Close(next)
+		t.recount(head)
+		set, closed := t.rank(), head.Schedule.Close(next)
 		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded))
 		lines += set.Alerts + len(set.Blind)
 		all.outcomes[next] = &Outcome{
@@ -113,6 +114,16 @@ func (all *tallies) proposeSets(head *state.Head) {
 			clear(all.outcomes)
 		}
 	})
+}
+
+// lastWithoutViews returns the end of the run of windows, within some, of which nothing is known.
+func (all *tallies) lastWithoutViews(head *state.Head, from, through int64) int64 {
+	for window := from; window <= through; window++ {
+		if t := all.windows[keyOf(head, window)]; t != nil && t.hasViews() {
+			return window - 1
+		}
+	}
+	return through
 }
 
 // report notes that the proposed sets are readable, and tells of those that are now labelled.
@@ -139,28 +150,37 @@ func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord)
 }
 
 // proposeLateLists commits the late alerts that are new, and makes the finished lists final, in order.
+//
+// A proposal can commit long after it was made. So, like a set, a list that can still be on time
+// is committed first and labelled after. The final command has all its alerts, in case an earlier one was refused.
 func (all *tallies) proposeLateLists(head *state.Head) {
 	if all.lateLists.busy {
 		return
 	}
 	now, inOrder := all.Clock.Now(), true
 	var commands []state.Command
-	proposed := map[*tally][]wire.Alert{}
+	var onSuccess []func()
 	for _, window := range head.Open {
 		t := all.windows[keyOf(head, window)]
-		if inOrder = inOrder && t.phase == finished; !inOrder && len(t.late) == 0 {
+		ended, found := t.phase == finished, len(t.late)
+		overdue, shown := all.overdue(head.Schedule, window, now), t.confirmed && t.committed == found
+		alerts := t.late[t.committed:]
+		if inOrder = inOrder && ended && (shown || overdue); inOrder {
+			alerts = t.late
+		} else if len(alerts) == 0 && (!ended || shown || overdue) {
 			continue
 		}
-		slices.SortFunc(t.late, func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
-		command := state.NewLate(window, t.late, inOrder, inOrder && t.complete(now, all.couldHold(head, head.Schedule.Close(window))))
-		command.NowMS, command.Deferred = now.UnixMilli(), all.overdue(head.Schedule, window, now)
-		commands, proposed[t], t.late = append(commands, command), t.late, nil
+		alerts = slices.SortedFunc(slices.Values(alerts), func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
+		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, all.couldHold(head, head.Schedule.Close(window))))
+		command.NowMS, command.Deferred = now.UnixMilli(), overdue
+		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, ended })
 	}
 	all.commit(&all.lateLists, commands, func(ok bool) {
-		for t, alerts := range proposed {
-			if !ok {
-				t.late = append(t.late, alerts...)
-			}
+		if !ok {
+			return
+		}
+		for _, note := range onSuccess {
+			note()
 		}
 	})
 }

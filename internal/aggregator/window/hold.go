@@ -111,7 +111,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 			continue
 		}
 		m, before := at(key.Window), h.phase
-		all.do(head, key, h, h.step(m, all.Reports.Held(key, h.activeEpoch)))
+		all.do(head, key, h, h.step(m, h.reveal(all.Reports.HeldAndCopies(key, h.activeEpoch))))
 		if before == collecting && h.phase != collecting {
 			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
 			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
@@ -144,6 +144,9 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
 	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over}
+	if !todo.answers.IsZero() {
+		last.Queued = all.Reports.Queued(h.activeEpoch)
+	}
 	for _, pick := range todo.fetch {
 		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))
 	}

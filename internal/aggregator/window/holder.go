@@ -75,8 +75,10 @@ type moment struct {
 	start time.Time
 	// recovered is until when collectors may still be coming back from the last outage.
 	recovered time.Time
-	// decided says that the window's set is committed.
-	decided bool
+	// decided says that the window's set is committed, and pastDeadline that it is too late to be published.
+	decided, pastDeadline bool
+	// finalBefore is the last window that was final a cutoff ago. Only the leader knows it.
+	finalBefore int64
 	// silent reports whether an aggregator has missed its heartbeats.
 	silent func(id uint64) bool
 }
@@ -138,6 +140,17 @@ func (h *holder) repliesAreIn(m moment) bool {
 	return m.now.Sub(h.called) >= answerTime && h.replies.quiet(h.called) || h.replies.previous.Sub(h.called) >= longest
 }
 
+// reveal takes out of held the second copies that are not needed yet, so that a calm window is merged once.
+// A copy counts from the moment at which its collector would be asked.
+func (h *holder) reveal(held, copies []uint64) []uint64 {
+	for i := range h.committees {
+		if c := &h.committees[i]; !c.wanted {
+			held[i] &^= copies[i] &^ c.toAsk
+		}
+	}
+	return held
+}
+
 // step takes the seats whose reports are here, for each committee.
 func (h *holder) step(m moment, held []uint64) (todo chores) {
 	h.advance(m, held)
@@ -171,7 +184,7 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 			add(&todo.held, i, seats)
 			c.told = seats
 		}
-		if majority(seats, c.counted) && count(seats) > count(c.merged) {
+		if majority(seats, c.counted) && seats&^c.merged != 0 {
 			add(&todo.merge, i, seats)
 			c.merged = seats
 		}

@@ -10,7 +10,7 @@ import (
 
 // reopen starts the search for late alerts, among the lines that the committed set left undecided.
 func (t *tally) reopen(undecided []uint32) {
-	t.phase, t.set, t.calledAt = open, nil, time.Time{}
+	t.phase, t.calledAt = open, time.Time{}
 	named := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	named.Add(undecided...)
 	for i := range t.committees {
@@ -53,6 +53,13 @@ func (t *tally) resolve(committee int, v *view) {
 		_, undecided := slices.BinarySearch(v.undecided, position)
 		return !undecided
 	})
+	c.examined = append(slices.DeleteFunc(c.examined, func(seats uint64) bool { return seats&^v.seats == 0 }), v.seats)
+	c.merged = v.seats
+}
+
+// covers reports whether the doubts were checked against one view that has all of some seats.
+func (c *committee) covers(seats uint64) bool {
+	return slices.ContainsFunc(c.examined, func(view uint64) bool { return seats&^view == 0 })
 }
 
 // noteAsked reports whether wants ask for a seat for the first time.
@@ -67,12 +74,15 @@ func (t *tally) noteAsked(wants []want) (first bool) {
 // complete reports whether a finished list can lack no clear fault whose honest reports
 // came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
 // aggregator which could have taken others has told of all that it took, before
-// the horizon made it drop any.
+// the horizon made it drop any, and has kept none out for want of room.
 func (t *tally) complete(now time.Time, couldHold []uint64) bool {
 	schedule, doubt := t.head.Schedule, false
+	for range t.queued {
+		return false
+	}
 	for i := range t.committees {
 		if c := &t.committees[i]; len(c.doubts) > 0 {
-			if doubt = true; c.known&^c.merged != 0 && majority(c.known, c.counted) {
+			if doubt = true; majority(c.known, c.counted) && !c.covers(c.known) {
 				return false
 			}
 		}

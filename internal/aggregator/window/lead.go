@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // tallyTick is the least time between steps that only time calls for. An old window is stepped less often.
@@ -27,6 +28,25 @@ type tallies struct {
 	committed chan func()
 	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.
 	outcomes map[int64]*Outcome
+	// finals has each change of the last final window, from the last one before a cutoff ago.
+	finals []progress
+}
+
+type progress struct {
+	at    time.Time
+	final int64
+}
+
+// noteFinal returns the last window that was final a cutoff ago.
+func (all *tallies) noteFinal(head *state.Head) int64 {
+	now := time.Now()
+	if len(all.finals) == 0 || all.finals[len(all.finals)-1].final != head.Final {
+		all.finals = append(all.finals, progress{now, head.Final})
+	}
+	for len(all.finals) > 1 && now.Sub(all.finals[1].at) >= wire.Cutoff {
+		all.finals = all.finals[1:]
+	}
+	return all.finals[0].final
 }
 
 func (n *Node) lead(ctx context.Context) {
@@ -44,8 +64,9 @@ func (n *Node) lead(ctx context.Context) {
 				delete(all.windows, key)
 			}
 		}
+		finalBefore := all.noteFinal(head)
 		if timer.Stop(); all.leadership != nil && all.leadership.Err() == nil {
-			timer.Reset(all.step(head))
+			timer.Reset(all.step(head, finalBefore))
 		}
 		select {
 		case <-ctx.Done():
@@ -83,16 +104,17 @@ func (all *tallies) take(d delivered) {
 }
 
 // step steps every window, proposes what is ready, and returns how long that holds if nothing happens.
-func (all *tallies) step(head *state.Head) time.Duration {
+func (all *tallies) step(head *state.Head, finalBefore int64) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members := make([]uint64, len(head.Aggregators))
 	for i, a := range head.Aggregators {
 		members[i] = a.ID
 	}
-	pause := untilNextClose(head.Schedule, now)
+	voters, pause := all.Voters(), untilNextClose(head.Schedule, now)
 	advance := func(t *tally) {
 		m := at(t.key.Window)
-		if r := t.step(m, members, head.Faults.Has); r != nil {
+		m.finalBefore = finalBefore
+		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))

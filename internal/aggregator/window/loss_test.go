@@ -57,20 +57,41 @@ func TestAMomentWithoutALeaderLosesNoAnswer(t *testing.T) {
 	}
 }
 
-// The last honest report comes while there is no leader, and there is none until its holder has dropped it.
-func TestAListWhoseReportsWereDroppedSaysSo(t *testing.T) {
+// outlastTheHorizon has no leader from a second after the close, until every holder has swept its store beyond the horizon.
+func (r *rig) outlastTheHorizon(then func()) {
+	r.at(time.Second, func() { r.elect(0) })
+	r.at(370*time.Second, func() {
+		for _, node := range r.nodes {
+			node.Reports.Sweep()
+		}
+		then()
+		r.elect(3)
+	})
+}
+
+// The last honest report comes while there is no leader. Its holder keeps it, since the window has its set.
+func TestAReportOnAnOpenListOutlastsAnyOutage(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 0, func(t *testing.T, r *rig) {
 		r.prompt(1, normal)
 		for seat := range need {
 			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
 		}
-		r.at(time.Second, func() { r.elect(0) })
-		r.at(370*time.Second, func() {
-			for _, node := range r.nodes {
-				node.Reports.Sweep()
-			}
-			r.elect(3)
-		})
+		r.outlastTheHorizon(func() {})
+		if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}
+
+// The same, but the holder had not heard of the set, and has dropped the reports.
+func TestAListWhoseReportsWereDroppedSaysSo(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 0, func(t *testing.T, r *rig) {
+		r.stale[2].Store(r.Head())
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
+		}
+		r.outlastTheHorizon(func() { r.stale[2].Store(nil) })
 		if got := r.result(); got.late.Complete || len(got.found()) > 0 {
 			t.Errorf("%+v", got.late)
 		}

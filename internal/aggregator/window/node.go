@@ -2,7 +2,7 @@
 //
 // A calm window takes five hops:
 //
-//  1. Each collector sends its report to the first owner of its committee.
+//  1. Each collector sends its report to the first owner of its committee, and a copy to the second.
 //  2. Whoever holds most of a committee's reports merges them, and delivers the
 //     view to the leader unasked: at once if none is missing, and otherwise when
 //     the rush of reports is over ([Arrivals]).
@@ -18,6 +18,9 @@
 // falls silent, the next asks its collectors for their reports, with or without a leader.
 // For whatever else is lacking, the leader sends a request: holders then ask the
 // collectors, and send on any reports that are split between them.
+//
+// A backlog is no rush. A window that is past its deadline waits for all of its reports, or for a
+// whole cutoff in which they could have been taken. See [tally.recoveredAt] and [tally.awaitsRoom].
 //
 // Two step functions make every decision: [holder] on each aggregator, and [tally]
 // on the leader. [Node] gives them the time, the network and the log.
@@ -58,6 +61,8 @@ type Config struct {
 	Uptime  *QuorumUptime
 	// Leader returns the leader, or 0 while none is known, and the log's term.
 	Leader func() (id, term uint64)
+	// Voters returns the aggregators that vote.
+	Voters func() []uint64
 	// Vote, if set, returns whom this aggregator has voted for in that term, or 0.
 	Vote func() uint64
 	// Ask asks those of the collectors that are linked here for a window's report. It must not block.
@@ -228,7 +233,10 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		if own := closed.Add(wire.Cutoff); window == head.Decided()+1 && own.After(resumed) && own.Before(recovered) {
 			recovered = own
 		}
-		return moment{now: now, start: later(closed, resumed), recovered: recovered, decided: decided, silent: func(id uint64) bool { return silent[id] }}
+		return moment{
+			now: now, start: later(closed, resumed), recovered: recovered,
+			decided: decided, pastDeadline: now.Sub(closed) > wire.Deadline, silent: func(id uint64) bool { return silent[id] },
+		}
 	}
 }
 

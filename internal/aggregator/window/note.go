@@ -34,6 +34,8 @@ type delivery struct {
 	Reports []reports.Batch
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
+	// Queued comes with an answer. It has the seats whose collectors have lately had no room for their reports.
+	Queued []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
 }
@@ -63,16 +65,16 @@ type packedView struct {
 	// Provisional says that it lacks most of the collectors that report on links. It then rests on
 	// JSON reports, which every owner gets, and the others are likely to be with another holder.
 	Provisional bool
-	// Lists has the candidates, two bytes of level for each, and then the blind, undecided and contested lines.
+	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested and barely contested lines.
 	Lists []byte
 }
 
 // view is a packedView, unpacked. Its lists ascend by position.
 type view struct {
-	seats                       uint64
-	degraded                    int
-	provisional                 bool
-	blind, undecided, contested []uint32
+	seats                               uint64
+	degraded                            int
+	provisional                         bool
+	blind, undecided, contested, barely []uint32
 	// candidates is a packed set, and levels has two bytes for each.
 	candidates, levels []byte
 }
@@ -86,7 +88,7 @@ func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
 	for _, c := range v.Candidates {
 		lists = binary.LittleEndian.AppendUint16(lists, uint16(c.E.LogE()))
 	}
-	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested} {
+	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested} {
 		lists = lineset.AppendPacked(lists, list)
 	}
 	return packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Lists: lists}
@@ -101,7 +103,7 @@ func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	}
 	*scratch, v.candidates = candidates, p.Lists[:len(p.Lists)-len(rest)]
 	v.levels, rest = rest[:2*len(candidates)], rest[2*len(candidates):]
-	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested} {
+	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested, &v.barely} {
 		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
 			return nil, err
 		}

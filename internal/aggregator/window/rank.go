@@ -13,7 +13,7 @@ type rankedSet struct {
 	// Packed encodes the alerts, of which there are so many.
 	Packed []byte
 	Alerts int
-	// Blind lines have too few verdicts, and Undecided ones could be made clear faults by absent reports. A line can be both.
+	// Blind lines have too few verdicts to rule out a clear fault, and Undecided ones could be made clear faults by absent reports. A line can be both.
 	Blind, Undecided []uint32
 	Degraded         int
 	// Reports is how many reports it rests on.
@@ -30,7 +30,7 @@ var strengths = sync.OnceValue(func() (table *[fdr.LogEs]wire.Strength) {
 })
 
 // rank takes the global step over the best views.
-func (t *tally) rank(faulty func(line uint32) bool) *rankedSet {
+func (t *tally) rank() *rankedSet {
 	var counts fdr.Histogram
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
@@ -60,7 +60,7 @@ func (t *tally) rank(faulty func(line uint32) bool) *rankedSet {
 		}
 	})
 	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
-	t.nameTheRest(set, alerted, faulty)
+	t.nameTheRest(set, alerted)
 	return set
 }
 
@@ -79,8 +79,8 @@ func (t *tally) candidates(committee int, v *view) []uint32 {
 	return t.scratch
 }
 
-// nameTheRest lists the lines that do not alert, and must not pass for healthy.
-func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap, faulty func(line uint32) bool) {
+// nameTheRest lists the lines that do not alert, and must not pass for healthy. Each of them counts as degraded, once.
+func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap) {
 	blind, undecided := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
@@ -100,13 +100,16 @@ func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap, faulty func(
 				undecided.Add(line)
 			}
 		}
-		// Liars could otherwise end a fault that few members can still judge.
 		for _, position := range c.view.contested {
-			if line := lines[position]; !alerted.Has(line) && !undecided.Has(line) && faulty(line) {
+			if line := lines[position]; !alerted.Has(line) && !undecided.Has(line) {
 				blind.Add(line)
+			}
+		}
+		for _, position := range c.view.barely {
+			if !alerted.Has(lines[position]) {
+				set.Degraded++
 			}
 		}
 	}
 	set.Blind, set.Undecided = blind.IDs(), undecided.IDs()
-	set.Degraded = max(set.Degraded, len(set.Blind)+len(lineset.Without(set.Undecided, set.Blind)))
 }

@@ -28,7 +28,7 @@ func BenchmarkStorm(b *testing.B) {
 	for b.Loop() {
 		t := newTally(head, reports.Key{}, 1)
 		must.Do(t.take(1, time.Time{}, &all))
-		if set := t.rank(nil); set.Alerts != 2_000_000 {
+		if set := t.rank(); set.Alerts != 2_000_000 {
 			b.Fatal(set.Alerts)
 		}
 	}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,14 +44,17 @@ type rig struct {
 	leader, elections, trip atomic.Uint64
 	// doubt, if set, is a span in which aggregator 2 knows no leader.
 	doubt atomic.Pointer[[2]time.Time]
+	// stale, if set, is the state that an aggregator's report store goes by.
+	stale [6]atomic.Pointer[state.Head]
 
 	mu      sync.Mutex
 	depose  context.CancelFunc
 	frozen  map[uint64]bool
 	slow    map[uint64]time.Duration // added to each of its notes
 	lose    func(from, to uint64, n note) bool
-	reports map[sent]wire.Findings // that collectors would send again
-	asked   map[sent][]uint64      // by whom, before they had a report
+	drop    func(state.Command) bool // says which commands have no effect
+	reports map[sent]wire.Findings   // that collectors would send again
+	asked   map[sent][]uint64        // by whom, before they had a report
 	asks    int
 	// decided and alerted have when each set and each late alert was committed.
 	decided map[int64]time.Time
@@ -96,11 +100,13 @@ func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play
 func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	now := clock.New(nil)
 	now.Observe(1, time.Now(), time.Now(), 1)
+	head := func() *state.Head { return cmp.Or(r.stale[id].Load(), r.Head()) }
 	n := New(Config{
-		Mesh: peer.NewMesh(id, nil), Reports: reports.New(r.Head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),
+		Mesh: peer.NewMesh(id, nil), Reports: reports.New(head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),
 		Leader:    func() (uint64, uint64) { return r.leaderOf(id), r.elections.Load() },
 		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
 		Commit:    r.commit,
+		Voters:    func() []uint64 { return []uint64{1, 2, 3, 4, 5} },
 		Published: func(Outcome) {}, SendAway: func() {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	wires := wires{rig: r, from: id, queues: map[uint64]chan func(){}}
@@ -178,6 +184,9 @@ func (r *rig) commit(ctx context.Context, commands []state.Command) (err error) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, command := range commands {
+		if r.drop != nil && r.drop(command) {
+			continue
+		}
 		if _, err = r.Commit(command); errors.As(err, new(state.Refusal)) {
 			r.t.Errorf("%T: %v", command, err)
 		}

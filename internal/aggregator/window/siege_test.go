@@ -135,12 +135,13 @@ func (f *field) besiege(p plan, seed uint64) outcome {
 		}
 		if s.heard || s.now%tallyTick == 0 {
 			s.heard, s.outcome.ranked = false, s.now
-			s.broadcast(s.tally.step(m, members, func(uint32) bool { return false }))
+			s.broadcast(s.tally.step(m, members, members))
 		}
 	}
+	set := s.tally.rank()
 	for i, c := range s.tally.activeEpoch.Committees {
 		undecided := func(line uint32) bool {
-			_, found := slices.BinarySearch(s.tally.set.Undecided, line)
+			_, found := slices.BinarySearch(set.Undecided, line)
 			return found
 		}
 		if undecided(c.Lines[2]) {

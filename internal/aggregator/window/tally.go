@@ -29,8 +29,8 @@ type tallyPhase int
 const (
 	// gathering waits for a view of each committee.
 	gathering tallyPhase = iota
-	// ranked has a set, and waits for one to be committed. That may be another leader's.
-	ranked
+	// gathered takes better views until its turn to be ranked, and waits for a set to be committed. That may be another leader's.
+	gathered
 	// open turns further views into late alerts.
 	open
 	// finished has the final late list.
@@ -45,6 +45,7 @@ const (
 //
 // Gathering and the open phase end in the same way. Either nothing is lacking, or
 // the leader makes a last call, and every aggregator that is not silent answers it.
+// Most voters must be among them: a leader that hears fewer is itself the one that is cut off.
 type tally struct {
 	key         reports.Key
 	head        *state.Head // the last whose quarantines it was checked against
@@ -61,12 +62,17 @@ type tally struct {
 	mostAt, turnedOutAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
+	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
+	unansweredAt, deafAt time.Time
+	// ended is the moment at which the phase before this one did.
+	ended moment
 
-	// set is there while the window is ranked.
-	set *rankedSet
-	// late has the late alerts that are not yet proposed.
-	late    []wire.Alert
-	scratch []uint32
+	// late has the late alerts, of which the first so many are committed.
+	late      []wire.Alert
+	committed int
+	// confirmed says that a commit has succeeded since the list was finished.
+	confirmed bool
+	scratch   []uint32
 }
 
 // committee is the leader's knowledge of one. Each mask has a bit for each seat.
@@ -74,6 +80,9 @@ type committee struct {
 	firstOwner, counted uint64
 	// merged are the seats of the best view, and known all that any holder has told of.
 	merged, known uint64
+	// examined has the seats of each view that the doubts were checked against. A view with fewer
+	// seats can show a fault that a larger one does not, so only one that has all of another's replaces it.
+	examined []uint64
 	// view is the best one, until the set is committed.
 	view *view
 	// doubts are the positions of the undecided lines that may yet be clear faults.
@@ -94,6 +103,7 @@ type committee struct {
 type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
+	queued                    []reports.Pick
 	over                      bool
 }
 
@@ -119,12 +129,16 @@ func (t *tally) recount(head *state.Head) {
 		c := &t.committees[i]
 		if counted := countedSeats(head, t.activeEpoch, i); counted != c.counted {
 			*c = committee{firstOwner: c.firstOwner, counted: counted, thin: c.thin, recounted: true}
-			t.phase, t.set, t.calledAt = gathering, nil, time.Time{}
+			t.phase, t.calledAt = gathering, time.Time{}
 			for _, a := range t.holders {
 				a.held[i] = 0
 			}
 		}
 	}
+}
+
+func (t *tally) hasViews() bool {
+	return slices.ContainsFunc(t.committees, func(c committee) bool { return c.view != nil })
 }
 
 // take accepts a delivery from a holder that started at the given time.
@@ -142,48 +156,55 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 			c.known |= pick.Seats & c.counted
 		}
 	}
+	if !d.Answers.IsZero() {
+		a.queued = d.Queued
+	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, packed := range d.Views {
 		c := &t.committees[packed.Committee]
-		if packed.Counted != c.counted || count(packed.Seats) <= count(c.merged) {
+		if packed.Counted != c.counted || t.phase < open && count(packed.Seats) <= count(c.merged) || c.covers(packed.Seats) {
 			continue
 		}
 		v, err := packed.unpack(len(t.activeEpoch.Committees[packed.Committee].Lines), &t.scratch)
 		if err != nil {
 			return err
 		}
-		if t.phase < open {
-			if c.merged == 0 {
-				t.viewBytes += len(packed.Lists)
-			}
-			c.merged, c.view = v.seats, v
+		if t.phase >= open {
+			t.resolve(packed.Committee, v)
 			continue
 		}
-		// A larger view may owe its size to liars who came after the last call. It must not displace reports that came before.
-		if t.resolve(packed.Committee, v); c.merged&c.known&^v.seats == 0 {
-			c.merged = v.seats
+		if c.merged == 0 {
+			t.viewBytes += len(packed.Lists)
 		}
+		c.merged, c.view = v.seats, v
 	}
 	return nil
 }
 
 // step returns what to ask of the holders now, if anything, and ends a phase whose time has come.
-// members are the aggregators, and faulty says which lines have an active fault.
-func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) *request {
-	if t.phase != gathering && t.phase != open {
+// members are the aggregators, of which some are voters.
+func (t *tally) step(m moment, members, voters []uint64) *request {
+	if t.resume(m); t.phase != gathering && t.phase != open {
 		return nil
 	}
 	t.steppedAt = m.now
 	lastCall := t.lastCall(m)
 	called := !t.calledAt.Before(lastCall)
-	live, answered := t.live(m, members, called && t.phase == open && m.now.Sub(lastCall) >= lastWait)
-	wants, news, lacking, mendable := t.wants(m, live, lastCall, called && answered)
+	heard := t.heardByMost(m, voters) && called
+	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
+	wants, news, lacking, mendable := t.wants(m, live, lastCall, heard && answered)
 	if t.phase == open && t.noteAsked(wants) {
-		called, news = false, true // A holder is gone, and the others need their time to get its reports again.
+		called, heard, news = false, false, true // A holder is gone, and the others need their time to get its reports again.
 	}
+	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
 	switch {
-	case !lacking && !t.recovering(m), called && answered && !mendable, called && m.now.Sub(t.calledAt) >= lastWait:
-		t.end(faulty)
+	case lacking && heard && t.awaitsRoom(m):
+		if m.now.Sub(t.calledAt) < repeat {
+			return nil
+		}
+		t.calledAt = m.now
+	case !lacking && !t.recovering(m), heard && (answered && !mendable || waited):
+		t.phase, t.ended = t.phase+1, m
 		return nil
 	case !called && !m.now.Before(lastCall):
 		t.calledAt = m.now
@@ -194,25 +215,48 @@ func (t *tally) step(m moment, members []uint64, faulty func(line uint32) bool) 
 	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
 }
 
+// resume takes back the end of a phase if its outcome could not be committed while the reasons
+// for it held: there has been an outage since, or a set that was in a hurry has missed its deadline.
+func (t *tally) resume(m moment) {
+	outage := m.start.After(t.ended.now)
+	if t.phase == gathered && (outage || m.pastDeadline && !t.ended.pastDeadline) || t.phase == finished && outage {
+		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
+	}
+}
+
+// heardByMost reports whether most voters have answered the last call.
+func (t *tally) heardByMost(m moment, voters []uint64) bool {
+	answers, silent := 0, 0
+	for _, id := range voters {
+		if a := t.holders[id]; a != nil && !a.answers.Before(t.calledAt) {
+			answers++
+		} else if m.silent(id) {
+			silent++
+		}
+	}
+	if 2*silent >= len(voters) {
+		t.deafAt = m.now
+	}
+	if 2*answers <= len(voters) {
+		t.unansweredAt = m.now
+	}
+	return 2*answers > len(voters)
+}
+
 // live returns the accounts of the holders to go by, and whether all have answered the last call.
 //
 // In a hurry, it leaves out a minority that has said nothing for a shortWait since. Each new
 // leader would otherwise wait for the one before, and a few of them would miss the deadline.
 func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account, answered bool) {
-	answers := 0
-	for _, a := range t.holders {
-		if !a.answers.Before(t.calledAt) {
-			answers++
-		}
-	}
-	hurried, answered = hurried && 2*answers > len(members), true
+	answered = true
+	hearing := m.now.Sub(t.deafAt) >= shortWait // Until then, a peer's silence may be this aggregator's fault.
 	for _, id := range members {
 		a, heardAt := t.holders[id], t.calledAt
 		if a != nil {
 			heardAt = later(heardAt, a.heardAt)
 		}
 		owes := a == nil || a.answers.Before(t.calledAt)
-		if m.silent(id) || hurried && owes && m.now.Sub(heardAt) >= shortWait {
+		if hearing && (m.silent(id) || hurried && owes && m.now.Sub(heardAt) >= shortWait) {
 			continue
 		}
 		if answered = answered && !owes; a != nil {
@@ -222,14 +266,40 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 	return live, answered
 }
 
+// queued yields the committees that lack a report for which a holder has lately had no room.
+func (t *tally) queued(yield func(committee int) bool) {
+	for _, a := range t.holders {
+		for _, pick := range a.queued {
+			c := &t.committees[pick.Committee]
+			matters := t.phase < open || len(c.doubts) > 0
+			if matters && pick.Seats&c.counted&^(c.known|c.merged) != 0 && !a.answers.Before(t.calledAt) && !yield(pick.Committee) {
+				return
+			}
+		}
+	}
+}
+
+// awaitsRoom reports whether a report is queued at its collector, behind those of earlier windows that are not final.
+// The wait ends a cutoff after there was room for the largest reports, whatever liars or a holder that lags may say.
+func (t *tally) awaitsRoom(m moment) bool {
+	for committee := range t.queued {
+		if t.key.Window > m.finalBefore+reports.Room(t.head.Schedule, len(t.activeEpoch.Committees[committee].Lines)) {
+			return true
+		}
+	}
+	return false
+}
+
 // lastCall returns when to ask once more for all that is lacking, and then go on without it.
 func (t *tally) lastCall(m moment) time.Time {
 	if t.phase == open {
 		return m.start.Add(wire.Cutoff)
 	}
-	t.notePace(m)
+	if t.notePace(m); m.pastDeadline {
+		return t.recoveredAt(m)
+	}
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
-	turns := time.Duration(t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
+	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
 	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
 }
 
@@ -263,8 +333,12 @@ func (m moment) beyond(reached time.Time) time.Time {
 }
 
 // recoveredAt returns until when the set waits for collectors that are coming back from an outage.
-// They come in waves, so a lull says nothing. It goes by the turnout instead, which liars are too few to hold down.
+// They come in waves, so a lull says nothing. A set that can still be published goes by the turnout,
+// which liars are too few to hold down. Any other has nothing to gain by going without a report.
 func (t *tally) recoveredAt(m moment) time.Time {
+	if m.pastDeadline {
+		return m.start.Add(wire.Cutoff)
+	}
 	return slices.MinFunc([]time.Time{m.recovered, m.beyond(t.turnedOutAt)}, time.Time.Compare)
 }
 
@@ -283,16 +357,24 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 		if c.merged == c.counted || t.phase == open && len(c.doubts) == 0 {
 			continue
 		}
-		held, most := uint64(0), count(c.merged)
+		held, most := uint64(0), 0
 		for _, a := range live {
 			held, most = held|a.held[i], max(most, count(a.held[i]))
 		}
-		all := held | c.merged
+		all, better := held|c.merged, majority(held, c.counted) && count(held) > count(c.merged)
+		most = max(most, count(c.merged))
 		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
 		split := majority(all, c.counted) && count(all) > most
-		if t.phase == open {
+		switch {
+		case t.phase == open:
 			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
-		} else if c.merged != 0 && !c.view.provisional {
+			better = majority(held, c.counted) && !c.covers(held)
+			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
+		case m.pastDeadline:
+			if c.merged != 0 && held != c.counted && m.now.Before(lastCall) {
+				continue
+			}
+		case c.merged != 0 && !c.view.provisional:
 			// The rest may be just behind, or its holder may not have told of it yet.
 			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
 			untold := bare && m.now.Sub(m.start) < soonestCall
@@ -304,7 +386,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 				continue
 			}
 		}
-		lacking, mendable = true, mendable || majority(all, c.counted) && count(all) > count(c.merged)
+		lacking, mendable = true, mendable || better
 		if !split {
 			c.splitAt = time.Time{}
 		} else if c.splitAt.IsZero() {
@@ -324,14 +406,6 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 		c.wanted, c.fetching, wants = true, fetching, append(wants, w)
 	}
 	return wants, news, lacking, mendable
-}
-
-func (t *tally) end(faulty func(line uint32) bool) {
-	if t.phase == gathering {
-		t.phase, t.set = ranked, t.rank(faulty)
-	} else {
-		t.phase = finished
-	}
 }
 
 func later(a, b time.Time) time.Time {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -305,22 +304,61 @@ func TestQuarantinedReportsAreMissingAndNotAwaited(t *testing.T) {
 	})
 }
 
-// One liar calls a line faulty and three have no data. Three honest seats pass it.
-func TestAContestedLineIsBlindOnlyIfItHasAnActiveFault(t *testing.T) {
+// Three liars say that all is well. Three honest seats see line 7 dead, and the fourth has no verdict. The line has never alerted.
+func TestAContestedLineIsBlindEvenIfItHasNoActiveFault(t *testing.T) {
+	for name, abstain := range map[string]func(r *rig){
+		"no data": func(r *rig) { r.send(0, need-1, 0, fdr.Report{NoData: []uint32{7}}) },
+		"quarantined": func(r *rig) {
+			r.Must(r.t, &state.Quarantine{Collectors: r.activeEpoch.Committees[0].Members[need-1 : need]})
+		},
+	} {
+		scenario(t, func(t *testing.T, r *rig) {
+			abstain(r)
+			r.prompt(1, normal)
+			for seat := range need - 1 {
+				r.send(0, seat, 0, strong(7))
+				r.send(0, need+seat, 0, normal)
+			}
+			if got := r.result(); !slices.Equal(got.Blind, []uint32{r.line(0, 7)}) || got.DegradedLines != 1 {
+				t.Errorf("%s: %+v", name, got.Record)
+			}
+		})
+	}
+}
+
+func TestLiarsBlindNoLineOnWhichEveryHonestSeatHasAVerdict(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
-		for _, active := range []bool{false, true} {
-			tally := newTally(r.Head(), keyOf(r.Head(), r.window), 1)
-			blank, alarm := fdr.Report{NoData: []uint32{7}}, strong(7)
-			view := r.activeEpoch.Merger.Merge(50, []*fdr.Report{&alarm, &blank, &blank, &blank, &normal, &normal, &normal})
-			for i := range committees {
-				all := tally.committees[i].counted
-				packed := pack(reports.Pick{Committee: i, Seats: all}, all, view)
-				must.Do(tally.take(2, time.Time{}, &delivery{Views: []packedView{packed}}))
+		// Each of 27 lines gets another mix of the three things that three liars can say.
+		for seat := range seats {
+			var lie fdr.Report
+			for position := range uint32(27) {
+				switch say := position / []uint32{1, 3, 9}[seat%3] % 3; {
+				case seat >= need-1:
+				case say == 1:
+					lie.Lines, lie.P = append(lie.Lines, position), append(lie.P, fdr.Strong)
+				case say == 2:
+					lie.NoData = append(lie.NoData, position)
+				}
 			}
-			set := tally.rank(func(line uint32) bool { return active && line == r.line(0, 7) })
-			if (len(set.Blind) == 1) != active || set.Degraded != committees {
-				t.Errorf("active %v: %+v", active, set)
-			}
+			r.send(0, seat, 0, lie)
+		}
+		r.prompt(1, normal)
+		if got := r.result(); got.BlindLines > 0 || len(got.found()) > 0 {
+			t.Errorf("%+v", got.Record)
+		}
+	})
+}
+
+// Line 7 of one committee is contested and lacks one verdict. Lines 8 and 9 of another lack three, and are not blind.
+func TestDegradedLinesAreTheBlindOnesAndThoseThatLackAThird(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(2, normal)
+		for seat := range seats {
+			r.send(0, seat, 0, []fdr.Report{strong(7), normal, {NoData: []uint32{7}}}[seat/3])
+			r.send(1, seat, 0, map[bool]fdr.Report{true: normal, false: {NoData: []uint32{8, 9}}}[seat < need])
+		}
+		if got := r.result(); got.BlindLines != 1 || got.DegradedLines != 3 {
+			t.Errorf("%+v", got.Record)
 		}
 	})
 }

@@ -48,6 +48,7 @@ type node struct {
 	conns        []net.Conn
 	link         *tls.Conn // the newest
 	windows      []int64   // of the reports taken
+	copies       []int64
 }
 
 var order = []string{"a", "b", "c", "d", "e"}
@@ -169,7 +170,7 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		if answer != nil {
 			_, _ = conn.Write(answer)
 		}
-		if kind != wire.KindFetch {
+		if kind != wire.KindFetch && kind != wire.KindCopy {
 			time.AfterFunc(wire.StatusDelay, status)
 		}
 	}
@@ -187,6 +188,9 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		c.fetches++
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
+	case wire.KindCopy:
+		_, window, _, _ := wire.SplitReport(body)
+		n.copies = append(n.copies, window)
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)
 		if code := n.refuse; code != 0 {

@@ -8,8 +8,8 @@ import (
 )
 
 // This file says which links carry a report. It goes to the most preferred
-// aggregator that is linked. Another gets it if it asks, if it takes the first
-// one's place, or if the first does not acknowledge. Everything here needs u.mu.
+// aggregator that is linked, and a copy goes to the next. Another gets it if it asks, if
+// it takes the place of either, or if the first does not acknowledge. Everything here needs u.mu.
 
 // overdue is how long after a report its acknowledgement is missed.
 const overdue = wire.StatusDelay + time.Second/2
@@ -26,6 +26,17 @@ func (u *Uplink) preferred() *link {
 	return nil
 }
 
+// second returns the open link that gets the copies, or nil.
+func (u *Uplink) second() *link {
+	first := u.preferred()
+	for l := range u.links {
+		if l != first {
+			return l
+		}
+	}
+	return nil
+}
+
 // deliver sends a new report.
 func (u *Uplink) deliver(p *pending) {
 	first := u.preferred()
@@ -37,6 +48,7 @@ func (u *Uplink) deliver(p *pending) {
 			p.sendOn(l)
 		}
 	}
+	p.copyOn(u.second())
 	answers := first.answers
 	time.AfterFunc(overdue+u.slack(), func() {
 		u.mu.Lock()
@@ -62,6 +74,25 @@ func (p *pending) sendOn(l *link) bool {
 	return true
 }
 
+// copyOn sends a copy on a link, if there is one and it has not carried the report. A copy
+// gets no answer, so it is the pings that show whether the link works.
+func (p *pending) copyOn(l *link) {
+	if l != nil && l != p.copied && !slices.Contains(p.sent, l) {
+		p.copied = l
+		l.enqueue(wire.Frame(wire.KindCopy, p.frame[wire.HeaderSize:]))
+	}
+}
+
+// oweHolders has the reports from a window on sent to the first two links, as they get room.
+func (u *Uplink) oweHolders(window int64) {
+	for _, l := range []*link{u.preferred(), u.second()} {
+		if l != nil {
+			l.owe(window)
+			l.send(pingFrame)
+		}
+	}
+}
+
 // onRequest sends a window's report to an aggregator that has asked for it, now or once there is one.
 func (u *Uplink) onRequest(l *link, window int64) {
 	l.requested = max(l.requested, window)
@@ -72,7 +103,7 @@ func (u *Uplink) onRequest(l *link, window int64) {
 	}
 }
 
-// promote makes up for a link that has ended: the most preferred one that is left gets every report.
+// promote makes up for a link that has ended: the most preferred one that is left gets every report, and the next a copy.
 func (u *Uplink) promote() {
 	first := u.preferred()
 	if first == nil {
@@ -81,18 +112,21 @@ func (u *Uplink) promote() {
 	due := u.withinAllowance()
 	for _, p := range u.pending[:due] {
 		p.sendOn(first)
+		p.copyOn(u.second())
 	}
 	if due < len(u.pending) {
-		first.owe(u.pending[due].window)
-		first.send(pingFrame)
+		u.oweHolders(u.pending[due].window)
 	}
 }
 
 // keepAlive pings a link that has been idle for long enough, and returns when to look again.
 func (u *Uplink) keepAlive(l *link) time.Duration {
 	interval, ping := wire.SparePingInterval, sparePingFrame
-	if l == u.preferred() {
+	switch l {
+	case u.preferred():
 		interval, ping = wire.PingInterval, pingFrame
+	case u.second():
+		interval = wire.PingInterval
 	}
 	if left := interval - time.Since(l.written); left > 0 {
 		return min(left, wire.PingInterval)

@@ -2,12 +2,14 @@ package uplink
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
+// The second link carries copies, so it is pinged as often as an idle first one.
 func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 	scenario(t, nil, func(t *testing.T, c *cluster) {
 		c.reportAtTheClose()
@@ -18,12 +20,47 @@ func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 		}
 		time.Sleep(2 * wire.StatusDelay)
 		c.locked(func() {
-			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 6}, "c": {0, 6}} {
+			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 20}, "c": {0, 6}} {
 				if n := c.nodes[name]; len(n.windows) != want[0] || n.statuses != want[1] {
 					t.Errorf("%s took %d reports and sent %d statuses, want %v", name, len(n.windows), n.statuses, want)
 				}
 			}
 		})
+	})
+}
+
+func (c *cluster) wantCopies(name string, want ...int64) {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if got := c.nodes[name].copies; !slices.Equal(got, want) {
+		c.t.Fatalf("%s took copies of windows %v, want %v", name, got, want)
+	}
+}
+
+func TestTwoAggregatorsHaveEachReportWhicheverIsLost(t *testing.T) {
+	for _, lost := range order[:2] {
+		scenario(t, nil, func(_ *testing.T, c *cluster) {
+			c.send(7)
+			time.Sleep(time.Millisecond)
+			c.wantCopies("b", 7)
+			c.wantCopies("c")
+			c.kill(lost)
+			time.Sleep(time.Millisecond)
+			c.wantCopies("c", 7)
+		})
+	}
+}
+
+func TestCopiesLeaveASecondOwnerThatHasGoneSilent(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.locked(func() { c.nodes["b"].frozen = true })
+		var windows []int64
+		for range 3 {
+			windows = append(windows, c.reportAtTheClose())
+		}
+		time.Sleep(time.Second)
+		c.wantCopies("c", windows...)
 	})
 }
 

@@ -44,7 +44,7 @@ type link struct {
 	awaiting bool          // an answer is due, and the read deadline is set
 	patience time.Duration // for an answer
 	ping     *time.Timer
-	written  time.Time // when a frame was last queued
+	written  time.Time // when a frame was last queued, copies aside
 	answers  int       // Statuses so far
 
 	decided    int64  // the aggregator's
@@ -127,8 +127,13 @@ func (l *link) send(frame []byte) {
 
 // post queues a frame. The caller holds the lock.
 func (l *link) post(frame []byte) {
-	l.queue = append(l.queue, frame)
 	l.written = time.Now()
+	l.enqueue(frame)
+}
+
+// enqueue is post, but does not put off the next ping.
+func (l *link) enqueue(frame []byte) {
+	l.queue = append(l.queue, frame)
 	if !l.writing {
 		l.writing = true
 		go l.flush()

@@ -75,7 +75,9 @@ type pending struct {
 	window int64
 	epoch  uint64
 	frame  []byte
+	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
+	copied *link
 }
 
 // New returns an Uplink that connects once it runs.
@@ -185,7 +187,7 @@ func (u *Uplink) Send(report wire.Report) {
 func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
 	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
 	if a := u.Assignment(); a != nil {
-		wait = a.Turn(report.Window, len(p.frame))
+		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
 	}
 	return func() { u.submit(p) }, wait
 }
@@ -210,10 +212,7 @@ func (u *Uplink) submit(report *pending) {
 		u.deliver(report)
 		return
 	}
-	if l := u.preferred(); l != nil {
-		l.owe(report.window)
-		l.send(pingFrame)
-	}
+	u.oweHolders(report.window)
 }
 
 // SendTo sends a report once, on the open link of that rank (0 is the most

@@ -27,7 +27,10 @@ type View struct {
 	// Undecided lines have too few strong reports for a clear fault, and would have enough with the awaited ones.
 	Undecided []uint32
 	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
+	// They must not pass for healthy. Liars alone cannot contest a line, since they are a minority.
 	Contested []uint32
+	// BarelyContested are those of them that Degraded does not count.
+	BarelyContested []uint32
 }
 
 // workspace has a merge's tables, which are reused. The first three have an entry for each line.
@@ -75,6 +78,9 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		}
 		if k-absent >= need {
 			view.Contested = append(view.Contested, uint32(line))
+		}
+		if 3*absent < k {
+			view.BarelyContested = append(view.BarelyContested, uint32(line))
 		}
 		if strong+awaited >= need {
 			view.Undecided = append(view.Undecided, uint32(line))

@@ -30,12 +30,16 @@ import (
 //
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
+// It sends a KindCopy on the second, so that the report outlives it and the first together.
 // One that sends every report on all links may ignore requests.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // pings a link on which it has sent nothing for PingInterval, or for SparePingInterval
-// if that is not its first. The aggregator drops a connection that is silent for IdleTimeout.
+// if that is not its first or second. The aggregator drops a connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
+
+// Copies is how many aggregators get each report while none fails.
+const Copies = 2
 
 // SpareHint follows ReportProtocol in the ALPN list of a collector that has
 // another link, or is about to. It is never chosen: it lets the aggregator serve

@@ -1,0 +1,131 @@
+package simcluster_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// expectSets wants each of some windows to have so many alerts in its set.
+func expectSets(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
+	t.Helper()
+	reader := c.Operator()
+	for window := first; window <= last; window++ {
+		if got, err := reader.Summary(t.Context(), window, time.Minute); err != nil || got.AlertCount != alerts {
+			t.Fatalf("window %d of %d has %d alerts, want %d: %v", window-first, last-first+1, got.AlertCount, alerts, err)
+		}
+	}
+}
+
+// committees returns the names of each one's collectors.
+func committees(t *testing.T, c *simcluster.Cluster) (all [][]string) {
+	for committee, err := range c.Operator().Committees(t.Context()) {
+		must.Do(err)
+		var names []string
+		for _, member := range committee.Members {
+			names = append(names, member.Name)
+		}
+		all = append(all, names)
+	}
+	return all
+}
+
+// One committee's lines are all faulty, so its reports of the outage are twice what an aggregator will hold.
+func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
+	const lines, outage = 3500, 70 * time.Second
+	for name, scene := range map[string]struct {
+		// dead is how many collectors of another committee stop. Two keep every late list open.
+		dead int
+		fail func(*simcluster.Aggregator) (undo func())
+	}{
+		"behind an open list": {2, func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start }},
+		"while disks stall": {0, func(a *simcluster.Aggregator) func() {
+			a.SetSyncTime(time.Hour)
+			return func() { a.SetSyncTime(0) }
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Lines: 3 * lines, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				seated := committees(t, c)
+				collectors := c.StartCollectors(func(collector string, _ int64, own []string) (report fdr.Report, send bool) {
+					if slices.Contains(seated[0], collector) {
+						for position := range uint32(len(own)) {
+							report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong)
+						}
+					}
+					return report, true
+				})
+				time.Sleep(5 * time.Second)
+				for _, name := range seated[1][:scene.dead] {
+					collectors[name].Stop()
+				}
+				leader, first := c.Leader(), c.Schedule.At(time.Now())
+				var undos []func()
+				for i := range 3 {
+					undos = append(undos, scene.fail(c.Aggregators[(leader+1+i)%5]))
+				}
+				time.Sleep(outage)
+				for _, undo := range undos {
+					undo()
+				}
+				expectSets(t, c, first, c.Schedule.At(time.Now()), lines)
+			})
+		})
+	}
+}
+
+// A cluster that starts so long after its last window doubts its clocks at first, and takes no reports meanwhile.
+func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
+	config := simcluster.Config{Aggregators: 3, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		time.Sleep(15 * time.Second)
+		first := c.Schedule.At(time.Now())
+		for _, a := range c.Aggregators {
+			a.Stop()
+		}
+		time.Sleep(310 * time.Second)
+		heal := c.Network.Cut(simnet.Touching(c.CollectorNames()...)) // Until a moment after that.
+		for _, a := range c.Aggregators {
+			a.Start()
+		}
+		time.Sleep(23 * time.Second)
+		heal()
+		expectSets(t, c, first, c.Schedule.At(time.Now()), 1)
+	})
+}
+
+// One honest collector is slow, and one liar says that all is well. The other honest one stops, along with the first owner.
+func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 10, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		names, honest := c.CollectorNames(), simcluster.Faulty("line-7")
+		collectors := c.StartCollectors(func(collector string, window int64, lines []string) (fdr.Report, bool) {
+			switch collector {
+			case names[0]:
+				return fdr.Report{}, true
+			case names[1]:
+				time.Sleep(3 * time.Second)
+			}
+			return honest(collector, window, lines)
+		})
+		window := c.Schedule.At(time.Now()) + 2
+		time.Sleep(time.Until(c.Schedule.Close(window).Add(time.Second)))
+		first := collectors[names[2]].Assignment().Aggregators[0]
+		collectors[names[2]].Stop()
+		c.Aggregators[slices.IndexFunc(c.Aggregators, func(a *simcluster.Aggregator) bool { return a.Address == first })].Kill()
+		if late := must.Get(c.Operator().Late(t.Context(), window, 30*time.Second)); len(late.Alerts) != 1 {
+			t.Errorf("%+v", late)
+		}
+		said := must.Get(c.Operator().Evidence(t.Context(), "line-7", window)).Testimonies
+		if len(said) != 3 || slices.ContainsFunc(said, func(s client.Testimony) bool { return s.Verdict == "missing" }) {
+			t.Errorf("the evidence is %+v", said)
+		}
+	})
+}

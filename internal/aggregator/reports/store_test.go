@@ -1,0 +1,37 @@
+package reports
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestTheLastWindowOfAnEpochTakesReportsUntilItsCutoff(t *testing.T) {
+	const last = 1000
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), last)
+	now := schedule.Close(last).Add(time.Second)
+	running, restarted := New(replica.Head, func() time.Time { return now }), New(replica.Head, func() time.Time { return now })
+	running.Sweep()
+	replica.Must(t, statetest.ChangeLines(replica.Head(), "line\nnew\n")...)
+	replica.Must(t, state.NewDecide(last, 1, nil, nil, nil, 0), &state.AppendRecord{Window: last, NowMS: now.UnixMilli()})
+	for _, c := range []struct {
+		store *Store
+		epoch uint64
+		want  int
+	}{{running, 1, http.StatusAccepted}, {running, 2, http.StatusTooEarly}, {restarted, 1, http.StatusConflict}, {restarted, 2, http.StatusConflict}} {
+		code := http.StatusAccepted
+		if _, _, _, refusal := c.store.Admit(0, Key{Window: last, Epoch: c.epoch}); refusal != nil {
+			code = refusal.Code
+		}
+		if code != c.want {
+			t.Errorf("under epoch %d, restarted %v: %d, want %d", c.epoch, c.store == restarted, code, c.want)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// The collectors of one committee, and two of another, come back long after the rest.
+func TestABacklogWaitsForItsLastCollectors(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+		back := time.Since(r.closed())
+		for i := range seats * committees {
+			r.send(i/seats, i%seats, back+map[bool]time.Duration{true: 9 * time.Second, false: 100 * ms}[i < seats+2], weakFault())
+		}
+		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		}
+	})
+}
+
+// The set was gathered without a slow committee, and could not be committed. That committee's reports have come since.
+func TestASetThatCouldNotBeCommittedTakesTheReportsThatCameMeanwhile(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.trip.Store(uint64(never))
+		r.prompt(1, weakFault())
+		r.at(time.Second, func() { r.elect(0) })
+		r.at(time.Minute, func() { r.trip.Store(uint64(2 * hop)); r.elect(1) })
+		for seat := range seats {
+			r.send(0, seat, time.Minute+3*time.Second, weakFault())
+		}
+		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		}
+	})
+}
+
+// One collector is dead, so the window waits. Meanwhile it falls behind the horizon.
+func TestAWindowThatReachesTheHorizonKeepsItsReports(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 360*time.Second, func(t *testing.T, r *rig) {
+		for i := 1; i < seats*committees; i++ {
+			r.send(i/seats, i%seats, time.Since(r.closed()), strong(3))
+		}
+		if got := r.result(); len(got.Alerts) != committees {
+			t.Errorf("%+v", got.Summary)
+		}
+	})
+}
+
+// Line 7 alerts in one window of a backlog. In the next an honest seat has no data, and three liars say that it is well.
+func TestAFaultThatIsContestedInABacklogIsBlind(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+		for _, fourth := range []fdr.Report{strong(7), {NoData: []uint32{7}}} {
+			r.prompt(1, normal)
+			for seat, report := range []fdr.Report{strong(7), strong(7), strong(7), fourth, normal, normal, normal} {
+				r.send(0, seat, 0, report)
+			}
+			r.window++
+		}
+		r.window--
+		if got := r.result(); got.BlindLines != 1 {
+			t.Errorf("%+v", got.Record)
+		}
+	})
+}

@@ -1,0 +1,64 @@
+package window
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// The report that ends the last doubt comes when the leader can no longer commit. What it proposes then commits 25 s later.
+func TestALateListThatCommitsLateIsDeferred(t *testing.T) {
+	for _, last := range []fdr.Report{strong(5), normal} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1, normal)
+			for seat := range need - 1 {
+				r.send(0, seat, 0, strong(5))
+				r.send(0, need+seat, 0, normal)
+			}
+			r.at(time.Second, func() { r.trip.Store(uint64(25 * time.Second)) })
+			r.send(0, need-1, 1100*ms, last)
+			r.at(2*time.Second, func() { r.trip.Store(uint64(2 * hop)) })
+			if got := r.result(); got.late.Status != wire.Deferred || len(got.late.Alerts) != len(last.Lines) {
+				t.Errorf("after %v: %+v", got.final, got.late)
+			}
+		})
+	}
+}
+
+// The commit of a batch tells only of its last command. Here an earlier one has no effect.
+func TestALateAlertThatWasRefusedIsInTheFinalList(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range need {
+			r.send(0, seat, time.Duration(seat/(need-1))*3*time.Second, strong(5))
+		}
+		r.locked(func() {
+			r.drop = func(c state.Command) bool {
+				late, ok := c.(*state.Late)
+				return ok && !late.Final
+			}
+		})
+		if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}
+
+// The label is part of the answer, and the commit that carries it can be held up after its leader has chosen it.
+func TestKnownIssueALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(0, strong(3))
+		r.at(3*hop, func() { r.trip.Store(uint64(40 * time.Second)) })
+		r.at(time.Second, func() { r.trip.Store(uint64(2 * hop)) })
+		got := r.result()
+		if got.took > time.Second {
+			t.Fatalf("the set took %v", got.took)
+		}
+		knownbug.Shows(t, got.late.Status == wire.Published && got.final > wire.Deadline, "the late list is %v, and could first be read after %v", got.late.Status, got.final)
+	})
+}

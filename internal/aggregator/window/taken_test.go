@@ -1,0 +1,139 @@
+package window
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// These tests hold that a report which was taken by the cutoff counts.
+
+// sendAndDie sends a seat's report and its copy. The collector answers no request after that.
+func (r *rig) sendAndDie(committee, seat int, after time.Duration, report fdr.Report) {
+	collector, key, owners := r.activeEpoch.Committees[committee].Members[seat], reports.Key{Window: r.window, Epoch: 1}, r.owners(committee)
+	r.post(committee, seat, after, report, owners[0])
+	r.at(after+hop, func() { _ = r.nodes[owners[1]].Reports.TakeCopy(collector, key, wire.AppendFindings(nil, &report)) })
+}
+
+// The liars report to the first owner alone, whose view is then larger than any that the honest seats can make.
+func TestADeadOwnersLargerViewHidesNoFault(t *testing.T) {
+	for name, holders := range map[string]int{"one holder": 1, "two holders": 2} {
+		scenario(t, func(t *testing.T, r *rig) {
+			owners := r.owners(0)
+			r.elect(r.Head().Owners(0)[4])
+			r.prompt(1, normal)
+			for seat := range need - 1 {
+				r.post(0, seat, 0, strong(5), owners[0])
+				r.post(0, need+seat, 0, normal, owners[0])
+			}
+			r.freeze(time.Second, owners[0])
+			for seat := range need {
+				r.post(0, seat, 2*time.Second, strong(5), owners[1+seat%holders])
+			}
+			if got := r.result(); !slices.Equal(lines(got.late.Alerts), []uint32{r.line(0, 5)}) {
+				t.Errorf("%s: %+v", name, got.late)
+			}
+		})
+	}
+}
+
+func TestAReportOutlivesItsCollectorAndItsFirstOwner(t *testing.T) {
+	for _, lost := range []time.Duration{0, time.Second, wire.Cutoff - 100*ms} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.elect(r.owners(0)[2])
+			r.prompt(1, normal)
+			for seat := range need - 1 {
+				r.sendAndDie(0, seat, 0, strong(5))
+			}
+			r.sendAndDie(0, need, 0, normal)
+			r.freeze(lost, r.owners(0)[0])
+			r.sendAndDie(0, need-1, lost+50*ms, strong(5))
+			if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) {
+				t.Errorf("lost after %v: %+v", lost, got.late)
+			}
+		})
+	}
+}
+
+func TestCopiesAreNotMergedInACalmWindow(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		views := 0
+		r.locked(func() {
+			r.lose = func(_, _ uint64, n note) bool {
+				if n.Delivery != nil {
+					views += len(n.Delivery.Views)
+				}
+				return false
+			}
+		})
+		for i := range seats * committees {
+			r.sendAndDie(i/seats, i%seats, 0, normal)
+		}
+		r.result()
+		if r.locked(func() { r.lose = nil }); views != committees {
+			t.Errorf("%d views of %d committees", views, committees)
+		}
+	})
+}
+
+// Every report is with its three owners at the close. The leader hears no peer for a while, and then not all at once.
+func TestADeafLeaderLosesNoWeakFault(t *testing.T) {
+	for _, deaf := range []time.Duration{450 * ms, 3 * time.Second} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.locked(func() {
+				r.lose = func(from, to uint64, _ note) bool {
+					since := time.Since(r.closed())
+					return to == 1 && since > -100*ms && since < deaf+time.Duration(from)*50*ms
+				}
+			})
+			for i := range seats * committees {
+				r.post(i/seats, i%seats, -time.Second, weakFault(), r.owners(i/seats)...)
+			}
+			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 || got.took > deaf+1500*ms {
+				t.Errorf("deaf for %v: %d alerts and %d blind lines after %v", deaf, len(got.Alerts), got.BlindLines, got.took)
+			}
+		})
+	}
+}
+
+// The new leader was cut off a moment ago. Its log's connections are back, and those that carry notes are not yet.
+func TestANewLeaderWhoseNotesLagLosesNoWeakFault(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.locked(func() {
+			r.lose = func(from, to uint64, _ note) bool {
+				return (from == 2 || to == 2) && time.Since(r.closed()) < time.Second
+			}
+		})
+		r.freeze(0, 1)
+		r.at(0, func() { r.elect(0) })
+		r.at(350*ms, func() { r.elect(2) })
+		for i := range seats * committees {
+			r.post(i/seats, i%seats, 0, weakFault(), r.owners(i/seats)...)
+		}
+		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+			t.Errorf("%d alerts and %d blind lines after %v", len(got.Alerts), got.BlindLines, got.took)
+		}
+	})
+}
+
+func TestADeafLeaderClosesNoLateList(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, time.Duration(seat/(need-1))*(wire.Cutoff-2*hop), strong(5), 2)
+		}
+		r.locked(func() {
+			r.lose = func(_, to uint64, _ note) bool {
+				since := time.Since(r.closed())
+				return to == 1 && since > 7*time.Second && since < wire.Cutoff+lastWait+500*ms
+			}
+		})
+		if got := r.result(); len(got.late.Alerts) != 1 {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}
