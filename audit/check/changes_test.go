@@ -99,17 +99,22 @@ func TestABannedCollectorsReportsMustNotCount(t *testing.T) {
 
 func TestOnlyABanThatMayPrecedeTheCommitExcusesAHiddenFault(t *testing.T) {
 	for name, c := range map[string]struct {
-		ban  record.Change
-		want []Rule
+		ban   record.Change
+		blind bool
+		want  []Rule
 	}{
-		"at the close":     {attempt(record.Quarantine, "a", last+1, 200), nil},
-		"refused":          {attempt(record.Quarantine, "a", last+1, 409), []Rule{NotHidden, BlindNamed}},
-		"after the commit": {attempt(record.Quarantine, "a", last+2, 200), []Rule{NotHidden, BlindNamed}},
+		"at the close":       {attempt(record.Quarantine, "a", last+1, 200), true, nil},
+		"but not as healthy": {attempt(record.Quarantine, "a", last+1, 200), false, []Rule{BlindNamed}},
+		"refused":            {attempt(record.Quarantine, "a", last+1, 409), false, []Rule{NotHidden, BlindNamed}},
+		"after the commit":   {attempt(record.Quarantine, "a", last+2, 200), false, []Rule{NotHidden, BlindNamed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := story(func(window int64, t *told) {
 				if window == last {
 					t.alerts = nil
+				}
+				if window == last && c.blind {
+					t.blind, t.degraded = []string{"bad", "off"}, 2
 				}
 			})
 			r.Changes = []record.Change{c.ban}

@@ -186,7 +186,7 @@ func TestEachBreachIsNamed(t *testing.T) {
 		"a late list forgotten":    {after: readLater(record.Read{Ask: record.AskLate, Window: victim, Code: 404}), want: []Rule{InOrder}},
 		"a late alert":             {tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }},
 		"left undecided":           {tell: inDoubt, want: []Rule{NotHidden}},
-		"late, and never in doubt": {tell: func(t *told) { inDoubt(t); t.late, t.undecided = []string{"bad"}, []string{"off"} }, want: []Rule{LateClear, BlindNamed}},
+		"late, and never in doubt": {tell: func(t *told) { inDoubt(t); t.late, t.undecided = []string{"bad"}, []string{"off"} }, want: []Rule{LateClear, BlindNamed, NotBlinded}},
 		"undecided, and not blind": {tell: func(t *told) { t.undecided = []string{"ok"} }, want: []Rule{BlindNamed}},
 		"a weak late alert": {
 			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, LateClear},
