@@ -102,7 +102,7 @@ func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 	})
 }
 
-// A line that has been silent for long may come back at a level near its old one, and is then not faulty.
+// Nor is it on a line that was silent before the save.
 func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
 	for name, c := range map[string]struct {
 		gap  time.Duration
@@ -128,7 +128,7 @@ func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
 				b.shift = map[string]float64{"L3": -3.5, "L19": -3.5}
 				b.poll(warmUp)
 				wantStory(t, b.sent(), 3, c.want)
-				b.wantLast(l3, nil)
+				b.wantLast([]uint32{3, 19}, nil)
 			})
 		})
 	}

@@ -34,25 +34,28 @@ const (
 
 // A baseline is what is usual for one series. A window's level is the median of its values.
 type baseline struct {
-	Level      float64 // over the last levelMemory windows
-	Anchor     float64 // over the last anchorMemory
-	Lead       float64 // how far the first of its two stages is ahead of Anchor
-	Noise      float64 // standard deviation of a value
-	Pace       float32 // usual nanoseconds between the polls of a counter
-	Smooth     float64 // distance from Level over the last smoothing values
-	Wander     float64 // standard deviation of Smooth
-	Step       float64 // smallest difference between two values in a row; 0 if there was none
-	Last       float64 // the last window's level
-	Kept       float64 // the least of its distances from Level while it has been Away
-	Rate       errorRate
-	Seeds      [seeds]float64
-	Zeros      float32 // share of the values that are exactly 0
-	Fractional bool    // some value was not a whole number
-	Varied     bool    // some value was neither 0 nor 1
-	Rejoined   uint8   // windows in Seeds since the series came back near Level
-	Steps      uint8   // windows that had a step, up to trustedSteps
-	Age        uint16  // windows learnt from, up to patience
-	Away       uint16  // windows in a row in which the level was far from Level, on one side
+	Level       float64 // over the last levelMemory windows
+	Anchor      float64 // over the last anchorMemory
+	Lead        float64 // how far the first of its two stages is ahead of Anchor
+	Noise       float64 // standard deviation of a value
+	Pace        float32 // usual nanoseconds between the polls of a counter
+	Smooth      float64 // distance from Level over the last smoothing values
+	Wander      float64 // standard deviation of Smooth
+	Step        float64 // smallest difference between two values in a row; 0 if there was none
+	Last        float64 // the last window's level
+	Kept        float64 // the least of its distances from Level while it has been Away
+	Least, Most float64 // that it has drifted to, over about rangeMemory
+	Former      former
+	Stood       float32 // seconds since Level last jumped, up to longestFormer
+	Rate        errorRate
+	Seeds       [seeds]float64
+	Zeros       float32 // share of the values that are exactly 0
+	Fractional  bool    // some value was not a whole number
+	Varied      bool    // some value was neither 0 nor 1
+	Rejoined    uint8   // windows in Seeds since the series came back near Level
+	Steps       uint8   // windows that had a step, up to trustedSteps
+	Age         uint16  // windows learnt from, up to patience
+	Away        uint16  // windows in a row in which the level was far from Level, on one side
 }
 
 // seed takes one of the first windows, whose values are sorted.
@@ -68,17 +71,19 @@ func (b *baseline) seed(sorted []float64) {
 	}
 	slices.Sort(b.Seeds[:])
 	b.move(median)
+	b.Least, b.Most = median, median
 	b.Wander, b.Seeds = 2*b.Seeds[seeds/2], [seeds]float64{}
 	b.Noise = max(b.Wander, sorted[len(sorted)*2/3]-sorted[len(sorted)/3])
 }
 
-// rejoin takes one of the windows after a fault or a silence. Their median becomes the level.
-func (b *baseline) rejoin() {
+// rejoin takes one of the windows after a fault or a silence. It reports whether their median has become the level.
+func (b *baseline) rejoin() (moved bool) {
 	b.Seeds[b.Rejoined] = b.Last
 	if b.Rejoined = (b.Rejoined + 1) % seeds; b.Rejoined == 0 {
 		slices.Sort(b.Seeds[:])
 		b.move(b.Seeds[seeds/2])
 	}
+	return b.Rejoined == 0
 }
 
 func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0 }
@@ -87,9 +92,11 @@ func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Lead, b.Away = to, to
 func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time.Duration) (jumped bool) {
 	move := b.Last - b.Level
 	tolerated := -y.tolerance[low] <= move && move <= y.tolerance[high] && math.Abs(b.Last-b.Anchor) <= 2*y.tolerance[high]
-	improved := m.config.Bad == High && move < 0 || m.config.Bad == Low && move > 0
-	usual := max(y.wander, y.noise/math.Sqrt(float64(len(values))))
-	far := math.Abs(move) > 4*usual+y.step
+	if y.returns && math.Abs(b.Last-b.Former.Level) < math.Abs(move) {
+		return b.goBack(y)
+	}
+	improved, usual, far := m.improves(move), y.usual, math.Abs(move) > y.far
+	tolerated = tolerated && !(improved && math.Abs(move) > max(m.tolerance(b.Last), y.far)) // Its end would not be.
 	if b.Away == 0 || move*b.Kept < 0 {
 		b.Away, b.Kept = 0, move
 	}
@@ -97,16 +104,20 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	if !far || !tolerated && !improved && b.Age >= WarmUp {
 		b.Away = 0
 	} else if b.Away++; tolerated && b.Away >= settleAfter {
+		b.leave()
 		b.Level, b.Away = b.Level+b.Kept, 0
 		return true
 	} else if b.Away >= max(b.Age, settleAfter) && improved {
+		b.leave()
 		b.move(b.Last)
+		b.Least, b.Most = b.Last, b.Last
 		return true
 	} else if !tolerated && improved {
 		return false
 	}
 
 	b.Age = min(b.Age+1, patience)
+	b.noteRange(y.anchor, min(elapsed, time.Hour))
 	trusted := 0.0
 	if b.Age <= 2*WarmUp { // A slow series may not have shown its noise yet, so a tolerated move counts in full.
 		trusted = y.tolerance[low]

@@ -21,9 +21,14 @@ const (
 	restlessLines  = 8
 	restlessAlerts = 3
 	restlessMemory = 2048
+	// Such a line alerts only once it has stayed away outlastBy times as long as it ever has.
+	outlastBy = 8
 
 	// erraticAt is the noise, as a share of the level, from which a line's moves say nothing. It must then fall to a quarter of that.
 	erraticAt = 0.4
+
+	// A whole number whose noise is under stillNoise hardly ever moves.
+	stillNoise = 0.2
 
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
 	slowAt = 0.5
@@ -40,9 +45,10 @@ type common struct {
 	slow   float64 // the mean share of their noise that is slow
 	signed bool    // some run below zero, so zero is a value like any other
 	live   bool    // most of them run well above zero
+	still  bool    // most of them are well above zero, and far steadier than a count of use
 	varied bool    // some have been neither 0 nor 1
 	even   bool    // most of those with many errors have them one by one
-	// restless says that alerts are the metric's normal life, so its baselines give no verdicts.
+	// restless says that alerts are the metric's normal life, so the lines that keep alerting get no verdicts from it.
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
 	erratic bool
@@ -51,7 +57,7 @@ type common struct {
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, restless, shifting, live, erratic, uneven, even int
+	var lines, restless, shifting, live, still, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	var c common
@@ -71,6 +77,7 @@ func (m *metric) advance() {
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
+		still += int(oneIf(b.Level >= fewCounts && b.Noise < stillNoise))
 		erratic += int(oneIf(s.erratic(erraticAt / (1 + 3*oneIf(m.erratic)))))
 		if b.Rate.known() {
 			even, uneven = even+int(oneIf(b.Rate.even())), uneven+int(oneIf(!b.Rate.even()))
@@ -84,7 +91,7 @@ func (m *metric) advance() {
 	}
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
-	c.live, c.even = 2*live > lines, even > uneven
+	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
 	c.habits[limit] = all[limit].habits(commonShare)
@@ -98,6 +105,11 @@ func (m *metric) advance() {
 	}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
+}
+
+// habitual reports whether a series of a restless metric is one of those that keep leaving their baselines, and does no more than that now.
+func (s *series) habitual(m *metric) bool {
+	return m.restless && s.Alerts > restlessAlerts-1 && !(s.Departed && s.Fault.Seconds > outlastBy*max(s.Longest, spell))
 }
 
 // erratic reports whether a series' noise is of the size of its level. A count of a few things is always so, and is left out.
@@ -164,7 +176,7 @@ func (d *Detector) Warnings() (warnings []string) {
 		switch stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay); {
 		case m.warned:
 		case m.restless:
-			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is not tested, since many lines keep leaving their baselines: %s", m.name, advice))
+			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is not tested on the many lines that keep leaving their baselines: %s", m.name, advice))
 		case m.erratic:
 			m.warned, warnings = true, append(warnings, fmt.Sprintf("%s is tested only for a fall to zero, since its noise is about as large as its level: say which direction is bad, or %s", m.name, advice))
 		case stay >= slowAt:

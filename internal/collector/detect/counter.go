@@ -6,6 +6,9 @@ const (
 	mostMoves   = 64
 	// Noise gives sureRises beside one fall about once in a million series.
 	sureRises = 11
+	// A series that has risen settledRises times, and never fallen, is a counter that restarts if it then drops by half.
+	// So many rises in a row also show that a series which was taken for a gauge is a counter, if its peers are. Its name needs twice as many.
+	settledRises = 24
 	// longestStep is the most polling intervals over which a counter's rate is believed.
 	longestStep = 8
 	// A counter is cached if it stands still and then leaps by leapAt or more, in cachedAfter of its first windows.
@@ -23,10 +26,12 @@ type reader struct {
 	Interval   float32 // usual time between samples, in nanoseconds
 
 	Rises, Falls uint8 // a restart is neither
+	Streak       uint8 // rises since it last fell or restarted, up to mostMoves
 	Leaps        uint8
 	Counter      bool
 	Rested       bool // the last two samples were above zero, and did not fall
 	Fell         bool // it has not risen since it last restarted
+	Looping      bool // a settled counter has restarted, and has not risen for long since
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
@@ -57,22 +62,23 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 	if m.config.Kind == Gauge || m.config.Kind == Counter {
 		return m.config.Kind == Counter
 	}
-	if r.Rises+r.Falls >= mostMoves {
-		if !r.Counter {
-			return false
-		}
-		r.Rises, r.Falls = r.Rises/2, r.Falls/2 // A smooth gauge rises for hours, so a counter is never settled.
-	}
 	peers, last := m.kinds, r.LastValue
 	known := peers.counters+peers.gauges >= 2
 	amongCounters := known && peers.counters > 3*peers.gauges
 	likely := amongCounters || peers.mixed() || !known && m.counterName
+	if r.Rises+r.Falls >= mostMoves && r.Counter {
+		r.Rises, r.Falls = r.Rises/2, r.Falls/2 // A smooth gauge rises for hours, so a counter is never settled.
+	}
+	decided := r.Rises+r.Falls >= mostMoves
 	if r.LastTime == 0 {
 		last, r.FirstValue = samples[0].value, samples[0].value
 	}
 	for _, one := range samples {
+		halved, settled := one.value >= 0 && one.value < last/2, r.Counter && r.Rises >= settledRises && r.Falls == 0
+		// A device that keeps restarting has small totals that move either way.
+		r.Looping = halved && settled && (likely || m.counterName) || r.Looping && r.Streak < settledRises
 		// An idle counter may restart as often as it rises.
-		restarts := likely && one.value >= 0 && one.value < last/2 && (amongCounters || r.Rested)
+		restarts := halved && (settled || amongCounters || likely && r.Rested) || r.Looping && one.value < last
 		switch {
 		case restarts || r.Rises+r.Falls >= mostMoves:
 		case one.value < last || one.value < 0:
@@ -80,9 +86,15 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 		case one.value > last:
 			r.Rises++
 		}
+		r.Streak = min(r.Streak+uint8(oneIf(one.value > last)), mostMoves) * uint8(oneIf(one.value >= last && one.value >= 0))
 		if r.Rested, last = one.value >= last && last > 0, one.value; warming {
 			r.FirstValue = min(r.FirstValue, last)
 		}
+	}
+	if !r.Counter && (amongCounters && r.Streak >= settledRises || !known && m.counterName && r.Streak >= 2*settledRises) {
+		r.Rises, r.Falls = r.Streak, 0
+	} else if decided {
+		return false
 	}
 	switch {
 	case known && likely && r.Falls < enoughMoves/2: // A restart may hide in a busy poll, or come before the peers are known.

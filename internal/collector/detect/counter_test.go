@@ -96,3 +96,45 @@ func TestAGaugeThatRoseSlowlyAndTurnsIsNoFault(t *testing.T) {
 		return 10 + 0.05*float64(min(poll, 60-poll%2))
 	}, b.noisy)))
 }
+
+func TestARestartLoopMakesNoGauge(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		lines, each int
+	}{{"ifInOctets", 20, 3}, {"ifInOctets", 20, 1}, {"ifInOctets", 1, 1}, {"crc_errors_total", 20, 2}, {"value", 1, 3}} {
+		b, totals := newBench(t, c.lines, Config{}), make([]float64, c.lines)
+		b.metric = c.name
+		looping, rate := false, 1000.0
+		s := polled(func(line, second int) float64 {
+			if looping && line == 0 && second/10%c.each == 0 {
+				totals[0] = -500
+			}
+			totals[line] += math.Round(1000 + (rate-1000)*oneIf(line == 0) + 30*b.random.NormFloat64())
+			return totals[line]
+		})
+		b.quiet(200, s)
+		looping = true
+		b.alertsOf(200, s)
+		looping = false
+		b.alertsOf(5, s)
+		b.sighted(200, s)
+		rate = 20_000
+		b.within(4, s)
+	}
+}
+
+func TestACounterThatWasTakenForAGaugeIsCorrected(t *testing.T) {
+	for _, lines := range []int{1, 20} {
+		b, totals := newBench(t, lines, Config{}), make([]float64, lines)
+		b.metric = "ifInOctets"
+		s := polled(func(line, second int) float64 {
+			if line == 0 && second < 1000 { // It restarts before every poll.
+				totals[0] = 0
+			}
+			totals[line] += math.Round(1000 + 30*b.random.NormFloat64())
+			return totals[line]
+		})
+		b.alertsOf(100+2*settledRises+WarmUp+2, s)
+		b.sighted(200, s)
+	}
+}

@@ -20,9 +20,6 @@ const (
 	deadScore = 200
 	// A tail of loneAfter samples says whether single ones spike.
 	loneAfter = 2000
-	// A repair may leave leftOfFault of a deep fault, if that is at most mostDrift times what the series' slow noise allows.
-	leftOfFault = 0.05
-	mostDrift   = 4
 )
 
 // An excursion is what a series remembers of one side of its baseline.
@@ -37,7 +34,8 @@ type excursion struct {
 }
 
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
-func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) float64 {
+// Doubtful says that the series may still be faulty, whatever the p-value.
+func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) (_ float64, doubtful bool) {
 	b, sorted := &s.Baseline, buffers.sorted[:0]
 	for _, v := range values {
 		if s.Reader.Counter || !noReading(v) {
@@ -56,24 +54,30 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		if read {
 			b.seed(sorted)
 		}
-		return 0
+		return 0, false
 	}
 	if s.neverLive(m) {
 		if b.Last != 0 {
 			s.forgetBaseline()
 		}
-		return 0
+		return 0, false
 	}
-	t := sideTest{series: s, m: m, values: values, previous: previous, teaches: at.teaches, buffers: buffers}
-	t.measure(m, s)
+	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
+	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
+	t.measure(m, s, values)
+	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
+		t.beginFault(previous - t.anchor)
+		s.Fault.Probation = probation
+	}
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
-	silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
-	if read && t.rejoins(previous, silent) {
-		b.rejoin()
-		s.Departed, s.Inherited = false, false
+	if silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval)); t.drifted(silent) {
+		s.endDeparture()
 		s.endExcursions()
-		return oneIf(warm && !m.restless)
+		if b.rejoin() {
+			s.Fault, s.Inherited = fault{}, false
+		}
+		return oneIf(warm && !s.habitual(m)), false
 	}
 	b.Rejoined = 0
 	for _, side := range m.sides {
@@ -86,12 +90,11 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 	}
 	s.Inherited = s.Inherited && p <= suspectAt
-	if told <= alertAt && !s.Departed {
-		s.Alerts = min(s.Alerts+1, restlessAlerts+1)
-	}
 	s.Alerts *= 1 - 1.0/restlessMemory
-	s.Departed = told <= alertAt || s.Departed && p <= suspectAt
-	if roams := !s.Departed && math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && read && !at.trial {
+	if told, doubtful = t.follow(p, told, elapsed); told < p && read {
+		s.Value, s.Expected = b.Last, t.anchor
+	}
+	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
@@ -99,7 +102,10 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		shifted := jumped && warm && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
-	return told * oneIf(warm && !m.restless)
+	if s.habitual(m) {
+		return 0, s.Departed || doubtful
+	}
+	return told * oneIf(warm), doubtful
 }
 
 // neverLive reports whether a series has only ever been zero, where that is the reading of a dead line. Its first signs of life are no fault.
@@ -123,6 +129,7 @@ type sideTest struct {
 	m        *metric
 	values   []float64
 	previous float64 // the level of the window before
+	window   time.Duration
 	teaches  bool
 	buffers  *scratch
 
@@ -130,30 +137,6 @@ type sideTest struct {
 	side, outside int
 	doubtful      float64 // samples past the nearer bound
 	glitch        bool    // a value may stand for no reading
-}
-
-// rejoins reports whether a series is back near its baseline after a fault or a long
-// silence. It may have drifted meanwhile, and a repair seldom restores the very same level.
-func (t *sideTest) rejoins(previous float64, silent bool) bool {
-	s, b := t.series, &t.series.Baseline
-	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
-		return false
-	}
-	drift := 2 * wanderMargin * t.wander
-	if s.Departed {
-		drift = min(max(drift, leftOfFault*math.Abs(previous-b.Level)), mostDrift*drift)
-	}
-	distance, within := math.Abs(b.Last-b.Level), max(2*t.tolerance[low], drift)
-	if !t.m.stated() {
-		within = max(within, 5*t.tolerance[low])
-	}
-	switch {
-	case b.Rejoined > 0: // It need only stay near where it came back.
-		return distance <= within || math.Abs(b.Last-b.Seeds[0]) <= drift/2
-	case distance > within || distance <= wanderMargin*t.wander/2+t.step:
-		return false
-	}
-	return !s.Departed || distance < math.Abs(previous-b.Level)/3
 }
 
 // test joins the count and the size test of one side.
@@ -237,7 +220,7 @@ func (t *sideTest) mayPass(p float64, elapsed time.Duration) float64 {
 		return 0
 	}
 	passing, lasted := t.m.passing(s), float64(e.Lasted)
-	if passing <= 0 || t.side == low || s.Departed {
+	if passing <= 0 || t.side == low || s.faulty() {
 		return 0
 	}
 	for i, v := range t.values {

@@ -13,6 +13,7 @@
 //     loosens that law where healthy lines are noisier, and never tightens it.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one.
+//   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics.
 //
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
@@ -155,8 +156,8 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 	}
 	for line := range d.lines {
 		if v.finish(line); v.lines[line].waking {
-			for _, s := range d.seriesOf(line) {
-				s.forgetBaseline()
+			for m, s := range d.seriesOf(line) {
+				s.wake(m, window*d.buffer.length)
 			}
 		}
 	}

@@ -135,3 +135,9 @@ func (b *bench) sighted(windows int, s signal) {
 		}
 	}
 }
+
+// skip passes windows in which nothing is heard.
+func (b *bench) skip(windows int) {
+	b.window += windows
+	b.Close(int64(firstTest + b.window - 1))
+}

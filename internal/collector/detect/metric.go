@@ -38,6 +38,7 @@ type metric struct {
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
 	sides               []int
 	counterName, status bool
+	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 
 	series []series
@@ -52,6 +53,7 @@ func (d *Detector) newMetric(fullName string) *metric {
 	m := &metric{name: fullName, role: roleOf(name, config)}
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
 	m.config = config.completed(name, m.role)
+	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
 	m.status = statusName.MatchString(name)
 	m.quantity = quantityOf(name, m.config.Bad)
 	switch {

@@ -83,3 +83,17 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	}
 	return s
 }
+
+// decodeMetricV3 fills in what version 3 lacked. A series that had departed begins its fault at its next sample.
+func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, error) {
+	m, err := d.decodeMetric(decoder, count)
+	if err != nil {
+		return nil, err
+	}
+	for i := range m.series {
+		b := &m.series[i].Baseline
+		b.Least, b.Most, b.Rejoined = b.Anchor, b.Anchor, 0
+		b.Stood = float32(b.Age) * max(float32(d.buffer.length), m.series[i].Reader.Interval) / 1e9
+	}
+	return m, nil
+}

@@ -15,8 +15,8 @@ var (
 	decibelName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv)$`)
 
 	// Of errors and delays, less is never worse. The word for errors must end the name, as it does not in an alarm's margin.
-	errorName = regexp.MustCompile(`(?i)(errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|alarm|failures|` +
-		`(^|[^a-z])(crc|drops|dropped|lost))(_(total|count|percent|ratio|rate))?$`)
+	errorName = regexp.MustCompile(`(?i)(errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|alarm|failures|timeouts|` +
+		`(^|[^a-z])(crc|drops|dropped|lost|(lost|dropped)_(probes|pings|packets|frames)))(_(total|count|percent|ratio|rate))?$`)
 	// Of those, these are caused by impulse noise, and these do no harm of themselves.
 	impulseName   = regexp.MustCompile(`(?i)errors|errs|crc|correct|violations`)
 	correctedName = regexp.MustCompile(`(?i)(^|[^a-z])fec[^a-z]|(^|[^n])corrected`)

@@ -22,6 +22,10 @@ type reference struct {
 	step          float64    // of a quantised series
 	tolerance     [2]float64 // by side: the stated one, or else the default
 	stated        float64    // 0 if none is
+	returns       bool       // the tolerance has been widened to reach a former level
+	atFormer      bool       // the window's level is that one
+	// usual is the standard deviation of a window's level, and far a distance that it does not explain.
+	usual, far float64
 
 	// bound is how far from the anchor a sample is outside. The series' share of such
 	// samples is taken at nearer, so that it still holds when the bound moves.
@@ -37,7 +41,7 @@ type reference struct {
 }
 
 // measure fills in a reference. It allows for a young baseline's errors, and gives a constant or quantised series a least noise.
-func (y *reference) measure(m *metric, s *series) {
+func (y *reference) measure(m *metric, s *series, values []float64) {
 	b := &s.Baseline
 	size, tolerance, unit := math.Abs(b.Level), m.tolerance(b.Level), oneIf(!b.Fractional)
 	if s.Reader.Counter {
@@ -59,9 +63,9 @@ func (y *reference) measure(m *metric, s *series) {
 
 	if m.stated() {
 		y.stated = tolerance
-	} else if y.count = m.config.Bad == "" && !m.status && !b.Fractional && (b.Varied || m.varied || m.quantity == usage); y.count {
+	} else if y.count = m.mayCountUse(b); y.count {
 		y.tolerance[high] = max(tolerance, fewCounts*unit, countMargin*math.Sqrt(size*unit))
-		if b.Steps == trustedSteps || b.Zeros > 0.3 || m.quantity == usage {
+		if b.Steps == trustedSteps || b.Zeros > 0.3 || b.Least < unit && b.Age >= WarmUp || m.quantity == usage {
 			y.tolerance[low] = y.tolerance[high]
 		}
 	}
@@ -73,9 +77,12 @@ func (y *reference) measure(m *metric, s *series) {
 	if y.events {
 		y.least = y.step / 2
 	} else { // A quiet stretch hides how slow a series' noise is, but the other lines show it.
-		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2))
+		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2*oneIf(!s.Reader.Counter)))
 	}
 	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
+	y.usual = max(y.wander, y.noise/math.Sqrt(float64(len(values))))
+	y.far = 4*y.usual + y.step
+	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
 	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
 		noisy = max(noisy, 2*wanderMargin*y.wander)
@@ -88,6 +95,14 @@ func (y *reference) measure(m *metric, s *series) {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
+}
+
+// mayCountUse reports whether a series may be a count of calls. A whole number is none if its name gives it a unit, or if it stands still on most lines.
+func (m *metric) mayCountUse(b *baseline) bool {
+	if m.config.Bad != "" || m.status || b.Fractional {
+		return false
+	}
+	return m.quantity == usage || (b.Varied || m.varied) && !m.physical && !m.still
 }
 
 // past returns how much a move counts as past a bound. That is a ramp one

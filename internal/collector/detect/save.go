@@ -18,7 +18,7 @@ import (
 // save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 3
+	saveVersion = 4
 	saveBatch   = 128
 )
 
@@ -130,14 +130,17 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	switch {
 	case end < start || !bytes.HasPrefix(data, []byte(saveMagic)):
 		return h, nil, errors.New("this is not a baselines file")
-	case data[start-1] != saveVersion && data[start-1] != 2:
-		return h, nil, fmt.Errorf("version %d is unknown: this program reads versions 2 and %d", data[start-1], saveVersion)
+	case data[start-1] < 2 || data[start-1] > saveVersion:
+		return h, nil, fmt.Errorf("version %d is unknown: this program reads versions 2 to %d", data[start-1], saveVersion)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
 		return h, nil, errors.New("the file is damaged")
 	}
 	decoder, decodeMetric := gob.NewDecoder(bytes.NewReader(data[start:end])), d.decodeMetric
-	if data[start-1] == 2 {
+	switch data[start-1] {
+	case 2:
 		decodeMetric = d.migrateMetric
+	case 3:
+		decodeMetric = d.decodeMetricV3
 	}
 	if err := decoder.Decode(&h); err != nil {
 		return h, nil, err

@@ -44,14 +44,16 @@ type series struct {
 	Until     int64   // the last verdict stands in windows that end by then
 	P, Before float32 // the last verdict and the one before it; 0 is none
 	Told      bool    // P has been a window's verdict
-	Withheld  bool    // it would be suspect, but it is too early to say
+	Withheld  bool    // it may be faulty, but it is too early to say
 	Skipped   uint8   // windows in a row whose samples gave no value
 	// Value and Expected are what the check with the least p-value saw, and what it looked for.
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
 	HeldSince int64
-	Departed  bool    // it is alerting because of its baseline
+	Departed  bool // it is alerting because of its baseline
+	Fault     fault
 	Alerts    float32 // how often it has left its baseline lately
+	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 
@@ -78,9 +80,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		return
 	}
 	unwatched := s.unwatched || r.LastTime != 0 && s.Until < at.start
-	if s.HeldSince != 0 && at.acceptAfter > 0 && at.start-s.HeldSince >= int64(at.acceptAfter) {
-		s.forget()
-	}
+	s.acceptOverdue(m, at)
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
 	}
@@ -91,7 +91,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	leaps, before := r.Leaps, r.LastValue
 	values := r.read(buffers.values[:0], samples, at, s.Baseline.Age < seeds)
 	if buffers.values = values; leaps < cachedAfter && r.Leaps == cachedAfter {
-		s.forget()
+		s.forgetBaseline()
 	}
 	if r.LastTime == 0 {
 		before = samples[0].value
@@ -109,15 +109,15 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		return
 	}
 
-	p, tests := 1.0, 0
+	p, tests, doubtful := 1.0, 0, false
 	if len(m.sides) > 0 {
-		if p = s.testBaseline(m, values, elapsed, at, buffers); p > 0 {
+		if p, doubtful = s.testBaseline(m, values, elapsed, at, buffers); p > 0 {
 			tests = len(m.sides)
 		}
 		if m.role != noRole && !m.config.Tolerance.Stated && r.Interval < float32(congestion) {
 			p = math.Ceil(p) // One burst may spoil several polls, so only their number counts.
 		}
-		if !r.Counter && !at.trial && !(p > 0 && p <= suspectAt) {
+		if !r.Counter && !at.trial && !(p > 0 && p <= suspectAt) && s.Fault.Probation == 0 {
 			s.Baseline.learnStep(before, values)
 		}
 	}
@@ -129,19 +129,20 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if s.Withheld = p <= suspectAt && s.tooEarly(m); s.Withheld {
 		tests = 0
 	}
+	s.Withheld = s.Withheld || doubtful
 	if tests > 0 {
 		s.P = float32(max(p*float64(tests), leastChance))
 	}
 	alerting := tests > 0 && p <= alertAt
 	s.unwatched = unwatched && !alerting && int(s.Counts[limit].Run) >= len(values)
-	if alerting {
+	if alerting || doubtful {
 		s.HeldSince = cmp.Or(s.HeldSince, at.start)
-	} else if p > suspectAt || m.restless {
+	} else if p > suspectAt || tests == 0 && s.habitual(m) {
 		s.HeldSince = 0
 	}
 	for check := range s.Counts {
 		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
-			c.History.advance(alerting, c.Run > 0)
+			c.History.advance(alerting || check != limit && s.Fault.Probation > 0, c.Run > 0)
 		}
 	}
 }
@@ -150,7 +151,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 // Its rate over so short a time has a noise that is unknown: a cache that was hidden may show.
 func (s *series) quickened(m *metric, samples []sample, at moment) bool {
 	r, b, last := &s.Reader, &s.Baseline, len(samples)-1
-	if !r.Counter || r.LastTime == 0 || m.stated() || s.HeldSince != 0 {
+	if !r.Counter || r.LastTime == 0 || m.stated() || s.HeldSince != 0 || s.faulty() {
 		return false
 	}
 	before := r.LastTime
@@ -197,29 +198,22 @@ func (s *series) become(counter bool) {
 	}
 	// A slow rise has small and even rates, so it shows only in how many of them were not zero.
 	rose := !counter && float64(1-b.Zeros)*min(float64(b.Age)-seeds, noiseMemory) > enoughMoves
-	if moved := rose || b.Wander > math.Abs(r.FirstValue)/1e6+1e8/float64(r.Interval); b.Age < seeds || moved && !s.Departed {
-		s.forget()
+	if moved := rose || b.Wander > math.Abs(r.FirstValue)/1e6+1e8/float64(r.Interval); b.Age < seeds || moved && (!s.Departed || counter) {
+		s.forgetBaseline()
 		return
 	}
 	level := r.FirstValue
 	if counter {
 		level = 0
 	}
-	*b = baseline{Level: level, Anchor: level, Age: b.Age, Zeros: float32(oneIf(level == 0))}
-}
-
-// forget drops all that the series has learnt, so that it warms up again.
-func (s *series) forget() { *s = series{Reader: s.Reader, Until: s.Until} }
-
-// forgetBaseline keeps what the limit has counted.
-func (s *series) forgetBaseline() {
-	counted, reach := s.Counts[limit], s.Reach
-	s.forget()
-	s.Counts[limit], s.Reach = counted, reach
+	*b = baseline{Level: level, Anchor: level, Least: level, Most: level, Age: b.Age, Zeros: float32(oneIf(level == 0))}
+	s.Fault = fault{}
+	b.Last = r.LastValue * oneIf(!counter)
 }
 
 // inherit takes a baseline that was learnt elsewhere. It may be stale, unless the series was alerting.
 func (s *series) inherit(m *metric, b baseline, alerting bool) {
+	b.Least, b.Most, b.Stood = b.Anchor, b.Anchor, float32(anchorMemory.Seconds())
 	s.Baseline, s.Departed, s.Inherited = b, alerting, true
 	for _, side := range m.sides {
 		c := &s.Counts[side]

@@ -27,7 +27,7 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
-			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.Departed}
+			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -120,9 +120,9 @@ func (d *Detector) Relearn(line int) {
 // Each of its metrics that is alerting starts afresh. It reports whether any was.
 func (d *Detector) Accept(line int) (alerting bool) {
 	d.beforeChange()
-	for _, s := range d.seriesOf(line) {
+	for m, s := range d.seriesOf(line) {
 		if s.HeldSince != 0 {
-			s.forget()
+			s.accept(m)
 			alerting = true
 		}
 	}

@@ -298,3 +298,13 @@ func TestABurstyCounterIsNotBlindedAfterItsWarmUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeNumberThatIsNoCountHasTheUsualTolerance(t *testing.T) {
+	for name, noise := range map[string]float64{"attenuation": 0.5, "value": 0} {
+		b := newBench(t, 20, Config{})
+		b.metric = name
+		s := func(int, int) float64 { return math.Round(20 + noise*b.random.NormFloat64()) }
+		b.quiet(100, s)
+		b.alerting(100, with(plus(s, 11), s))
+	}
+}

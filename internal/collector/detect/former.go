@@ -1,0 +1,71 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// longestFormer is the most seconds that a level is credited with having stood.
+	longestFormer = 24 * 3600
+	// rangeMemory is about how long a baseline remembers how far it has drifted.
+	rangeMemory = 96 * time.Hour
+)
+
+// A former level is a good one that a baseline has left in a jump, or by accept_after. A return to it is no fault.
+// If the jump was an improvement, that holds only until the new level has stood for longer than it did.
+type former struct {
+	Level   float64
+	Seconds float32 // for which it stood, or 0 if there is none
+	// Accepted says that the levels between it and the present one have never been healthy.
+	Accepted bool
+}
+
+// leave notes that the level is about to jump.
+func (b *baseline) leave() {
+	if b.Age >= WarmUp && b.Stood >= b.Former.Seconds {
+		b.Former = former{Level: b.Level, Seconds: b.Stood}
+	}
+	b.Stood = 0
+}
+
+// allowFormer widens the tolerance, so that it reaches as far from the former level as it did then. Latest is the window's last value.
+func (y *reference) allowFormer(m *metric, b *baseline, latest float64) {
+	f := &b.Former
+	if f.Seconds == 0 || len(m.sides) < 2 && b.Stood >= f.Seconds {
+		return
+	}
+	distance, side, tolerance := f.Level-y.anchor, high, max(m.tolerance(f.Level), y.far)
+	if distance < 0 {
+		side = low
+	}
+	there := math.Abs(b.Last-f.Level) <= tolerance
+	if math.Abs(distance) > y.tolerance[side] && (!f.Accepted || there || math.Abs(latest-f.Level) <= tolerance) {
+		y.tolerance[side], y.returns, y.atFormer = math.Abs(distance)+tolerance, true, there
+	}
+}
+
+// goBack takes a window that is nearer to the former level than to the present one. It reports whether the level has jumped.
+func (b *baseline) goBack(y *reference) (jumped bool) {
+	if b.Away++; b.Away < seeds {
+		return false
+	}
+	if b.move(b.Last); y.atFormer {
+		if math.Abs(b.Last-b.Former.Level) < clip*y.usual && b.Last != 0 { // Then it is the better estimate.
+			b.move(b.Former.Level)
+		}
+		b.Stood, b.Former = b.Former.Seconds, former{}
+	}
+	b.Least, b.Most = b.Level, b.Level
+	return true
+}
+
+// noteRange takes a healthy window into the range of levels that the baseline has had, and into the time that it has stood.
+func (b *baseline) noteRange(level float64, elapsed time.Duration) {
+	fade := min(float64(elapsed)/float64(rangeMemory), 0.01)
+	if b.Age <= WarmUp {
+		fade = 1
+	}
+	b.Least, b.Most = min(b.Least+(level-b.Least)*fade, level), max(b.Most+(level-b.Most)*fade, level)
+	b.Stood = min(b.Stood+float32(elapsed.Seconds()), longestFormer)
+}

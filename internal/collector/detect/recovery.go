@@ -1,0 +1,231 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// These rules say when a baseline may change. No other code drops or replaces one.
+//
+//  1. Only acceptance makes a bad level normal: see accept and acceptOverdue. A gap, a dip, a restart, a first answer or
+//     another line does not. Nothing makes a dead reading, or a value past its limit, normal.
+//  2. Healthy must be earned. A series that has departed alerts until its level is found back,
+//     and then teaches nothing until it has passed its probation: see follow.
+//  3. A baseline stands still in a gap or a fault. It catches up afterwards only with
+//     drift that the line has shown to be its own: see drifted.
+//  4. A line that is back at its old good level is healthy: see former.
+//  5. A baseline is dropped only if it was a guess that later samples have disproved: it is that of a
+//     dead line (wake, neverLive), or of another kind of series (become, quickened, a counter's cache).
+
+const (
+	// A probation ends after so many windows at the baseline. One that is near the fault again adds relapseCost.
+	probation   = 16
+	relapseCost = 4
+	// A level that is within its bound, but nearer to the fault's than to the baseline, is back after so many windows.
+	// That of an unsteady fault is back after as many samples.
+	backAfter = 5
+	// A repair may leave leftOfFault of a deep fault, if that is at most mostDrift times what the series' slow noise allows.
+	leftOfFault = 0.05
+	mostDrift   = 4
+	// strongestHeld bounds the verdict that stands while a level stays away.
+	strongestHeld = 1e-15
+)
+
+// A fault is what a series remembers of its departure from the baseline, until its probation ends.
+type fault struct {
+	P float32 // its strongest verdict
+	// Onset is the level's distance from the baseline when it first alerted. Stands follows that distance as slowly as a baseline would.
+	Onset, Stands float64
+	// Bounds is how far a healthy level could be then, by side. Other lines may widen that later, but they end no fault.
+	Bounds        [2]float64
+	Seconds       float32 // for which it has been seen since the series last departed
+	Probation     uint8   // windows left
+	Within, Again uint8   // windows in a row within the bound, and near the fault again
+	Unsteady      bool    // it has come back during its probation
+}
+
+// faulty reports whether a series has left its baseline, or keeps doing so.
+func (s *series) faulty() bool { return s.Departed || s.Fault.Unsteady }
+
+// follow takes a window's p-value, and the part of it that can be told, into the series' fault.
+// It returns the verdict, and whether that is in doubt: the level is not back, but the evidence is too weak for an alert.
+func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float64, doubtful bool) {
+	s, f := t.series, &t.series.Fault
+	if told > alertAt && f.Probation == 0 {
+		return told, false
+	}
+	distance := t.distance()
+	if f.Probation == 0 {
+		t.beginFault(distance)
+	}
+	outside, atFault := t.outsideNow(), t.nearerTheFault()
+	f.Within = min(f.Within+1, backAfter) * uint8(oneIf(!outside))
+	f.Again = min(f.Again+1, 2) * uint8(oneIf(outside && atFault))
+	if outside && s.Departed || f.Again == 2 {
+		told = min(told, cmp.Or(float64(f.P), 1))
+	}
+	if s.Departed && t.m.role == noRole {
+		doubtful = outside || atFault && f.Within < backAfter || f.Unsteady && int(f.Within)*len(t.values) < backAfter
+	} else {
+		doubtful = outside && atFault
+	}
+	doubtful = doubtful && told > alertAt
+
+	switch {
+	case told <= alertAt:
+		if !s.Departed {
+			f.Unsteady, f.Seconds = f.Probation > 0, 0
+			s.Alerts = min(s.Alerts+1, restlessAlerts+1)
+		} else {
+			f.Seconds += float32(min(elapsed, 2*max(t.window, time.Duration(s.Reader.Interval))).Seconds())
+		}
+		s.Departed, f.P = true, float32(min(max(told, strongestHeld), cmp.Or(float64(f.P), 1)))
+		if move := distance - f.Stands; math.Abs(move) <= t.far {
+			f.Stands += move / levelMemory
+		}
+		f.Probation = probation
+	case doubtful || p <= suspectAt:
+		f.Probation = min(f.Probation+relapseCost, probation)
+	default:
+		s.endDeparture()
+		if f.Probation--; f.Probation == 0 {
+			*f = fault{}
+		}
+	}
+	return told, doubtful
+}
+
+func (t *sideTest) beginFault(distance float64) {
+	t.series.Fault = fault{Onset: distance, Stands: distance, Bounds: [2]float64{t.reach(high), t.reach(low)}}
+}
+
+// reach returns how far a healthy level may be from the baseline, on one side.
+func (t *sideTest) reach(side int) float64 { return max(t.bound, t.harm[side]+t.least) }
+
+func (s *series) endDeparture() {
+	if s.Departed {
+		s.Departed, s.Longest = false, max(s.Longest, s.Fault.Seconds)
+	}
+}
+
+// distance returns how far the window's level is above the baseline.
+func (t *sideTest) distance() float64 {
+	if t.unread() {
+		return MaxValue
+	}
+	return t.series.Baseline.Last - t.anchor
+}
+
+// unread reports whether most of the window's values stand for no reading.
+func (t *sideTest) unread() bool { return 2*len(t.buffers.sorted) < len(t.values) }
+
+// outsideNow reports whether the window's level is a bad one.
+func (t *sideTest) outsideNow() bool {
+	if t.m.role != noRole { // Its limit tells how many probes are lost.
+		return false
+	}
+	distance, last := t.distance(), t.series.Baseline.Last
+	for _, side := range t.m.sides {
+		t.side = side
+		move := signs[side] * distance
+		if t.events || t.m.errors() { // A healthy line has a few, and has them in bursts.
+			move *= oneIf(move > max(3*t.step, math.Abs(t.series.Fault.Onset)/4))
+		}
+		reach := t.reach(side)
+		if t.nearerTheFault() {
+			reach = min(reach, t.series.Fault.Bounds[side])
+		}
+		if t.unread() || t.dead(last) || move > reach && !(side == low && t.mostlyZero) {
+			return true
+		}
+	}
+	return false
+}
+
+// nearerTheFault reports whether the window's level is nearer to the fault's than to the baseline, where noise does not explain that.
+func (t *sideTest) nearerTheFault() bool {
+	distance, stands := t.distance(), t.series.Fault.Stands
+	return t.m.role == noRole && !t.atFormer && math.Abs(stands) > t.far && distance*math.Copysign(1, stands) > max(math.Abs(stands)/2, t.far)
+}
+
+// drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
+func (t *sideTest) drifted(silent bool) bool {
+	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
+	if t.unread() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+		return false
+	}
+	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step
+	if b.Rejoined == 0 && (math.Abs(distance) <= noise || t.m.improves(distance) && !s.Inherited) {
+		return false
+	}
+	if distance*f.Onset > 0 && math.Abs(distance) >= math.Abs(f.Onset)/2 { // Most of the fault is left.
+		return false
+	}
+	within := noise
+	if t.tolerance[low] <= clip*t.wander { // Such a tolerance says nothing about slow changes, so only the noise can.
+		within = 2 * wanderMargin * t.wander
+		within = min(max(within, leftOfFault*math.Abs(f.Onset)), mostDrift*within)
+	}
+	if s.Inherited && f.Probation == 0 { // It may be a little stale.
+		within = max(within, t.tolerance[low])
+	}
+	// It has been there while it was healthy, or the fault's own level has moved as far, and as slowly.
+	seen := b.Least-noise <= b.Last && b.Last <= b.Most+noise
+	return seen || math.Abs(distance) <= within || math.Abs(distance-(f.Stands-f.Onset)) <= noise ||
+		b.Rejoined > 0 && math.Abs(b.Last-b.Seeds[0]) <= 2*noise
+}
+
+// improves reports whether a move is known to be for the better.
+func (m *metric) improves(move float64) bool {
+	return m.config.Bad == High && move < 0 || m.config.Bad == Low && move > 0
+}
+
+// overdue reports whether accept_after makes a series' level its baseline now.
+func (s *series) overdue(m *metric, at moment) bool {
+	lasted := time.Duration(s.Fault.Seconds*1e3)*time.Millisecond + max(time.Duration(at.length), time.Duration(s.Reader.Interval))
+	if at.acceptAfter == 0 || !s.Departed || lasted < at.acceptAfter {
+		return false
+	}
+	b, reading := &s.Baseline, s.Reader.LastValue
+	dead := b.Last == 0 && b.Level > 0 && !m.signed || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
+	return !dead && !(m.limited() && m.pastLimit(b.Last) > 0)
+}
+
+// accept makes the series' present level its baseline. A probe or a link that is down becomes one that has never worked.
+func (s *series) accept(m *metric) {
+	if m.role != noRole && m.role.failure(s.Reader.LastValue) == 1 && s.Counts[limit].Outage >= faultEvidence {
+		s.Counts[limit], s.Reach = count{}, untried
+	}
+	s.forgetBaseline()
+}
+
+// acceptOverdue applies accept_after. Nobody has said that the change is harmless, so its repair is no fault either.
+func (s *series) acceptOverdue(m *metric, at moment) {
+	if old := s.Baseline.Anchor; s.overdue(m, at) {
+		s.forgetBaseline()
+		s.Baseline.Former = former{Level: old, Seconds: longestFormer, Accepted: true}
+	}
+}
+
+// wake takes the first answer of the series' line. What was learnt of a dead line says nothing of a live one.
+// But it may be only the probe that did not work, so a baseline is kept if it shows a fault, or was a live line's.
+func (s *series) wake(m *metric, start int64) {
+	b := &s.Baseline
+	held := s.HeldSince != 0 && s.HeldSince < start || s.Fault.Unsteady
+	move := b.Last - b.Level
+	cameAlive := math.Abs(move) > max(m.tolerance(b.Level), clip*b.Noise) && (len(m.sides) == 2 || m.improves(move))
+	if unlit := b.Level == 0 && b.Noise == 0 && m.live && !m.errors(); unlit || !held && (b.Noise == 0 || cameAlive) {
+		s.forgetBaseline()
+	}
+}
+
+// forgetBaseline makes the series warm up again. It keeps what the limit has counted.
+func (s *series) forgetBaseline() {
+	counted, reach := s.Counts[limit], s.Reach
+	s.forget()
+	s.Counts[limit], s.Reach = counted, reach
+}
+
+// forget drops all that the series has learnt.
+func (s *series) forget() { *s = series{Reader: s.Reader, Until: s.Until} }

@@ -1,0 +1,44 @@
+package detect
+
+import (
+	"os"
+	"slices"
+	"testing"
+)
+
+// Each file was saved by the release that it is named after, with 20 lines and no config, after 130 windows.
+// In the last 10, line 0 lost 5 dB, line 1 stopped answering, line 2 had 300 errors a second, and the link of line 3 was down.
+func TestFaultsKeepAlertingThroughAnUpgrade(t *testing.T) {
+	for _, release := range []string{"341c992", "4fb5333"} {
+		for _, downtime := range []int{0, 100} {
+			data, err := os.ReadFile("testdata/" + release + ".baselines")
+			if err != nil {
+				t.Fatal(err)
+			}
+			b := newBench(t, 0, Config{})
+			if err := b.Load(data); err != nil || len(b.Lost()) > 0 || len(b.Lines()) != 20 {
+				t.Fatal(release, err, b.Lost(), b.Lines())
+			}
+			if err := b.Load(saved(t, b.Detector)); err != nil {
+				t.Fatal(err)
+			}
+			b.window, b.metric = 130+downtime, "snr_margin_db"
+			errors := make([]float64, 20)
+			for window := range 60 {
+				faults := 4 * int(oneIf(window < 30))
+				p := b.next(func(line, second int) float64 {
+					faulty := func(which int) float64 { return oneIf(line == which && line < faults) }
+					errors[line] += float64(b.random.IntN(3)) + 300*faulty(2)
+					for name, v := range map[string]float64{"probe_success": 1 - faulty(1), "crc_errors_total": errors[line], "ifOperStatus": 1 + faulty(3)} {
+						id, _ := b.Metric(name)
+						b.Observe(line, id, timeOf(second), v)
+					}
+					return 20 - 5*faulty(0) + 0.2*b.random.NormFloat64()
+				})
+				if !(slices.Max(append([]float64{0}, p[:faults]...)) <= clearAt) || !(slices.Min(p[faults:]) > suspectAt) {
+					t.Fatalf("%s, after %d windows down, window %d: got %v, want %d faults", release, downtime, window, p, faults)
+				}
+			}
+		}
+	}
+}
