@@ -80,7 +80,7 @@ func (o *Planner) submit(ctx context.Context, head *state.Head, next *placement.
 	if err != nil {
 		return err
 	}
-	stage := state.Stage{Epoch: encoded, After: head.Current.Number}
+	stage := state.StageWithFaults{Stage: state.Stage{Epoch: encoded, After: head.Current.Number}}
 	var command state.Command = &stage
 	if len(evacuated.Collectors) > 0 {
 		command = &state.Evacuate{Stage: stage, Quarantine: evacuated}

@@ -12,7 +12,7 @@ func notice(head *state.Head, id uint32) (notice wire.ActiveFaults) {
 	}
 	for _, active := range []*state.ActiveEpoch{head.Current, head.Next} {
 		if committee := (caller{id: id}).committee(active); committee >= 0 {
-			notice = append(notice, head.Faults.Notice(active, committee)...)
+			notice = append(notice, head.Notice(active, committee)...)
 		}
 	}
 	return notice

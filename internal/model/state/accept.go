@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
-	// MaxAccepted is how many lines the remembered acceptances may name in all.
+	// MaxAccepted is how many lines one acceptance may name.
 	MaxAccepted = 20_000
-	// acceptanceLife is how long, at least, an acceptance waits for a collector
-	// that is down, unless newer ones crowd it out.
+	// acceptanceLife is how long, at least, an acceptance waits for a collector that is down.
 	acceptanceLife = 7 * 24 * time.Hour
 )
 
@@ -29,9 +29,26 @@ type Acceptance struct {
 }
 
 // Kind implements Command.
-func (*Accept) Kind() Kind { return 31 }
+func (*Accept) Kind() Kind { return 864 }
 
-func (a *Accept) apply(c *change) ([]byte, error) {
+func (a *Accept) apply(c *change) ([]byte, error) { return a.applyWith(c, a.after) }
+
+// acceptCrowding is an Accept that remembers only MaxAccepted lines in all.
+type acceptCrowding struct{ Accept }
+
+func (*acceptCrowding) Kind() Kind { return 31 }
+
+func (a *acceptCrowding) apply(c *change) ([]byte, error) {
+	return a.applyWith(c, func(earlier []Acceptance) []Acceptance {
+		from, room := len(earlier), MaxAccepted-len(a.Lines)
+		for ; from > 0 && len(earlier[from-1].Lines) <= room && !a.outlives(earlier[from-1]); from-- {
+			room -= len(earlier[from-1].Lines)
+		}
+		return append(slices.Clone(earlier[from:]), a.following(earlier))
+	})
+}
+
+func (a *Accept) applyWith(c *change, after func([]Acceptance) []Acceptance) ([]byte, error) {
 	h := c.head
 	if len(a.Lines) == 0 || len(a.Lines) > MaxAccepted {
 		return refuse("accept between 1 and %d lines at a time", MaxAccepted)
@@ -39,33 +56,53 @@ func (a *Accept) apply(c *change) ([]byte, error) {
 	if h.Current == nil || int(slices.Max(a.Lines)) >= h.Current.Inventory.Len() {
 		return refuse("there is no line with id %d", slices.Max(a.Lines))
 	}
-	h.Accepted = a.after(h.Accepted)
+	h.Accepted = after(h.Accepted)
 	h.Revision++
 	c.markFaults(a.Lines, (*word).accept)
 	return c.saveSetup()
 }
 
-// after returns the earlier acceptances that are still worth keeping, and then this one.
-func (a *Accept) after(earlier []Acceptance) []Acceptance {
-	kept, room := []Acceptance{{Serial: a.AtMS, Accept: *a}}, MaxAccepted-len(a.Lines)
-	for _, old := range slices.Backward(earlier) {
-		kept[0].Serial = max(kept[0].Serial, old.Serial+1)
-		if room -= len(old.Lines); room < 0 || a.AtMS-old.AtMS > acceptanceLife.Milliseconds() {
-			break
-		}
-		kept = append(kept, old)
+func (a *Accept) outlives(old Acceptance) bool {
+	return a.AtMS-old.AtMS > acceptanceLife.Milliseconds()
+}
+
+func (a *Accept) following(earlier []Acceptance) Acceptance {
+	next := Acceptance{Serial: a.AtMS, Accept: *a}
+	if len(earlier) > 0 {
+		next.Serial = max(next.Serial, earlier[len(earlier)-1].Serial+1)
 	}
-	slices.Reverse(kept)
-	return kept
+	return next
+}
+
+// after returns the earlier acceptances that are still worth keeping, and then this one.
+// A line stays only in its latest, so together they are never larger than the inventory.
+func (a *Accept) after(earlier []Acceptance) (kept []Acceptance) {
+	next := a.following(earlier)
+	next.Lines = slices.Compact(slices.Sorted(slices.Values(a.Lines)))
+	for _, old := range earlier {
+		old.Lines = slices.DeleteFunc(slices.Clone(old.Lines), func(line uint32) bool {
+			_, again := slices.BinarySearch(next.Lines, line)
+			return again
+		})
+		if len(old.Lines) > 0 && !a.outlives(old) {
+			kept = append(kept, old)
+		}
+	}
+	return append(kept, next)
 }
 
 // Acceptances returns those that name any of some lines, oldest first, and cut
 // down to those lines. The ids must be ascending, as a committee's are.
 func (h *Head) Acceptances(lines []uint32) (found []wire.Acceptance) {
+	if len(h.Accepted) == 0 || len(lines) == 0 {
+		return nil
+	}
+	wanted := lineset.NewBitmap(int(lines[len(lines)-1]) + 1)
+	wanted.Add(lines...)
 	for _, a := range h.Accepted {
 		var names []string
 		for _, id := range a.Lines {
-			if _, ok := slices.BinarySearch(lines, id); ok {
+			if wanted.Has(id) {
 				names = append(names, h.Current.Inventory.Name(id))
 			}
 		}

@@ -24,8 +24,8 @@ func TestAcceptancesAreOrderedAndBounded(t *testing.T) {
 	accept(100, 1, 2)
 	accept(90, 3) // A clock that is behind.
 	want(first, second)
-	accept(200, make([]uint32, MaxAccepted-1)...)
-	want(second)
-	accept(200+acceptanceLife.Milliseconds(), 4)
+	accept(200, 1, 1)
+	want(second, wire.Acceptance{Serial: 200, Lines: []string{"line-1"}})
+	accept(201+acceptanceLife.Milliseconds(), 4)
 	want()
 }

@@ -53,7 +53,7 @@ func (s *Store) Expected(head *Head, lines []uint32) (map[uint32]wire.Expected, 
 			if !head.Faults.Kept(line) {
 				continue
 			}
-			if committee, _, ok := head.Current.Position(line); !ok || head.Evacuating(committee) {
+			if committee, _, ok := head.Current.Position(line); ok && head.Evacuating(committee) {
 				continue
 			}
 			var expected *wire.Expected // It stays nil if the line has recovered since head.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/bits"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -16,7 +18,7 @@ import (
 //
 // A line's fault is active from any alert until the line has been seen well in
 // RecoveryWindows windows since its last alert, or until an operator accepts it.
-// A window in which the line is blind does not count.
+// A window in which the line is blind, or out of the inventory (faults_retired.go), does not count.
 //
 // A collector that first meets a line while it is faulty or blind cannot learn
 // what is healthy for it. Such a line is therefore owed baselines, until its
@@ -30,7 +32,12 @@ type ActiveFaults struct {
 	windows uint64
 	// blindFor counts the windows in a row in which all of so many lines were blind, and nothing else happened.
 	blindFor, lines int
-	notices         sync.Map // [2]uint64{epoch, committee} to wire.ActiveFaults
+	// issued is how many ids the last window's inventory had, or 0 if there was none since the start.
+	issued int
+	// outlastsRetirement is set by the first StageWithFaults. Until then a retired line counts as well.
+	outlastsRetirement bool
+
+	notices sync.Map // noticeKey to wire.ActiveFaults
 	// unwell has the lines that are active or blind. Unlike the blocks, it fits in the processor's cache.
 	unwell   lineset.Bitmap
 	listOnce sync.Once
@@ -91,12 +98,21 @@ func (f *ActiveFaults) Lasting(from uint32) iter.Seq[uint32] {
 		for step := range f.blocks {
 			index := (int(from/blockLines) + step) % len(f.blocks)
 			for i, w := range f.block(index) {
-				for lines := w.lasting(); lines != 0; lines &= lines - 1 {
-					if !yield(uint32(index*blockLines + 64*i + bits.TrailingZeros64(lines))) {
+				for line := range linesOf(index*blockWords+i, w.lasting()) {
+					if !yield(line) {
 						return
 					}
 				}
 			}
+		}
+	}
+}
+
+// linesOf yields the ids of some of a word's lines.
+func linesOf(index int, lines uint64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for lines != 0 && yield(uint32(64*index+bits.TrailingZeros64(lines))) {
+			lines &= lines - 1
 		}
 	}
 }
@@ -125,23 +141,33 @@ func (f *ActiveFaults) Owed(line uint32) (windows int) {
 	return max(1, windows)
 }
 
+type noticeKey struct {
+	epoch           uint64
+	committee, seen int
+}
+
 // Notice returns what the members of a committee are told. The caller must not change it.
-func (f *ActiveFaults) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
-	key := [2]uint64{active.Number, uint64(committee)}
+// A line that the last window did not cover is blind: one that is only staged, or any after a restore.
+func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
+	f := h.Faults
+	key := noticeKey{active.Number, committee, cmp.Or(f.issued, h.Current.Inventory.Len())}
+	if h.Latest != h.Last {
+		key.seen = 0
+	}
 	if notice, ok := f.notices.Load(key); ok {
 		return notice.(wire.ActiveFaults)
 	}
 	var faulty, blind []uint32
 	unwell := f.Unwell()
 	for position, line := range active.Committees[committee].Lines {
-		if !unwell.Has(line) {
+		unseen := int(line) >= key.seen
+		if !unseen && !unwell.Has(line) {
 			continue
 		}
-		w, bit := f.locate(line)
-		if w.active&bit != 0 {
+		if f.Has(line) {
 			faulty = append(faulty, uint32(position))
 		}
-		if w.blind&bit != 0 {
+		if unseen || f.Blind(line) {
 			blind = append(blind, uint32(position))
 		}
 	}
@@ -168,9 +194,14 @@ func (f *ActiveFaults) listUnwell() {
 	}
 }
 
+// covered returns how many ids there are in the blocks of an inventory, and of the staged lines that have a fault.
+func (f *ActiveFaults) covered(lines int) int {
+	return max(len(f.blocks), (lines+blockLines-1)/blockLines) * blockLines
+}
+
 // with returns f with each word of an inventory edited. It shares the blocks that stay the same.
 func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFaults {
-	next := &ActiveFaults{windows: f.windows, blocks: make([]*block, (lines+blockLines-1)/blockLines)}
+	next := &ActiveFaults{windows: f.windows, issued: f.issued, outlastsRetirement: f.outlastsRetirement, blocks: make([]*block, f.covered(lines)/blockLines)}
 	copy(next.blocks, f.blocks)
 	edited := new(block)
 	for b := range next.blocks {
@@ -204,8 +235,8 @@ func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines 
 }
 
 // after returns how the lines of an inventory stand after a window.
-func (f *ActiveFaults) after(record *wire.Record, lines int) *ActiveFaults {
-	dark := record.AllBlind && len(record.Alerts) == 0
+func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory) *ActiveFaults {
+	lines, dark := inventory.Len(), record.AllBlind && len(record.Alerts) == 0
 	if f == nil || dark && f.blindFor > RecoveryWindows && lines == f.lines {
 		return f // Every counter has run out, so a long outage costs no more than a short one.
 	}
@@ -217,12 +248,19 @@ func (f *ActiveFaults) after(record *wire.Record, lines int) *ActiveFaults {
 		blind = slices.Repeat(lineset.Bitmap{math.MaxUint64}, len(blind))
 		blind[len(blind)-1] >>= -lines & 63
 	}
-	next := f.with(lines, func(i int, w *word) {
-		if alerts[i]|blind[i]|w.active|w.alerting|w.blind != 0 {
-			w.observe(alerts[i], blind[i])
+	next := f.with(f.covered(lines), func(i int, w *word) {
+		var alerting, unseen uint64
+		if i < len(alerts) {
+			alerting, unseen = alerts[i], blind[i]
+		}
+		if f.outlastsRetirement && w.active&^(alerting|unseen) != 0 {
+			unseen |= outOfService(inventory, i, w)
+		}
+		if alerting|unseen|w.active|w.alerting|w.blind != 0 {
+			w.observe(alerting, unseen)
 		}
 	})
-	next.windows++
+	next.windows, next.issued = f.windows+1, lines
 	if next.lines = lines; dark && lines == f.lines {
 		next.blindFor = f.blindFor + 1
 	}
@@ -232,7 +270,7 @@ func (f *ActiveFaults) after(record *wire.Record, lines int) *ActiveFaults {
 // observe takes a window's record into the active faults.
 func (c *change) observe(record *wire.Record) {
 	h := c.head
-	c.setFaults(h.Faults.after(record, h.Current.Inventory.Len()), onlyCounted)
+	c.setFaults(h.Faults.after(record, h.Current.Inventory), onlyCounted)
 	c.markFaults(h.evacuating(), (*word).drop)
 }
 

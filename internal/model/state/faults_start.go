@@ -11,6 +11,8 @@ import (
 var faultCommands = []func() Command{
 	func() Command { return new(TrackFaults) },
 	func() Command { return new(KeepExpected) },
+	func() Command { return new(StageWithFaults) },
+	func() Command { return new(acceptCrowding) },
 }
 
 // TrackFaults starts the active faults. A cluster that has run without them gets
@@ -53,7 +55,7 @@ func replayFaults(r raftlog.Reader, head *Head) (*ActiveFaults, error) {
 		if err != nil {
 			return nil, err
 		}
-		if faults = faults.after(record, lines); unread {
+		if faults = faults.after(record, head.Current.Inventory); unread {
 			members, err := faultIncidentLines(r, lines)
 			if err != nil {
 				return nil, err

@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-// keyFaults holds how many windows were observed. Each block that is not all well
+// keyFaults holds how many windows were observed, and then a byte if faults outlast retirement. Each block that is not all well
 // is stored under prefixBlock and its index, with that number as it was then.
 // A block is not written again while its windows are all alike and only its
 // counters move: loading observes those windows once more.
@@ -74,7 +74,11 @@ func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool
 	if c.head.Faults = next; next == before {
 		return
 	}
-	c.tx.Set(keyFaults, next.stamped())
+	stamp := next.stamped()
+	if next.outlastsRetirement {
+		stamp = append(stamp, 1)
+	}
+	c.tx.Set(keyFaults, stamp)
 	raw, packed, deleted := make([]byte, blockBytes), make([]byte, s2.MaxEncodedLen(blockBytes)), 0
 	for index := range next.blocks {
 		was, now := before.block(index), next.block(index)
@@ -104,10 +108,11 @@ func loadFaults(r raftlog.Reader) (*ActiveFaults, error) {
 	if err != nil || stamp == nil {
 		return nil, err
 	}
-	f := new(ActiveFaults)
-	if f.windows, _, err = cutStamp(stamp); err != nil {
+	windows, rest, err := cutStamp(stamp)
+	if err != nil {
 		return nil, err
 	}
+	f := &ActiveFaults{windows: windows, outlastsRetirement: len(rest) > 0}
 	scanErr := r.Scan(numberedKey(prefixBlock, 0), numberedKey(prefixBlock, 1<<32/blockLines), false, func(key, value []byte) bool {
 		index := int(binary.BigEndian.Uint32(key[len(prefixBlock):]))
 		f.blocks = append(f.blocks, make([]*block, index+1-len(f.blocks))...)

@@ -153,7 +153,7 @@ func TestCollectorsAreToldWhichLinesAreFaultyOrBlind(t *testing.T) {
 	play(t, r, 100, nil, []uint32{7, 200})
 	told := func(wantFaulty, wantBlind []uint32) {
 		t.Helper()
-		faulty, blind, ok := r.Head().Faults.Notice(r.Head().Current, 0).Of(&wire.Duty{Epoch: 1, Lines: make([]string, 300)})
+		faulty, blind, ok := r.Head().Notice(r.Head().Current, 0).Of(&wire.Duty{Epoch: 1, Lines: make([]string, 300)})
 		if !ok || !slices.Equal(faulty, wantFaulty) || !slices.Equal(blind, wantBlind) {
 			t.Errorf("%v are faulty and %v blind (%v)", faulty, blind, ok)
 		}

@@ -80,7 +80,9 @@ func topics(command Command) []Kind {
 	case *Touch:
 		return []Kind{command.Topic}
 	case *Evacuate:
-		return []Kind{command.Stage.Kind(), command.Quarantine.Kind()}
+		return []Kind{new(Stage).Kind(), command.Quarantine.Kind()}
+	case *StageWithFaults:
+		return []Kind{new(Stage).Kind()}
 	case *BeginMemberChange:
 		return []Kind{new(SetAggregators).Kind()}
 	case *Release:

@@ -174,8 +174,8 @@ func (q *Quarantine) apply(c *change) ([]byte, error) {
 
 // Evacuate stages the move of some committees' lines and quarantines their members, or does neither.
 type Evacuate struct {
-	Stage      Stage      `json:"stage"`
-	Quarantine Quarantine `json:"quarantine"`
+	Stage      StageWithFaults `json:"stage"`
+	Quarantine Quarantine      `json:"quarantine"`
 }
 
 // Kind implements Command.

@@ -1,0 +1,96 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// stageLines stages an inventory of 1,024 lines less line-5, and some more. It returns what activates it.
+func stageLines(t *testing.T, r *statetest.Replica, more ...string) state.Command {
+	names := slices.Concat([]string{"line"}, more)
+	for id := range 1024 {
+		if id != 5 {
+			names = append(names, fmt.Sprint("line-", id))
+		}
+	}
+	commands := statetest.ChangeLines(r.Head(), strings.Join(names, "\n"))
+	r.Must(t, &state.StageWithFaults{Stage: *commands[0].(*state.Stage)})
+	return commands[1]
+}
+
+func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
+	r := faultsReplica(t, 1024, 3, 3)
+	play(t, r, 3, []uint32{5}, nil)
+	r.Must(t, keep(r, 5, wire.Expected{Complete: true, Worked: []string{"link_up"}}))
+	r.Must(t, stageLines(t, r))
+	play(t, r, 100, nil, nil)
+	r = r.Restarted(t)
+	play(t, r, 100, nil, nil)
+
+	const again = 1024 // Its new id is in a block of its own.
+	activate := stageLines(t, r, "line-5").(*state.Activate)
+	play(t, r, 100, nil, nil)
+	for _, r := range []*statetest.Replica{r, r.Restarted(t)} {
+		faulty, blind, _ := r.Head().Notice(r.Head().Next, 0).Of(&wire.Duty{Epoch: activate.Epoch, Lines: make([]string, 1024)})
+		found := must.Get(r.Expected(r.Head(), []uint32{again}))
+		if last := []uint32{1023}; !slices.Equal(faulty, last) || !slices.Equal(blind, last) || len(found[again].Worked) != 1 {
+			t.Fatalf("while it is staged, %v are faulty, %v are blind, and the log holds %+v", faulty, blind, found)
+		}
+	}
+
+	activate.First = r.Head().Last + 2
+	r.Must(t, activate)
+	play(t, r, 1+state.RecoveryWindows, nil, nil)
+	r.Must(t, stageLines(t, r))
+	play(t, r, 1, nil, nil)
+	stageLines(t, r, "line-5")
+	if faults := r.Head().Faults; faults.Has(again) || faults.Has(again+1) {
+		t.Error("a fault that had ended came back with the line")
+	}
+}
+
+func TestALineThatNoWindowHasCoveredIsToldAsBlind(t *testing.T) {
+	r := faultsReplica(t, 1024, 3, 3)
+	blind := func(active *state.ActiveEpoch) int {
+		_, blind, _ := r.Head().Notice(active, 0).Of(&wire.Duty{Epoch: active.Number, Lines: make([]string, 1024)})
+		return len(blind)
+	}
+	play(t, r, 1, nil, nil)
+	stageLines(t, r, "new")
+	if got := blind(r.Head().Next); got != 1 {
+		t.Errorf("%d lines are blind while one is added", got)
+	}
+	r.Must(t, &state.Lose{Through: r.Head().Last + 10})
+	if got := blind(r.Head().Current); got != 1024 {
+		t.Errorf("%d lines are blind after a restore", got)
+	}
+}
+
+func TestNoAcceptanceCrowdsAnotherOut(t *testing.T) {
+	r := faultsReplica(t, state.MaxAccepted+1, 3, 3)
+	all := r.Head().Current.Committees[0].Lines
+	r.Must(t, &state.Accept{Lines: all[1:]}, &state.Accept{Lines: all[:1]})
+	if got := r.Restarted(t).Head().Acceptances(all); len(got) != 2 || len(got[0].Lines) != state.MaxAccepted {
+		t.Errorf("%d acceptances are left", len(got))
+	}
+}
+
+func TestAStoredAcceptanceAppliesAsItDid(t *testing.T) {
+	r := faultsReplica(t, state.MaxAccepted+1, 3, 3)
+	all := r.Head().Current.Committees[0].Lines
+	for _, lines := range [][]uint32{all[2:], all[:1], all[:1], all[1:2]} {
+		entry := must.Get(state.Encode(&state.Accept{Lines: lines}))
+		entry[1], entry[2] = 0, 31
+		r.Must(t, must.Get(state.Decode(entry)))
+	}
+	if got := r.Head().Acceptances(all); len(got) != 3 || got[2].Serial != 3 {
+		t.Errorf("the log holds %v", got)
+	}
+}
