@@ -43,17 +43,21 @@ type Collector struct {
 	tally    tally
 	reasons  reasons
 	started  time.Time
-	faults   func() wire.ActiveFaults // the uplink's
-	ask      func(wire.Handover)      // likewise
-	now      func() time.Time         // likewise
+	onDisk   []byte                            // the doubts that go with the saved baselines; only save uses it
+	faults   func() (wire.ActiveFaults, int64) // the uplink's
+	ask      func(wire.Handover)               // likewise
+	now      func() time.Time                  // likewise
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
 	lineTable    lineTable
 	doubts       doubts
 	rechecks     rechecks
-	unsaved      bool  // a doubt has moved on since the last save
-	askAt        int64 // the first window in which to ask for more baselines
+	pending      acceptances
+	absent       absences
+	running      time.Time // since when, by the cluster's time
+	unsaved      bool      // a doubt has moved on since the last save
+	askAt        int64     // the first window in which to ask for more baselines
 	readings     []reading
 	sources      sources
 	skew         time.Duration // the cluster's clock less this machine's, in whole seconds

@@ -67,12 +67,16 @@ func newBench(t *testing.T, data string, a *wire.Assignment) *bench {
 const unheard = detect.Direction("ignored")
 
 func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direction) *bench {
+	return newBenchWith(t, data, a, rules{"dsl_uptime": {Ignore: true}, "dsl_snr": {Bad: bad, Ignore: bad == unheard}})
+}
+
+func newBenchWith(t *testing.T, data string, a *wire.Assignment, config rules) *bench {
 	b := &bench{t: t, random: rand.New(rand.NewPCG(1, 2)), polled: a.Lines, every: time.Second, flush: time.Second}
 	var err error
 	b.Collector, err = New(Config{
 		Uplink: uplink.Config{Logger: slog.New(slog.NewTextHandler(&b.log, nil))},
 		Window: window, Data: data,
-		Test: detect.Config{Metrics: map[string]detect.MetricConfig{"dsl_uptime": {Ignore: true}, "dsl_snr": {Bad: bad, Ignore: bad == unheard}}},
+		Test: detect.Config{Metrics: config},
 		OnReport: func(r wire.Report) {
 			b.reportsMu.Lock()
 			defer b.reportsMu.Unlock()
@@ -84,6 +88,7 @@ func newBenchFor(t *testing.T, data string, a *wire.Assignment, bad detect.Direc
 	}
 	b.handler = b.Handler(Feeds{Naming: feed.DefaultNaming()})
 	b.now = func() time.Time { return time.Now().Add(time.Duration(b.ahead.Load())) }
+	b.tell(nil)
 	b.assign(a)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -333,9 +338,14 @@ func TestAFaultSurvivesARestart(t *testing.T) {
 	if err := os.WriteFile(path, saved, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := New(Config{Window: window, Data: data}); err == nil || !strings.Contains(err.Error(), path) {
-		t.Errorf("damaged baselines gave %v, want an error that names the file", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := meetFaulty(t, data, detect.Both)
+		b.stop()
+		kept, _ := os.ReadFile(disk(data).path(damagedFile))
+		if !bytes.Equal(kept, saved) || !strings.Contains(b.log.String(), disk(data).path(damagedFile)) {
+			t.Errorf("damaged baselines were not set aside, or the log does not say where: %s", &b.log)
+		}
+	})
 }
 
 func TestAnAcceptanceActsOnce(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 // The files of a collector's data folder.
 const (
 	baselinesFile = "baselines"
+	damagedFile   = "baselines.damaged"
 	doubtsFile    = "doubts.json"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
@@ -38,17 +39,14 @@ func (d disk) read(name string) ([]byte, error) {
 	return data, err
 }
 
-// jsonVersion is the "version" of each JSON file.
-const jsonVersion = 1
-
-// readJSON leaves value alone if the file was never written.
-func (d disk) readJSON(name string, value any) error {
+// readJSON reads a file of any version from 1 to the newest. It leaves value alone if the file was never written.
+func (d disk) readJSON(name string, newest int, value any) error {
 	data, err := d.read(name)
 	if data == nil {
 		return err
 	}
 	var file struct{ Version int }
-	if json.Unmarshal(data, &file) != nil || file.Version != jsonVersion || json.Unmarshal(data, value) != nil {
+	if json.Unmarshal(data, &file) != nil || file.Version < 1 || file.Version > newest || json.Unmarshal(data, value) != nil {
 		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", d.path(name))
 	}
 	return nil

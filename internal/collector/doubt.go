@@ -11,7 +11,7 @@ import (
 
 // A baseline that is learnt during a fault takes the fault for normal. So a line
 // that is new to this collector is in doubt until the cluster has seen it well
-// while its baselines here were warm.
+// in a window in which its baselines here were warm.
 //
 // If the cluster finds it faulty or blind before that, the collector asks what
 // its committee expected of it, and tests it against that (inherit.go). Until it
@@ -56,22 +56,26 @@ type doubt struct {
 	p         float64 // the last verdict: NaN for none, and 0 before the first window
 	outlierIn int64   // the last window in which it was an outlier
 	verdicts  int     // that count towards its trial, or that it has given as a witness
+	warmIn    int64   // the window since which its baselines have been warm, or 0
+	disputes  int     // answers in a row that called it disputed (dispute.go)
+	returned  bool    // its baselines are from before an absence (absent.go)
 
 	askAt     int64           // the first window in which to ask for its baselines
 	inherited bool            // some baseline came from its committee
 	complete  bool            // and it needs no other
-	departed  []wire.Baseline // those of them that the line had left
+	expected  []wire.Baseline // those that are on trial
 
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
-	saw        bool              // it was witnessing against inherited baselines when it was saved
 	unreached  int               // windows for which it has never answered
 }
 
 // vouches reports whether a healthy verdict on the line can be believed. A line that is not in doubt has a nil d.
-func (d *doubt) vouches() bool { return d == nil || d.stage == witnessing || d.stage == learning }
+func (d *doubt) vouches() bool {
+	return d == nil || d.stage == witnessing || d.stage == learning && d.disputes == 0
+}
 
 func clearFault(value float64) bool {
 	p, err := fdr.ParseP(value)
@@ -80,11 +84,11 @@ func clearFault(value float64) bool {
 
 // withhold returns a window's p-values, by line table index, without those that
 // cannot be trusted. The caller holds the lock.
-func (c *Collector) withhold(window int64, values []float64) []float64 {
-	if len(c.doubts)+len(c.rechecks) == 0 {
-		return values
+func (c *Collector) withhold(window int64, found []float64) []float64 {
+	if len(c.doubts)+len(c.rechecks)+len(c.pending) == 0 {
+		return found
 	}
-	values = slices.Clone(values)
+	values := slices.Clone(found)
 	cut := c.lineTable.cut()
 	for name, d := range c.doubts {
 		line := c.lineTable.index[name]
@@ -99,32 +103,41 @@ func (c *Collector) withhold(window int64, values []float64) []float64 {
 		}
 		d.worse = outlier // Unless reconsider finds otherwise.
 	}
-	c.withholdUnchecked(values)
+	c.withholdUnchecked(found, values)
+	c.withholdAccepted(values)
 	return values
 }
+
+// newsWindows is how long the cluster's news of a window may take.
+func (c *Collector) newsWindows() int64 { return newsDelay + int64(wire.StatusDelay/c.config.Window) }
 
 // reconsider moves each doubt on, by the window before this one and the cluster's news. The caller holds the lock.
 func (c *Collector) reconsider(window int64) {
 	if len(c.doubts) == 0 {
 		return
 	}
-	news, judge := c.lineTable.faultNotice(c.faults()), levelJudge{typical: c.typicalLevel, asked: map[string]float64{}}
+	news, judge := c.news(), levelJudge{others: c.healthyLevels, asked: map[string][]float64{}}
 	if news.stale {
 		return
 	}
 	var met []string
+	disputable := false
 	for name, d := range c.doubts {
 		line, before := c.lineTable.index[name], d.stage
 		switch faulty := news.faulty.Has(uint32(line)); {
-		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= newsDelay+int64(wire.StatusDelay/c.config.Window):
+		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= c.newsWindows():
 			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
 		case faulty && d.stage == learning:
 			*d, met = doubt{stage: unsure}, append(met, name)
-		case d.stage != learning && news.recovered(line), d.saw && news.onlyBlind(line): // The fault may have ended since the save.
-			*d = doubt{stage: learning, inherited: d.inherited || d.saw, p: d.p}
+		case d.returned && news.recovered(line) && c.lineTable.coming(line): // Its own committee sees it well.
+			c.detector.Relearn(line)
+			*d = doubt{stage: learning}
+		case d.stage != learning && news.recovered(line):
+			*d = doubt{stage: learning, inherited: d.inherited, complete: d.complete, p: d.p}
 		}
+		disputable = disputable || (window%askAgain == 0 || !d.heard) && c.mayBeDisputed(line, d, news)
 		d.heard = true
-		ended := c.resolve(line, d, news, &judge)
+		ended := c.resolve(window-1, line, d, news, &judge)
 		if c.unsaved = c.unsaved || ended || d.stage == witnessing && before != witnessing; ended {
 			delete(c.doubts, name)
 		}
@@ -133,23 +146,33 @@ func (c *Collector) reconsider(window int64) {
 		slices.Sort(met)
 		c.logger.Info("these lines were faulty before this collector knew them, so it asks for their baselines", "lines", len(met), "first", met[:min(len(met), 5)])
 	}
-	c.askForBaselines(window, news)
+	if c.askForBaselines(window, news); disputable {
+		c.askForDisputes()
+	}
 }
 
-// resolve takes a line's last verdict into its doubt, and reports whether that ends it.
-func (c *Collector) resolve(line int, d *doubt, news *faultNotice, judge *levelJudge) (ended bool) {
+// resolve takes a line's verdict in a window into its doubt, and reports whether that ends it.
+func (c *Collector) resolve(window int64, line int, d *doubt, news *faultNotice, judge *levelJudge) (ended bool) {
 	judged := d.p > 0
 	switch d.stage {
 	case learning:
+		if c.detector.Learning(line, longestPoll) {
+			d.warmIn = 0
+		} else if judged && d.warmIn == 0 {
+			d.warmIn = window
+		}
 		// A line that is still coming may have a metric that has not been polled yet.
-		if !judged || news.blind.Has(uint32(line)) || line >= len(c.lineTable.assignment.Lines) {
+		if !judged || news.blind.Has(uint32(line)) || c.lineTable.coming(line) {
 			return false
 		}
 		if !d.inherited || d.p > c.lineTable.cut() {
-			return !c.detector.Learning(line, longestPoll)
+			return d.warmIn != 0 && d.warmIn <= news.window
 		}
 		// The others see the line well, so if this goes on, their baselines do not fit what this collector measures.
-		if d.verdicts++; d.verdicts > trialWindows {
+		if news.recovered(line) && news.window >= window-c.newsWindows() {
+			d.verdicts++
+		}
+		if d.verdicts > trialWindows {
 			c.detector.Relearn(line)
 			*d = doubt{stage: learning, heard: true}
 		}
@@ -177,21 +200,22 @@ func (c *Collector) resolve(line int, d *doubt, news *faultNotice, judge *levelJ
 // Those may be too wide to show a faint fault, but their silence is then no repair.
 func (c *Collector) stillDeparted(line int, d *doubt) bool {
 	own := c.detector.Baselines(line)
-	return slices.ContainsFunc(d.departed, func(b wire.Baseline) bool {
+	return slices.ContainsFunc(d.expected, func(b wire.Baseline) bool {
 		level, ok := levelOf(own, b.Metric)
-		better := level.Bad == detect.High && b.Now < b.Usual || level.Bad == detect.Low && b.Now > b.Usual
-		return ok && (b.Alerting || !better) && math.Abs(b.Now-b.Usual) > min(b.Noise, movedShare*math.Abs(b.Usual)) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
+		return ok && departed(b, level.Bad) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
 	})
 }
 
 // awaitRepair reports whether an unsure line has improved, and new baselines have borne that out.
 func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired bool) {
 	levels := slices.DeleteFunc(c.detector.Baselines(line), overflowed)
+	d.worse = d.worse && !judge.mayBeRepair(d.baselines, levels, c.detector.Why(line))
 	switch {
 	case c.detector.Unreached(line) && !clearFault(d.p):
 		d.unreached++
 	case d.unreached >= deadWindows: // It was dead, and its first answer has started its baselines afresh.
-		c.witness(line, d)
+		*d = doubt{stage: witnessing, heard: true, askAt: d.askAt}
+		c.recheckUnseen(line)
 	case clearFault(d.p) && len(levels)+len(d.baselines) == 0: // The fault is past a limit, and needs no baseline.
 		d.stage = witnessing
 	case d.relearning && judge.improved(d.baselines, levels, usual) && !c.detector.Learning(line, longestPoll):
@@ -205,9 +229,8 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 	return false
 }
 
-// typicalLevel returns the median baseline of a metric on the lines that have no known fault, or NaN.
-func (c *Collector) typicalLevel(metric string) float64 {
-	var all []float64
+// healthyLevels returns, in order, the baselines of a metric on the lines that have no known fault.
+func (c *Collector) healthyLevels(metric string) (all []float64) {
 	for line, name := range c.lineTable.lines {
 		if !c.doubts[name].vouches() {
 			continue
@@ -216,11 +239,8 @@ func (c *Collector) typicalLevel(metric string) float64 {
 			all = append(all, level.Usual)
 		}
 	}
-	if len(all) == 0 {
-		return math.NaN()
-	}
 	slices.Sort(all)
-	return all[len(all)/2]
+	return all
 }
 
 // withheld counts the lines that the collector cannot call healthy. The caller holds the lock.

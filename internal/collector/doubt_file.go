@@ -1,75 +1,131 @@
 package collector
 
 import (
+	"cmp"
+	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// savedDoubts is doubts on the disk. A line that has baselines and is not named in it is trusted.
-//
-// It is written before the baselines, so it never says that any were inherited:
-// a collector that starts asks for those again.
+// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo.
+const doubtsVersion = 2
+
+// savedDoubts says how far one file of baselines can be trusted. A line that is not named in it is trusted.
 type savedDoubts struct {
 	Version int `json:"version"`
+	// Baselines is that file's checksum. The doubts are written first, so Before has those of the file that it replaces.
+	Baselines uint32          `json:"baselines"`
+	Before    json.RawMessage `json:"before,omitempty"`
+	// Accepted is the serial of the last acceptance that the baselines reflect.
+	Accepted int64 `json:"accepted"`
 	// Untried lists, in order, the lines that have no known fault.
-	Untried []string               `json:"untried,omitempty"`
-	Doubted map[string]*savedDoubt `json:"doubted,omitempty"`
-	// Rechecks has the faulty lines whose recheck is unfinished, and for how long each must be calm.
-	Rechecks map[string]time.Duration `json:"rechecks,omitempty"`
+	Untried  []string                `json:"untried,omitempty"`
+	Doubted  map[string]*savedDoubt  `json:"doubted,omitempty"`
+	Rechecks map[string]savedRecheck `json:"rechecks,omitempty"`
+	Pending  acceptances             `json:"pending,omitempty"`
+	Absent   absences                `json:"absent,omitempty"`
 }
 
+// A savedDoubt that is neither Witness nor Trying is unsure.
 type savedDoubt struct {
-	// Witness says that the collector sees the line's fault by its own means.
-	Witness bool `json:"witness,omitempty"`
-	// Heir says that it sees it against inherited baselines.
-	Heir       bool              `json:"heir,omitempty"`
+	Witness    bool              `json:"witness,omitempty"`
+	Trying     bool              `json:"trying,omitempty"`
+	Inherited  bool              `json:"inherited,omitempty"`
+	Complete   bool              `json:"complete,omitempty"`
+	Expected   []wire.Baseline   `json:"expected,omitempty"`
 	Levels     []detect.Baseline `json:"levels,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
 }
 
+type savedRecheck struct {
+	Need    time.Duration `json:"need"`
+	Unseen  bool          `json:"unseen,omitempty"`
+	Awaited []string      `json:"awaited,omitempty"`
+}
+
 // savedDoubts shares memory with the collector. The caller holds the lock.
-func (c *Collector) savedDoubts() savedDoubts {
-	s := savedDoubts{Version: jsonVersion, Doubted: map[string]*savedDoubt{}, Rechecks: map[string]time.Duration{}}
+func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
+	s := savedDoubts{
+		Version: doubtsVersion, Baselines: baselines, Accepted: c.accepted,
+		Doubted: map[string]*savedDoubt{}, Rechecks: map[string]savedRecheck{}, Pending: c.pending, Absent: c.absent,
+	}
 	for name, r := range c.rechecks {
 		if r.faulty {
-			s.Rechecks[name] = r.need
+			s.Rechecks[name] = savedRecheck{r.need, r.unseen, slices.Collect(maps.Keys(r.awaited))}
 		}
 	}
 	for name, d := range c.doubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			sees := d.stage == witnessing
-			s.Doubted[name] = &savedDoubt{Witness: sees && !d.inherited, Heir: sees && d.inherited || d.saw, Levels: d.baselines, Relearning: d.relearning}
+			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.expected, d.baselines, d.relearning}
 		}
 	}
 	slices.Sort(s.Untried)
 	return s
 }
 
-// restoreDoubts follows the loading of the baselines.
-func (c *Collector) restoreDoubts(s savedDoubts) {
+// about returns the doubts that go with a file of baselines, or nil if s has none. accepted is the memo's.
+func (s savedDoubts) about(baselines uint32, accepted *int64) *savedDoubts {
+	before := s.Before
+	switch s.Before = nil; {
+	case s.Version == 1:
+		s.Version, s.Baselines, s.Accepted = doubtsVersion, baselines, *cmp.Or(accepted, new(int64(unknownSerial)))
+		return &s
+	case s.Version == doubtsVersion && s.Baselines == baselines:
+		return &s
+	}
+	var earlier savedDoubts
+	if json.Unmarshal(before, &earlier) != nil {
+		return nil
+	}
+	return earlier.about(baselines, accepted)
+}
+
+// restoreDoubts follows the loading of the baselines. With no doubts to go with those, any may have been learnt during a fault.
+func (c *Collector) restoreDoubts(s *savedDoubts) {
 	lines := c.detector.Lines()
-	c.doubts, c.rechecks = doubts{}, rechecks{}
-	for name, need := range s.Rechecks {
-		c.rechecks[name] = &recheck{need: need}
+	c.doubts, c.rechecks, c.pending, c.absent = doubts{}, rechecks{}, acceptances{}, absences{}
+	if s == nil {
+		for _, name := range lines {
+			c.doubts[name], c.accepted = &doubt{inherited: true}, unknownSerial
+		}
+		return
+	}
+	c.accepted = s.Accepted
+	maps.Copy(c.pending, s.Pending)
+	maps.Copy(c.absent, s.Absent)
+	for name, saved := range s.Rechecks {
+		r := &recheck{need: saved.Need, unseen: saved.Unseen, faulty: true}
+		for _, metric := range saved.Awaited {
+			if !c.detector.Ignores(metric) {
+				r.await(metric, time.Time{})
+			}
+		}
+		c.rechecks[name] = r
 	}
 	for _, name := range lines {
-		_, untried := slices.BinarySearch(s.Untried, name)
-		switch d := s.Doubted[name]; {
-		case d != nil && d.Witness:
-			c.doubts[name] = &doubt{stage: witnessing}
-		case d != nil:
-			c.doubts[name] = &doubt{stage: unsure, saw: d.Heir, baselines: d.Levels, relearning: d.Relearning}
-		case untried:
+		if _, untried := slices.BinarySearch(s.Untried, name); untried {
 			c.doubts[name] = new(doubt)
+		} else if d := s.Doubted[name]; d != nil {
+			c.doubts[name] = d.restored()
 		}
 	}
-	for _, line := range c.detector.Lost() { // A new config may have dropped the baseline that shows a fault.
-		if name := lines[line]; c.doubts[name].vouches() {
-			c.doubts[name] = new(doubt)
-		}
+	for _, line := range c.detector.Lost() {
+		c.doubts[lines[line]] = new(doubt)
 	}
+}
+
+func (s *savedDoubt) restored() *doubt {
+	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, expected: s.Expected, baselines: s.Levels, relearning: s.Relearning}
+	if s.Witness {
+		d.stage = witnessing
+	} else if s.Trying {
+		d.stage = trying
+	}
+	return d
 }

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -17,7 +16,9 @@ var l3 = []uint32{3}
 func (b *bench) tell(faults wire.ActiveFaults) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.faults = func() wire.ActiveFaults { return faults }
+	b.faults = func() (wire.ActiveFaults, int64) {
+		return faults, b.lineTable.assignment.Schedule().LastClosed(b.now())
+	}
 }
 
 func troubleOf(faulty, blind []uint32) wire.ActiveFaults {
@@ -111,9 +112,6 @@ func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
 		b := newBench(t, data, a)
 		b.poll(warmUp)
 		b.stop()
-		if err := os.Remove(disk(data).path(doubtsFile)); err != nil { // As an older build leaves the folder.
-			t.Fatal(err)
-		}
 		b = newBench(t, data, a)
 		b.tell(troubleOf(l3, l3))
 		b.poll(warmUp)
@@ -168,4 +166,33 @@ func TestOnlyALaterAcceptanceEndsADoubt(t *testing.T) {
 		b.poll(window)
 		b.wantLast(nil, nil)
 	})
+}
+
+// The aggregators are down while the collector learns its lines, and L3 fails meanwhile.
+func TestOldNewsEndsNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchOn(t, "", nil)
+		last := b.schedule().LastClosed(b.now())
+		b.mu.Lock()
+		b.faults = func() (wire.ActiveFaults, int64) { return troubleOf(nil, nil), last }
+		b.mu.Unlock()
+		b.shift = map[string]float64{"L3": -15}
+		b.poll(warmUp)
+		b.tell(troubleOf(l3, nil))
+		b.neverPasses(10, -15)
+	})
+}
+
+func TestAMetricThatCanNeverWarmUpIsNotWaitedFor(t *testing.T) {
+	for metric, value := range (levels{"ifSpeed": 1<<32 - 1, "attainable_snr": 0}) {
+		synctest.Test(t, func(t *testing.T) {
+			b, all := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, metric: value}
+			b.feedLevels(detect.WarmUp+3, all, all)
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			if b.detector.Learning(3, longestPoll) {
+				t.Errorf("a line whose %s is %v is still learning", metric, value)
+			}
+		})
+	}
 }

@@ -1,9 +1,6 @@
 package collector
 
-import (
-	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/wire"
-)
+import "github.com/quorvet/quorvet/internal/model/lineset"
 
 // faultNotice is a wire.ActiveFaults by line table index.
 type faultNotice struct {
@@ -12,10 +9,15 @@ type faultNotice struct {
 	told bool
 	// stale says that it is about another assignment, for the moment that a fetch takes.
 	stale bool
+	// window is the last that it is sure to cover.
+	window int64
 }
 
-func (r lineTable) faultNotice(faults wire.ActiveFaults) *faultNotice {
-	n := &faultNotice{faulty: lineset.NewBitmap(len(r.lines)), blind: lineset.NewBitmap(len(r.lines)), told: faults != nil}
+// news returns the cluster's latest word. The caller holds the lock.
+func (c *Collector) news() *faultNotice {
+	r := c.lineTable
+	faults, window := c.faults()
+	n := &faultNotice{faulty: lineset.NewBitmap(len(r.lines)), blind: lineset.NewBitmap(len(r.lines)), told: faults != nil, window: window}
 	for _, duty := range r.assignment.Duties() {
 		faulty, blind, ok := faults.Of(duty)
 		n.stale = n.stale || n.told && !ok && len(duty.Lines) > 0

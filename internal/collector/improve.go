@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A level has moved when it differs by so many times its noise, and by such a share of its size.
@@ -15,9 +16,32 @@ const (
 
 // A levelJudge tells a repair from any other change, by the collector's own data.
 type levelJudge struct {
-	// typical gives a metric's level on the collector's other lines, or NaN.
-	typical func(metric string) float64
-	asked   map[string]float64 // its answers so far
+	// others gives a metric's levels on the collector's other lines, in order.
+	others func(metric string) []float64
+	asked  map[string][]float64 // its answers so far
+}
+
+// usual returns the least, the median and the greatest level of a metric on the other lines. They are NaN if there is none.
+func (j *levelJudge) usual(metric string) (least, median, most float64) {
+	all, asked := j.asked[metric]
+	if !asked {
+		all = j.others(metric)
+		j.asked[metric] = all
+	}
+	if len(all) == 0 {
+		return math.NaN(), math.NaN(), math.NaN()
+	}
+	return all[0], all[len(all)/2], all[len(all)-1]
+}
+
+// departed reports whether a handed-over metric was away from its baseline. A faint fault can alert in the cluster and
+// in no one collector's test, so one that was not alerting counts too. It must then pass both marks, and be for the worse.
+func departed(b wire.Baseline, bad detect.Direction) bool {
+	move, share := b.Now-b.Usual, movedShare*math.Abs(b.Usual)
+	if b.Alerting {
+		return math.Abs(move) > min(b.Noise, share)
+	}
+	return math.Abs(move) > max(b.Noise, share) && (bad != detect.High || move > 0) && (bad != detect.Low || move < 0)
 }
 
 func now(l detect.Baseline) float64   { return l.Now }
@@ -39,7 +63,7 @@ func (j *levelJudge) improved(before, after []detect.Baseline, value func(detect
 }
 
 // better takes a metric that is bad in both directions to have improved if it
-// has gone at least half of the way to the other lines.
+// has gone at least half of the way to the other lines, or has come to lie among them.
 func (j *levelJudge) better(level detect.Baseline, from, to float64) bool {
 	switch level.Bad {
 	case detect.High:
@@ -47,12 +71,24 @@ func (j *levelJudge) better(level detect.Baseline, from, to float64) bool {
 	case detect.Low:
 		return to > from
 	}
-	typical, asked := j.asked[level.Metric]
-	if !asked {
-		typical = j.typical(level.Metric)
-		j.asked[level.Metric] = typical
-	}
-	return math.Abs(to-typical) <= math.Abs(from-typical)/2
+	least, median, most := j.usual(level.Metric)
+	among := func(v float64) bool { return least-movedNoises*level.Noise <= v && v <= most+movedNoises*level.Noise }
+	return math.Abs(to-median) <= math.Abs(from-median)/2 || among(to) && !among(from)
+}
+
+// mayBeRepair reports whether all the causes of an outlier may be a return to a healthy level that nobody here has seen.
+// For a metric that is bad both ways any move may, unless the line was far beyond all others and has gone further.
+func (j *levelJudge) mayBeRepair(before, after, causes []detect.Baseline) bool {
+	return len(causes) > 0 && !slices.ContainsFunc(causes, func(cause detect.Baseline) bool {
+		old, had := levelOf(before, cause.Metric)
+		level, has := levelOf(after, cause.Metric)
+		if !had || !has || level.Bad == detect.High || level.Bad == detect.Low {
+			return true
+		}
+		least, _, most := j.usual(cause.Metric)
+		far := max(most-least, movedShare*math.Abs(old.Usual), movedNoises*old.Noise)
+		return old.Usual < least-far && level.Now < old.Usual || old.Usual > most+far && level.Now > old.Usual
+	})
 }
 
 func levelOf(levels []detect.Baseline, metric string) (detect.Baseline, bool) {

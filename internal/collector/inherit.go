@@ -57,6 +57,9 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 	if len(message.Asked) > 0 {
 		return c.offer(message, lines)
 	}
+	if message.Disputes {
+		c.takeDisputes(lines, message.Disputed)
+	}
 	for position, name := range lines {
 		if expected, ok := message.Answers[uint32(position)]; ok {
 			c.inherit(name, expected)
@@ -84,30 +87,58 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		return
 	}
 	wasUnsure := d.stage == unsure
-	if wasUnsure && expected.Complete && len(expected.Baselines) == 0 {
-		c.witness(line, d)
-	} else if wasUnsure {
-		*d = doubt{stage: trying, heard: true, departed: slices.DeleteFunc(slices.Clone(paired), nearBaseline)}
+	if wasUnsure {
+		*d = doubt{stage: trying, heard: true, returned: d.returned}
 	}
 	d.askAt, d.complete = never, expected.Complete
+	var awaited []string
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that. One that saw the line well needs no spare.
-		if level, ok := levelOf(own, b.Metric); wasUnsure || !b.Spare && (!ok || !level.Alerting || d.stage != witnessing) {
-			c.detector.Inherit(line, detect.Baseline{
-				Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Alerting: b.Alerting, Now: b.Now,
-			})
-			d.inherited = true
+		level, ok := levelOf(own, b.Metric)
+		wanted := wasUnsure || !b.Spare && (!ok || !level.Alerting || d.stage != witnessing)
+		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
+			continue
 		}
+		if wasUnsure {
+			d.expected = append(d.expected, b)
+		}
+		if d.inherited = true; b.Alerting {
+			c.detector.Hold(line, b.Metric, c.now())
+		}
+		if !b.Stopped {
+			awaited = append(awaited, b.Metric)
+		}
+	}
+	if wasUnsure && expected.Complete && len(d.expected) == 0 {
+		d.stage = witnessing // Its fault needs no baseline.
 	}
 	for _, metric := range expected.Worked {
 		c.detector.InheritWorked(line, metric)
 		d.inherited = d.inherited || !slices.Contains(worked, metric)
 	}
+	if !wasUnsure {
+		return
+	}
+	for _, metric := range expected.Failing {
+		if c.detector.Hold(line, metric, c.now()) {
+			awaited = append(awaited, metric)
+		}
+	}
+	c.recheckUnseen(line, awaited...)
 }
 
-// nearBaseline reports whether a metric showed no sign of its line's fault. A faint fault can alert in the cluster, and not in one collector's test.
-func nearBaseline(b wire.Baseline) bool {
-	return !b.Alerting && math.Abs(b.Now-b.Usual) <= max(b.Noise, movedShare*math.Abs(b.Usual))
+func fromWire(b wire.Baseline) detect.Baseline {
+	return detect.Baseline{
+		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays,
+		Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
+	}
+}
+
+func toWire(b detect.Baseline) wire.Baseline {
+	return wire.Baseline{
+		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays,
+		Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped,
+	}
 }
 
 // offer answers a question for as many of its lines as fit in a frame.
@@ -120,7 +151,7 @@ func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover
 	if n := len(c.readings); n > 0 && c.readings[n-1].lineTable.assignment == c.lineTable.assignment {
 		last = c.readings[n-1].values()
 	}
-	news := c.lineTable.faultNotice(c.faults())
+	news := c.news()
 	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool {
 		if int64(position) >= int64(len(lines)) {
 			return true
@@ -142,21 +173,24 @@ func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover
 	return answer
 }
 
-// expected returns what a new collector must be told of a line. While a fault shows, the baselines of the other metrics are spare.
-func (c *Collector) expected(line int, faulty bool) (e wire.Expected) {
-	d := c.doubts[c.lineTable.lines[line]]
-	if e.Complete = d.vouches(); !e.Complete {
-		return e
+// expected returns what a new collector must be told of a line, if this one can tell its fault from its health.
+func (c *Collector) expected(line int, faulty bool) wire.Expected {
+	name := c.lineTable.lines[line]
+	if !c.doubts[name].vouches() || c.rechecks.holds(name) && len(c.rechecks[name].awaited) > 0 {
+		return wire.Expected{}
 	}
-	levels := c.detector.Baselines(line)
+	return c.known(line, faulty)
+}
+
+// known returns what the detector holds of a line. While a fault shows, the baselines of the other metrics are spare.
+func (c *Collector) known(line int, faulty bool) wire.Expected {
+	d, levels := c.doubts[c.detector.Lines()[line]], c.detector.Baselines(line)
 	// A witness that has only just met the line may not have had a sample of its levels yet.
 	unmet := d != nil && d.stage == witnessing && d.verdicts < detect.WarmUp && len(levels) == 0
-	e.Worked, e.Early = c.detector.Worked(line), unmet || c.detector.Learning(line, longestPoll)
+	e := wire.Expected{Complete: true, Worked: c.detector.Worked(line), Failing: c.detector.Failing(line), Early: unmet || c.detector.Learning(line, longestPoll)}
 	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
 	for _, level := range levels {
-		b := wire.Baseline{
-			Metric: level.Metric, Usual: level.Usual, Noise: level.Noise, Wander: level.Wander, Step: level.Step, Strays: level.Strays, Alerting: level.Alerting, Now: level.Now,
-		}
+		b := toWire(level)
 		if b.Spare = faulty && !level.Alerting; b.Valid() {
 			e.Baselines = append(e.Baselines, b)
 		}

@@ -58,6 +58,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	r := newLineTable(a)
 	c.mu.Lock()
+	c.noteAbsences(r)
 	kept := c.doubts.move(c.detector.Lines(), r)
 	starting := c.lineTable.assignment == nil
 	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
@@ -67,11 +68,15 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.lineTable = r
 	maps.DeleteFunc(c.rechecks, func(name string, _ *recheck) bool { _, stays := r.index[name]; return !stays })
-	c.accept(kept, starting)
+	maps.DeleteFunc(c.pending, func(name string, _ *acceptance) bool { _, stays := r.index[name]; return !stays })
+	if starting {
+		c.running = c.now()
+	}
+	c.accept(kept)
 	if starting {
 		c.startRechecks()
-		c.bridgeGap()
 	}
+	c.resumeAbsent()
 	revised := c.revise()
 	c.mu.Unlock()
 	for _, report := range revised {
@@ -85,32 +90,8 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	return nil
 }
 
-// accept acts on the acceptances that are new to this collector, for the lines that
-// it already had: one from before a line came may be about an earlier fault. The caller holds the lock.
-func (c *Collector) accept(had []bool, starting bool) {
-	done, due := c.accepted, map[int]bool{}
-	for _, duty := range c.lineTable.assignment.Duties() {
-		for _, a := range duty.Accepted {
-			c.accepted = max(c.accepted, a.Serial)
-			for _, name := range a.Lines {
-				if line, ok := c.lineTable.index[name]; ok && had[line] && a.Serial > done {
-					due[line] = true
-				}
-			}
-		}
-	}
-	for line := range due {
-		name := c.lineTable.lines[line]
-		d, unchecked := c.doubts[name], c.rechecks.holds(name)
-		delete(c.doubts, name)
-		delete(c.rechecks, name)
-		// Baselines that were saved, or inherited, before a change do not show which metric it was in.
-		if !c.detector.Accept(line) && (starting && d == nil || unchecked || d != nil && d.inherited) {
-			c.detector.Relearn(line)
-			c.doubts[name] = new(doubt)
-		}
-	}
-}
+// coming reports whether a line is only in the coming epoch.
+func (r lineTable) coming(line int) bool { return line >= len(r.assignment.Lines) }
 
 // cut returns the largest p-value that any of the line table's duties reports.
 func (r lineTable) cut() (cut float64) {

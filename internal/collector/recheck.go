@@ -3,12 +3,15 @@ package collector
 import (
 	"math"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
-// A collector starts from what it saved last, and may have missed a fault's onset since.
-// Its baselines are still good, but it needs samples to find that fault again, and many for partial loss.
-// So after a start it rechecks its lines. One that the cluster knows to be faulty gets no verdict
-// until the fault is clear here too, or the line has been calm for long enough.
+// A collector starts from what it saved last, and may have missed a fault's onset since. So has one that inherits a line.
+// Its baselines are good, but it needs samples to find that fault again, and many for partial loss.
+// So it rechecks such lines. One that the cluster knows to be faulty gets no verdict until the fault
+// is clear here too, or each metric that could show it has been polled and the line is calm.
+// One poll shows that a level is at its baseline. Only what needs counting must stay calm for longer.
 
 const (
 	// A recheck needs calmPolls calm polls in a row, which a line that loses 15% gives about once in 10,000 tries.
@@ -17,8 +20,8 @@ const (
 	calmPerMissed = 4
 	// A line that is never calm for so long has its verdicts back after so many times as long.
 	mostTries = 8
-	// A level cannot have drifted far in shortGap windows.
-	shortGap = 90
+	// A level shows a fault within levelPolls. An inherited one needs that many, since it may not fit as well as a collector's own.
+	levelPolls = 4
 )
 
 // rechecks holds them by line name. The collector's lock guards it.
@@ -28,72 +31,73 @@ type recheck struct {
 	need          time.Duration // for how long the line must be calm
 	calm, watched time.Duration // so far, in windows that had a verdict
 	judged        bool          // the last window had one
-	// unseen says that the collector never saw the line well, and that its fault needs no baseline.
-	// It does not know the line's polls yet, so need follows them.
-	unseen bool
-	faulty bool // the cluster has said so
+	// unseen says that the collector never saw the line well. It does not know the line's polls yet, so need follows them.
+	unseen  bool
+	faulty  bool                  // the cluster has said so
+	awaited map[string]*pollCount // by metric
+}
+
+type pollCount struct {
+	last  time.Time
+	polls int
+}
+
+// await makes a recheck wait for a metric's samples after some time.
+func (r *recheck) await(metric string, after time.Time) {
+	if r.awaited == nil {
+		r.awaited = map[string]*pollCount{}
+	}
+	r.awaited[metric] = &pollCount{last: after}
 }
 
 // startRechecks begins one for each line that has missed a poll. The caller holds the lock.
 func (c *Collector) startRechecks() {
 	now := c.now()
 	for line, name := range c.lineTable.lines {
-		var need time.Duration
+		var latest time.Time
 		for poll := range c.detector.Polls(line) {
-			missed := min(now.Sub(poll.Last).Abs()/poll.Interval, calmPolls) // The time may have been set back.
-			need = max(need, min(calmPerMissed*missed, calmPolls)*poll.Interval)
-		}
-		if unfinished := c.rechecks[name]; unfinished != nil {
-			unfinished.need = max(unfinished.need, need)
-		} else if need > 0 {
-			c.rechecks[name] = &recheck{need: need}
-		}
-	}
-}
-
-// bridgeGap keeps a short gap in the collector's own work from counting as a silence of
-// its lines, after which a new level is not taken for a fault. The caller holds the lock.
-func (c *Collector) bridgeGap() {
-	var saved time.Time
-	for line := range c.lineTable.lines {
-		for poll := range c.detector.Polls(line) {
-			if poll.Last.After(saved) {
-				saved = poll.Last
+			if poll.Last.After(latest) {
+				latest = poll.Last
 			}
 		}
-	}
-	now := c.now()
-	if now.Sub(saved) > shortGap*c.config.Window {
-		return
-	}
-	for line := range c.lineTable.lines {
 		for poll := range c.detector.Polls(line) {
-			if saved.Sub(poll.Last) <= 2*max(poll.Interval, c.config.Window) {
-				c.detector.Suspect(line, now)
-				break
+			// The time may have been set back, and a poll may have come a little early.
+			missed := min((now.Sub(poll.Last).Abs()+poll.Interval/8)/poll.Interval, calmPolls)
+			if stopped := latest.Sub(poll.Last) > 2*max(poll.Interval, c.config.Window); missed == 0 || stopped {
+				continue
+			}
+			if c.rechecks[name] == nil {
+				c.rechecks[name] = &recheck{need: c.config.Window}
+			}
+			r := c.rechecks[name]
+			if r.await(poll.Metric, poll.Last); poll.Counted {
+				r.need = max(r.need, min(calmPerMissed*missed, calmPolls)*poll.Interval)
 			}
 		}
 	}
 }
 
-// witness ends a line's want of baselines, since its fault needs none. The caller holds the lock.
-func (c *Collector) witness(line int, d *doubt) {
-	*d = doubt{stage: witnessing, heard: true, askAt: d.askAt}
-	c.rechecks[c.lineTable.lines[line]] = &recheck{need: c.config.Window, unseen: true, faulty: true}
-	c.unsaved = true
+// recheckUnseen begins a recheck of a line that was faulty when the collector met it. The caller holds the lock.
+func (c *Collector) recheckUnseen(line int, awaited ...string) {
+	r := &recheck{need: c.config.Window, unseen: true, faulty: true}
+	for _, metric := range awaited {
+		r.await(metric, c.now().Add(-c.config.Window))
+	}
+	c.rechecks[c.lineTable.lines[line]], c.unsaved = r, true
 }
 
-// withholdUnchecked blanks the p-values of the faulty lines that are being rechecked. The caller holds the lock.
-func (c *Collector) withholdUnchecked(values []float64) {
+// withholdUnchecked blanks the p-values of the faulty lines that are being rechecked. found has them as the test gave them.
+// The caller holds the lock.
+func (c *Collector) withholdUnchecked(found, values []float64) {
 	if len(c.rechecks) == 0 {
 		return
 	}
-	news := c.lineTable.faultNotice(c.faults())
+	news := c.news()
 	for name, r := range c.rechecks {
 		line := c.lineTable.index[name]
-		if r.judged = !math.IsNaN(values[line]); clearFault(values[line]) {
+		if r.judged = !math.IsNaN(found[line]); clearFault(found[line]) {
 			delete(c.rechecks, name)
-		} else if news.stale || news.faulty.Has(uint32(line)) {
+		} else if news.stale || news.faulty.Has(uint32(line)) && !c.advance(line, r, news) {
 			values[line] = math.NaN()
 		}
 	}
@@ -104,36 +108,51 @@ func (c *Collector) recheck() {
 	if len(c.rechecks) == 0 {
 		return
 	}
-	news := c.lineTable.faultNotice(c.faults())
+	news := c.news()
 	for name, r := range c.rechecks {
-		line := c.lineTable.index[name]
-		if r.judged {
-			r.calm, r.watched, r.judged = r.calm+c.config.Window, r.watched+c.config.Window, false
-			if !c.detector.Calm(line) {
-				r.calm = 0
-			}
-		}
-		if r.unseen {
-			r.need = c.limitsNeed(line)
-		}
-		if r.calm >= r.need || r.watched >= mostTries*r.need {
-			delete(c.rechecks, name)
-		} else if !r.faulty && news.faulty.Has(uint32(line)) {
-			r.faulty = true
-			c.detector.Suspect(line, c.now())
-		}
+		c.advance(c.lineTable.index[name], r, news)
 	}
 }
 
-// limitsNeed returns for how long a line must be calm to show that it keeps to its limits.
-func (c *Collector) limitsNeed(line int) time.Duration {
-	need := c.config.Window
-	for poll := range c.detector.Polls(line) {
-		if poll.Limited {
-			need = max(need, calmPolls*poll.Interval)
+// advance takes the last window into a recheck, once, and reports whether that ends it.
+func (c *Collector) advance(line int, r *recheck, news *faultNotice) (ended bool) {
+	if r.judged {
+		r.calm, r.watched, r.judged = r.calm+c.config.Window, r.watched+c.config.Window, false
+		if !c.detector.Calm(line) {
+			r.calm = 0
 		}
 	}
-	return need
+	if r.unseen {
+		r.need = c.config.Window
+	}
+	slowest := c.config.Window
+	for poll := range c.detector.Polls(line) {
+		r.take(poll)
+		slowest = max(slowest, poll.Interval)
+	}
+	if !news.stale {
+		r.faulty = news.faulty.Has(uint32(line))
+	}
+	if len(r.awaited) > 0 {
+		r.watched = 0
+	}
+	enough := r.calm >= r.need || r.watched >= mostTries*max(r.need, levelPolls*slowest)
+	if ended = enough && (len(r.awaited) == 0 || news.recovered(line)); ended {
+		delete(c.rechecks, c.lineTable.lines[line])
+	}
+	return ended
+}
+
+// take notes how one metric has been polled.
+func (r *recheck) take(poll detect.Poll) {
+	if r.unseen && poll.Counted {
+		r.need = max(r.need, calmPolls*poll.Interval)
+	}
+	if count := r.awaited[poll.Metric]; count != nil && !poll.Last.Equal(count.last) && (poll.Last.After(count.last) || !r.unseen) {
+		if count.last, count.polls = poll.Last, count.polls+1; count.polls == levelPolls || !r.unseen {
+			delete(r.awaited, poll.Metric)
+		}
+	}
 }
 
 // holds reports whether a line that the cluster knows to be faulty is still being rechecked.

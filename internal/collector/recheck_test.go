@@ -53,8 +53,13 @@ func story(reports []wire.Report, line uint32) (letters string) {
 
 func wantStory(t *testing.T, reports []wire.Report, line uint32, pattern string) {
 	t.Helper()
-	if got := story(reports, line); !regexp.MustCompile("^" + pattern + "$").MatchString(got) {
-		t.Errorf("L%d reads %s, want %s", line, got, pattern)
+	wantLetters(t, story(reports, line), pattern)
+}
+
+func wantLetters(t *testing.T, got, pattern string) {
+	t.Helper()
+	if !regexp.MustCompile("^" + pattern + "$").MatchString(got) {
+		t.Errorf("the line reads %s, want %s", got, pattern)
 	}
 }
 
@@ -98,7 +103,7 @@ func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
 func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 1)
-		wantStory(t, b.ping(10, 0), 3, `\?{6}\.+`)
+		wantStory(t, b.ping(10, 0), 3, `\?{5}\.+`)
 	})
 }
 
@@ -197,5 +202,36 @@ func TestAFaultThatEndedAfterTheLastSaveLeavesNoDoubt(t *testing.T) {
 		b = newBench(t, data, assignment(0, names(0, 4)))
 		b.tell(troubleOf(nil, l3))
 		wantStory(t, b.ping(5, 0), 3, `.*\.`)
+	})
+}
+
+// The line had alerted once by chance, so the cluster has an active fault for it.
+func TestALevelAtItsBaselineIsHealthyAtOnceAfterARestart(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, data, nil), levels{"snr_margin_db": 20.5, "link_up": 1}
+		b.feedLevels(60, healthy, healthy)
+		b.stop()
+		time.Sleep(120 * window)
+		b = newBenchOn(t, data, nil)
+		b.tell(troubleOf(l3, l3))
+		wantStory(t, b.feedLevels(10, healthy, healthy), 3, `\.+`)
+	})
+}
+
+func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, fast, both := newBenchOn(t, data, nil), levels{"temperature": 40.5}, levels{"temperature": 40.5, "ifOperStatus": 1}
+		for range 4 {
+			b.feedLevels(1, both, both)
+			b.feedLevels(29, fast, fast)
+		}
+		b.stop()
+		time.Sleep(5 * window)
+		b = newBenchOn(t, data, nil)
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.feedLevels(300, fast, fast), 3, `\?+`)
+		wantStory(t, b.feedLevels(1, both, levels{"temperature": 40.5, "ifOperStatus": 2}), 3, `A`)
 	})
 }

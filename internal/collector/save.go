@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -23,40 +26,51 @@ const (
 	minSaveInterval = 10 * time.Second
 )
 
+const memoVersion = 1
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // A memo is what a collector remembers of its cluster.
 type memo struct {
 	Version int `json:"version"`
 	// Aggregators outlives the list in the collector's folder, all of which may be replaced in time.
 	Aggregators []string `json:"aggregators"`
-	// Accepted is the serial of the last acceptance that the saved baselines reflect.
-	Accepted int64 `json:"accepted"`
+	// Accepted is read only beside doubts of version 1, which lack their own.
+	Accepted *int64 `json:"accepted,omitempty"`
 	// Contests says which series the baselines were learnt from, where there are several.
 	Contests contests `json:"contests,omitempty"`
 }
 
 // restore loads the baselines and the doubts, and adds the aggregators last heard of to the seeds.
-// Baselines that cannot be read stop the start, because learning afresh would
-// take every present fault for normal.
+// Damaged baselines are set aside. Every line is then in doubt, as on an empty disk.
 func (c *Collector) restore(config *uplink.Config) error {
 	baselines, err := c.disk.read(baselinesFile)
 	if baselines != nil {
 		err = c.detector.Load(baselines)
+	}
+	if errors.Is(err, detect.ErrDamaged) || errors.Is(err, detect.ErrNotBaselines) {
+		c.logger.Error("the saved baselines are damaged, so every line is learnt again", "kept_as", c.disk.path(damagedFile))
+		err = os.Rename(c.disk.path(baselinesFile), c.disk.path(damagedFile))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
 	}
 
 	var known memo
-	var doubts savedDoubts
-	if err := errors.Join(c.disk.readJSON(memoFile, &known), c.disk.readJSON(doubtsFile, &doubts)); err != nil {
+	var file savedDoubts
+	if err := errors.Join(c.disk.readJSON(memoFile, memoVersion, &known), c.disk.readJSON(doubtsFile, doubtsVersion, &file)); err != nil {
 		return err
 	}
-	c.restoreDoubts(doubts)
+	doubts := file.about(crc32.Checksum(baselines, castagnoli), known.Accepted)
+	if c.restoreDoubts(doubts); doubts != nil {
+		if c.onDisk, err = json.Marshal(doubts); err != nil {
+			return err
+		}
+	}
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
 	if len(known.Aggregators) > 0 {
 		config.First = known.Aggregators[0]
 	}
-	c.accepted = known.Accepted
 	c.sources.restore(known.Contests, c.detector)
 	return nil
 }
@@ -90,26 +104,32 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 // save streams the baselines, since a copy in memory would be a quarter of the
 // process. It holds the lock while it fills the page cache, but not for the sync.
 //
-// A crash between the files must not lose a doubt or an acceptance. So the doubts
-// are in place before the baselines that they are about, and the memo after them.
+// The doubts are in place before the baselines, and hold those of the old baselines too.
+// So a crash between the files leaves a pair that belongs together.
 func (c *Collector) save() error {
-	var known, doubts []byte
+	var known, doubts, file []byte
 	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		var memoErr, doubtsErr error
-		known, memoErr = json.Marshal(memo{jsonVersion, c.lineTable.assignment.Aggregators, c.accepted, c.sources.contests(c.lineTable.lines)})
-		doubts, doubtsErr = json.Marshal(c.savedDoubts())
-		return errors.Join(memoErr, doubtsErr, c.detector.Save(w))
+		sum := crc32.New(castagnoli)
+		saveErr := c.detector.Save(io.MultiWriter(w, sum))
+		saved := c.savedDoubts(sum.Sum32())
+		var memoErr, doubtsErr, fileErr error
+		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Contests: c.sources.contests(c.lineTable.lines)})
+		doubts, doubtsErr = json.Marshal(saved)
+		saved.Before = c.onDisk
+		file, fileErr = json.Marshal(saved)
+		return errors.Join(saveErr, memoErr, doubtsErr, fileErr)
 	}
 	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
 		if err := snapshot(w); err != nil {
 			return err
 		}
-		return c.disk.write(doubtsFile, doubts)
+		return c.disk.write(doubtsFile, file)
 	})
 	if err != nil {
 		return err
 	}
+	c.onDisk = doubts
 	return c.disk.write(memoFile, known)
 }

@@ -53,9 +53,9 @@ func (c *Collector) rewind(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.detector.Rewind(window)
-	c.readings, c.askAt = nil, 0
+	c.readings, c.askAt, c.running = nil, 0, c.now()
 	for _, d := range c.doubts {
-		if d.outlierIn = min(d.outlierIn, window); d.askAt != never {
+		if d.outlierIn, d.warmIn = min(d.outlierIn, window), min(d.warmIn, window); d.askAt != never {
 			d.askAt = min(d.askAt, window)
 		}
 	}
@@ -119,6 +119,7 @@ func (c *Collector) learn(window int64) {
 		c.logger.Warn(warning)
 	}
 	c.uplink.SetPolling(c.detector.Interval())
+	c.acceptPolled()
 	c.reconsider(window)
 	c.recheck()
 	c.reportWarmup()

@@ -26,15 +26,14 @@ const (
 // an honest member needs no baseline for. The result is complete only if each
 // metric is settled in one of those ways. A spare baseline counts as left out, and is passed on if they agree on it.
 func agree(answers []wire.Expected, majority int) wire.Expected {
-	offered, worked := make([][]wire.Baseline, len(answers)), map[string]int{}
+	offered, worked, failing := make([][]wire.Baseline, len(answers)), map[string]int{}, map[string]int{}
 	warm := 0
 	for i, answer := range answers {
 		if offered[i] = answer.Baselines; !answer.Early {
 			warm++
 		}
-		for _, metric := range slices.Compact(slices.Sorted(slices.Values(answer.Worked))) {
-			worked[metric]++
-		}
+		vote(worked, answer.Worked)
+		vote(failing, answer.Failing)
 	}
 	baselines := fdr.ByName(offered, func(b wire.Baseline) string { return b.Metric })
 	result := wire.Expected{Complete: len(answers) >= majority, Early: warm < majority}
@@ -45,6 +44,11 @@ func agree(answers []wire.Expected, majority int) wire.Expected {
 	for _, metric := range slices.Sorted(maps.Keys(worked)) {
 		if carried(worked[metric]) {
 			result.Worked = append(result.Worked, metric)
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(failing)) {
+		if failing[metric] >= majority {
+			result.Failing = append(result.Failing, metric)
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(baselines)) {
@@ -60,6 +64,13 @@ func agree(answers []wire.Expected, majority int) wire.Expected {
 		}
 	}
 	return result
+}
+
+// vote counts each name once, however often one member gives it.
+func vote(votes map[string]int, names []string) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		votes[name]++
+	}
 }
 
 // middle returns the median of one metric's baselines, and whether a majority is
@@ -82,12 +93,18 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
-	alerting := 0
+	alerting, stopped, readings := 0, 0, map[string]int{}
 	for _, b := range offered {
 		if b.Alerting {
 			alerting++
 		}
+		if b.Stopped {
+			stopped++
+		}
+		if readings[b.Reading]++; readings[b.Reading] == majority {
+			m.Reading = b.Reading
+		}
 	}
-	m.Alerting = 2*alerting > len(offered)
+	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
 	return m, agreed && spread <= near
 }

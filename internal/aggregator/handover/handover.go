@@ -21,26 +21,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-)
-
-// A pace says how much one aggregator asks of one committee.
-type pace struct {
-	// every is how many windows pass between questions, and lines how many a question is about. They bound what a storm costs.
-	every int64
-	lines int
-	// A line is asked about once it has been owed baselines for so many windows. Most faults and gaps are over sooner.
-	faultyFor, blindFor int
-	// Every so many questions, active faults are asked about again, since their lines drift.
-	// One that has relapsed, or whose answer was early, is asked about in every turn.
-	refresh int64
-}
-
-// The pace is hurried while a change may be waiting for the answers.
-var (
-	calm    = pace{every: 32, lines: 16, faultyFor: state.RecoveryWindows, blindFor: state.RecoveryWindows, refresh: 12}
-	hurried = pace{every: 8, lines: 64, faultyFor: 1, blindFor: 4, refresh: 4}
 )
 
 // Out of turn, an aggregator looks at so many lasting faults in a window, and asks at most so many committees.
@@ -68,7 +51,8 @@ const (
 
 // Config joins an Exchange to its aggregator.
 type Config struct {
-	Store *state.Store
+	Store   *state.Store
+	Reports *reports.Store
 	// ID is the aggregator's. It spreads the aggregators' questions over the windows.
 	ID     uint64
 	Submit func(context.Context, state.Command) ([]byte, error)
@@ -137,9 +121,9 @@ func (x *Exchange) open(head *state.Head, since int64) {
 		if turn(head.Last) != turn(since) {
 			early := func(line uint32) bool {
 				found, _ := x.Store.Expected(head, []uint32{line}) // An error shows when a collector asks.
-				return found[line].Early
+				return found[line].Early || !found[line].Complete
 			}
-			x.ask(head, c, pace.wanted(head.Faults, committee.Lines, turn(head.Last), early), inTurn)
+			x.ask(head, c, pace.wanted(head.Faults, committee.Lines, turn(head.Last)+int64(x.ID), early), inTurn)
 		}
 	}
 }
@@ -202,38 +186,6 @@ func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why 
 	return true
 }
 
-// wanted returns the positions to ask about, the most urgent first. Each kind
-// starts at a random place, so that lines which get no answer do not keep others out.
-func (p pace) wanted(faults *state.ActiveFaults, lines []uint32, turn int64, early func(line uint32) bool) []uint32 {
-	var faulty, blind, relapsed, kept []uint32
-	unwell := faults.Unwell()
-	for position, line := range lines {
-		if !unwell.Has(line) {
-			continue
-		}
-		switch owed, active := faults.Owed(line), faults.Has(line); {
-		case active && owed >= p.faultyFor:
-			faulty = append(faulty, uint32(position))
-		case owed >= p.blindFor:
-			blind = append(blind, uint32(position))
-		case active && owed == 0 && faults.Relapsed(line):
-			relapsed = append(relapsed, uint32(position))
-		case active && owed == 0:
-			kept = append(kept, uint32(position))
-		}
-	}
-	if turn%p.refresh != 0 {
-		rand.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
-		kept = slices.DeleteFunc(kept[:min(len(kept), p.lines)], func(position uint32) bool { return !early(lines[position]) })
-	}
-	var asked []uint32
-	for _, positions := range [][]uint32{faulty, blind, slices.Concat(relapsed, kept)} {
-		start := rand.IntN(max(1, len(positions)))
-		asked = append(append(asked, positions[start:]...), positions[:start]...)
-	}
-	return asked[:min(len(asked), p.lines)]
-}
-
 // close ends the polls that are answered or out of time, and returns what they settled.
 func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 	for c, p := range x.snapshot() {
@@ -251,7 +203,7 @@ func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 			} else if was || expected.Complete {
 				x.early[line] = p.head.Last
 			}
-			if !settled || p.urgency != inTurn && (!expected.Complete || expected.Early && head.Faults.Kept(line)) {
+			if !settled || p.urgency != inTurn && (!expected.Complete || expected.Early && head.Faults.Kept(line)) || x.holds(head, line, expected) {
 				continue
 			}
 			i := slices.IndexFunc(commands, func(k *state.KeepExpected) bool { return k.Asked == p.head.Last })
@@ -330,7 +282,7 @@ func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Handove
 	if message.Revision != head.Revision {
 		return nil
 	}
-	if len(message.Asked) > 0 {
+	if len(message.Asked) > 0 || message.Disputes {
 		return x.answer(head, collector, message)
 	}
 	x.mu.Lock()
@@ -362,6 +314,9 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 		x.Logger.Warn("cannot read baselines", "error", err)
 	}
 	reply := question.Reply()
+	if question.Disputes {
+		reply.Disputed, reply.Disputes = x.disputed(head, active, c)
+	}
 	for i, position := range asked {
 		switch expected, ok := found[lines[i]]; {
 		case err == nil && !expected.Complete && len(expected.Baselines) == 0 && needsNone(head, lines[i]):

@@ -103,3 +103,23 @@ func TestAnEarlyAnswerDoesNotVouchForALineThatWasStillAlerting(t *testing.T) {
 		c.wipe()
 	})
 }
+
+// Two of five see nothing wrong, and two see the fault. The fifth has lost its disk.
+func TestALearnerDoesNotSideWithLiars(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 5, PerLine: 5}, oneMetric, 1, 1, func(c *carrier) {
+		names := c.CollectorNames()
+		c.set(telemetry.Healthy, slices.Concat(c.faulty, c.off)...)
+		c.skip(5)
+		c.liars.Store(names[0], true)
+		c.liars.Store(names[1], true)
+		c.stops[names[2]]()
+		c.set(telemetry.Collapse, "line-1")
+		c.skip(2)
+		c.start(names[2])
+		for range 80 {
+			if alerts, blind := c.next(); !slices.Contains(slices.Concat(alerts, blind), "line-1") {
+				c.t.Fatalf("window %d reads healthy", c.window)
+			}
+		}
+	})
+}

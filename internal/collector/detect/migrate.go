@@ -59,7 +59,8 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	if old.Held {
 		s.HeldSince = cmp.Or(old.HeldSince, 1)
 	}
-	if m.role != noRole && m.role.failure(level) < burstShare {
+	// A link's level is a running mean, which the window of a failure may have moved off its state.
+	if m.role != noRole && m.role.failure(level) < burstShare || m.role == linkState && (old.Held || math.Round(level) == 1) {
 		if s.Reach = reached; old.Held && m.role.failure(old.LastValue) >= burstShare {
 			s.Counts[limit].resume()
 		}

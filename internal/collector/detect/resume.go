@@ -11,10 +11,12 @@ import (
 
 // A Poll says when one of a line's metrics had its last sample, and how long usually passes between them.
 type Poll struct {
+	Metric   string
 	Last     time.Time
 	Interval time.Duration
-	// Limited says that the metric is a probe or a link, or has a limit.
-	Limited bool
+	// Counted says that the metric shows a fault only in how many of its samples are bad.
+	// Warm says that it has a baseline.
+	Counted, Warm bool
 }
 
 // Polls yields those of a line's metrics that have had samples.
@@ -23,12 +25,16 @@ func (d *Detector) Polls(line int) iter.Seq[Poll] {
 		d.Learn()
 		for m, s := range d.seriesOf(line) {
 			r := &s.Reader
-			if r.LastTime != 0 && !yield(Poll{time.Unix(0, r.LastTime), time.Duration(cmp.Or(int64(r.Interval), d.buffer.length)), m.limited()}) {
+			interval := time.Duration(cmp.Or(int64(r.Interval), d.buffer.length))
+			if r.LastTime != 0 && !yield(Poll{m.name, time.Unix(0, r.LastTime), interval, m.counted(), s.Baseline.Age >= WarmUp}) {
 				return
 			}
 		}
 	}
 }
+
+// counted reports whether a healthy line has bad samples of a metric now and then: lost probes, errors, or values past a limit.
+func (m *metric) counted() bool { return m.limited() && m.allowed() > linkAllowed || m.errors() }
 
 // calmAfter is how many clean samples in a row outweigh earlier bad ones.
 const calmAfter = 20
@@ -36,21 +42,15 @@ const calmAfter = 20
 // Calm reports whether a line's recent samples show no sign of a fault.
 func (d *Detector) Calm(line int) bool {
 	d.Learn()
-	for _, s := range d.seriesOf(line) {
-		if s.P > 0 && s.P <= suspectAt || slices.ContainsFunc(s.Counts[:], func(c count) bool { return !c.idle() && c.Clean < calmAfter }) {
+	for m, s := range d.seriesOf(line) {
+		troubled := slices.ContainsFunc(s.Counts[:], func(c count) bool {
+			return c.Clean < calmAfter && (m.counted() && !c.idle() || max(c.Steady, c.Bursty) >= episodeEvidence)
+		})
+		if troubled || s.suspect() || s.away(m) {
 			return false
 		}
 	}
 	return true
-}
-
-// Suspect keeps a line's next levels from being taken for the drift of a long silence.
-func (d *Detector) Suspect(line int, now time.Time) {
-	d.beforeChange()
-	for _, s := range d.seriesOf(line) {
-		silent := float64(now.UnixNano()-s.Reader.LastTime) > levelMemory/2*max(float64(d.buffer.length), float64(s.Reader.Interval))
-		s.Departed = s.Departed || silent && s.Baseline.Age >= WarmUp
-	}
 }
 
 // Unreached reports whether a line has a probe or a link that has failed in every sample.

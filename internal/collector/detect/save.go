@@ -22,6 +22,12 @@ const (
 	saveBatch   = 128
 )
 
+// These say that saved baselines are not as any version wrote them.
+var (
+	ErrNotBaselines = errors.New("this is not a baselines file")
+	ErrDamaged      = errors.New("the file is damaged")
+)
+
 type heading struct {
 	Window time.Duration
 	Lines  []string
@@ -85,7 +91,7 @@ func (d *Detector) Load(data []byte) error {
 	for id, m := range d.metrics {
 		d.metrics[id] = d.newMetric(m.name)
 	}
-	had := countWarm(metrics, len(d.lines))
+	had := sampled(metrics, len(d.lines))
 	for _, m := range metrics {
 		id, ok := d.Metric(m.name)
 		if !ok {
@@ -100,28 +106,27 @@ func (d *Detector) Load(data []byte) error {
 		d.metrics[id] = m
 	}
 	d.lost = nil
-	for line, kept := range countWarm(d.metrics, len(d.lines)) {
-		if kept < had[line] {
+	for line, kept := range sampled(d.metrics, len(d.lines)) {
+		if had[line] && !kept {
 			d.lost = append(d.lost, line)
 		}
 	}
 	return nil
 }
 
-// Lost returns the lines of which Load dropped a warm baseline, by their positions in the saved list.
+// Lost returns the lines that Load left with no metric, since the config ignores all that they had.
+// They are as good as new. It gives their positions in the saved list.
 func (d *Detector) Lost() []int { return d.lost }
 
-// countWarm returns how many of each line's metrics have warmed up.
-func countWarm(metrics []*metric, lines int) []int {
-	counts := make([]int, lines)
+// sampled returns whether each line has had a sample of any metric.
+func sampled(metrics []*metric, lines int) []bool {
+	found := make([]bool, lines)
 	for _, m := range metrics {
 		for line := range m.series {
-			if m.series[line].Baseline.Age >= WarmUp {
-				counts[line]++
-			}
+			found[line] = found[line] || m.series[line].Reader.LastTime != 0
 		}
 	}
-	return counts
+	return found
 }
 
 func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error) {
@@ -129,11 +134,11 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	end := len(data) - crc32.Size
 	switch {
 	case end < start || !bytes.HasPrefix(data, []byte(saveMagic)):
-		return h, nil, errors.New("this is not a baselines file")
+		return h, nil, ErrNotBaselines
 	case data[start-1] < 2 || data[start-1] > saveVersion:
 		return h, nil, fmt.Errorf("version %d is unknown: this program reads versions 2 to %d", data[start-1], saveVersion)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
-		return h, nil, errors.New("the file is damaged")
+		return h, nil, ErrDamaged
 	}
 	decoder, decodeMetric := gob.NewDecoder(bytes.NewReader(data[start:end])), d.decodeMetric
 	switch data[start-1] {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // A Baseline says where one metric of a line stands, in the metric's own units. A counter's are rates.
@@ -20,6 +21,46 @@ type Baseline struct {
 	Step, Strays float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
+	// Stopped says that it has had no sample for longer than its verdict stands.
+	Stopped bool
+	// Reading says how its samples are read. It is empty if that is not known.
+	Reading Reading
+}
+
+// A Reading is a way to turn samples into the values that are tested.
+type Reading string
+
+const (
+	asGauge   Reading = "gauge"
+	asCounter Reading = "counter"
+	asCached  Reading = "cached"
+)
+
+func (r *reader) reading() Reading {
+	switch {
+	case !r.Counter:
+		return asGauge
+	case r.Leaps < cachedAfter:
+		return asCounter
+	}
+	return asCached
+}
+
+// adopt has a reader give values in the units of another collector's baseline. It fails if the config says otherwise.
+func (r *reader) adopt(m *metric, as Reading) bool {
+	counter := as != asGauge
+	switch {
+	case as == "":
+		return true
+	case m.config.Kind == Gauge && counter, m.config.Kind == Counter && !counter:
+		return false
+	case counter && !r.climbs():
+		r.Rises, r.Falls = sureRises, 0
+	case !counter && r.Counter:
+		r.Rises, r.Falls = 0, enoughMoves
+	}
+	r.Counter, r.Leaps = counter, cachedAfter*uint8(oneIf(as == asCached))
+	return true
 }
 
 // Baselines returns those of a line's metrics whose baselines have warmed up.
@@ -28,6 +69,10 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
 			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
+			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
+			if m.config.Tolerance.Stated && m.tolerance(b.Level) > clip*b.Wander { // The level has followed a slow decay, and the anchor has not.
+				level.Usual = b.Anchor
+			}
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -72,15 +117,19 @@ const inheritedAge = 2 * WarmUp
 
 // Inherit replaces the baseline of one of a line's metrics with another collector's,
 // and needs no warm-up. If it was alerting, it goes on until the line is back near Usual.
-func (d *Detector) Inherit(line int, l Baseline) {
+// It takes none of a metric that the config ignores, or gives another kind.
+func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	d.beforeChange()
 	id, tested := d.Metric(l.Metric)
 	if !tested || len(d.metrics[id].sides) == 0 || !(math.Abs(l.Usual) <= MaxValue && l.Noise >= 0 && l.Noise <= MaxValue) {
-		return
+		return false
 	}
 	m := d.metrics[id]
 	m.grow(len(d.lines))
 	s := &m.series[line]
+	if !s.Reader.adopt(m, l.Reading) {
+		return false
+	}
 	s.forget()
 	b := baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}
 	if l.Step > 0 {
@@ -91,6 +140,7 @@ func (d *Detector) Inherit(line int, l Baseline) {
 		healthy := &s.Counts[side].History.Healthy
 		healthy.Bad = healthy.Samples * float32(min(l.Strays, 1))
 	}
+	return true
 }
 
 // Learning reports whether a line has a baseline that is still warming up, and
@@ -100,12 +150,18 @@ func (d *Detector) Learning(line, windows int) bool {
 	longest := int64(windows) * d.buffer.length
 	for m, s := range d.seriesOf(line) {
 		r := &s.Reader
-		if len(m.sides) > 0 && (s.Baseline.Age < WarmUp || s.P == 0) && r.LastTime != 0 &&
-			int64(r.Interval) <= longest && d.buffer.closed*d.buffer.length-r.LastTime <= 2*longest {
+		if s.warming(m) && int64(r.Interval) <= longest && d.buffer.closed*d.buffer.length-r.LastTime <= 2*longest {
 			return true
 		}
 	}
 	return false
+}
+
+// warming reports whether more samples like its last will give a series its first verdict against a baseline.
+func (s *series) warming(m *metric) bool {
+	r, age := &s.Reader, s.Baseline.Age
+	useless := !r.Counter && noReading(r.LastValue) || s.Skipped > mostSkipped || s.Reach == unreached || age >= seeds && s.neverLive(m)
+	return len(m.sides) > 0 && r.LastTime != 0 && !useless && (age < WarmUp || s.P == 0 && (age == WarmUp || s.Inherited))
 }
 
 // Relearn drops all of a line's baselines, so that it warms up again.
@@ -117,14 +173,47 @@ func (d *Detector) Relearn(line int) {
 }
 
 // Accept makes a line's present state its baseline, after a harmless change.
-// Each of its metrics that is alerting starts afresh. It reports whether any was.
+// Each of its metrics that is alerting, however weakly, starts afresh. It reports whether any was.
 func (d *Detector) Accept(line int) (alerting bool) {
 	d.beforeChange()
 	for m, s := range d.seriesOf(line) {
-		if s.HeldSince != 0 {
+		if s.HeldSince != 0 || s.suspect() || s.faulty() {
 			s.accept(m)
 			alerting = true
 		}
 	}
 	return alerting
+}
+
+// suspect reports whether a series' last verdict is one from which its baseline learns nothing.
+func (s *series) suspect() bool { return s.P > 0 && s.P <= 2*suspectAt }
+
+// away reports whether a series' last level was past its tolerance and its noise, on a side that is tested.
+func (s *series) away(m *metric) bool {
+	if s.Baseline.Age < WarmUp {
+		return false
+	}
+	var y reference
+	y.measure(m, s, 1)
+	return slices.ContainsFunc(m.sides, func(side int) bool {
+		return signs[side]*(s.Baseline.Last-y.anchor) > max(y.bound, y.tolerance[side])
+	})
+}
+
+// AcceptNext is Accept for one metric's baseline, once that has been tested on a sample after some time.
+// It reports whether it has, and whether its level had changed.
+func (d *Detector) AcceptNext(line int, metric string, after time.Time) (tested, changed bool) {
+	d.beforeChange()
+	for m, s := range d.seriesOf(line) {
+		if m.name != metric || s.Baseline.Age < WarmUp {
+			continue
+		}
+		if s.Reader.LastTime == after.UnixNano() || s.Skipped > 0 {
+			return false, false
+		}
+		if changed = s.suspect() || s.away(m); changed {
+			s.forgetBaseline()
+		}
+	}
+	return true, changed
 }

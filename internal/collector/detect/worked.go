@@ -1,5 +1,10 @@
 package detect
 
+import (
+	"cmp"
+	"time"
+)
+
 // Worked names the probes and links of a line that have ever been up. Only those can fail.
 func (d *Detector) Worked(line int) (metrics []string) {
 	d.Learn()
@@ -18,4 +23,28 @@ func (d *Detector) InheritWorked(line int, metric string) {
 		d.metrics[id].grow(len(d.lines))
 		d.metrics[id].series[line].Reach = reached
 	}
+}
+
+// Failing names the metrics of a line that are alerting because they are past their limits.
+func (d *Detector) Failing(line int) (metrics []string) {
+	d.Learn()
+	for m, s := range d.seriesOf(line) {
+		if m.limited() && s.HeldSince != 0 && (!s.Departed || !s.Counts[limit].idle()) {
+			metrics = append(metrics, m.name)
+		}
+	}
+	return metrics
+}
+
+// Hold takes other collectors' word that a metric of a line is alerting. The line is then not
+// healthy until that metric has been tested here. It reports whether the metric is tested at all.
+func (d *Detector) Hold(line int, metric string, now time.Time) bool {
+	d.beforeChange()
+	id, tested := d.Metric(metric)
+	if tested {
+		d.metrics[id].grow(len(d.lines))
+		s := &d.metrics[id].series[line]
+		s.HeldSince = cmp.Or(s.HeldSince, now.UnixNano())
+	}
+	return tested
 }

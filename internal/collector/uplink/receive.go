@@ -80,7 +80,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		u.decided = max(u.decided, other.decided)
 	}
 	if status.Faults != nil && status.Decided == u.decided {
-		u.faults = status.Faults
+		u.faults, u.faultsOf = status.Faults, status.Decided
 	}
 	u.forget(u.decided)
 	u.resend(l)

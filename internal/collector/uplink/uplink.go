@@ -61,6 +61,7 @@ type Uplink struct {
 	decided   int64
 	polling   int // windows between polls
 	faults    wire.ActiveFaults
+	faultsOf  int64     // the window that they cover, at least
 	stranded  time.Time // since when there has been no link
 	first     *route    // the one that is being dialled for a first link
 	round     time.Time // when a collector with no link tries again
@@ -163,10 +164,11 @@ func (u *Uplink) Decided() int64 {
 }
 
 // ActiveFaults returns the newest word on the collector's lines, or nil if its aggregators give none.
-func (u *Uplink) ActiveFaults() wire.ActiveFaults {
+// It covers at least the windows up to the one that is returned.
+func (u *Uplink) ActiveFaults() (_ wire.ActiveFaults, window int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.faults
+	return u.faults, u.faultsOf
 }
 
 // Refused returns how many times an aggregator has refused a report for good.

@@ -28,6 +28,9 @@ type Handover struct {
 	Asked []uint32 `json:"asked,omitempty"`
 	// Answers is keyed by position. It may leave out lines that were asked about.
 	Answers map[uint32]Expected `json:"answers,omitempty"`
+	// Disputes asks an aggregator which lines were contested in the last window. Its answer has their positions in Disputed, ascending.
+	Disputes bool     `json:"disputes,omitempty"`
+	Disputed []uint32 `json:"disputed,omitempty"`
 }
 
 // Expected is how a line measures when it is healthy.
@@ -36,6 +39,8 @@ type Expected struct {
 	Baselines []Baseline `json:"baselines,omitempty"`
 	// Worked names the probes and links that have been up. One that never was is not faulty when it is down.
 	Worked []string `json:"worked,omitempty"`
+	// Failing names the metrics that are past their limits. The line is not healthy until they have been tested.
+	Failing []string `json:"failing,omitempty"`
 	// Complete says that a line which meets these baselines is healthy. A collector
 	// that cannot tell the line's fault from its health answers without it.
 	Complete bool `json:"complete,omitempty"`
@@ -58,6 +63,10 @@ type Baseline struct {
 	Now      float64 `json:"now"`
 	// Spare says that another metric shows the line's fault. This one may come to show a second.
 	Spare bool `json:"spare,omitempty"`
+	// Stopped says that the metric has no samples now.
+	Stopped bool `json:"stopped,omitempty"`
+	// Reading says how the samples were read, and so what the units are: "gauge", "counter" or "cached". It is empty if unknown.
+	Reading string `json:"reading,omitempty"`
 }
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.

@@ -1,0 +1,66 @@
+package collector
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func acceptingL3() *wire.Assignment {
+	a := assignment(0, names(0, 20))
+	a.Accepted = []wire.Acceptance{{Serial: 5, Lines: []string{"L3"}}}
+	return a
+}
+
+var oldProfile, newProfile = levels{"sync_rate_kbps": 80000}, levels{"sync_rate_kbps": 30000}
+
+func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts bool
+		back     levels
+		want     string
+	}{
+		"the line has changed": {false, newProfile, `\.?\?+\.+`},
+		"a restart follows":    {true, newProfile, `\.?\?+\.+`},
+		"it has not changed":   {false, oldProfile, `\.+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchOn(t, data, nil)
+				b.feedLevels(60, oldProfile, oldProfile)
+				b.feedLevels(5, nil, nil)
+				b.assign(acceptingL3())
+				if b.feedLevels(5, nil, nil); c.restarts {
+					b.stop()
+					b = newBenchOn(t, data, nil)
+				}
+				wantStory(t, b.feedLevels(60, oldProfile, c.back), 3, c.want)
+				wantStory(t, b.feedLevels(10, oldProfile, levels{"sync_rate_kbps": 1000}), 3, `.*A`)
+			})
+		})
+	}
+}
+
+func TestRemovingAFileRepeatsNoAcceptance(t *testing.T) {
+	for _, files := range [][]string{{memoFile}, {doubtsFile}, {memoFile, doubtsFile}} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchOn(t, data, nil)
+			b.poll(warmUp)
+			b.assign(acceptingL3())
+			b.poll(warmUp)
+			b.neverPasses(5, -15)
+			b.stop()
+			for _, file := range files {
+				must.Do(os.Remove(disk(data).path(file)))
+			}
+			b = newBench(t, data, acceptingL3())
+			b.tell(troubleOf(l3, nil))
+			b.neverPasses(60, -15)
+		})
+	}
+}

@@ -1,0 +1,171 @@
+package collector
+
+import (
+	"cmp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+)
+
+func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
+	healthy := levels{"snr_margin_db": 20.5, "link_up": 1, "temperature": 40.5}
+	for name, faulty := range map[string]levels{
+		"a level": {"snr_margin_db": 2.5, "link_up": 1, "temperature": 40.5},
+		"a link":  {"snr_margin_db": 20.5, "link_up": 0, "temperature": 40.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				old, rest := newBenchOn(t, "", nil), levels{"temperature": 40.5}
+				old.feedLevels(60, healthy, healthy)
+				wantStory(t, old.feedLevels(10, healthy, faulty), 3, `.*A`)
+				wantStory(t, old.feedLevels(5, healthy, rest), 3, `.*\?`)
+				b := heirOf(t, old, nil)
+				wantStory(t, b.feedLevels(150, rest, rest), 3, `\?+`)
+				wantStory(t, b.feedLevels(10, healthy, faulty), 3, `\?*A+`)
+				wantStory(t, b.feedLevels(60, healthy, healthy), 3, `.*\.{10}`)
+			})
+		})
+	}
+}
+
+// Its first metric has been repaired since the baselines were kept.
+func TestAnHeirWaitsForEachMetricThatMayShowTheFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}
+		old.feedLevels(60, healthy, healthy)
+		old.feedLevels(10, healthy, levels{"snr_margin_db": 5.5, "rtt_ms": 10.5})
+		b, rest := heirOf(t, old, nil), levels{"snr_margin_db": 20.5}
+		wantStory(t, b.feedLevels(100, rest, rest), 3, `\?+`)
+		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 200.5}), 3, `\?*A+`)
+	})
+}
+
+func TestAnHeirKeepsASlowDecay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := rules{"rx_power": {Bad: detect.Low, Tolerance: detect.Tolerance{Stated: true, Size: 0.5}}}
+		old, healthy, decayed := newBenchOn(t, "", config), levels{"rx_power": -18.001}, levels{"rx_power": -18.001}
+		old.feedLevels(60, healthy, healthy)
+		for range 170 {
+			decayed["rx_power"] -= 0.005
+			old.feedLevels(1, healthy, decayed)
+		}
+		wantStory(t, old.feedLevels(10, healthy, decayed), 3, `A+`)
+		wantStory(t, heirOf(t, old, config).feedLevels(100, healthy, decayed), 3, `\?{0,10}A+`)
+	})
+}
+
+func TestAnHeirKeepsAFaultThatWasHandedOverInAGoodSpell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, healthy, bad := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5}, levels{"snr_margin_db": 12.5}
+		old.feedLevels(60, healthy, healthy)
+		old.feedLevels(15, healthy, bad)
+		old.feedLevels(28, healthy, healthy)
+		b := heirOf(t, old, nil)
+		for range 4 {
+			wantStory(t, b.feedLevels(20, healthy, bad), 3, `.*A{5}`)
+			b.feedLevels(10, healthy, healthy)
+		}
+	})
+}
+
+func TestAnHeirCountsTheLossOfALineThatHasBaselinesToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lossy := false
+		model := func(line string, window int64) levels {
+			switch {
+			case window%6 != 0:
+				return levels{"snr_margin_db": 20.5}
+			case lossy && line == "L3" && window/6%5 == 0:
+				return levels{"snr_margin_db": 20.5, "probe_success": 0}
+			}
+			return levels{"snr_margin_db": 20.5, "probe_success": 1}
+		}
+		old := newBenchOn(t, "", nil)
+		old.feedModel(60, model)
+		lossy = true
+		wantStory(t, old.feedModel(500, model), 3, `.*A`)
+		wantStory(t, heirOf(t, old, nil).feedModel(500, model), 3, `\?+A.*`)
+	})
+}
+
+func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// count polls twelve times a window a counter that is refreshed at every fourth poll.
+		polls := 0
+		count := func(b *bench, windows int) string {
+			from := len(b.sent())
+			for range 12 * windows {
+				polls++
+				b.write("in_octets_total,line=L3 value=%d", polls/4*1_000_000)
+				time.Sleep(window / 12)
+			}
+			return story(b.sent()[from:], 3)
+		}
+		old := newBenchOn(t, "", nil)
+		count(old, 60)
+		b := heirOf(t, old, nil)
+		b.tell(troubleOf(nil, l3))
+		b.feedLevels(10, nil, nil)
+		b.tell(troubleOf(nil, nil))
+		wantLetters(t, count(b, 30), `\?{0,3}\.+`)
+	})
+}
+
+// The gauge crept up, so it was taken for a counter, and alerted when it stopped.
+func TestStatingAKindEndsTheAlertsOfTheWrongOne(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		old, rate := newBenchOn(t, data, rules{"attainable_rate": {Kind: detect.Counter}}), levels{"attainable_rate": 80e6}
+		for range 60 {
+			rate["attainable_rate"] += 1e5
+			old.feedLevels(1, nil, rate)
+		}
+		wantStory(t, old.feedLevels(20, nil, rate), 3, `.*A`)
+		offered, stated := old.offered(3), rules{"attainable_rate": {Kind: detect.Gauge}}
+		old.stop()
+		for _, data := range []string{data, ""} {
+			b := newBenchOn(t, data, stated)
+			b.tell(troubleOf(l3, l3))
+			b.answering(offered)
+			wantStory(t, b.feedLevels(60, nil, rate), 3, `\?+\.{30,}`)
+			b.stop()
+		}
+	})
+}
+
+func TestIgnoringAMetricLeavesTheOthersTrusted(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy, faulty := newBenchOn(t, data, nil), levels{"snr_margin_db": 20.5, "throughput": 100.5}, levels{"snr_margin_db": 8.5, "throughput": 900.5}
+		b.feedLevels(60, healthy, healthy)
+		b.feedLevels(10, healthy, faulty)
+		b.stop()
+		b = newBenchOn(t, data, rules{"throughput": {Ignore: true}})
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.feedLevels(10, healthy, faulty), 3, `A+`)
+		wantStory(t, b.feedLevels(50, healthy, levels{"snr_margin_db": 20.5, "throughput": 900.5}), 3, `.*\.{10}`)
+	})
+}
+
+func TestARepairIsNoAlertWhereverTheOtherLinesAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		highest float64
+		want    string
+	}{"another is as high": {5.01, `\?+\.+`}, "it is the highest": {2.01, `\?+`}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				power := -1.01
+				model := func(line string, _ int64) levels {
+					return levels{"tx_power_dbm": cmp.Or(map[string]float64{"L3": power, "L0": c.highest}[line], 1.01)}
+				}
+				b := newBenchOn(t, "", nil)
+				b.tell(troubleOf(l3, l3))
+				b.feedModel(60, model)
+				power = 5.01
+				wantStory(t, b.feedModel(100, model), 3, c.want)
+			})
+		})
+	}
+}
