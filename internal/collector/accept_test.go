@@ -2,6 +2,8 @@ package collector
 
 import (
 	"os"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -63,4 +65,29 @@ func TestRemovingAFileRepeatsNoAcceptance(t *testing.T) {
 			b.neverPasses(60, -15)
 		})
 	}
+}
+
+// Where routes often shift, a larger shift alerts without ever being a clear fault.
+func TestAnAcceptanceEndsAWeakAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, longer := newBenchOn(t, "", nil), 0.0
+		model := func(line string, window int64) levels {
+			if n := int64(must.Get(strconv.Atoi(line[1:]))); n != 3 {
+				return levels{"rtt_ms": 50.5 + 3*float64((window+13*n)/(60+n)%2)}
+			}
+			return levels{"rtt_ms": 50.5 + longer}
+		}
+		weak := func(reports []wire.Report) bool {
+			last := reports[len(reports)-1]
+			i := slices.Index(last.Lines, 3)
+			return i >= 0 && last.P[i].Float() > faintFault
+		}
+		b.feedModel(200, model)
+		if longer = 20; !weak(b.feedModel(40, model)) {
+			t.Fatal("the change is no weak outlier")
+		}
+		if b.assign(acceptingL3()); weak(b.feedModel(40, model)) {
+			t.Error("it still is one")
+		}
+	})
 }

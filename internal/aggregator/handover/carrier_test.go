@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -92,8 +93,9 @@ func (c *carrier) start(name string) {
 			for i, line := range lines {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
-			c.pollSlowly(d, lines, ids, window)
-			c.probe(d, lines, window)
+			random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), uint64(window)))
+			c.pollSlowly(d, lines, ids, window, random)
+			c.probe(d, lines, window, random)
 			_, lying := c.liars.Load(name)
 			c.source.Feed(d, ids, window, func(id uint32) telemetry.Fault {
 				if fault, found := c.faults.Load(fmt.Sprint("line-", id)); found && !lying {
@@ -109,7 +111,7 @@ func (c *carrier) start(name string) {
 	c.stops[name] = func() { cancel(); done.Wait() }
 }
 
-func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, window int64) {
+func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, window int64, random *rand.Rand) {
 	every := c.slow.Load()
 	if every == 0 {
 		return
@@ -123,7 +125,7 @@ func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, w
 		if turn%every != 0 {
 			continue
 		}
-		value := 30 + 0.1*rand.NormFloat64()
+		value := 30 + 0.1*random.NormFloat64()
 		if _, broken := c.broken.Load(line); broken {
 			value = 0
 		}
@@ -133,7 +135,7 @@ func (c *carrier) pollSlowly(d *detect.Detector, lines []string, ids []uint32, w
 	}
 }
 
-func (c *carrier) probe(d *detect.Detector, lines []string, window int64) {
+func (c *carrier) probe(d *detect.Detector, lines []string, window int64, random *rand.Rand) {
 	if !c.probed.Load() {
 		return
 	}
@@ -142,7 +144,7 @@ func (c *carrier) probe(d *detect.Detector, lines []string, window int64) {
 		loss, _ := c.loss.LoadOrStore(line, 0.0)
 		for second := range time.Duration(10) {
 			success := 1.0
-			if rand.Float64() < loss.(float64) {
+			if random.Float64() < loss.(float64) {
 				success = 0
 			}
 			d.Observe(position, metric, c.Schedule.Start(window).Add(second*time.Second), success)

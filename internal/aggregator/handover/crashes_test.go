@@ -3,6 +3,7 @@
 package handover_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,9 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
+
+// The default once left a line alerting for good after its repair, on a spare baseline that was never renewed.
+var seed = flag.Uint64("seed", 6484320875007014146, "of the random faults and crashes")
 
 // crashes fails a carrier's lines and collectors at random.
 type crashes struct {
@@ -126,9 +130,7 @@ func TestCrashesHideNoFaultAndBlindNoLineForGood(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 60, Collectors: 5, PerLine: 5}, oneMetric, 1, 0, func(carrier *carrier) {
-				seed := rand.Uint64()
-				carrier.t.Log("seed", seed)
-				c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(seed, 0)), copies: map[string][]string{}, stories: map[string]string{}}
+				c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(*seed, 0)), copies: map[string][]string{}, stories: map[string]string{}}
 				c.play(p)
 			})
 		})

@@ -68,11 +68,8 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
-			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: b.Level, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
+			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
-			if m.config.Tolerance.Stated && m.tolerance(b.Level) > clip*b.Wander { // The level has followed a slow decay, and the anchor has not.
-				level.Usual = b.Anchor
-			}
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -82,6 +79,12 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 		}
 	}
 	return levels
+}
+
+// lastReference returns the baseline as a test of the last level would use it. Its anchor does not follow a slow decay.
+func (s *series) lastReference(m *metric) (y reference) {
+	y.measure(m, s, []float64{s.Baseline.Last})
+	return y
 }
 
 // Why explains a line's p-value in the window that was closed or sealed last, if it was under 1.
@@ -193,8 +196,7 @@ func (s *series) away(m *metric) bool {
 	if s.Baseline.Age < WarmUp {
 		return false
 	}
-	var y reference
-	y.measure(m, s, 1)
+	y := s.lastReference(m)
 	return slices.ContainsFunc(m.sides, func(side int) bool {
 		return signs[side]*(s.Baseline.Last-y.anchor) > max(y.bound, y.tolerance[side])
 	})
