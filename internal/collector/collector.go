@@ -65,6 +65,7 @@ type Collector struct {
 	accepted     int64         // the serial of the last acceptance acted on
 	stats        stats
 	saveFailures uint64
+	saveFailing  bool // the last save failed
 }
 
 // New returns a collector with the baselines that config.Data holds.

@@ -79,12 +79,13 @@ func (c *Collector) restore(config *uplink.Config) error {
 func (c *Collector) saveRegularly(ctx context.Context) {
 	for windows := int64(2); ctx.Err() == nil; windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
-		if err := c.save(); err != nil {
+		err := c.save()
+		c.mu.Lock()
+		if c.saveFailing = err != nil; c.saveFailing {
 			c.logger.Error("cannot save the baselines", "error", err)
-			c.mu.Lock()
 			c.saveFailures++
-			c.mu.Unlock()
 		}
+		c.mu.Unlock()
 	}
 }
 

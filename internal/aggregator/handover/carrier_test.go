@@ -46,6 +46,9 @@ type carrier struct {
 	loss   sync.Map
 	data   map[string]string // the folders of the collectors that have one
 	stops  map[string]func()
+	// Collectors that start take config, and model in place of all other feeds if it is set.
+	config detect.Config
+	model  func(d *detect.Detector, lines []string, window int64, random *rand.Rand)
 }
 
 // onCarrier warms a cluster up, and then breaks some lines and switches others off.
@@ -53,7 +56,7 @@ func onCarrier(t *testing.T, config simcluster.Config, source telemetry.Source, 
 	t.Parallel()
 	config.Aggregators, config.Log = 3, io.Discard
 	simcluster.Run(t, config, func(t *testing.T, cluster *simcluster.Cluster) {
-		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), source: source, stops: map[string]func(){}}
+		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), source: source, config: telemetry.Config(), stops: map[string]func(){}}
 		c.source.Window = c.Schedule.Window
 		defer c.stopAll()
 		for _, name := range c.CollectorNames() {
@@ -85,15 +88,20 @@ func (c *carrier) set(kind telemetry.FaultKind, lines ...string) {
 // start runs a collector, which has no baselines unless it has a folder.
 func (c *carrier) start(name string) {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
+	model := c.model
 	running := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: c.Network.Start(name).Dial},
-		Window: c.Schedule.Window, Test: telemetry.Config(), Data: c.data[name],
+		Window: c.Schedule.Window, Test: c.config, Data: c.data[name],
 		Poll: func(window int64, lines []string, d *detect.Detector) {
 			ids := make([]uint32, len(lines))
 			for i, line := range lines {
 				ids[i] = uint32(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))))
 			}
 			random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), uint64(window)))
+			if model != nil {
+				model(d, lines, window, random)
+				return
+			}
 			c.pollSlowly(d, lines, ids, window, random)
 			c.probe(d, lines, window, random)
 			_, lying := c.liars.Load(name)

@@ -3,7 +3,6 @@
 package handover_test
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,8 +18,8 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// The default once left a line alerting for good after its repair, on a spare baseline that was never renewed.
-var seed = flag.Uint64("seed", 6484320875007014146, "of the random faults and crashes")
+// crashSeed once left a line alerting for good after its repair, on a spare baseline that was never renewed.
+const crashSeed = 6484320875007014146
 
 // crashes fails a carrier's lines and collectors at random.
 type crashes struct {
@@ -130,7 +129,7 @@ func TestCrashesHideNoFaultAndBlindNoLineForGood(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 60, Collectors: 5, PerLine: 5}, oneMetric, 1, 0, func(carrier *carrier) {
-				c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(*seed, 0)), copies: map[string][]string{}, stories: map[string]string{}}
+				c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(seedOr(crashSeed), 0)), copies: map[string][]string{}, stories: map[string]string{}}
 				c.play(p)
 			})
 		})
