@@ -84,6 +84,13 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })
+	group.Go(func() error {
+		running.Uplink().FollowSeeds(ctx, func() ([]string, error) {
+			listed, err := folder.LoadCluster(c.Dir)
+			return listed.Addresses(), err
+		})
+		return nil
+	})
 	return group.Wait()
 }
 
