@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -47,14 +48,18 @@ func TestEveryFixtureStillOpens(t *testing.T) {
 			must.Do(os.CopyFS(dir, archive))
 			var f fixture
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "answers.json"))), &f))
-			f.check(t, filepath.Join(dir, "data"), nil)
+			reloaded := f.check(t, filepath.Join(dir, "data"), nil)
 
 			backup := must.Get(archive.Open("backup"))
 			defer backup.Close()
 			must.Do(raftlog.Restore(filepath.Join(dir, "restored"), backup, raftlog.RestoreOptions{Cluster: f.Cluster, Machine: state.NewStore(nil)}))
 			f.check(t, filepath.Join(dir, "restored"), nil)
 			if f.Log != nil {
-				f.check(t, filepath.Join(dir, "replayed"), f.Log)
+				for i, replayed := range f.check(t, filepath.Join(dir, "replayed"), f.Log) {
+					if replayed != reloaded[i] {
+						t.Fatalf("a replica that replays the log has\n%s\nand one that loads its data has\n%s", replayed, reloaded[i])
+					}
+				}
 			}
 		})
 	}
@@ -71,7 +76,8 @@ func (archived) Barrier(context.Context) error { return nil }
 func (a archived) Now() time.Time              { return a.now }
 
 // check opens a data folder, which may be new, and applies some commands first.
-func (f fixture) check(t *testing.T, data string, commands [][]byte) {
+// It returns what replicas must agree on, then and after some more windows.
+func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []string) {
 	token := filepath.Join(t.TempDir(), "token")
 	must.Do(os.WriteFile(token, nil, 0o600))
 	var log *raftlog.Log
@@ -119,6 +125,39 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) {
 	if got := get("/v1/windows/latest", identity.Reader); !strings.Contains(got, "revoked") {
 		t.Errorf("%s: a revoked token got %s", data, got)
 	}
+
+	for range state.RecoveryWindows + 1 { // Each fault ends when its stored counter says so.
+		head := store.Head()
+		agreed = append(agreed, describeState(head))
+		next := []state.Command{state.NewDecide(head.Last+1, head.Current.Number, nil, nil, nil, 0), &state.AppendRecord{Window: head.Last + 1}}
+		if head.Pending {
+			next = next[1:]
+		}
+		for _, command := range next {
+			must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(command))))))
+		}
+	}
+	for _, path := range []string{"/v1/chain?contents=true", "/v1/chain?contents=true&late=true"} {
+		var walked client.ChainSpan
+		if must.Do(json.Unmarshal([]byte(get(path, identity.Operator)), &walked)); len(walked.Problems) > 0 {
+			t.Errorf("%s: verify finds %+v", data, walked.Problems)
+		}
+	}
+	for _, path := range []string{"/v1/chain", "/v1/chain?late=true", "/v1/incidents", "/v1/events?limit=1000"} {
+		agreed = append(agreed, get(path, identity.Operator))
+	}
+	return agreed
+}
+
+// describeState leaves out which faults have relapsed: older builds did not store that, and no command depends on it.
+func describeState(head *state.Head) string {
+	text := fmt.Sprintf("%+v\n%+v", head.Setup, head.Chain)
+	for line := range uint32(head.Current.Inventory.Len()) {
+		if faulty, blind, kept := head.Faults.Has(line), head.Faults.Blind(line), head.Faults.Kept(line); faulty || blind || kept {
+			text += fmt.Sprintf("\nline %d: faulty %v, blind %v, baselines kept %v", line, faulty, blind, kept)
+		}
+	}
+	return text
 }
 
 // checkFaults wants the line that stayed collapsed to be faulty, and no other but those that alerted lately by chance.
