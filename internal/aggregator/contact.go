@@ -13,6 +13,8 @@ import (
 const (
 	// contactEvery is how often an aggregator makes sure that it has missed nothing.
 	contactEvery = 5 * time.Second
+	// stalledAfter is how many such attempts in a row fail before status warns.
+	stalledAfter = 2
 	// aloneFor is how long an administrator's word that the majority is down holds.
 	aloneFor = 24 * time.Hour
 )
@@ -20,6 +22,8 @@ const (
 // contact records when this aggregator last had all that was committed, and which peers it refuses.
 type contact struct {
 	last atomic.Pointer[time.Time]
+	// failures counts the attempts since then.
+	failures atomic.Int32
 	// aloneFile is touched by an administrator to say that no majority is running elsewhere.
 	aloneFile string
 	// superseded has when each peer of an older lineage was last refused, by id.
@@ -33,6 +37,9 @@ func (c *contact) keep(ctx context.Context, barrier func(context.Context) error)
 		attempt, cancel := context.WithTimeout(ctx, contactEvery)
 		if barrier(attempt) == nil {
 			c.last.Store(&asked)
+			c.failures.Store(0)
+		} else {
+			c.failures.Add(1)
 		}
 		cancel()
 		_ = clock.Sleep(ctx, min(clock.UntilTick(contactEvery), contactEvery-time.Since(asked))) // The loop's condition sees its error.

@@ -38,6 +38,8 @@ type health struct {
 	// Rekeying says that it takes tokens of an old key too, and KeyError why it takes none.
 	Rekeying bool
 	KeyError string
+	// Stalled says that it has a leader, and yet has long failed to catch up with it.
+	Stalled bool
 	// Uptime is how long the cluster has had a majority that takes reports, or 0 while there is no leader or this aggregator takes none.
 	Uptime time.Duration
 }
@@ -58,6 +60,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if h.Log.Leader != 0 && s.ready() {
 		h.Uptime = s.uptime.Extend(0)
 	}
+	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.failures.Load() >= stalledAfter
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
 	}
@@ -160,6 +163,9 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 	}
 	status.Time = s.Now().UTC()
+	if own.Phase == raftlog.PhaseOutside {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregator %d is not a member, so it cannot see the cluster: ask another.", s.Folder.Index))
+	}
 	if ahead := s.clock.Disputed().Round(time.Second); ahead != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Most voters' clocks differ from the cluster's time by %v, and it is not following them. "+
 			"If they are right, see \"Clocks\" in the operations manual.", ahead))
@@ -191,6 +197,9 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d: %s.", row.Index, h.KeyError))
 	} else if h.Rekeying {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d still takes tokens of an old key: run `quorvet admin rekey --finish`, and copy token.key to it.", row.Index))
+	}
+	if h.Stalled {
+		warnings = append(warnings, fmt.Sprintf("Aggregator %d is not keeping up with the log: check its disk.", row.Index))
 	}
 	if h.Log.Damaged {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))

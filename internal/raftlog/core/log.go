@@ -97,9 +97,9 @@ func (l *storedLog) committedMembership() Membership {
 	return membership
 }
 
-// isExtendedBy says that a write does no more than add commands and move the commit index.
+// isExtendedBy says that a write does no more than add commands, move the commit index and drop applied entries.
 func (l *storedLog) isExtendedBy(w Write) bool {
-	return w.Install == nil && w.Compact.Index == 0 && w.polls == nil && !w.endsStretch &&
+	return w.Install == nil && w.polls == nil && !w.endsStretch &&
 		(w.Hard == nil || w.Hard.GetTerm() == l.hard.GetTerm() && w.Hard.GetVote() == l.hard.GetVote()) &&
 		(len(w.Entries) == 0 || w.Entries[0].GetIndex() == l.last().Index+1) && !slices.ContainsFunc(w.Entries, isChange)
 }

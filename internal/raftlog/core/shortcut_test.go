@@ -135,3 +135,21 @@ func TestALaggingFollowerIsNotSentItsBacklogAtEveryHeartbeat(t *testing.T) {
 		t.Errorf("after its answer it was sent %d bytes", size)
 	}
 }
+
+func TestEntriesJoinTheLogAheadOfTheDiskAfterAnyOtherWrite(t *testing.T) {
+	for name, other := range map[string]Write{
+		"a compaction": {Compact: Point{Term: 1, Index: 1}},
+		"a poll":       {polls: []Message{{From: 3, Poll: &Poll{}}}},
+	} {
+		s := following(t)
+		entry := func(index uint64) Write {
+			return Write{Entries: []*pb.Entry{{Term: new(uint64(10)), Index: new(index)}}, Sync: true}
+		}
+		s.Buffered(other)
+		s.Buffered(entry(2)) // It comes during the other's sync, and the next during its own.
+		s.Written(other)
+		if s.Buffered(entry(3)); s.log.last().Index != 3 {
+			t.Errorf("after %s, entry 3 waits for the disk", name)
+		}
+	}
+}

@@ -39,19 +39,31 @@ func (n *Node) queueWrite(m *pb.Message, mustSync bool) {
 //
 // Entries that only extend the log join it now. So a replica applies what a majority
 // has synced, without waiting for its own disk. It still acknowledges nothing before
-// Written. Any other write waits its turn, and so do all behind it: when a vote is
+// Written. Any other write waits its turn, and until then so do all behind it: when a vote is
 // cast or a poll is answered, the log is just what the disk holds.
 func (n *Node) Buffered(w Write) {
-	if n.unsynced.waiting > 0 || n.guard != nil || !n.log.isExtendedBy(w) {
-		n.unsynced.waiting++
-		return
-	}
-	n.unsynced.joined++
-	n.join(w)
+	n.unsynced.waiting = append(n.unsynced.waiting, w)
+	n.joinExtensions()
 }
 
-// unsynced counts the writes between Buffered and Written. Those that have joined the log come first.
-type unsynced struct{ joined, waiting int }
+// joinExtensions lets the first of the waiting writes join the log, for as long as they only extend it.
+func (n *Node) joinExtensions() {
+	for u := &n.unsynced; len(u.waiting) > 0 && n.guard == nil && n.log.isExtendedBy(u.waiting[0]); u.joined++ {
+		n.join(u.next())
+	}
+}
+
+// unsynced has the writes between Buffered and Written. Those that have joined the log come first.
+type unsynced struct {
+	joined  int
+	waiting []Write
+}
+
+func (u *unsynced) next() Write {
+	w := u.waiting[0]
+	u.waiting[0], u.waiting = Write{}, u.waiting[1:] // Its entries may be large.
+	return w
+}
 
 // join adds a write to the log, and tells Raft that it may be read from there.
 func (n *Node) join(w Write) {
@@ -71,8 +83,7 @@ func (n *Node) Written(w Write) {
 	if n.unsynced.joined > 0 {
 		n.unsynced.joined--
 	} else {
-		n.unsynced.waiting--
-		n.join(w)
+		n.join(n.unsynced.next())
 	}
 	if len(w.Entries) > 0 {
 		n.synced = w.Entries[len(w.Entries)-1].GetIndex()
@@ -97,6 +108,7 @@ func (n *Node) Written(w Write) {
 	for _, poll := range w.polls {
 		n.answer(poll)
 	}
+	n.joinExtensions()
 }
 
 func (n *Node) queueSteps(entries []*pb.Entry) {
