@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -75,9 +76,45 @@ type AggregatorStatus struct {
 	Version       string `json:"version,omitempty"`
 }
 
-// Status asks any aggregator for its view.
+// Status asks any aggregator for its view. If that one is not a member, or
+// reaches only a minority, it takes the view of the one that reaches the most voters.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	return get[Status](ctx, c, "/v1/status")
+	best, err := get[Status](ctx, c, "/v1/status")
+	if reached, voters := best.reach(); err != nil || len(c.addresses) == 1 || 2*reached > voters {
+		return best, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, otherViewsTimeout)
+	defer cancel()
+	views := make([]Status, len(c.addresses))
+	var asking sync.WaitGroup
+	for i, address := range c.addresses {
+		asking.Go(func() { views[i], _ = c.Pin(address).Status(ctx) }) // One that fails reaches nobody.
+	}
+	asking.Wait()
+	most, _ := best.reach()
+	for _, view := range views {
+		if reached, _ := view.reach(); reached > most {
+			best, most = view, reached
+		}
+	}
+	return best, nil
+}
+
+// otherViewsTimeout outlasts an aggregator's own wait for its peers.
+const otherViewsTimeout = 1500 * time.Millisecond
+
+// reach counts the voters, and those that answered. One that is no member, or is from before a restore, reaches none.
+func (s Status) reach() (reached, voters int) {
+	self, member := s.Aggregator(s.Self)
+	for _, a := range s.Aggregators {
+		if !a.Voter {
+			continue
+		}
+		if voters++; a.Reachable && member && self.Phase != "superseded" {
+			reached++
+		}
+	}
+	return reached, voters
 }
 
 // Vouch tells a recovering aggregator that the voters which answer it hold all

@@ -14,7 +14,7 @@
 4. Unless a majority of unsuspected voters proves the membership, the guard waits 1 s for callers, and hears out newer aggregators in `cluster.json`.
 5. A replica that runs, and hears of a later membership with more voters, passes a barrier. If it still lacks that membership it has forked: it sets its store aside, and the server starts again, so that no cache keeps a forked window.
 
-One case has no fix. If the whole folder of a once sole voter goes back and nothing reaches it, its every input is that of a cluster of one that was restarted, and that cluster must serve. Rule 5 ends that fork at the first contact.
+One case has no fix. If the whole folder of a once sole voter goes back and nothing reaches it, its every input is that of a cluster of one that was restarted, and that cluster must serve. Rule 5 ends that fork at the first contact. `TestKnownIssueASoleVoterWhoseWholeFolderGoesBackRunsAlone` shows it.
 
 **Test.** `TestASoleVotersOldDiskWaitsForTheNewerMembers`, `TestAForkGivesWayWhenANewerMemberReachesIt`, `TestADiskFromBeforeARestoreNeverRunsAlone`, and the scripted cases in `core/growth_test.go`.
 

@@ -1,6 +1,8 @@
 package simcluster_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,4 +53,62 @@ func TestTwoVouchedVotersDecideThoughOneClockIsWrong(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASurvivorThatHasRestartedGivesABackup(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		time.Sleep(30 * time.Second)
+		read := expectAlert(t, c)
+		for _, a := range c.Aggregators {
+			a.Kill()
+		}
+		c.Aggregators[0].Start()
+		time.Sleep(5 * time.Second)
+		var backup bytes.Buffer
+		if _, err := c.Operator().Backup(t.Context(), &backup, true); err == nil {
+			t.Error("it gave one without an administrator's word")
+		}
+		alone := filepath.Join(folder.AggregatorDir(c.Dir, 0), "alone")
+		must.Do(errors.Join(os.WriteFile(alone, nil, 0o600), os.Chtimes(alone, time.Now(), time.Now())))
+		must.Get(c.Operator().Backup(t.Context(), &backup, true))
+		restore(c, backup.Bytes())
+		c.Await("the cluster to be whole", c.Whole)
+		time.Sleep(5 * time.Second)
+		if again := must.Get(c.Operator().Await(t.Context(), read.Number, time.Second)); again.Digest != read.Digest {
+			t.Errorf("window %d has changed", read.Number)
+		}
+	})
+}
+
+func TestStatusPassesOverAnAggregatorThatReachesNobody(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		must.Do(c.Operator(1).ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: 0}))
+		time.Sleep(5 * time.Second)
+		for range 20 { // Each client starts at an aggregator of its own choice.
+			if status := must.Get(c.Operator(0, 1, 2).Status(t.Context())); status.Self == 0 || status.Leader == client.NoLeader {
+				t.Fatalf("got %+v", status)
+			}
+		}
+	})
+}
+
+func TestStatusNamesAFollowerWhoseDiskHangs(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		warns := func() bool {
+			return strings.Contains(strings.Join(must.Get(c.Operator().Status(t.Context())).Warnings, "\n"), "check its disk")
+		}
+		if time.Sleep(20 * time.Second); warns() {
+			t.Fatal("it warns of a sound cluster")
+		}
+		leader := c.Leader()
+		hung := c.Aggregators[(leader+1)%3]
+		hung.SetSyncTime(time.Hour)
+		defer hung.SetSyncTime(0)
+		// A change of members waits for the disk, and all else behind it.
+		must.Do(c.Operator(leader).ChangeMembers(t.Context(), client.Membership{Action: "add", Index: 3, Address: c.NewAggregator().Address}))
+		if time.Sleep(20 * time.Second); !warns() {
+			t.Error("it does not warn")
+		}
+	})
 }

@@ -74,7 +74,7 @@ type vouchCommand struct {
 }
 
 func (vouchCommand) Help() string {
-	return `After a power cut, recovery waits for every voter, since any disk might be an old copy. If one will never return, start all the others, and vouch that they have their own disks. Vouching when those were restored from copies can lose decided windows.
+	return `After a power cut, recovery waits for every voter, since any disk might be an old copy. If one will never return, start all the others, and vouch that they have their own disks. Vouching when those were restored from copies can lose decided windows. Most voters must still have their data: an empty disk does not count.
 
 Example:
 
@@ -94,7 +94,10 @@ func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	at := slices.IndexFunc(status.Aggregators, func(a client.AggregatorStatus) bool { return len(a.WaitingFor) > 0 })
-	if at < 0 {
+	if at < 0 && !slices.ContainsFunc(status.Aggregators, func(a client.AggregatorStatus) bool { return a.Serving }) {
+		return errors.New("no aggregator is waiting for a voter, so there is nothing to vouch for; if they stay in recovery, " +
+			"too few have their data: restore a backup, which `quorvet backup --stale` can take from a survivor")
+	} else if at < 0 {
 		return errors.New("no aggregator is waiting for a voter, so there is nothing to vouch for")
 	}
 	waiting := status.Aggregators[at]

@@ -38,11 +38,8 @@ func peerIdentity(id uint64) identity.Identity {
 	return identity.Identity{Role: identity.Aggregator, Name: strconv.FormatUint(id-1, 10)}
 }
 
-// isRemoved goes by the folder as well as the state, so it knows of removals that an old disk does not.
-func (s *Server) isRemoved(id uint64) bool {
-	head, who := s.store.Head(), peerIdentity(id)
-	return head.IsRevoked(who) || s.revoked.has(who, head)
-}
+// isRemoved goes by the folder as well as the state, so it knows of removals that an old or restored disk does not.
+func (s *Server) isRemoved(id uint64) bool { return s.isRevoked(peerIdentity(id)) }
 
 // isMember also says yes while no members are known.
 func (s *Server) isMember(id uint64) bool {
@@ -54,24 +51,24 @@ func (s *Server) isMember(id uint64) bool {
 func (s *Server) guardDialled(conn net.Conn, id uint64, protocol string) (net.Conn, error) {
 	who, lineage := peerIdentity(id), s.lineage()
 	if protocol == logProtocol {
-		return guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) }}, nil
+		return guarded{conn, func() bool { return !s.isRevoked(who) }}, nil
 	}
 	if _, err := conn.Write(binary.BigEndian.AppendUint64(nil, lineage)); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return announced{guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) && s.isMember(id) && s.lineage() == lineage }}}, nil
+	return announced{guarded{conn, func() bool { return !s.isRevoked(who) && s.isMember(id) && s.lineage() == lineage }}}, nil
 }
 
 // fromLog passes on the log's connections, for as long as their aggregators are not removed.
 func (s *Server) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
 	return func(conn net.Conn, who identity.Identity) {
 		index, err := strconv.ParseUint(who.Name, 10, 32)
-		if err != nil || s.store.Head().IsRevoked(who) {
+		if err != nil || s.isRevoked(who) {
 			conn.Close()
 			return
 		}
-		serve(guarded{conn, func() bool { return !s.store.Head().IsRevoked(who) }}, index+1)
+		serve(guarded{conn, func() bool { return !s.isRevoked(who) }}, index+1)
 	}
 }
 

@@ -43,7 +43,7 @@ func TestARestoreBringsBackNoAggregatorThatWasRemoved(t *testing.T) {
 	for name, test := range map[string]struct {
 		uninformed bool
 		running    int
-	}{"it is dead": {false, 4}, "it still runs": {false, 5}, "only the other folders know": {true, 5}} {
+	}{"it is dead": {false, 4}, "it still runs": {false, 5}, "only the other folders know": {true, 5}, "it is dead, and only the other folders know": {true, 4}} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 				const removed = 4

@@ -32,7 +32,7 @@ type Config struct {
 	// MembersPath, if set, names a file outside Dir in which the latest members are kept, so
 	// that an old or empty disk knows whom to ask. It is not looked up through FS.
 	MembersPath string
-	// Removed, if set, says which of Members are known to have left. It is called once Machine is loaded.
+	// Removed, if set, says that a replica is known to have left for good. It is first called once Machine is loaded, and must not block.
 	Removed func(id uint64) bool
 	Machine Machine
 	// Dial opens an authenticated connection, which the member passes to its Serve.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/time/rate"
 )
 
 // injecting calls inject before each operation on a disk.
@@ -39,17 +40,19 @@ func (n *node) flipBit(part string) {
 }
 
 // rotHistory restarts a node with a bad block that nothing reads at a start.
-func (n *node) rotHistory() {
-	store := n.raftLog.Load().replica.Load().store
-	check(n.c.t, store.db.Flush())
-	key, size := itemKey(history, 3), 0
-	check(n.c.t, store.read(func(v *view) error {
-		value, err := v.get(key)
-		size = len(value)
-		return err
-	}))
+func (n *node) rotHistory() { n.rotItem(3) }
+
+func (n *node) rotItem(seq uint64) {
+	check(n.c.t, n.raftLog.Load().replica.Load().store.db.Flush())
 	n.stop()
-	dir := n.disk.PathJoin(n.dir, storeName)
+	n.flipItem(seq)
+	n.start()
+	n.c.eventually("it serves", func() bool { return n.status().Serving })
+}
+
+// flipItem damages an item in its table.
+func (n *node) flipItem(seq uint64) {
+	dir, item := n.disk.PathJoin(n.dir, storeName), n.c.acknowledged[seq]
 	names, err := n.disk.List(dir)
 	check(n.c.t, err)
 	slices.Sort(names)
@@ -57,13 +60,12 @@ func (n *node) rotHistory() {
 		data, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 		check(n.c.t, err)
 		// Items sort before the log, so the first copy of the bytes is the item.
-		if at := strings.Index(string(data), string(n.c.acknowledged[3][size/2:][:32])); at >= 0 {
+		if at := strings.Index(string(data), string(item[len(item)/2:][:32])); at >= 0 {
 			data[at] ^= 4
-			break
+			return
 		}
 	}
-	n.start()
-	n.c.eventually("it serves", func() bool { return n.status().Serving })
+	n.c.t.Fatalf("no table has item %d", seq)
 }
 
 func (n *node) readAll() error {
@@ -110,9 +112,7 @@ func TestScrubFindsWhatNobodyReads(t *testing.T) {
 	c := startWithHistory(t, 1)
 	c.nodes[1].rotHistory()
 	store := c.nodes[1].raftLog.Load().replica.Load().store
-	for from := store.scrubFrom(nil); from != nil; {
-		from = store.scrubFrom(from)
-	}
+	store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0))
 	if !store.damaged.Load() {
 		t.Fatal("the scrub found nothing")
 	}

@@ -10,8 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers the data folder and backups.
-const formatVersion = 1
+// formatVersion covers the data folder and backups, and what the machine keeps in them. Version 1 is
+// laid out alike, but a build that reads only that would drop fields of the state that it does not know.
+const formatVersion = 2
 
 // What a data folder holds.
 const (
@@ -20,8 +21,10 @@ const (
 	storeName = "store"
 	// damagedName is a store that was set aside. It goes once a whole copy has replaced it.
 	damagedName = "damaged"
-	// restoringName is a store that Restore has not finished.
+	// restoringName is a store that Restore or a salvage has not finished.
 	restoringName = "restoring"
+	// salvagedName is a whole copy of a damaged store, which is about to replace it.
+	salvagedName = "salvaged"
 )
 
 // label says whose data follows, and in what format.
@@ -31,8 +34,8 @@ type label struct {
 }
 
 func (l label) check(cluster string) error {
-	if l.Version != formatVersion {
-		return fmt.Errorf("its format is version %d, and this build reads version %d", l.Version, formatVersion)
+	if l.Version < 1 || l.Version > formatVersion {
+		return fmt.Errorf("its format is version %d, and this build reads up to version %d", l.Version, formatVersion)
 	}
 	if l.Cluster != cluster {
 		return fmt.Errorf("it belongs to cluster %q, not %q", l.Cluster, cluster)
@@ -101,7 +104,10 @@ func (f *folder) checkLabel(cluster string) error {
 	if err := json.NewDecoder(file).Decode(&l); err != nil {
 		return fmt.Errorf("read %s: %w", labelName, err)
 	}
-	return l.check(cluster)
+	if err := l.check(cluster); err != nil || l.Version == formatVersion {
+		return err
+	}
+	return f.writeLabel(label{formatVersion, cluster})
 }
 
 func (f *folder) writeLabel(l label) error {
@@ -130,6 +136,19 @@ func (f *folder) setAside() error {
 		return f.fs.RemoveAll(f.path(storeName))
 	}
 	return f.rename(storeName, damagedName)
+}
+
+// takeSalvaged puts a salvaged store, if there is one, in the damaged one's place. It removes an unfinished one.
+func (f *folder) takeSalvaged() error {
+	if !f.has(salvagedName) {
+		return f.fs.RemoveAll(f.path(restoringName))
+	}
+	if f.has(storeName) {
+		if err := f.setAside(); err != nil {
+			return err
+		}
+	}
+	return f.rename(salvagedName, storeName)
 }
 
 func syncDir(files vfs.FS, name string) error {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // startSmall starts a cluster that is going to grow. Its list of members, which each node starts from, stays as it is.
@@ -176,4 +178,15 @@ func TestADiskFromBeforeARestoreNeverRunsAlone(t *testing.T) {
 		}
 		return n.status().Phase == PhaseSuperseded
 	})
+}
+
+func TestKnownIssueASoleVoterWhoseWholeFolderGoesBackRunsAlone(t *testing.T) {
+	c := startSmall(t, 1, false)
+	n, old := c.nodes[1], c.nodes[1].copyDisk()
+	c.grow(3)
+	c.cutPower(c.running()...)
+	n.disk = old
+	n.start()
+	c.eventually("it serves, or waits", func() bool { return n.status().Serving || slices.Contains(n.status().WaitingFor, 3) })
+	knownbug.Shows(t, n.status().Serving, "one voter of three serves its old history while the others are down")
 }

@@ -82,7 +82,7 @@ func (r *replica) remind() {
 	case status.Phase == PhaseSuperseded:
 		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
 	case r.node.Status().Lacking:
-		r.log.Warn("the voters that answer all have disks from before the members last changed: start the others, or restore a backup")
+		r.log.Warn("too few voters are left with their data: restore a backup, which `quorvet backup --stale` can take from a survivor")
 	case !status.Serving && len(status.WaitingFor) > 0:
 		var members []int
 		for _, id := range status.WaitingFor {
@@ -112,6 +112,9 @@ func (r *replica) flush() core.Status {
 	}
 	if out.FetchFrom != 0 {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
+	}
+	if out.Salvage {
+		r.advanceSalvage(status)
 	}
 	if out.Forked {
 		r.stop(ErrForked)

@@ -59,6 +59,9 @@ func (l *Log) rebuild(cause error) error {
 }
 
 func (l *Log) openReplica() error {
+	if err := l.folder.takeSalvaged(); err != nil {
+		return err
+	}
 	s, err := openStore(l.folder, storeName, l.cfg.Logger)
 	if err != nil {
 		return err

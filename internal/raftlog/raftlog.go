@@ -33,10 +33,14 @@ func (l *Log) Run(ctx context.Context) error {
 		if errors.Is(err, ErrForked) {
 			return errors.Join(err, l.folder.setAside())
 		}
-		if !errors.Is(err, ErrDamaged) {
+		if errors.Is(err, errSalvaged) {
+			err = l.openReplica()
+		} else if errors.Is(err, ErrDamaged) {
+			err = l.rebuild(err)
+		} else {
 			return err
 		}
-		if err := l.rebuild(err); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -99,12 +99,12 @@ func (l *Log) highestListed() (highest uint64) {
 // recollect fills in all that is known of the members without the disk.
 func (l *Log) recollect(cfg *core.Config) {
 	record := l.members.read()
-	cfg.Remembered = record.Remembered
+	cfg.Remembered, cfg.Removed = record.Remembered, l.cfg.Removed
 	for _, seed := range l.seeds() {
 		cfg.Seeds = append(cfg.Seeds, seed.ID)
 	}
 	for _, m := range l.cfg.Members {
-		if m.ID > record.Listed && (l.cfg.Removed == nil || !l.cfg.Removed(m.ID)) {
+		if m.ID > record.Listed {
 			cfg.Expected = append(cfg.Expected, m.ID)
 		}
 	}

@@ -46,6 +46,7 @@ type replica struct {
 	echo      *echo
 	proposals map[uint64]proposal
 	barriers  []barrier
+	salvage   *salvage
 	// meshMembers are those that the mesh was last given.
 	meshMembers []Member
 }
@@ -109,6 +110,11 @@ func (r *replica) run(ctx context.Context) error {
 	r.raftLog.publish(last, false)
 	closeErr := r.store.fs.await(func() error {
 		r.workers.Wait()
+		if errors.Is(context.Cause(r.life), errSalvaged) {
+			if err := r.finishSalvage(ctx); err != nil {
+				r.log.Error("could not finish the whole copy, so the damaged store stays", "error", err)
+			}
+		}
 		r.open.Lock()
 		defer r.open.Unlock()
 		return r.store.db.Close()

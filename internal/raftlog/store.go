@@ -54,6 +54,7 @@ func clearSpace(b *pebble.Batch, space byte) {
 type store struct {
 	db  *pebble.DB
 	fs  *failStopFS
+	dir string
 	log *slog.Logger
 	// damaged is set once a corrupt block has been met.
 	damaged atomic.Bool
@@ -66,7 +67,7 @@ type store struct {
 }
 
 func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
-	s := &store{fs: newFailStopFS(f.fs), log: log, order: make(chan struct{}, 1)}
+	s := &store{fs: newFailStopFS(f.fs), dir: f.path(name), log: log, order: make(chan struct{}, 1)}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		FS:                 s.fs,
@@ -86,7 +87,7 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 	}
 	options.Experimental.SpanPolicyFunc = streamsApart
 	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
-	return s, s.fs.await(func() error { return s.open(f.path(name), options) })
+	return s, s.fs.await(func() error { return s.open(options) })
 }
 
 // streamsApart gives each stream tables of its own. A search reads the block after
@@ -105,10 +106,13 @@ func streamsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	return pebble.SpanPolicy{}, end, nil
 }
 
-func (s *store) open(dir string, options *pebble.Options) error {
-	err := checkManifest(s.fs, dir)
+func (s *store) open(options *pebble.Options) error {
+	err := checkManifest(s.fs, s.dir)
 	if err == nil {
-		s.db, err = pebble.Open(dir, options)
+		err = s.removeLeftovers(options)
+	}
+	if err == nil {
+		s.db, err = pebble.Open(s.dir, options)
 	}
 	if err != nil {
 		return s.classify(err)

@@ -36,31 +36,47 @@ func (r *replica) fetch(ctx context.Context, peer uint64) {
 	}
 }
 
-func (r *replica) download(ctx context.Context, peer uint64) (imageHeader, error) {
-	request, err := r.store.prepareFetch()
-	if err != nil {
-		return imageHeader{}, err
-	}
+// transferRequest opens a transfer. It asks for some items, or else for the state.
+type transferRequest struct {
+	Have  holdings   `json:"have,omitempty"`
+	Items *itemRange `json:"items,omitempty"`
+}
+
+// transfer sends a request to a peer, and has its answer read.
+func (r *replica) transfer(ctx context.Context, peer uint64, request transferRequest, read func(*bufio.Reader) error) error {
 	conn, err := r.raftLog.mesh.DialTransfer(ctx, peer)
 	if err != nil {
-		return imageHeader{}, err
+		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := mesh.WriteFrame(movingConn{conn}, request); err != nil {
-		return imageHeader{}, err
+	body, _ := json.Marshal(request) // These types always encode.
+	if err := mesh.WriteFrame(movingConn{conn}, body); err != nil {
+		return err
 	}
-	image, err := openImage(bufio.NewReader(movingConn{conn}), r.raftLog.cfg.Cluster)
-	if err != nil {
-		return imageHeader{}, err
-	}
-	install, err := r.store.stage(image)
-	r.staged.Store(install)
-	return image.header, err
+	return read(bufio.NewReader(movingConn{conn}))
 }
 
-// prepareFetch returns the store's holdings, as JSON.
-func (s *store) prepareFetch() ([]byte, error) {
+func (r *replica) download(ctx context.Context, peer uint64) (header imageHeader, err error) {
+	have, err := r.store.prepareFetch()
+	if err != nil {
+		return header, err
+	}
+	err = r.transfer(ctx, peer, transferRequest{Have: have}, func(in *bufio.Reader) error {
+		image, err := openImage(in, r.raftLog.cfg.Cluster)
+		if err != nil {
+			return err
+		}
+		install, err := r.store.stage(image)
+		r.staged.Store(install)
+		header = image.header
+		return err
+	})
+	return header, err
+}
+
+// prepareFetch returns the store's holdings.
+func (s *store) prepareFetch() (holdings, error) {
 	have := holdings{}
 	err := s.read(func(v *view) error {
 		streams, _ := v.streams()
@@ -75,21 +91,20 @@ func (s *store) prepareFetch() ([]byte, error) {
 		clearSpace(b, spaceItems)
 		return s.commit(b, false)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(have)
+	return have, err
 }
 
 // serveTransfer answers a peer's fetch.
 func (l *Log) serveTransfer(conn net.Conn) {
-	var have holdings
-	request, err := mesh.ReadFrame(movingConn{conn}, nil, maxHoldings)
+	var request transferRequest
+	body, err := mesh.ReadFrame(movingConn{conn}, nil, maxHoldings)
 	if err == nil {
-		err = json.Unmarshal(request, &have)
+		err = json.Unmarshal(body, &request)
 	}
-	if err == nil {
-		err = l.export(context.Background(), movingConn{conn}, have)
+	if err == nil && request.Items != nil {
+		err = l.exportItems(movingConn{conn}, *request.Items)
+	} else if err == nil {
+		err = l.export(context.Background(), movingConn{conn}, request.Have)
 	}
 	if err != nil {
 		l.cfg.Logger.Warn("could not send the state to a peer", "error", err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
@@ -106,44 +105,6 @@ func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 		machine.Publish()
 	}
 	return o, nil
-}
-
-const (
-	firstScrub    = time.Minute
-	scrubInterval = 24 * time.Hour
-	// A scrub reads scrubBytes, and then rests for scrubRest.
-	scrubBytes = 256 << 10
-	scrubRest  = 100 * time.Millisecond
-)
-
-// scrub slowly reads the whole store, over and over, so that a corrupt block of
-// history is found while the peers still have theirs.
-func (r *replica) scrub() error {
-	var from []byte
-	for wait := firstScrub; ; {
-		select {
-		case <-r.life.Done():
-			return nil
-		case <-time.After(wait):
-		}
-		if from, wait = r.store.scrubFrom(from), scrubRest; from == nil {
-			wait = scrubInterval
-		}
-	}
-}
-
-// scrubFrom reads one stretch, and returns where the next begins, or nil after the last.
-func (s *store) scrubFrom(from []byte) (next []byte) {
-	read := 0
-	_, end := span(spaceMeta)
-	// The view notes any damage in the store.
-	_ = (&view{store: s, source: s.db}).scan(from, end, false, func(key, value []byte) bool {
-		if read += len(key) + len(value); read >= scrubBytes {
-			next = append(bytes.Clone(key), 0)
-		}
-		return next == nil
-	})
-	return next
 }
 
 // queue passes work to one consumer, and never blocks the producer. Raft's

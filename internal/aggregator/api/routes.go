@@ -108,6 +108,9 @@ func (s *server) run(r route, c *call) (any, error) {
 			return nil, err
 		}
 	}
+	if s.isLastResort(r, c) {
+		return r.handle(c)
+	}
 	if r.need != running {
 		if err := s.mayServe(c, revocationBound(r, c)); err != nil {
 			return nil, err
@@ -122,6 +125,12 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	return r.handle(c)
+}
+
+// isLastResort reports whether a request is for a backup of a replica that may never recover, since an
+// administrator has said that the majority is down. What it holds may be all that is left.
+func (s *server) isLastResort(r route, c *call) bool {
+	return r.path == "/v1/backup" && c.flag("stale") && !s.Cluster.Serving() && s.Store.Head().Current != nil && s.InContact != nil && s.InContact(0)
 }
 
 // RevocationBound is how long after its revocation a token can still read from a

@@ -1,6 +1,12 @@
 package state
 
-import "github.com/quorvet/quorvet/internal/raftlog"
+import (
+	"errors"
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
 
 var restoreCommands = []func() Command{
 	func() Command { return new(Restore) },
@@ -86,4 +92,24 @@ func (c *change) renumber(nowMS int64) error {
 		}
 	}
 	return nil
+}
+
+// recoverLateChain finds where the late alerts and lists end, if the chain does not say. The release 341c992
+// accepted backups of 4fb5333, and kept those streams, but dropped the fields that it did not know.
+func (h *Head) recoverLateChain(r raftlog.Reader) error {
+	if h.LateDigest == (wire.Digest{}) {
+		link, err := lastLateLink(r, h.Last)
+		if h.LateDigest = link.Digest; err != nil {
+			return err
+		}
+	}
+	if h.LateSeq != 0 {
+		return nil
+	}
+	trimmed, err := r.Trimmed(streamLateNews)
+	h.LateSeq = max(trimmed, 1) - 1
+	return errors.Join(err, r.Items(streamLateNews, 0, math.MaxUint64, true, func(seq uint64, _ []byte) bool {
+		h.LateSeq = seq
+		return false
+	}))
 }

@@ -1,11 +1,14 @@
 package state_test
 
 import (
+	"reflect"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -59,5 +62,17 @@ func TestEachRestorePassesTheNumbersOfEveryEarlierOne(t *testing.T) {
 			t.Errorf("restore %d goes on from event %d, after %d was seen", i, last, seen)
 		}
 		seen = last + 2000 // A storm follows each.
+	}
+}
+
+func TestLateListsGoOnAfterAnOlderBuildDroppedTheirPlace(t *testing.T) {
+	r := newChain(t, 10)
+	r.Must(t, finalAfter(leaveOpen(t, r, 3), time.Second, wire.Alert{Line: 3, E: 200}))
+	want := r.Head().Chain
+	r.AlterKey("chain", func(stored []byte) []byte {
+		return regexp.MustCompile(`"(late_seq|late_digest|final)"`).ReplaceAll(stored, []byte(`"dropped"`))
+	})
+	if got := r.Restarted(t).Head().Chain; want.LateSeq == 0 || !reflect.DeepEqual(got, want) {
+		t.Errorf("the chain is %+v, and was %+v", got, want)
 	}
 }

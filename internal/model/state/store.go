@@ -69,6 +69,9 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain)); err != nil {
 		return err
 	}
+	if err := head.recoverLateChain(r); err != nil {
+		return err
+	}
 	head.earlier = make([]*ActiveEpoch, len(head.Earlier))
 	epochs := []**ActiveEpoch{&head.Current, &head.Next}
 	for i := range head.earlier {

@@ -60,7 +60,7 @@ func (g *guard) meet(m Message) {
 // unheard lists the expected replicas that are newer than every member. Ids only grow, so the rest are members or were removed.
 func (g *guard) unheard() []uint64 {
 	return slices.DeleteFunc(slices.Clone(g.expected), func(id uint64) bool {
-		return slices.ContainsFunc(g.membership.Members, func(m Member) bool { return m.ID >= id })
+		return g.n.cfg.Removed(id) || slices.ContainsFunc(g.membership.Members, func(m Member) bool { return m.ID >= id })
 	})
 }
 

@@ -17,6 +17,8 @@ type Config struct {
 	// Expected are the seeds that may have joined since the disk was written.
 	Expected   []uint64
 	Remembered Remembered
+	// Removed, if set, says that a replica is known to have left for good, though a restore may have brought it back.
+	Removed func(id uint64) bool
 	// Rand must give a different sequence at each start.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -85,6 +87,9 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	}
 	if cfg.KeepEntries == 0 {
 		cfg.KeepEntries = defaultKeepEntries
+	}
+	if cfg.Removed == nil {
+		cfg.Removed = func(uint64) bool { return false }
 	}
 	log, err := newStoredLog(stored, cfg.KeepEntries)
 	if err != nil {
@@ -310,6 +315,7 @@ func (n *Node) sendRaft(m *pb.Message) {
 func (n *Node) Status() Status {
 	basic := n.raft.BasicStatus()
 	status := Status{
+		Lineage:    n.log.head.Lineage,
 		Leader:     basic.Lead,
 		Term:       basic.GetTerm(),
 		Vote:       basic.GetVote(),
@@ -319,7 +325,7 @@ func (n *Node) Status() Status {
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
-		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.lacking()
+		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.hopeless()
 		return status
 	}
 	status.Barrier = n.barriers.done

@@ -50,7 +50,7 @@ func (g *guard) quorate() bool {
 	case slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
 		return true
 	case g.justRestored(t.last):
-		return t.answered == len(g.membership.Voters()) || t.answered-t.empty >= majority && g.outnumbersSuspects(t)
+		return t.answered >= majority && len(g.silent(g.membership.Voters())) == 0 || t.answered-t.empty >= majority && g.outnumbersSuspects(t)
 	}
 	return (proved || len(g.unheard()) == 0) && t.answered-t.empty >= majority && g.outnumbersSuspects(t)
 }
@@ -113,6 +113,18 @@ func (g *guard) lacking() bool {
 	return best.Index > 0 && best.Index < g.membership.Index
 }
 
+// disks counts the voters that are present with all that they should hold.
+func (g *guard) disks() int {
+	restored := g.justRestored(g.best())
+	return len(slices.DeleteFunc(g.present(), func(id uint64) bool { return g.peers[id].last.Index == 0 && !restored }))
+}
+
+// hopeless says that nobody is left to wait for, and that only a restore can help.
+func (g *guard) hopeless() bool {
+	voters := g.membership.Voters()
+	return len(voters) > 0 && g.stage == listen && len(g.silent(voters)) == 0 && (g.lacking() || g.disks() < g.membership.majority())
+}
+
 // waitingFor lists the voters, and the replicas that may be voters by now, that have not answered an unfinished round.
 func (g *guard) waitingFor() []uint64 {
 	if g.stage == rest {
@@ -124,9 +136,14 @@ func (g *guard) waitingFor() []uint64 {
 	} else {
 		voters = append(voters, g.unheard()...)
 	}
-	return slices.DeleteFunc(voters, func(id uint64) bool {
+	return g.silent(voters)
+}
+
+// silent keeps those of some replicas that have not answered this round, and yet may.
+func (g *guard) silent(ids []uint64) []uint64 {
+	return slices.DeleteFunc(ids, func(id uint64) bool {
 		_, answered := g.answers[id]
-		return answered
+		return answered || g.n.cfg.Removed(id)
 	})
 }
 
@@ -138,23 +155,21 @@ func (n *Node) Vouch() error {
 	if g == nil {
 		return nil
 	}
-	present, best := g.present(), g.best()
-	if best.Index == 0 {
+	if g.best().Index == 0 {
 		return errors.New("no replica that holds the log has answered, so there is no disk to vouch for")
 	}
 	if g.superseded() {
 		return errors.New("the cluster has been restored from a backup since this disk was written: empty its data folder")
 	}
-	disks := slices.DeleteFunc(slices.Clone(present), func(id uint64) bool { return g.peers[id].last.Index == 0 && !g.justRestored(best) })
-	if len(disks) < g.membership.majority() {
+	if disks := g.disks(); disks < g.membership.majority() {
 		return fmt.Errorf("only %d of %d voters answer with their data, and the log needs %d: start more of them on the disks that they last ran on, or restore a backup if those are gone",
-			len(disks), len(g.membership.Voters()), g.membership.majority())
+			disks, len(g.membership.Voters()), g.membership.majority())
 	}
 	if g.lacking() {
 		return errors.New("the voters that answer all have disks from before the members last changed: start the others, or restore a backup")
 	}
 	v := Voucher{n.cfg.ID: n.start}
-	for _, id := range present {
+	for _, id := range g.present() {
 		v[id] = g.peers[id].start
 	}
 	g.accept(v)

@@ -64,6 +64,7 @@ func (n *Node) weighSurvey() {
 	if n.handOverTo(slices.Clone(sound)) {
 		return // A damaged leader cannot give anyone a whole copy.
 	}
+	n.out.Salvage = len(sound) == 0 && len(answers) >= len(membership.Voters())-1
 	first := !n.survey.overtaken && !slices.ContainsFunc(membership.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
 	if first && len(sound) > 0 && len(answers) >= membership.majority() {
 		n.out.Discard, n.survey.givenUp = true, true

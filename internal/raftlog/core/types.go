@@ -113,10 +113,13 @@ type Output struct {
 	Discard bool
 	// Forked gives the reason for that: the node has gone on from an old disk, without members that it had never heard of.
 	Forked bool
+	// Salvage says that every voter is up and has a corrupt block, so that none can give a whole copy.
+	Salvage bool
 }
 
 // Status is a summary of a Node.
 type Status struct {
+	Lineage      uint64
 	Leader, Term uint64
 	// Vote is the candidate that the node supports in Term, or 0.
 	Vote uint64
@@ -126,7 +129,7 @@ type Status struct {
 	Polling bool
 	// Superseded says that the cluster has been restored without this disk.
 	Superseded bool
-	// Lacking says that the voters which answer all lack an entry that is known to be committed.
+	// Lacking says that all the voters that remain have answered, and that too few have their data to recover.
 	Lacking bool
 	// Current says that the node has applied all that was committed before it started.
 	Current    bool

@@ -61,6 +61,13 @@ func (r *Replica) Restarted(t testing.TB) *Replica {
 	return again
 }
 
+// AlterKey replaces a key's stored value, which only a restart reads.
+func (r *Replica) AlterKey(key string, alter func([]byte) []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.disk.keys[key] = alter(r.disk.keys[key])
+}
+
 // Commit applies a command, and returns its result or its refusal.
 func (r *Replica) Commit(command state.Command) ([]byte, error) {
 	encoded, err := state.Encode(command)

@@ -1,0 +1,102 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/time/rate"
+)
+
+func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
+	c := startWithHistory(t, 3)
+	for id, n := range c.nodes {
+		n.rotItem(3 * id)
+	}
+	for _, n := range c.nodes {
+		if err := n.readAll(); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("reading a corrupt block returned %v", err)
+		}
+	}
+	c.proposeMany(20)
+	for _, n := range c.nodes {
+		n.awaitRepair()
+	}
+	c.agree()
+}
+
+func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {
+	c := startWithHistory(t, 1)
+	n := c.nodes[1]
+	n.stop()
+	check(t, (&folder{fs: n.disk, dir: n.dir}).rename(storeName, salvagedName))
+	n.start()
+	c.agree()
+}
+
+func TestScrubFindsWhatTheCacheHides(t *testing.T) {
+	c := startWithHistory(t, 1)
+	n := c.nodes[1]
+	store := n.raftLog.Load().replica.Load().store
+	check(t, store.db.Flush())
+	check(t, n.readAll())
+	if store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0)); store.damaged.Load() {
+		t.Fatal("a sound store was found damaged")
+	}
+	n.flipItem(3)
+	if store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0)); !store.damaged.Load() {
+		t.Fatal("the scrub found nothing")
+	}
+}
+
+func TestFailedStartsLeaveNoMoreThanOneDoes(t *testing.T) {
+	c := startWithHistory(t, 1)
+	n := c.nodes[1]
+	n.stop()
+	var full atomic.Bool
+	n.wrap = injecting(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, tableSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	full.Store(true)
+	var tables []int
+	for range 4 {
+		if _, err := Open(n.config()); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("Open returned %v", err)
+		}
+		names, err := n.disk.List(n.disk.PathJoin(n.dir, storeName))
+		check(t, err)
+		tables = append(tables, len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, tableSuffix) })))
+	}
+	if tables[3] > tables[0] {
+		t.Errorf("the starts left %v tables", tables)
+	}
+	full.Store(false)
+	n.start()
+	c.agree()
+}
+
+// The builds that read only version 1 would drop what they do not know of the state.
+func TestWhatThisBuildHasWrittenIsNotLabelledVersion1(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	n := c.nodes[1]
+	_, err := vfs.Clone(vfs.Default, n.disk, "testdata/v1", n.dir)
+	check(t, err)
+	n.start()
+	backup, err := openImage(bytes.NewReader(c.backup()), testCluster)
+	check(t, err)
+	folder, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(n.dir, labelName))
+	check(t, err)
+	if backup.header.Version == 1 || bytes.Contains(folder, []byte(`"version":1,`)) {
+		t.Errorf("the backup has version %d, and the folder %s", backup.header.Version, folder)
+	}
+}
