@@ -45,6 +45,7 @@ type Network struct {
 	conns      map[*conn]bool
 	// healed is closed, and replaced, whenever more may pass than before.
 	healed chan struct{}
+	closed bool
 }
 
 type host struct {
@@ -98,6 +99,8 @@ func (n *Network) Close() {
 	for _, l := range n.listeners {
 		l.close()
 	}
+	n.closed = true
+	n.reroute() // A dial to a host that is off would wait for ever.
 }
 
 func (n *Network) isCut(f Flow) bool {
@@ -209,7 +212,7 @@ func (p *Process) connect(address string) (_ *conn, roundTrip time.Duration, hea
 	out, back := Flow{From: p.host.name, To: name, Dialer: p.host.name}, Flow{From: name, To: p.host.name, Dialer: p.host.name}
 	roundTrip = max(n.trip()+n.trip(), time.Microsecond)
 	switch h, l := n.hosts[name], n.listeners[address]; {
-	case p.dead:
+	case p.dead || n.closed:
 		return nil, roundTrip, nil, net.ErrClosed
 	case h != nil && h.off, n.isCut(out), n.isCut(back):
 		return nil, 0, n.healed, nil
