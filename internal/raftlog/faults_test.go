@@ -105,6 +105,9 @@ func TestCorruptHistoryIsRefusedAndRepaired(t *testing.T) {
 		t.Fatalf("reading a corrupt block returned %v", err)
 	}
 	n.awaitRepair()
+	if got := n.raftLog.Load().Rebuilds(); got != 1 {
+		t.Errorf("%d rebuilds were counted", got)
+	}
 	c.agree()
 }
 

@@ -50,6 +50,7 @@ func Open(cfg Config) (*Log, error) {
 
 // rebuild sets a damaged store aside, and starts again as an empty disk does.
 func (l *Log) rebuild(cause error) error {
+	l.rebuilds.Add(1)
 	l.cfg.Logger.Error("setting the damaged store aside, to fetch a copy from the peers",
 		"kept", l.folder.path(damagedName), "cause", cause)
 	if err := l.folder.setAside(); err != nil {

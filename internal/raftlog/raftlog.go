@@ -19,7 +19,11 @@ type Log struct {
 	// replica is replaced when a damaged store is rebuilt.
 	replica   atomic.Pointer[replica]
 	published atomic.Pointer[publishedStatus]
+	rebuilds  atomic.Int64
 }
+
+// Rebuilds counts the stores that have been set aside as damaged, since Open was called.
+func (l *Log) Rebuilds() int64 { return l.rebuilds.Load() }
 
 // Run takes part in the cluster until ctx ends, and then returns nil. A leader
 // hands over first, so Dial and Serve should work until Run has returned. It
@@ -34,6 +38,7 @@ func (l *Log) Run(ctx context.Context) error {
 			return errors.Join(err, l.folder.setAside())
 		}
 		if errors.Is(err, errSalvaged) {
+			l.rebuilds.Add(1)
 			err = l.openReplica()
 		} else if errors.Is(err, ErrDamaged) {
 			err = l.rebuild(err)
