@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/support/table"
@@ -34,7 +35,7 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder := NewBuilder(previous)
 	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
 	err := eachRow(r, LineColumns, func(row int, fields []string) error {
-		id, err := builder.Add(fields[0], Place{Region: fields[1], Node: fields[2], Port: fields[3]})
+		id, err := builder.Add(fields[0], Place{Region: region(fields[1]), Node: optional(fields[2]), Port: optional(fields[3])})
 		switch {
 		case errors.Is(err, ErrDuplicate):
 			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
@@ -44,7 +45,7 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 			rowOf = append(rowOf, 0)
 		}
 		rowOf[id] = uint32(row)
-		address, err := parseAddress(fields[4])
+		address, err := parseAddress(optional(fields[4]))
 		if err != nil {
 			return err
 		}
@@ -61,13 +62,29 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	return builder.Build(), nil
 }
 
+// optional returns a cell that may be left empty, or "" for what exports write in place of that.
+func optional(field string) string {
+	if table.Missing(field) || slices.Contains([]string{"\u2013", "\u2014", `\N`, "NaN", "nan"}, field) {
+		return ""
+	}
+	return field
+}
+
+// region is optional, except that NA is a common name for North America.
+func region(field string) string {
+	if strings.EqualFold(field, "NA") {
+		return field
+	}
+	return optional(field)
+}
+
 // ReadCollectors reads CSV with a collector column, an optional host, and an
 // optional replaces, which names the collector whose seat a new one inherits.
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
 	err := eachRow(r, CollectorColumns, func(row int, fields []string) error {
-		collector, err := NewCollector(fields[0], fields[1])
+		collector, err := NewCollector(fields[0], optional(fields[1]))
 		if err != nil {
 			return err
 		}
@@ -77,7 +94,7 @@ func ReadCollectors(r io.Reader) ([]Collector, error) {
 		if len(collectors) == MaxCollectors {
 			return fmt.Errorf("more than %d collectors", MaxCollectors)
 		}
-		rowOf[collector.Name], collector.Succeeds = row, fields[2]
+		rowOf[collector.Name], collector.Succeeds = row, optional(fields[2])
 		collectors = append(collectors, collector)
 		return nil
 	})
