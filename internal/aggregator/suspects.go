@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -25,6 +26,7 @@ type wantedReports struct {
 }
 
 func (s *Server) wireSuspects() {
+	s.scorers.Alerted = s.alertedBefore
 	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspects.Opinion, error) {
 		return s.scorers.Opinions(last), nil
 	})
@@ -36,6 +38,19 @@ func (s *Server) wireSuspects() {
 		}
 		return held, nil
 	})
+}
+
+// alertedBefore implements suspects.Scorers' Alerted.
+func (s *Server) alertedBefore(window int64) lineset.Bitmap {
+	alerted := lineset.NewBitmap(s.store.Head().Current.Inventory.Len())
+	err := s.store.AlertedLines(window-suspects.Span, window, func(alerts int) bool { return alerts > 0 }, func(_ int64, lines []uint32) bool {
+		alerted.Add(lines...)
+		return true
+	})
+	if err != nil {
+		s.Logger.Warn("cannot read the recent alerts for suspects", "window", window, "error", err)
+	}
+	return alerted
 }
 
 // review scores a window's reports for suspects. Windows come in order, once they take no more.

@@ -92,6 +92,17 @@ func (h *hindsight) reset(lines, seats int) {
 	}
 }
 
+// start vouches for those of a committee's lines that have alerted of late.
+func (h *hindsight) start(lines []uint32, seats int, alerted lineset.Bitmap) {
+	h.reset(len(lines), seats)
+	for position, line := range lines {
+		if alerted.Has(line) {
+			h.left[position] = Span
+			h.vouched.Add(uint32(position))
+		}
+	}
+}
+
 // relocated returns what recall carries between windows, for another ascending list of lines.
 func (h *hindsight) relocated(from, to []uint32) (next hindsight) {
 	next.reset(len(to), len(h.lists))

@@ -5,16 +5,22 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // Scorers holds a Scorer for each committee that an aggregator hears. The zero
 // value is ready, and it is safe for concurrent use.
 type Scorers struct {
+	// Alerted, if set, returns the lines that alerted in the Span before a window. A Scorer that starts
+	// afresh needs them, or it would take the last to poll a line that has recovered for a flooder.
+	Alerted func(window int64) lineset.Bitmap
+
 	mu      sync.Mutex
 	scorers map[int]*Scorer
 	// newest is the last window that was observed.
-	newest int64
+	newest  int64
+	alerted lineset.Bitmap // before that, once a Scorer has needed them
 
 	polls sync.Map // collector id to its windows between polls, once it has been heard
 }
@@ -43,13 +49,17 @@ func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, r
 		d.scorers = map[int]*Scorer{}
 	}
 	if window != d.newest {
-		d.newest = window
+		d.newest, d.alerted = window, nil
 		d.expire(window)
 	}
 	s, lines := d.scorers[committee], epoch.Committees[committee].Lines
 	if s == nil || !slices.Equal(s.names, names) {
 		s = NewScorer(committee, names)
 		d.scorers[committee] = s
+		if d.alerted == nil && d.Alerted != nil {
+			d.alerted = d.Alerted(window)
+		}
+		s.past.start(lines, len(reports), d.alerted)
 	} else if !slices.Equal(s.lines, lines) {
 		s.relocate(lines)
 	}

@@ -1,0 +1,49 @@
+package suspects_test
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/aggregator/suspects"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// Scoring starts just after 170 lines have recovered. One seat polls seldom, and learns of that 20 windows later.
+func TestTheLastToSeeARecoveryIsNoFlooderAfterARestart(t *testing.T) {
+	b := newBench(t, 0)
+	b.Alerted = func(int64) lineset.Bitmap {
+		alerted := lineset.NewBitmap(lines)
+		alerted.Add(listing(0, 170, certain).Lines...)
+		return alerted
+	}
+	named := b.hear(2*suspects.Span, func(window, seat int) *fdr.Report {
+		switch {
+		case seat == 0 && window < 20:
+			return listing(0, 170, certain)
+		case seat == 1:
+			return listing(1000, 1170, certain)
+		}
+		return listing(0, 0, certain)
+	})
+	if _, flooder := named["1"]; !flooder || len(named) != 1 {
+		t.Errorf("named %v, want only the flooder", named)
+	}
+}
+
+// An honest collector whose path to some healthy lines is cut reports what a flooder would.
+func TestKnownIssueACollectorThatIsCutOffFromItsLinesIsNamedAFlooder(t *testing.T) {
+	named := newBench(t, 0).hear(2*suspects.Span, func(_, seat int) *fdr.Report {
+		return listing(0, 170*(1-min(1, seat)), certain)
+	})
+	_, is := named["0"]
+	knownbug.Shows(t, is, "named %v", named)
+}
+
+// A liar that hides two faults reports what a collector would that can reach those lines when most cannot.
+func TestKnownIssueALiarThatHidesOnlyTwoFaultsIsNotNamed(t *testing.T) {
+	named := newBench(t, 0).hear(2*suspects.Span, func(window, seat int) *fdr.Report {
+		return listing(window/suspects.Span, window/suspects.Span+min(1, seat), certain)
+	})
+	knownbug.Shows(t, len(named) == 0, "named %v", named)
+}
