@@ -11,11 +11,12 @@ import (
 // happening is what matters of an incident's event.
 type happening struct {
 	Seq, Window, Incident int64
+	Silence               int64
 	Type                  string
 }
 
 // checkWithdrawals wants an acknowledgement to end when its incident escalates or comes
-// back, and to stand unless it does so or widens. It reads each answer that starts at the first event.
+// back, and to stand unless it does so, widens or outlasts a silence. It reads each answer that starts at the first event.
 func (c *checker) checkWithdrawals() {
 	reported, judged := map[int64]bool{}, map[string]bool{}
 	for _, read := range c.EventReads {
@@ -39,12 +40,29 @@ func (c *checker) checkWithdrawals() {
 				reported[h.Seq] = true
 				c.fail(Withdrawn, 0, "incident %d %s, at event %d", incident, wrong, h.Seq)
 			}
+			if h, found := unfounded(history, page.Items); found && !reported[h.Seq] {
+				reported[h.Seq] = true
+				c.fail(Withdrawn, 0, "incident %d loses an acknowledgement to silence %d, which was never made, at event %d", incident, h.Silence, h.Seq)
+			}
 			if h, stale := c.staleAcknowledgement(history); stale && !reported[h.Seq] {
 				reported[h.Seq] = true
 				c.fail(NotUndone, 0, "incident %d is acknowledged at event %d, by an attempt that had ended before it escalated", incident, h.Seq)
 			}
 		}
 	}
+}
+
+// unfounded finds a withdrawal that names a silence which no earlier event has made.
+func unfounded(history, all []happening) (_ happening, found bool) {
+	for _, h := range history {
+		made := func(other happening) bool {
+			return other.Type == "silenced" && other.Silence == h.Silence && other.Seq < h.Seq
+		}
+		if h.Type == "unacknowledged" && h.Silence != 0 && !slices.ContainsFunc(all, made) {
+			return h, true
+		}
+	}
+	return happening{}, false
 }
 
 // staleAcknowledgement finds one that follows an escalation of which its sender cannot have known.
@@ -75,7 +93,7 @@ func misjudged(history []happening) (_ happening, wrong string) {
 			return h, "stays acknowledged, though it " + h.Type
 		case h.Type == "acknowledged" && standing:
 			return h, "is acknowledged a second time"
-		case h.Type == "unacknowledged" && (!standing || !with("escalated", "grew") && (!resolved || !with("relapsed"))):
+		case h.Type == "unacknowledged" && (!standing || h.Silence == 0 && !with("escalated", "grew") && (!resolved || !with("relapsed"))):
 			return h, "loses an acknowledgement for no reason"
 		}
 		switch h.Type {

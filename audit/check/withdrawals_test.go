@@ -38,3 +38,12 @@ func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASilenceThatWasMadeEndsAnAcknowledgement(t *testing.T) {
+	for silence, broken := range map[int][]Rule{7: nil, 8: {Withdrawn}} {
+		r := tellOfVictim(t, nil)
+		events(fmt.Sprintf(`{"seq":1,"incident":1,"window":1,"type":"opened"},{"seq":2,"incident":1,"type":"acknowledged"},
+			{"seq":3,"silence":7,"type":"silenced"},{"seq":4,"incident":1,"silence":%d,"type":"unacknowledged"}`, silence))(r)
+		expect(t, r, broken...)
+	}
+}

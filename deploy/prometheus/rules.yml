@@ -10,6 +10,20 @@ groups:
         annotations:
           summary: No windows are being decided, so no line can alert.
           description: Run quorvet status. A majority of the voters must be up and in touch.
+      - alert: QuorvetNotPaging
+        expr: max(quorvet_pages_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Incidents reach no Alertmanager, so faults page nobody.
+          description: quorvet status says what each aggregator's attempts meet.
+      - alert: QuorvetIncidentsBehind
+        expr: min(quorvet_untracked_windows and quorvet_serving == 1) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Windows are decided, but new faults open no incident.
+          description: See the leader's log.
       - alert: QuorvetWindowsDeferred
         expr: sum(increase(quorvet_windows_total{status="deferred"}[10m])) > 0
         labels: {severity: warning}
@@ -73,6 +87,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} is still recovering.'
           description: quorvet status says which aggregators it is waiting for.
+      - alert: QuorvetAlertmanagerUnreachable
+        expr: quorvet_alertmanagers_unreachable > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} cannot send to an Alertmanager.'
+          description: quorvet status says which, and why.
       - alert: QuorvetDiskDamaged
         expr: max_over_time(quorvet_disk_damaged[1h]) > 0
         labels: {severity: warning}
@@ -106,7 +127,7 @@ groups:
           summary: '{{ $labels.instance }} has no verdict on most of its lines. Check its feed.'
       - alert: QuorvetCollectorLosingSamples
         expr: >
-          sum without (outcome) (rate(quorvet_collector_samples_total{outcome!~"taken|delayed|ignored"}[10m]))
+          sum without (outcome) (rate(quorvet_collector_samples_total{outcome!~"taken|delayed|standby|ignored"}[10m]))
           / sum without (outcome) (rate(quorvet_collector_samples_total[10m])) > 0.05
         for: 15m
         labels: {severity: warning}

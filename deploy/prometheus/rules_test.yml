@@ -16,6 +16,9 @@ tests:
       - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '1000x3 125+1x37'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '4x40'}
       - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_pages_failing{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_untracked_windows{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_alertmanagers_unreachable{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.001x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '0.01x40'}
@@ -25,6 +28,7 @@ tests:
       - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '1x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="taken"}', values: '0+100x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="delayed"}', values: '0+50x40'}
+      - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="standby"}', values: '0+100x40'}
       - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0x40'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -45,6 +49,9 @@ tests:
       - {series: 'quorvet_degraded_lines{instance="a",job="quorvet-aggregator"}', values: '190x40'}
       - {series: 'quorvet_term{instance="a",job="quorvet-aggregator"}', values: '0+1x40'}
       - {series: 'quorvet_change_stuck{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_pages_failing{instance="a",job="quorvet-aggregator"}', values: '1x40'}
+      - {series: 'quorvet_untracked_windows{instance="a",job="quorvet-aggregator"}', values: '0+6x40'}
+      - {series: 'quorvet_alertmanagers_unreachable{instance="a",job="quorvet-aggregator"}', values: '1x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.03x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x5 1 0x34'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '-5x40'}
@@ -60,6 +67,9 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="QuorvetNotDeciding"}', value: 1}
+          - {labels: '{alertname="QuorvetNotPaging"}', value: 1}
+          - {labels: '{alertname="QuorvetIncidentsBehind"}', value: 1}
+          - {labels: '{alertname="QuorvetAlertmanagerUnreachable"}', value: 1}
           - {labels: '{alertname="QuorvetWindowsDeferred"}', value: 1}
           - {labels: '{alertname="QuorvetSlowWindows"}', value: 1}
           - {labels: '{alertname="QuorvetLinesBlind"}', value: 1}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
 )
 
 // Host is what an aggregator uses of the machine that it runs on. A field that is
@@ -30,10 +32,11 @@ func (h Host) connect(ctx context.Context, address string) (net.Conn, error) {
 	return h.Dial(ctx, "tcp", address)
 }
 
-// transport carries requests to other services.
+// transport carries requests to Alertmanager.
 func (h Host) transport() http.RoundTripper {
-	if h.Dial == nil {
-		return http.DefaultTransport
+	transport := notify.NewTransport()
+	if h.Dial != nil {
+		transport.Proxy, transport.DialContext = nil, h.Dial
 	}
-	return &http.Transport{DialContext: h.Dial}
+	return transport
 }

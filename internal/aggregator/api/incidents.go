@@ -131,7 +131,7 @@ func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
 		return nil, err
 	}
 	named := s.maySeeSeats(c)
-	return pageAt(c, kept, func(e state.LineEvidence) client.Evidence { return s.publicEvidence(i.Window, e, named) })
+	return pageAt(c, kept, func(e state.LineEvidence) client.Evidence { return s.publicEvidence(i.Sampled(), e, named) })
 }
 
 func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {

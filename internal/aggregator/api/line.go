@@ -136,10 +136,7 @@ func (s *server) keptEvidence(window int64, ids []uint32) (none state.LineEviden
 		return none, err
 	}
 	for _, i := range incidents {
-		if i.Window != window {
-			continue
-		}
-		kept, err := s.Store.OpeningEvidence(i.ID)
+		kept, err := s.Store.KeptEvidence(&i, window)
 		if err != nil {
 			return none, err
 		}

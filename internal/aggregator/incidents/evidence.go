@@ -75,9 +75,9 @@ func (r *Runner) tryKeep(ctx context.Context, i *incident.Incident, partial bool
 	for n, line := range i.Sample {
 		fetches.Go(func() {
 			lines[n].Line = line.ID
-			lines[n].Testimonies, failures[n] = r.Evidence(ctx, i.Window, line.ID)
+			lines[n].Testimonies, failures[n] = r.Evidence(ctx, i.Sampled(), line.ID)
 			if i.Kind == incident.Fault && len(lines[n].Testimonies) > 0 {
-				lines[n].Reason = r.Why(ctx, i.Window, line.ID, lines[n].Testimonies)
+				lines[n].Reason = r.Why(ctx, i.Sampled(), line.ID, lines[n].Testimonies)
 			}
 		})
 	}
@@ -86,6 +86,6 @@ func (r *Runner) tryKeep(ctx context.Context, i *incident.Incident, partial bool
 	if len(lines) == 0 || len(lines) < len(i.Sample) && !partial {
 		return cmp.Or(append(failures, errNoTestimony)...)
 	}
-	_, err := r.Commit(ctx, &state.KeepEvidence{Incident: i.ID, Lines: lines})
+	_, err := r.Commit(ctx, &state.KeepEvidence{Incident: i.ID, Lines: lines, Window: i.Sampled()})
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -56,6 +57,16 @@ func (r *Runner) Run(ctx context.Context) error {
 	return p.follow(ctx)
 }
 
+// Overdue returns by how many windows a Runner that kept up would be further than a store shows, at the least.
+func Overdue(store *state.Store) int64 {
+	head := store.Head()
+	tracked, err := store.Tracked()
+	if err != nil || head.Current == nil {
+		return 0
+	}
+	return max(0, head.Latest-max(tracked, head.First)-checkpoint)
+}
+
 func (r *Runner) yield(ctx context.Context) error {
 	if r.Yield == nil {
 		return ctx.Err()
@@ -75,6 +86,7 @@ type pass struct {
 	lateSeq   uint64           // the last late news whose changes are committed
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
+	abandoned int              // the last windows taken that were so
 }
 
 func (p *pass) follow(ctx context.Context) error {
@@ -92,10 +104,33 @@ func (p *pass) follow(ctx context.Context) error {
 		if err := p.yield(ctx); err != nil {
 			return err
 		}
+		if window, err = p.skipAbandoned(window); err != nil {
+			return err
+		}
 		if err := p.step(ctx, window); err != nil {
 			return err
 		}
 	}
+}
+
+// abandoned reports whether a window says only that the cluster was out.
+func abandoned(w wire.Summary) bool {
+	return w.Status == wire.Deferred && w.AllBlind && w.AlertLines == 0
+}
+
+// skipAbandoned returns the next window to take, from one on. Once the Tracker remembers
+// nothing but abandoned windows, more change nothing, and a long outage leaves very many.
+func (p *pass) skipAbandoned(window int64) (int64, error) {
+	if p.abandoned < incident.Memory {
+		return window, nil
+	}
+	err := p.Store.Summaries(window, math.MaxInt64, false, func(summary wire.Summary) bool {
+		if abandoned(summary) {
+			window = summary.Window
+		}
+		return abandoned(summary)
+	})
+	return window, err
 }
 
 // resume rebuilds the Tracker that made the committed changes.
@@ -112,7 +147,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 
 	var recent []incident.Incident // The last leader may not have kept their evidence.
 	for _, saved := range tracking.Saved {
-		if head.Last-saved.Window < incident.Reopen {
+		if head.Last-saved.Sampled() < incident.Reopen {
 			recent = append(recent, saved.Incident)
 		}
 	}
@@ -227,7 +262,10 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked
-	if err != nil || len(changes) == 0 && window-p.committed < checkpoint && p.work < mostWork {
+	if p.abandoned++; !abandoned(w.Summary) {
+		p.abandoned = 0
+	}
+	if err != nil || len(changes) == 0 && !p.checkpointDue(window) {
 		return err
 	}
 	if err := p.commit(ctx, p.lateSeq, changes); err != nil {
@@ -235,6 +273,15 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	p.Logger.Debug("incidents changed", "window", window, "alerts", len(w.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
 	return nil
+}
+
+// checkpointDue reports whether to commit though nothing has changed. No window expires until then.
+func (p *pass) checkpointDue(window int64) bool {
+	every := int64(checkpoint)
+	if retention := p.Store.Head().Retention; retention > 0 {
+		every = min(every, retention)
+	}
+	return window-p.committed >= every || p.work >= mostWork
 }
 
 // commit saves the changes since the last commit, which reach through the Tracker's last window and some late news.
@@ -248,7 +295,7 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	var opened []incident.Incident
 	committed := make(chan struct{})
 	for _, change := range changes {
-		if slices.Contains(change.Events, incident.EventOpened) {
+		if slices.Contains(change.Events, incident.EventOpened) || slices.Contains(change.Events, incident.EventRelapsed) {
 			opened = append(opened, change.Incident)
 			p.hold(ctx, change.Incident, committed)
 		}

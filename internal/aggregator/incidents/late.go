@@ -37,6 +37,7 @@ func (p *pass) stepLate(ctx context.Context, head *state.Head) (err error) {
 	seq := p.lateSeq
 	for len(p.late) > 0 && p.late[0].Window <= p.tracker.Last() {
 		news := p.nextLate()
+		p.abandoned = 0
 		if p.tracker.Followed()+len(news.Alerts) > fewLines {
 			if err := p.yield(ctx); err != nil {
 				return err

@@ -88,7 +88,7 @@ func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan stru
 func (r *Runner) explain(ctx context.Context, i incident.Incident, opened <-chan struct{}) {
 	var reason wire.Reason
 	for _, line := range i.Sample[:min(len(i.Sample), firstLines)] {
-		if reason = r.Why(ctx, i.Window, line.ID, nil); reason.Valid() {
+		if reason = r.Why(ctx, i.Sampled(), line.ID, nil); reason.Valid() {
 			break
 		}
 	}
@@ -98,7 +98,7 @@ func (r *Runner) explain(ctx context.Context, i incident.Incident, opened <-chan
 		return
 	}
 	if reason.Valid() {
-		_, _ = r.Commit(ctx, &state.Explain{Incident: i.ID, Reason: reason}) // keepEvidence may yet find it.
+		_, _ = r.Commit(ctx, &state.Explain{Incident: i.ID, Reason: reason, Window: i.Sampled()}) // keepEvidence may yet find it.
 	}
 	r.Holds.release(i.ID)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	ackAuthor        = "quorvet"
 	ackSilenceLength = 30 * 24 * time.Hour
+	// All outages have the same labels, and the next may leave no leader to lift a silence. So theirs runs out unless it is renewed.
+	outageSilenceLength = 4 * resend
 	// ackSilenceWait is the longest that making silences holds up the alerts.
 	ackSilenceWait = time.Second
 )
@@ -37,15 +39,23 @@ type matcher struct {
 	IsRegex bool   `json:"isRegex"`
 }
 
-// matchers name the severity too, so that an escalation pages.
+// matchers name the severity and the page too, so that an alert which supersedes this one pages.
 func (l labels) matchers() []matcher {
-	return []matcher{{Name: "cluster", Value: l.Cluster}, {Name: "incident", Value: l.Incident}, {Name: "severity", Value: string(l.Severity)}}
+	cluster, severity := matcher{Name: "cluster", Value: l.Cluster}, matcher{Name: "severity", Value: string(l.Severity)}
+	if l.Incident == "" {
+		return []matcher{cluster, {Name: "alertname", Value: l.Name}, severity}
+	}
+	return []matcher{cluster, {Name: "incident", Value: l.Incident}, severity, {Name: "page", Value: l.Page}}
 }
 
 func (h ackSilence) lifted() bool { return h.Status.State == "expired" }
 
+// covers reports whether the silence was made for an alert. No matcher for a label stands for an empty one.
 func (h ackSilence) covers(a alert) bool {
-	return !slices.ContainsFunc(a.Labels.matchers(), func(m matcher) bool { return !slices.Contains(h.Matchers, m) })
+	return !slices.ContainsFunc(a.Labels.matchers(), func(want matcher) bool {
+		at := slices.IndexFunc(h.Matchers, func(m matcher) bool { return m.Name == want.Name })
+		return at < 0 && want.Value != "" || at >= 0 && h.Matchers[at] != want
+	})
 }
 
 // ackSilences returns this cluster's silences, lifted ones too. People's own silences are never touched.
@@ -58,25 +68,58 @@ func (r *receiver) ackSilences(ctx context.Context) (silences []ackSilence, err 
 	}), nil
 }
 
-// addAckSilences makes the silences that are missing, or about to run out.
+// silence has the bulletin's silences made, and waits a little for that. If it
+// takes longer it goes on meanwhile. It returns false if an earlier bulletin's still does.
+func (r *receiver) silence(ctx context.Context, b bulletin) (begun bool) {
+	if len(b.taken) == 0 {
+		return true
+	}
+	patience := time.After(ackSilenceWait)
+	if r.silencing != nil {
+		select {
+		case <-r.silencing:
+		case <-patience:
+			return false
+		}
+	}
+	done := make(chan struct{})
+	r.silencing = done
+	r.jobs.Go(func() {
+		defer close(done)
+		r.note(ctx, "silencing acknowledged incidents", r.addAckSilences(ctx, b))
+	})
+	select {
+	case <-done:
+	case <-patience:
+	}
+	return true
+}
+
+// addAckSilences makes the silences that are missing, and prolongs those that are about to run out.
 func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
-	ctx, cancel := context.WithTimeout(ctx, ackSilenceWait)
-	defer cancel()
 	silences, err := r.ackSilences(ctx)
 	if err != nil {
 		return err
 	}
 	for _, a := range b.taken {
-		if slices.ContainsFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) && h.EndsAt.Sub(b.now) > lifetime }) {
-			continue
+		length := ackSilenceLength
+		if a.Labels.Name == outageName {
+			length = outageSilenceLength
+		}
+		silence := ackSilence{
+			Matchers: a.Labels.matchers(), StartsAt: a.StartsAt, EndsAt: b.now.Add(length), CreatedBy: ackAuthor,
+			Comment: fmt.Sprintf("Acknowledged by %s. It is lifted when the incident ends: %s", a.Annotations["acknowledged_by"], a.GeneratorURL),
+		}
+		if at := slices.IndexFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) }); at >= 0 {
+			if silences[at].EndsAt.Sub(b.now) > length*2/3 {
+				continue
+			}
+			silence.ID, silence.StartsAt = silences[at].ID, silences[at].StartsAt
 		}
 		if err := r.confirm(ctx); err != nil {
 			return err
 		}
-		if err := r.post(ctx, "silences", ackSilence{
-			Matchers: a.Labels.matchers(), StartsAt: a.StartsAt, EndsAt: b.now.Add(ackSilenceLength), CreatedBy: ackAuthor,
-			Comment: fmt.Sprintf("Acknowledged by %s. It is lifted when the incident ends: %s", a.Annotations["acknowledged_by"], a.GeneratorURL),
-		}); err != nil {
+		if err := r.post(ctx, "silences", silence); err != nil {
 			return err
 		}
 	}
@@ -93,7 +136,7 @@ func (r *receiver) liftAckSilences(ctx context.Context, b bulletin) error {
 		if err := r.confirm(ctx); err != nil {
 			return err
 		}
-		err = errors.Join(err, r.call(ctx, http.MethodDelete, r.url.JoinPath("silence", h.ID), nil, nil))
+		err = errors.Join(err, r.call(ctx, Request{Method: http.MethodDelete, Path: "silence/" + h.ID}, nil))
 	}
 	return err
 }

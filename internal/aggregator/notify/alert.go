@@ -1,6 +1,6 @@
 // Package notify delivers incidents to Prometheus Alertmanager.
 //
-// It keeps no record of what it has sent. An alert's labels follow from the
+// It stores no record of what it has sent. An alert's labels follow from the
 // committed incident alone, so a new leader sends the same alerts as the last,
 // and Alertmanager takes them for the ones that it already has. What else it
 // holds, it is asked.
@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 	// lifetime is how long Alertmanager keeps an incident that is not sent again.
 	// It is long, since a cluster that is down knows of no recovery.
 	lifetime = 4 * time.Hour
-	// afterlife is how long an alert's end is sent again.
+	// afterlife is how long an alert's end is news, to an Alertmanager that has run since before it.
 	afterlife = 15 * time.Minute
 )
 
@@ -31,6 +30,7 @@ const (
 	faultName  = "QuorvetFault"
 	blindName  = "QuorvetBlind"
 	outageName = "QuorvetCannotPublish"
+	stuckName  = "QuorvetNotTracking"
 )
 
 // alert is one element of the body of POST /api/v2/alerts.
@@ -42,13 +42,14 @@ type alert struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
-// labels is an alert's identity. Only the severity can change, and only once.
+// labels is an alert's identity. An incident has another for each time that it must page anew.
 type labels struct {
 	Name     string            `json:"alertname"`
 	Cluster  string            `json:"cluster"`
 	Severity incident.Severity `json:"severity"`
 	Incident string            `json:"incident,omitempty"`
 	Region   string            `json:"region,omitempty"`
+	Page     string            `json:"page,omitempty"` // 2 and up, after acknowledgements have ended
 }
 
 // outageLabels name no incident, so that the aggregators that raise an outage
@@ -59,12 +60,10 @@ func outageLabels(cluster string) labels {
 
 // snapshot is all that alerts are made from.
 type snapshot struct {
-	cluster  string
-	console  string
-	schedule wire.Schedule
-	silences []incident.Silence
-	taken    map[incident.ID]bool // the incidents whose pages should stop
-	now      time.Time
+	cluster string
+	console string
+	taken   map[incident.ID]bool // the incidents whose pages should stop
+	now     time.Time
 }
 
 // bulletin returns what Alertmanager should know of the incidents.
@@ -76,14 +75,14 @@ func (s *snapshot) bulletin(incidents []incident.Incident) bulletin {
 	b, known := bulletin{now: s.now}, map[labels]bool{}
 	for _, i := range incidents {
 		for _, a := range s.alerts(&i) {
-			switch age := s.now.Sub(a.EndsAt); {
-			case known[a.Labels] || age > lifetime:
-			case age >= afterlife:
+			switch {
+			case known[a.Labels] || s.now.Sub(a.EndsAt) > lifetime:
+			case !a.EndsAt.After(s.now):
 				b.ended = append(b.ended, a)
-			case a.EndsAt.After(s.now) && a.Labels.Severity == i.Severity && s.taken[i.ID]:
-				b.alerts, b.taken = append(b.alerts, a), append(b.taken, a)
+			case s.taken[i.ID]:
+				b.firing, b.taken = append(b.firing, a), append(b.taken, a)
 			default:
-				b.alerts = append(b.alerts, a)
+				b.firing = append(b.firing, a)
 			}
 			known[a.Labels] = true
 		}
@@ -100,36 +99,32 @@ func (s *snapshot) alerts(i *incident.Incident) []alert {
 	if i.State.Live() {
 		a.EndsAt = s.now.Add(lifetime)
 	}
-	if since, muted := s.mutedSince(i); muted {
-		if !since.After(i.Opened) {
-			return nil // It never fired.
+	if i.Muted.By != 0 {
+		if !i.Muted.Since.After(i.Opened) {
+			return nil // It never fired, or Alertmanager will show that it did.
 		}
-		a.EndsAt, a.Annotations["state"] = since, "silenced"
+		a.EndsAt, a.Annotations["state"] = i.Muted.Since, "silenced"
 	}
-	if i.Escalated.IsZero() {
-		return []alert{a}
+	alerts := []alert{a}
+	superseded := func(severity incident.Severity, page string, at time.Time) {
+		earlier := a
+		if earlier.Labels.Severity, earlier.Labels.Page = severity, page; a.EndsAt.After(s.now) {
+			earlier.EndsAt = at
+		}
+		if !at.Before(i.Opened) && i.Kind != incident.Outage {
+			alerts = append(alerts, earlier)
+		}
 	}
-	warning := a
-	warning.Labels.Severity, warning.EndsAt = incident.Warning, i.Escalated
-	return []alert{warning, a}
+	superseded(incident.Warning, a.Labels.Page, i.Escalated)
+	superseded(i.Severity, page(i.Repages-1), i.Repaged)
+	return alerts
 }
 
-// mutedSince returns the start of a silence that holds an incident back. One
-// that began to recover under a silence stays held, or finished work would page.
-func (s *snapshot) mutedSince(i *incident.Incident) (since time.Time, muted bool) {
-	at := s.now
-	if !i.State.Live() {
-		at = i.Ended
+func page(repages int) string {
+	if repages <= 0 {
+		return ""
 	}
-	recovered := i.State == incident.Recovering || i.State == incident.Resolved
-	for _, silence := range s.silences {
-		if silence.Mutes(i, at) || recovered && silence.Mutes(i, s.schedule.End(i.Since)) {
-			if from, _ := silence.Span(); !muted || from.Before(since) {
-				since, muted = from, true
-			}
-		}
-	}
-	return since, muted
+	return strconv.Itoa(repages + 1)
 }
 
 func (s *snapshot) labels(i *incident.Incident) labels {
@@ -142,7 +137,7 @@ func (s *snapshot) labels(i *incident.Incident) labels {
 	}
 	return labels{
 		Name: name, Cluster: s.cluster, Severity: i.Severity,
-		Incident: strconv.FormatUint(uint64(i.ID), 10), Region: i.Origin.Region,
+		Incident: strconv.FormatUint(uint64(i.ID), 10), Region: i.Origin.Region, Page: page(i.Repages),
 	}
 }
 

@@ -3,7 +3,6 @@ package notify
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"time"
 
@@ -34,14 +33,16 @@ type route struct {
 	Routes   []route        `yaml:"routes"`
 }
 
-// routing returns Alertmanager's routing tree, or its defaults along with an error.
-func (m *manager) routing(ctx context.Context) (route, error) {
-	var status struct{ Config struct{ Original string } }
+// status is what an Alertmanager says of itself.
+type status struct {
+	Config  struct{ Original string }
+	Started time.Time `json:"uptime"`
+}
+
+// routing returns Alertmanager's routing tree, or its defaults if that is not known.
+func (s status) routing() (route, error) {
 	config := struct{ Route route }{route{Group: groupInterval, Repeat: repeatInterval}}
-	err := m.call(ctx, http.MethodGet, m.url.JoinPath("status"), nil, &status)
-	if err == nil {
-		err = yaml.Unmarshal([]byte(status.Config.Original), &config)
-	}
+	err := yaml.Unmarshal([]byte(s.Config.Original), &config)
 	return config.Route, err
 }
 
@@ -94,7 +95,7 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	if r.note(ctx, "listing silences", err); len(silences) == 0 {
 		return 0
 	}
-	routing, err := r.routing(ctx)
+	routing, err := r.status.routing()
 	r.note(ctx, "reading its intervals", err)
 	for _, a := range shown {
 		if wait := routing.wait(a, silences, now); wait > 0 {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 type alert struct {
@@ -30,7 +31,7 @@ func (a alert) firing() bool { return a.EndsAt.After(time.Now()) }
 
 // name is an alert's identity, within one cluster.
 func (a alert) name() string {
-	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"])
+	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"] + " " + a.Labels["page"])
 }
 
 type ackSilence struct {
@@ -50,7 +51,10 @@ type manager struct {
 	alerts      map[string]alert
 	silences    []ackSilence
 	pages       []string
-	posted      int // alerts
+	posted      int      // alerts
+	ends        []string // every end that it was sent
+	started     time.Time
+	delay       time.Duration // of each answer
 }
 
 // network is a transport to managers, by host name.
@@ -58,6 +62,11 @@ type network map[string]*manager
 
 func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
+	var delay time.Duration
+	n[r.URL.Host].with(func() { delay = n[r.URL.Host].delay })
+	if delay > 0 && clock.Sleep(r.Context(), delay) != nil {
+		return nil, r.Context().Err()
+	}
 	switch status := n[r.URL.Host].serve(answer, r); {
 	case status < 0:
 		<-r.Context().Done()
@@ -86,8 +95,14 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case call == "POST silences":
 		h := ackSilence{ID: rand.Text()}
 		err = json.NewDecoder(r.Body).Decode(&h)
-		h.StartsAt = time.Now()
-		m.silences = append(m.silences, h)
+		if i := slices.IndexFunc(m.silences, func(old ackSilence) bool { return old.ID == h.ID }); i >= 0 {
+			m.silences[i].EndsAt = h.EndsAt
+		} else {
+			h.StartsAt = time.Now()
+			m.silences = append(m.silences, h)
+		}
+	case call == "GET status":
+		err = json.NewEncoder(w).Encode(map[string]time.Time{"uptime": m.started})
 	default:
 		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
 			m.silences[i].EndsAt, m.silences[i].Status.State = time.Now(), "expired"
@@ -118,7 +133,9 @@ func (m *manager) take(body io.Reader) int {
 		if a.Receivers = []struct{ Name string }{{a.Labels["severity"]}}; m.oneReceiver {
 			a.Receivers[0].Name = "all"
 		}
-		m.alerts[a.name()] = a
+		if m.alerts[a.name()] = a; !a.firing() {
+			m.ends = append(m.ends, a.name())
+		}
 		m.posted++
 	}
 	return 0
@@ -136,14 +153,14 @@ func (m *manager) expectSilences(t *testing.T, want ...string) {
 	defer m.mu.Unlock()
 	var got []string
 	for _, h := range m.silences {
-		if h.Status.State == "expired" {
+		if h.Status.State == "expired" || !h.EndsAt.IsZero() && !h.EndsAt.After(time.Now()) {
 			continue
 		}
 		var values []string
 		for _, matcher := range h.Matchers {
 			values = append(values, matcher.Value)
 		}
-		got = append(got, strings.Join(values, " "))
+		got = append(got, strings.TrimSpace(strings.Join(values, " ")))
 	}
 	if !slices.Equal(got, want) {
 		t.Fatalf("the silences are %q, want %q", got, want)
@@ -159,6 +176,20 @@ func (m *manager) with(f func()) {
 
 func (m *manager) answer(status int) {
 	m.with(func() { m.status = status })
+}
+
+// restart has it forget its alerts, and the ends that it had yet to notify.
+func (m *manager) restart() {
+	m.with(func() { m.alerts, m.ends, m.started = map[string]alert{}, nil, time.Now() })
+}
+
+func (m *manager) expectEnds(t *testing.T, want ...string) {
+	t.Helper()
+	m.with(func() {
+		if !slices.Equal(m.ends, want) {
+			t.Errorf("it was told of the ends %q, want %q", m.ends, want)
+		}
+	})
 }
 
 // expect checks what is firing, and every page so far.
@@ -179,7 +210,7 @@ func (m *manager) expect(t *testing.T, firing []string, pages ...string) {
 func newNotifier(t *testing.T, c *incidentstest.Cluster, hosts ...string) (*notify.Notifier, network) {
 	managers := network{}
 	n := &notify.Notifier{
-		Cluster: "test", Schedule: incidentstest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause,
+		Cluster: "test", Schedule: incidentstest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause, Commit: c.Runner.Commit,
 		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
 	}
 	for i, host := range hosts {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -34,11 +35,59 @@ func (t *Target) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// String returns the URL without its password.
+func (t Target) String() string { return t.url.Redacted() }
+
+// NewTransport returns a transport on which a request that times out closes its connection.
+// HTTP/2 would go on using one that has died, for as long as TCP takes to notice.
+func NewTransport() *http.Transport {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: 4 * resend, TLSHandshakeTimeout: requestTimeout, Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(true)
+	transport.DialContext = (&net.Dialer{Timeout: requestTimeout}).DialContext
+	return transport
+}
+
+// Request is a call to the API of the Alertmanager whose Target has the URL.
+type Request struct {
+	URL, Method, Path string
+	// Filter is a matcher for a list, or empty.
+	Filter string
+	Body   []byte
+}
+
+// Response is Alertmanager's answer, or that of something in its place.
+type Response struct {
+	Status int
+	Type   string
+	Body   []byte
+}
+
+func (t Target) exchange(ctx context.Context, client *http.Client, r Request) (Response, error) {
+	u := t.url.JoinPath(r.Path)
+	if query := u.Query(); r.Filter != "" {
+		query.Add("filter", r.Filter)
+		u.RawQuery = query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, r.Method, u.String(), bytes.NewReader(r.Body))
+	if err != nil {
+		return Response{}, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		client.CloseIdleConnections() // They may have died the same way.
+		return Response{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	return Response{Status: response.StatusCode, Type: response.Header.Get("Content-Type"), Body: body}, err
+}
+
 // manager is a client of one Alertmanager, for one cluster's alerts and silences.
 type manager struct {
-	Target
-	cluster string
-	client  *http.Client
+	url      string
+	cluster  string
+	exchange func(context.Context, Request) (Response, error)
 }
 
 // refusal is an answer other than success.
@@ -53,11 +102,7 @@ func (r refusal) Error() string {
 
 // list reads the alerts or silences that carry the cluster's label.
 func (m *manager) list(ctx context.Context, what string, into any) error {
-	u := m.url.JoinPath(what)
-	query := u.Query()
-	query.Add("filter", "cluster="+strconv.Quote(m.cluster))
-	u.RawQuery = query.Encode()
-	return m.call(ctx, http.MethodGet, u, nil, into)
+	return m.call(ctx, Request{Method: http.MethodGet, Path: what, Filter: "cluster=" + strconv.Quote(m.cluster)}, into)
 }
 
 func (m *manager) post(ctx context.Context, what string, value any) error {
@@ -65,28 +110,23 @@ func (m *manager) post(ctx context.Context, what string, value any) error {
 	if err != nil {
 		return err
 	}
-	return m.call(ctx, http.MethodPost, m.url.JoinPath(what), body, nil)
+	return m.call(ctx, Request{Method: http.MethodPost, Path: what, Body: body}, nil)
 }
 
-func (m *manager) call(ctx context.Context, method string, u *url.URL, body []byte, answer any) error {
+func (m *manager) call(ctx context.Context, request Request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
-	if err != nil {
+	request.URL = m.url
+	response, err := m.exchange(ctx, request)
+	switch {
+	case err != nil:
 		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := m.client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode/100 == 2 && answer != nil {
-		return json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(answer)
-	}
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // It only explains the status.
-	if response.StatusCode/100 != 2 {
-		return refusal{response.StatusCode, string(bytes.TrimSpace(reason))}
+	case response.Status/100 != 2:
+		return refusal{response.Status, string(bytes.TrimSpace(response.Body[:min(len(response.Body), 512)]))}
+	case strings.HasPrefix(response.Type, "text/html"):
+		return errors.New("a web page has answered, and not Alertmanager's API")
+	case answer != nil:
+		return json.Unmarshal(response.Body, answer)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func newDeskFor(t *testing.T, repeat time.Duration, severity incident.Severity) 
 	check(t, err)
 	d := &desk{Cluster: incidentstest.New(t), pager: startManager(t, addresses[0], repeat), t: t}
 	d.notifier = &notify.Notifier{
-		Cluster: "test", Console: "https://[::1]:7400", Schedule: incidentstest.Schedule, Store: d.Store, Now: time.Now, Barrier: context.Cause,
+		Cluster: "test", Console: "https://[::1]:7400", Schedule: incidentstest.Schedule, Store: d.Store, Now: time.Now, Barrier: context.Cause, Commit: d.Runner.Commit,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Targets: make([]notify.Target, 1),
 	}
 	check(t, d.notifier.Targets[0].UnmarshalText([]byte("http://"+addresses[0])))

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
@@ -26,33 +26,21 @@ type Notifier struct {
 	// Barrier returns once the Store shows all that a majority has committed. By
 	// then a leader that was deposed knows it, and the context of its Lead has ended.
 	Barrier func(context.Context) error
+	// Commit returns once the Store shows a command.
+	Commit func(context.Context, state.Command) ([]byte, error)
+	// Peers, if set, lend their paths to Alertmanager.
+	Peers Peers
 	// Now is the cluster's time.
 	Now       func() time.Time
-	Transport http.RoundTripper // nil for the default
+	Transport http.RoundTripper // from NewTransport
 	Logger    *slog.Logger
+
+	probes                  troubles // by URL
+	unreadable, undelivered atomic.Bool
 }
 
-// connect starts a receiver for each target, which runs until ctx ends.
-func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) (offer func(bulletin), wait func()) {
-	client := &http.Client{
-		Transport:     n.Transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-	var running sync.WaitGroup
-	receivers := make([]*receiver, len(n.Targets))
-	for i, target := range n.Targets {
-		receivers[i] = &receiver{
-			manager: manager{Target: target, cluster: n.Cluster, client: client},
-			confirm: confirm, logger: n.Logger, latest: make(chan bulletin, 1), troubles: map[string]bool{},
-		}
-		running.Go(func() { receivers[i].run(ctx) })
-	}
-	return func(b bulletin) {
-		for _, r := range receivers {
-			r.offer(b)
-		}
-	}, running.Wait
-}
+// Failing reports whether this aggregator leads, and gets the incidents to no Alertmanager.
+func (n *Notifier) Failing() bool { return n.unreadable.Load() || n.undelivered.Load() }
 
 // Lead sends the incidents, as they change and again at intervals, until ctx
 // ends. Only the leader runs it: a replica that is behind would revive old ones.
@@ -62,16 +50,21 @@ func (n *Notifier) Lead(ctx context.Context) {
 			return
 		}
 	}
-	offer, wait := n.connect(ctx, n.Barrier)
-	defer wait()
+	defer n.unreadable.Store(false)
+	defer n.undelivered.Store(false)
+	d := n.connect(ctx, n.Barrier)
+	defer d.running.Wait()
+	if n.Peers != nil {
+		d.running.Go(func() { d.borrow(ctx) })
+	}
 	due := time.NewTimer(0)
 	defer due.Stop()
-	var sent uint64 // the last event that was offered
+	var sent version
 	for expired := true; ctx.Err() == nil; {
 		_, changed := n.Store.Watch()
-		if event, err := n.Store.LastEvent(); expired || err != nil || event != sent {
-			sent = event
-			due.Reset(n.send(offer))
+		if now, err := n.version(); expired || err != nil || now != sent {
+			sent = now
+			due.Reset(n.send(ctx, d))
 		}
 		select {
 		case <-changed:
@@ -85,30 +78,61 @@ func (n *Notifier) Lead(ctx context.Context) {
 	}
 }
 
-// send offers all current alerts, and returns how soon to do so again.
-func (n *Notifier) send(offer func(bulletin)) time.Duration {
-	s := snapshot{cluster: n.Cluster, console: n.Console, schedule: n.Schedule, now: n.Now()}
-	incidents, err := n.Holds.Without(func() ([]incident.Incident, error) { return n.Store.Current(s.now.Add(-lifetime)) })
+// version changes when the alerts may have.
+type version struct {
+	event uint64
+	// A line can join an incident with no event, and so take it out of the silences that are in force.
+	tracked int64
+}
+
+func (n *Notifier) version() (v version, err error) {
+	silences, err := n.Store.Silences()
+	if err == nil && len(incident.InForce(silences, n.Now())) > 0 {
+		v.tracked, err = n.Store.Tracked()
+	}
 	if err == nil {
-		s.silences, err = n.Store.Silences()
+		v.event, err = n.Store.LastEvent()
+	}
+	return v, err
+}
+
+// send offers all current alerts, and returns how soon to do so again.
+func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
+	b, next, err := n.read(ctx)
+	if n.unreadable.Store(err != nil); err != nil {
+		if ctx.Err() == nil {
+			n.Logger.Warn("cannot read the incidents to send", "error", err)
+		}
+		return retry
+	}
+	d.offer(b)
+	return next
+}
+
+func (n *Notifier) read(ctx context.Context) (_ bulletin, next time.Duration, err error) {
+	s := snapshot{cluster: n.Cluster, console: n.Console}
+	var incidents []incident.Incident
+	var silences []incident.Silence
+	for changed := true; changed && err == nil; {
+		incidents, err = n.Holds.Without(func() ([]incident.Incident, error) { return n.Store.Current(n.Now().Add(-lifetime)) })
+		if err == nil {
+			silences, err = n.Store.Silences()
+		}
+		if s.now = n.Now(); err == nil {
+			changed, err = n.mute(ctx, incidents, silences, s.now)
+		}
 	}
 	if err == nil {
 		s.taken, err = n.taken(incidents)
 	}
-	if err != nil {
-		n.Logger.Warn("cannot read the incidents to send", "error", err)
-		return retry
-	}
-	offer(s.bulletin(incidents))
-	return s.untilChange(resend)
+	return s.bulletin(incidents), untilChange(silences, s.now, resend), err
 }
 
-// taken finds the live incidents that are acknowledged, and have had no news since. An outage
-// is never one: the next has the same labels, and may leave no leader to lift the silence.
+// taken finds the live incidents that are acknowledged, and have had no news since.
 func (n *Notifier) taken(incidents []incident.Incident) (map[incident.ID]bool, error) {
 	taken := map[incident.ID]bool{}
 	for _, i := range incidents {
-		if i.Acknowledged == nil || !i.State.Live() || i.Kind == incident.Outage {
+		if i.Acknowledged == nil || !i.State.Live() {
 			continue
 		}
 		history, err := n.Store.IncidentEvents(i.ID)
@@ -118,17 +142,4 @@ func (n *Notifier) taken(incidents []incident.Incident) (map[incident.ID]bool, e
 		taken[i.ID] = !incident.Renewed(history)
 	}
 	return taken, nil
-}
-
-// untilChange returns how soon a silence starts or ends, up to a limit.
-func (s *snapshot) untilChange(limit time.Duration) time.Duration {
-	for _, silence := range s.silences {
-		from, until := silence.Span()
-		for _, edge := range []time.Time{from, until} {
-			if edge.After(s.now) {
-				limit = min(limit, edge.Sub(s.now))
-			}
-		}
-	}
-	return limit
 }

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	warning  = "QuorvetFault warning 1"
-	critical = "QuorvetFault critical 1"
-	outage   = "QuorvetCannotPublish critical"
+	warning    = "QuorvetFault warning 1"
+	critical   = "QuorvetFault critical 1"
+	secondPage = critical + " 2"
+	thirdPage  = critical + " 3"
+	outage     = "QuorvetCannotPublish critical"
 )
 
 var port = incidentstest.Lines(48, 48, 1)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -17,15 +18,13 @@ const (
 // bulletin is all that an Alertmanager should know at one time.
 type bulletin struct {
 	now time.Time
-	// alerts are firing or have just ended. They are sent every time.
-	alerts []alert
-	// ended are those that an Alertmanager could still be showing, had it missed their end.
+	// firing alerts are sent every time.
+	firing []alert
+	// ended alerts are sent once. An end that came again would keep its group alive, and the alert's return would wait for the group's turn.
 	ended []alert
 	// taken are the firing alerts that someone has acknowledged.
 	taken []alert
 }
-
-func (b bulletin) over(a alert) bool { return !a.EndsAt.After(b.now) }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
@@ -35,11 +34,23 @@ type receiver struct {
 	confirm func(context.Context) error
 	latest  chan bulletin // holds at most the newest offer
 
-	caughtUp   bool          // it has taken every bulletin since it was last told of old ends
+	stop func()
+
+	status     status             // as last heard
+	receivers  map[labels][]named // of the alerts that it has listed, until it is told of their end
+	told       map[labels]bool    // the ends that it has taken since it started
+	caughtUp   bool               // it has taken every bulletin since it was last told of old ends
+	silencing  chan struct{}      // is closed once the last making of silences is over
+	jobs       sync.WaitGroup
 	due        time.Duration // from its last bulletin until a delayed resolve is due, or 0
 	cannotLift bool          // it refuses to lift silences, so no page could follow one
-	troubles   map[string]bool
+	troubles   troubles
 }
+
+const delivering = "delivering alerts"
+
+// works reports whether the last bulletin, if any, was taken.
+func (r *receiver) works() bool { return r.troubles.of(delivering) == "" }
 
 // offer replaces whatever the receiver has yet to be told. It never blocks,
 // and has one caller.
@@ -53,6 +64,7 @@ func (r *receiver) offer(b bulletin) {
 
 // run delivers each offer, and tries again until it succeeds or a newer comes.
 func (r *receiver) run(ctx context.Context) {
+	defer r.jobs.Wait()
 	var b bulletin
 	var again, due <-chan time.Time
 	for {
@@ -70,19 +82,19 @@ func (r *receiver) run(ctx context.Context) {
 		} else if r.due > 0 {
 			due = time.After(r.due)
 		}
-		r.note(ctx, "delivering alerts", err)
+		r.note(ctx, delivering, err)
 	}
 }
 
 // note logs when a job starts to fail, and when it works again.
 func (r *receiver) note(ctx context.Context, job string, err error) {
 	switch {
-	case err != nil && !r.troubles[job] && ctx.Err() == nil:
-		r.logger.Error("trouble with Alertmanager; trying again", "job", job, "url", r.url.Redacted(), "error", err)
-	case err == nil && r.troubles[job]:
-		r.logger.Info("Alertmanager works again", "job", job, "url", r.url.Redacted())
+	case !r.troubles.set(job, err) || ctx.Err() != nil:
+	case err != nil:
+		r.logger.Error("trouble with Alertmanager; trying again", "job", job, "url", r.url, "error", err)
+	default:
+		r.logger.Info("Alertmanager works again", "job", job, "url", r.url)
 	}
-	r.troubles[job] = err != nil
 }
 
 // deliver fails only if alerts were not taken. The rest is tried again with the next bulletin.
@@ -90,49 +102,57 @@ func (r *receiver) deliver(ctx context.Context, b bulletin) error {
 	if r.confirm == nil {
 		return r.raise(ctx, b)
 	}
-	if len(b.taken) > 0 { // First, since an Alertmanager that has restarted notifies at once.
-		r.note(ctx, "silencing acknowledged incidents", r.addAckSilences(ctx, b))
+	prompt := r.silence(ctx, b) // First, since an Alertmanager that has restarted notifies at once.
+	sendErr := r.send(ctx, b.firing)
+	if sendErr != nil && !invalid(sendErr) {
+		return sendErr
 	}
-	if err := r.send(ctx, slices.DeleteFunc(slices.Clone(b.alerts), b.over)); err != nil {
-		return err
-	}
-	warnings, err := r.end(ctx, b)
+	superseded, err := r.end(ctx, b)
 	if err != nil {
 		return err
 	}
-	if taken := b.alsoTaken(warnings); len(taken) > 0 {
+	if taken := b.alsoTaken(superseded); len(taken) > 0 {
 		b.taken = append(taken, b.taken...)
-		r.note(ctx, "silencing acknowledged incidents", r.addAckSilences(ctx, b))
+		prompt = r.silence(ctx, b)
+	}
+	if !prompt {
+		r.due = retry
 	}
 	err = r.liftAckSilences(ctx, b) // Last, or an alert that is over could page again.
 	refused, _ := errors.AsType[refusal](err)
 	r.cannotLift = refused.status/100 == 4
 	r.note(ctx, "lifting silences", err)
-	return nil
+	return sendErr
 }
 
 // raise delivers a watchdog's bulletin.
 func (r *receiver) raise(ctx context.Context, b bulletin) error {
-	if err := r.send(ctx, b.alerts); err != nil || len(b.alerts) == 0 {
+	if err := r.send(ctx, b.firing); err != nil || len(b.firing) == 0 {
 		return err
 	}
 	r.note(ctx, "keeping alerts firing", r.sustain(ctx, b.now))
 	return nil
 }
 
-func (r *receiver) send(ctx context.Context, alerts []alert) error {
+// invalid reports whether Alertmanager may have refused only some alerts of a batch, and taken the rest.
+func invalid(err error) bool {
+	refused, _ := errors.AsType[refusal](err)
+	return refused.status == http.StatusBadRequest
+}
+
+// send goes on after a batch that was invalid, so that one bad alert holds up no other.
+func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
 	for batch := range slices.Chunk(alerts, batchSize) {
 		if r.confirm != nil {
 			if err := r.confirm(ctx); err != nil {
 				return err
 			}
 		}
-		err := r.post(ctx, "alerts", batch)
-		if refused, _ := errors.AsType[refusal](err); refused.status == http.StatusBadRequest { // It has stored the valid ones.
-			r.logger.Error("Alertmanager refused some alerts", "url", r.url.Redacted(), "reason", refused.reason)
+		if err := r.post(ctx, "alerts", batch); invalid(err) {
+			failure = err
 		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return failure
 }

@@ -2,6 +2,8 @@ package notify
 
 import (
 	"context"
+	"maps"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -35,29 +37,75 @@ func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, watchdog boo
 	return slices.DeleteFunc(alerts, shownAlert.fromWatchdog), watchdog, nil
 }
 
-// end sends the recent ends, and one for each alert that Alertmanager shows and
-// should not, as when it could not be reached at their end. Where it cannot be
-// asked, it is told once of all that it may have missed. It returns the warnings
-// that it keeps firing instead.
+// end sends the ends that Alertmanager needs. It returns the superseded alerts that it keeps firing instead.
 func (r *receiver) end(ctx context.Context, b bulletin) ([]alert, error) {
 	shown, watchdog, err := r.shown(ctx)
 	r.note(ctx, "listing alerts", err)
+	listed := err == nil
+	r.remember(b, shown)
 	ends := b.ends(shown)
-	if err != nil && !r.caughtUp {
-		ends = b.ended
+	if len(ends)+len(b.ended) > 0 {
+		r.askStatus(ctx)
+	}
+	ends = append(ends, r.unlistedEnds(b, byLabels(ends), listed)...)
+	ends = slices.DeleteFunc(ends, func(a alert) bool { return watchdog && a.Labels.Name == outageName }) // All outages have the same labels.
+	ends, superseded := r.supersede(b, ends, listed)
+	r.due = r.delayResolves(ctx, ends, shown, b.now)
+	if err := r.send(ctx, append(ends, superseded...)); err != nil {
+		return nil, err
 	}
 	r.caughtUp = true
-	recent := slices.DeleteFunc(slices.Clone(b.alerts), func(a alert) bool {
-		return !b.over(a) || watchdog && a.Labels.Name == outageName // All outages have the same labels.
-	})
-	ends, warnings := b.escalations(append(recent, ends...), shown, err == nil)
-	r.due = r.delayResolves(ctx, ends, shown, b.now)
-	return warnings, r.send(ctx, append(ends, warnings...))
+	for _, a := range ends {
+		if !a.EndsAt.After(b.now) {
+			r.told[a.Labels] = true
+			delete(r.receivers, a.Labels)
+		}
+	}
+	return superseded, nil
 }
 
-// ends returns an end for each shown alert that the bulletin does not send.
+// remember notes the receivers of the alerts that are shown, and forgets what no longer matters.
+func (r *receiver) remember(b bulletin, shown []shownAlert) {
+	ended, live := byLabels(b.ended), byIncident(b.firing)
+	maps.DeleteFunc(r.told, func(l labels, _ bool) bool {
+		_, is := ended[l]
+		return !is
+	})
+	maps.DeleteFunc(r.receivers, func(l labels, _ []named) bool {
+		_, is := live[l.Incident]
+		return !is
+	})
+	for _, a := range shown {
+		r.receivers[a.Labels] = a.Receivers
+	}
+}
+
+// askStatus finds out whether Alertmanager has restarted, and so may have lost ends that it had yet to notify.
+func (r *receiver) askStatus(ctx context.Context) {
+	var now status
+	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &now)
+	if r.note(ctx, "reading its status", err); err != nil {
+		return
+	}
+	if !now.Started.Equal(r.status.Started) {
+		clear(r.told)
+	}
+	r.status = now
+}
+
+// unlistedEnds returns the ends that Alertmanager may need though it does not show their alerts. One that restarts
+// forgets its alerts, but not whom it has notified. One that cannot be asked is told of all that it may have missed.
+func (r *receiver) unlistedEnds(b bulletin, shown map[labels]alert, listed bool) []alert {
+	missed := !listed && !r.caughtUp || b.now.Sub(r.status.Started) < afterlife
+	return slices.DeleteFunc(slices.Clone(b.ended), func(a alert) bool {
+		_, is := shown[a.Labels]
+		return is || r.told[a.Labels] && (listed || r.caughtUp) || !missed && b.now.Sub(a.EndsAt) >= afterlife
+	})
+}
+
+// ends returns an end for each shown alert that does not fire in the bulletin.
 func (b bulletin) ends(shown []shownAlert) (ends []alert) {
-	sent, ended := byLabels(b.alerts), byLabels(b.ended)
+	sent, ended := byLabels(b.firing), byLabels(b.ended)
 	for _, a := range shown {
 		if _, is := sent[a.Labels]; is {
 			continue

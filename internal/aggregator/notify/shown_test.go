@@ -144,23 +144,24 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 
 		c.Play(1, incidentstest.Lines(0, 960, 1)...)
 		m.expectSilences(t)
+		m.expect(t, []string{critical, secondPage}, warning, critical, secondPage)
 		acknowledge("bo")
-		m.expectSilences(t, "test 1 critical")
+		m.expectSilences(t, "test 1 critical 2", "test 1 critical")
 
 		m.with(func() {
 			m.silences = []ackSilence{{ID: "theirs", CreatedBy: "cy", Matchers: m.silences[0].Matchers[:1]}}
 		}) // Ours was lost.
 		c.Play(10)
 		c.Play(2, incidentstest.Lines(0, 960, 1)...) // It flaps.
-		m.expectSilences(t, "test", "test 1 critical")
-		m.expect(t, []string{critical}, warning, critical)
+		m.expectSilences(t, "test", "test 1 critical 2", "test 1 critical")
+		m.expect(t, []string{critical, secondPage}, warning, critical, secondPage)
 		m.expectTaker(t, "bo")
 
 		c.Play(30)
 		m.expectSilences(t, "test")
 		c.Play(1, incidentstest.Lines(0, 960, 1)...)
 		m.expectSilences(t, "test")
-		m.expect(t, []string{critical}, warning, critical, critical)
+		m.expect(t, []string{thirdPage}, warning, critical, secondPage, thirdPage)
 		if events, err := c.IncidentEvents(1); err != nil || events[len(events)-1].Type != incident.EventUnacknowledged {
 			t.Errorf("its history is %v, %v", events, err)
 		}

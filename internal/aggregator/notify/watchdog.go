@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -19,16 +22,18 @@ const (
 	outageLifetime = 4 * resend
 )
 
-// Watch raises an outage for as long as no window is decided, until ctx ends.
+// Watch raises an alert for as long as no window is decided, or incidents do not follow the windows, until ctx ends.
 // Every aggregator runs it, since a cluster without a leader can commit nothing.
 // latest returns the newest decided window that this aggregator can learn of.
 // It is timed by the monotonic clock, as the cluster's time needs a majority.
 func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64) {
-	offer, wait := n.connect(ctx, nil)
-	defer wait()
+	d := n.connect(ctx, nil)
+	defer d.running.Wait()
+	stuck := stall{since: time.Now()}
 	patience := n.Schedule.Window + wire.Deadline
 	last, overdue := int64(0), time.Now().Add(patience+startup)
 	var sent time.Time
+	var raised string // the name of the alert, if any
 	missed := 0
 	for ticks := time.Tick(look); ; {
 		select {
@@ -41,15 +46,49 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 				overdue = next // A window that is not the latest leaves the startup time alone.
 			}
 			last = window
-			offer(bulletin{})
 		}
 		if missed++; time.Now().Before(overdue) {
 			missed = 0
 		}
-		if missed >= strikes && time.Since(sent) >= resend {
-			sent = time.Now()
-			offer(bulletin{now: n.Now(), alerts: []alert{n.outage(last, time.Since(overdue))}})
+		var a alert
+		if missed >= strikes {
+			a, stuck.since = n.outage(last, time.Since(overdue)), time.Now()
+		} else if stuck.update(n.Store); time.Since(stuck.since) > patience+startup {
+			a = n.untracked(stuck)
 		}
+		switch {
+		case a.Labels.Name == "" && raised != "":
+			d.offer(bulletin{})
+		case a.Labels.Name != "" && (a.Labels.Name != raised || time.Since(sent) >= resend):
+			sent = time.Now()
+			d.offer(bulletin{now: n.Now(), firing: []alert{a}})
+		}
+		raised = a.Labels.Name
+	}
+}
+
+// stall follows the last window whose changes to the incidents are committed.
+type stall struct {
+	tracked int64
+	since   time.Time // when that last moved, or was as recent as it need be
+}
+
+func (s *stall) update(store *state.Store) {
+	behind := incidents.Overdue(store)
+	if tracked, _ := store.Tracked(); behind == 0 || tracked != s.tracked { // A store that cannot be read is repaired, and has its own alert.
+		s.tracked, s.since = tracked, time.Now()
+	}
+}
+
+func (n *Notifier) untracked(s stall) alert {
+	now := n.Now()
+	return alert{
+		Labels: labels{Name: stuckName, Cluster: n.Cluster, Severity: incident.Critical}, StartsAt: now.Add(-time.Since(s.since)),
+		EndsAt: now.Add(outageLifetime), GeneratorURL: n.Console,
+		Annotations: map[string]string{
+			"summary":     "windows are decided, but new faults open no incident",
+			"description": fmt.Sprintf("Incidents have followed no window after %d. See the leader's log.", s.tracked),
+		},
 	}
 }
 

@@ -7,8 +7,13 @@ import (
 
 // house adds a cluster to an incident that exists, if it belongs to one.
 func (t *Tracker) house(c *cluster) bool {
-	if c.kind == Blind { // A small fault would be let go with the cut's last blind lines, though nobody saw it recover.
-		c.seeds = slices.DeleteFunc(c.seeds, func(seed *tracked) bool { return seed.Kind == Fault && 20*seed.Lines <= len(c.lines) })
+	if c.kind == Blind {
+		// A fault never merges into blindness. It takes in only that of its own cut: not a wide
+		// one, nor one so much larger that the fault would be let go with its last blind lines.
+		known := slices.ContainsFunc(c.seeds, func(seed *tracked) bool { return seed.Kind == Blind })
+		c.seeds = slices.DeleteFunc(c.seeds, func(seed *tracked) bool {
+			return seed.Kind == Fault && (known || 20*seed.Lines <= len(c.lines) || c.site.tier > tierNode && seed.Scope.site() != c.site)
+		})
 	}
 	var host *tracked
 	if len(c.seeds) > 0 {
@@ -16,9 +21,13 @@ func (t *Tracker) house(c *cluster) bool {
 	} else if host = t.host(c); host == nil {
 		return false
 	}
-	t.reopen(host)
-	host.take(c.lines)
+	t.join(host, c)
 	return true
+}
+
+func (t *Tracker) join(host *tracked, c *cluster) {
+	t.reopen(host, c)
+	host.take(c.lines)
 }
 
 // unite merges a cluster's young incidents into one at the cluster's site. One
@@ -33,10 +42,7 @@ func (t *Tracker) unite(c *cluster) *tracked {
 		}
 	}
 	if survivor.Scope.site() != c.site {
-		t.unfile(survivor)
-		survivor.Scope = t.topology.scope(c.site, c.lines[0].line)
-		t.file(survivor)
-		survivor.note(EventGrew)
+		t.move(survivor, c.site, c.lines[0].line)
 	}
 	return survivor
 }
@@ -71,21 +77,40 @@ func (t *Tracker) continued(c *cluster) *tracked {
 
 // continues reports whether a cluster is more of an incident that covers it.
 func (t *Tracker) continues(c *cluster, host *tracked) bool {
-	s, over := host.Scope.site(), t.mostlyOver(host)
+	s := host.Scope.site()
 	switch {
-	case over && host.Kind == Blind && c.kind == Fault && c.lines[0].blind.last(recent) == 0:
+	case host.Kind == Blind && c.kind == Fault:
 		return false
-	case host.State == Open && dominant(host.Lines, t.topology.size(s)):
+	case t.wouldHide(host, c):
+		return false
+	case host.State == Open && t.spreads(host, c), t.straggles(c, host):
 		return true
-	case t.straggles(c, host):
-		return true
-	case over && host.Kind == Fault && (s != c.site || !notable(len(c.lines), host.Peak)):
+	case t.mostlyOver(host) && (s != c.site || !notable(len(c.lines), host.Peak)):
 		return false // It is no relapse of the storm.
 	case s == c.site:
 		sameTrouble := host.Kind == c.kind || host.State.Live() && s != network
-		return sameTrouble && (host.State != Open || host.Severity != Critical || t.young(host) || returning(c, host, t.alertedBeforeLastPoll))
+		return sameTrouble && (host.State != Open || host.Severity != Critical || t.justPaged(host) || returning(c, host, t.troubledLately))
 	}
 	return host.State.Live() && returning(c, host, func(line *trace) bool { return s.tier == tierPort || line.alertedBefore() })
+}
+
+// wouldHide reports whether a cluster would page by itself, but not as part of an incident that has paged for other lines.
+func (t *Tracker) wouldHide(host *tracked, c *cluster) bool {
+	if len(c.lines) < t.policy.PageLines || host.Severity != Critical || !host.State.Live() || t.justPaged(host) {
+		return false
+	}
+	return !returning(c, host, func(line *trace) bool { return host.State == Recovering || t.troubledLately(line) })
+}
+
+func (t *Tracker) justPaged(c *tracked) bool { return c.State == Open && t.window-t.pagedIn(c) < young }
+
+// spreads reports whether an open incident has so much of its place that more trouble there is part of it.
+// A region, or the network, can have a quarter of its modems off for a night. New faults there are their own.
+func (t *Tracker) spreads(host *tracked, c *cluster) bool {
+	s := host.Scope.site()
+	size := t.topology.size(s)
+	return dominant(host.Lines, size) &&
+		(s.tier <= tierNode || 2*host.Lines >= size || t.window-t.pagedIn(host) < young || returning(c, host, func(*trace) bool { return true }))
 }
 
 // straggles reports whether a cluster is a lone line of a port or node that has
@@ -108,6 +133,7 @@ func returning(c *cluster, host *tracked, lately func(*trace) bool) bool {
 	return dominant(again, len(c.lines))
 }
 
-func (t *Tracker) alertedBeforeLastPoll(line *trace) bool {
-	return line.alertedBefore() || t.habits.times(line.line, t.window-onsetTakes, t.window-recent) > 0
+// troubledLately reports whether a line was in trouble before, and no longer ago than a slow poll or two.
+func (t *Tracker) troubledLately(line *trace) bool {
+	return line.alertedBefore() || line.blind&1 != 0 && line.blind.runs() > 1 || t.habits.times(line.line, t.window-onsetTakes, t.window-recent) > 0
 }

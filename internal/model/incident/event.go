@@ -1,7 +1,7 @@
 package incident
 
 import (
-	"strings"
+	"regexp"
 	"time"
 )
 
@@ -17,6 +17,7 @@ const (
 	EventFlapping       EventType = "flapping"
 	EventResolved       EventType = "resolved"
 	EventMerged         EventType = "merged"
+	EventAbsorbed       EventType = "absorbed"       // another incident was merged into it
 	EventUnacknowledged EventType = "unacknowledged" // it calls for attention anew
 
 	EventAcknowledged EventType = "acknowledged"
@@ -32,18 +33,21 @@ type Event struct {
 	At       time.Time `json:"at"`
 	Window   int64     `json:"window,omitempty"`   // the window that caused it, unless a person did
 	Incident ID        `json:"incident,omitempty"` // 0 for the events of silences
-	Silence  uint64    `json:"silence,omitempty"`
+	Silence  uint64    `json:"silence,omitempty"`  // also the one whose end has ended an acknowledgement
 	Severity Severity  `json:"severity,omitempty"`
 	Lines    int       `json:"lines,omitempty"`
 	By       string    `json:"by,omitempty"`
 	Text     string    `json:"text"` // the incident's title, the note, or the silence's reason
 }
 
+// titleLevel finds the words of a title that give the level of its scope.
+var titleLevel = regexp.MustCompile(`: | across | in \w+`)
+
 // Renewed reports whether an incident's history holds a change that Renews it
 // after its last acknowledgement. The log ends such an acknowledgement, but
 // one that a retired command left standing must not silence a page.
 func Renewed(history []Event) (renewed bool) {
-	resolved, place := false, ""
+	resolved, level := false, ""
 	for _, event := range history {
 		switch event.Type {
 		case EventAcknowledged:
@@ -55,8 +59,8 @@ func Renewed(history []Event) (renewed bool) {
 		case EventRelapsed:
 			renewed, resolved = renewed || resolved, false
 		case EventOpened, EventGrew:
-			_, named, _ := strings.Cut(event.Text, " ") // After its count, a title changes only with the scope.
-			renewed, place = renewed || named != place, named
+			named := titleLevel.FindString(event.Text)
+			renewed, level = renewed || named != level, named
 		}
 	}
 	return renewed

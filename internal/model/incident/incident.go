@@ -4,7 +4,6 @@ package incident
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -56,10 +55,16 @@ type Incident struct {
 	Lines    int      `json:"lines"`            // affected now
 	Blind    int      `json:"blind_lines"`      // those of Lines that have no verdict
 	Peak     int      `json:"peak_lines"`       // the most affected at once
-	Sample   []Line   `json:"sample,omitempty"` // its strongest lines at opening; their evidence is kept
+	Sample   []Line   `json:"sample,omitempty"` // its strongest lines when it last opened; their evidence is kept
 
-	Window    int64     `json:"window"` // the window that opened it
-	Opened    time.Time `json:"opened"` // that window's end
+	// A fault also takes in the lines of its place that go blind.
+	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
+	PeakOthers int `json:"peak_others,omitempty"` // a fault's Peak, less the most lines that were faulty at once
+
+	Window    int64     `json:"window"`                    // the window that opened it, or brought it back once it was resolved
+	Opened    time.Time `json:"opened"`                    // that window's end
+	First     time.Time `json:"first,omitzero"`            // when it first opened, if it has come back
+	Relapsed  int64     `json:"relapsed_window,omitempty"` // the window of its last relapse
 	Updated   time.Time `json:"updated"`
 	Escalated time.Time `json:"escalated,omitzero"` // when it went from Warning to Critical
 	Ended     time.Time `json:"ended,omitzero"`     // when it was resolved or merged
@@ -70,12 +75,28 @@ type Incident struct {
 	LongestGap int64 `json:"longest_gap,omitempty"` // the most windows for which it looked well before a relapse
 	MergedInto ID    `json:"merged_into,omitempty"`
 
-	// The remaining fields are not the Tracker's doing.
+	Handling
+}
+
+// Handling is the part of an incident that is not the Tracker's doing.
+type Handling struct {
 	Reason       wire.Reason `json:"reason,omitzero"` // why the strongest line of its Sample that has one alerted
 	Acknowledged *Stamp      `json:"acknowledged,omitempty"`
 	Notes        []Note      `json:"notes,omitempty"`
 	SilencedBy   uint64      `json:"silenced_by,omitempty"` // a Silence in force at the time of reading
+
+	// Muted is set once silences keep it from the pager, and until it pages again.
+	Muted Mute `json:"muted,omitzero"`
+	// Repages counts the times that it had to page again at the same severity, because an acknowledgement ended. Repaged is the last.
+	Repages int       `json:"repages,omitempty"`
+	Repaged time.Time `json:"repaged,omitzero"`
 }
+
+// Repage ends an acknowledgement for news that leaves the severity as it is.
+func (h *Handling) Repage(at time.Time) { h.Acknowledged, h.Repages, h.Repaged = nil, h.Repages+1, at }
+
+// Sampled returns the window of the incident's Sample, its reason and its evidence.
+func (i *Incident) Sampled() int64 { return cmp.Or(i.Relapsed, i.Window) }
 
 // Line is one line of an incident's sample.
 type Line struct {
@@ -115,29 +136,4 @@ func (i *Incident) size() int {
 		return math.MaxInt
 	}
 	return i.Lines
-}
-
-// Headline is the Title, with how many lines are left of a live incident that has shrunk.
-func (i *Incident) Headline() string {
-	if i.State.Live() && i.Lines < i.Peak && i.Scope.Level != LevelLine {
-		return fmt.Sprintf("%d of %s", i.Lines, i.Title())
-	}
-	return i.Title()
-}
-
-// Title describes the incident at its peak. Renewed compares it with stored ones, so its wording must not change.
-func (i *Incident) Title() string {
-	what := "faulty"
-	if i.Kind == Blind {
-		what = "without data"
-	}
-	switch {
-	case i.Kind == Outage:
-		return "the cluster is not publishing on time"
-	case i.Scope.Level == LevelLine:
-		return fmt.Sprintf("1 line %s: %s", what, i.Scope.Line)
-	case i.Scope.Level == LevelNetwork:
-		return fmt.Sprintf("%d lines %s across the network", i.Peak, what)
-	}
-	return fmt.Sprintf("%d lines %s in %s", i.Peak, what, i.Scope)
 }

@@ -6,11 +6,13 @@ import "github.com/quorvet/quorvet/internal/model/wire"
 // Each counts as an alert of its own window, so it is never counted twice.
 func (t *Tracker) Late(window int64, alerts []wire.Alert) []Change {
 	// However late it is, a clear fault must be recent enough to be placed.
-	if unplaced := t.history.addLate(alerts, min(t.window-window, recent-1)); !unplaced {
+	unplaced := t.history.addLate(alerts, min(t.window-window, recent-1))
+	if released := t.releaseSeen(); !unplaced && !released {
 		return nil
 	}
 	t.source = window
 	t.place(Fault, nil)
+	t.split()
 	return t.changes()
 }
 

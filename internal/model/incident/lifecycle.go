@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,11 +17,13 @@ type tracked struct {
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
 
 	isNew        bool
+	moved        bool // its scope has changed
+	mustPage     bool // it has taken lines that would page by themselves
 	joined, left []uint32
 	released     []uint32 // these left to be grouped again, and may have come back
 	events       []EventType
 	heir         *tracked // takes over its lines, if it was merged
-	count        struct{ lines, blind, fitful int }
+	count        struct{ lines, blind, quiet, fitful int }
 }
 
 func (c *tracked) note(event EventType) {
@@ -47,10 +50,16 @@ func (c *tracked) take(lines []*trace) {
 	}
 }
 
-// reopen opens again an incident that had looked well.
-func (t *Tracker) reopen(c *tracked) {
+// reopen opens again an incident that had looked well, for some lines unless it is an outage.
+func (t *Tracker) reopen(c *tracked, cause *cluster) {
 	if c.State == Open {
 		return
+	}
+	if c.State == Resolved {
+		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
+	}
+	if c.Relapsed = t.source; cause != nil {
+		c.Sample = t.sample(cause)
 	}
 	c.LongestGap = max(c.LongestGap, t.window-c.Since)
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
@@ -81,6 +90,9 @@ func (t *Tracker) recount() {
 		}
 		owner.count.lines++
 		owner.count.blind += int(trace.blind & 1)
+		if owner.Kind == Fault && trace.alerts == 0 && trace.blind&1 == 0 {
+			owner.count.quiet++
+		}
 		if trace.alerts.fitful() || owner.Kind == Blind && trace.blind.fitful() {
 			owner.count.fitful++
 		}
@@ -92,8 +104,8 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if !c.State.Live() && c.heir == nil {
 		return Change{}, false
 	}
-	recounted := c.Blind != c.count.blind
-	c.Lines, c.Blind = c.count.lines, c.count.blind
+	recounted := c.Blind != c.count.blind || c.Quiet != c.count.quiet
+	c.Lines, c.Blind, c.Quiet = c.count.lines, c.count.blind, c.count.quiet
 	if c.heir == nil {
 		t.recordPeak(c)
 		t.advanceRecovery(c)
@@ -111,7 +123,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.released, c.joined))
 
 	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
-	changed := recounted || len(c.joined)+len(c.left)+len(c.events) > 0
+	changed := recounted || c.moved || len(c.joined)+len(c.left)+len(c.events) > 0
 	if changed {
 		c.Updated = t.now
 		change.Incident = c.Incident
@@ -125,7 +137,10 @@ func (t *Tracker) recordPeak(c *tracked) {
 	if bits.Len(uint(c.Lines)) > bits.Len(uint(c.Peak)) {
 		c.note(EventGrew) // Once for each doubling.
 	}
-	c.Peak = max(c.Peak, c.Lines)
+	faulty := max(c.Peak-c.PeakOthers, c.Faulty())
+	if c.Peak = max(c.Peak, c.Lines); c.Kind == Fault {
+		c.PeakOthers = c.Peak - faulty
+	}
 	if c.Severity != Critical && (c.Peak >= t.policy.PageLines && !t.trickle(c) || c.Kind == Outage) {
 		c.Severity, c.Escalated = Critical, t.now
 		c.note(EventEscalated)

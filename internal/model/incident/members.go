@@ -2,11 +2,10 @@ package incident
 
 import "github.com/quorvet/quorvet/internal/model/lineset"
 
-// Apply updates a saved incident. Its reason, and what people added to it, are kept.
+// Apply updates a saved incident. Its Handling is kept.
 func (s *Saved) Apply(change Change) {
-	reason, acknowledged, notes := s.Reason, s.Acknowledged, s.Notes
+	change.Incident.Handling = s.Handling
 	s.Incident = change.Incident
-	s.Reason, s.Acknowledged, s.Notes = reason, acknowledged, notes
 	s.Members = without(union(s.Members, change.Joined), change.Left)
 	s.Ever = union(s.Ever, change.Joined)
 }

@@ -24,9 +24,7 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 	if len(fresh) == 0 {
 		return
 	}
-	g := grouping{topology: t.topology, kind: kind, decisive: t.decisive, persistence: persistence{
-		Policy: t.policy, lines: t.topology.Count(), strays: strays, budget: t.policy.coincidences(t.schedule.Window),
-	}}
+	g := t.grouping(kind, strays)
 	clusters, rest := g.clusters(fresh, t.seeds(kind))
 	if kind == Blind {
 		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut), released)...)
@@ -40,17 +38,28 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 	}
 }
 
-func (t *Tracker) openOn(c *cluster) {
+func (t *Tracker) grouping(kind Kind, strays int) *grouping {
+	return &grouping{topology: t.topology, kind: kind, decisive: t.decisive, persistence: persistence{
+		Policy: t.policy, lines: t.topology.Count(), strays: strays, budget: t.policy.coincidences(t.schedule.Window),
+	}}
+}
+
+// clear reports whether a line's newest alert is enough for an incident.
+func (t *Tracker) clear(line *trace) bool { return float64(line.strength().Value()) >= t.decisive }
+
+func (t *Tracker) openOn(c *cluster) *tracked {
 	opened := t.open(c.kind, t.topology.scope(c.site, c.lines[0].line))
 	opened.Sample = t.sample(c)
 	opened.take(c.lines)
+	return opened
 }
 
 func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
 
+// seeds returns the young incidents that new trouble of a kind can widen or merge.
 func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 	for _, c := range t.cases {
-		if t.young(c) && c.Kind != Outage && len(c.released) == 0 && (!t.mostlyOver(c) || c.Kind == Blind && kind == Blind) {
+		if t.young(c) && (c.Kind == Fault || c.Kind == kind) && len(c.released) == 0 && !t.mostlyOver(c) {
 			seeds = append(seeds, c)
 		}
 	}
@@ -62,7 +71,8 @@ func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 func (t *Tracker) joinCut(line *trace) bool {
 	c := lone(line, Blind)
 	host := t.continued(c)
-	cut := host != nil && host.Kind == Blind && host.State == Open && dominant(host.Lines, t.topology.size(host.Scope.site()))
+	cut := host != nil && host.Kind == Blind && host.State == Open && dominant(host.Lines, t.topology.size(host.Scope.site())) &&
+		(host.Scope.Level == LevelPort || t.justPaged(host) || host.had(line.line))
 	if cut {
 		host.take(c.lines)
 	}

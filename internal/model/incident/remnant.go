@@ -10,18 +10,15 @@ import (
 // sent long ago, and says something else. So an incident that is mostly over
 // takes in no new faults, and hands the lines that stay bad to new incidents.
 
-// mostlyOver reports whether under a quarter is left of a storm, or of a blind incident's scope.
+// mostlyOver reports whether under a quarter is left of a storm.
 func (t *Tracker) mostlyOver(c *tracked) bool {
-	if c.Kind == Blind {
-		return !dominant(c.Blind, t.topology.size(c.Scope.site()))
-	}
 	return c.Kind == Fault && c.Scope.site().tier > tierPort && c.Peak >= stormLines && !dominant(c.Lines, c.Peak)
 }
 
 // handsOverFaults reports whether an incident's faulty lines should have other
 // incidents. A storm waits until little is left, so that it does not page anew as it shrinks.
 func (t *Tracker) handsOverFaults(c *tracked) bool {
-	return c.Lines > c.Blind && t.mostlyOver(c) && (c.Kind == Blind || c.Scope.site().tier > tierNode && !notable(c.Lines, c.Peak))
+	return c.Lines > c.Blind && t.mostlyOver(c) && c.Scope.site().tier > tierNode && !notable(c.Lines, c.Peak)
 }
 
 // onlyBlindLeft reports whether nearly all of an incident's lines were seen to
@@ -37,10 +34,17 @@ func onlyBlindLeft(c *tracked) bool {
 
 // releaseFaulty frees the faulty lines that are to be grouped again.
 func (t *Tracker) releaseFaulty() {
+	t.releaseSeen()
 	t.release(t.handsOverFaults, func(line *trace) bool {
 		return line.blind.last(recent) == 0 && line.alerts&1 != 0 &&
-			(line.alerts.last(recent).count() >= t.policy.Persist || float64(line.strength().Value()) >= t.decisive)
+			(line.alerts.last(recent).count() >= t.policy.Persist || t.clear(line))
 	})
+}
+
+// releaseSeen frees the lines of blind incidents that have just alerted, and reports whether there were any.
+func (t *Tracker) releaseSeen() bool {
+	blind := func(c *tracked) bool { return c.Kind == Blind && c.Lines > 0 }
+	return len(t.release(blind, func(line *trace) bool { return line.strength() != 0 })) > 0
 }
 
 // releaseBlind frees the last blind lines of incidents, and returns them. Those

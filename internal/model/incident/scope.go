@@ -86,7 +86,15 @@ type topology struct{ *placement.Inventory }
 
 // above returns the next wider site that the inventory names for the line.
 func (t topology) above(s site, line uint32) site {
-	for next := s.tier + 1; next < tierNetwork; next++ {
+	return t.from(s.tier+1, line)
+}
+
+// from returns the line's narrowest site of at least a tier.
+func (t topology) from(least tier, line uint32) site {
+	if least == tierLine {
+		return site{tierLine, line}
+	}
+	for next := least; next < tierNetwork; next++ {
 		if id, ok := t.Group(line, next.placement()); ok {
 			return site{next, uint32(id)}
 		}

@@ -1,9 +1,14 @@
 package incident
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// Silence keeps the incidents that lie wholly within a place from paging for a
-// while. It changes no alert set, and the incidents are still recorded.
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// Silence keeps the lines of a place from paging for a while. It changes no
+// alert set, and the incidents are still recorded.
 type Silence struct {
 	ID      uint64    `json:"id"`
 	Place   Place     `json:"place"` // empty for the whole network
@@ -29,20 +34,41 @@ func (s *Silence) Span() (from, until time.Time) {
 	return from, until
 }
 
-// Mutes reports whether the silence holds the incident back at the given time.
-// Work on the network never excuses an outage of the cluster itself.
-func (s *Silence) Mutes(i *Incident, at time.Time) bool {
-	from, until := s.Span()
-	return i.Kind != Outage && !at.Before(from) && at.Before(until) && s.Place.Covers(i.Scope.Place)
+// InForce returns the silences that hold at a time, in the order in which they began.
+func InForce(silences []Silence, at time.Time) []Silence {
+	held := slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool {
+		from, until := s.Span()
+		return at.Before(from) || !at.Before(until)
+	})
+	slices.SortStableFunc(held, func(a, b Silence) int {
+		first, _ := a.Span()
+		second, _ := b.Span()
+		return first.Compare(second)
+	})
+	return held
 }
 
-// MarkSilenced sets SilencedBy to the first silence that mutes a live incident, or to 0.
-func (i *Incident) MarkSilenced(silences []Silence, now time.Time) {
-	i.SilencedBy = 0
-	for _, s := range silences {
-		if i.State.Live() && s.Mutes(i, now) {
-			i.SilencedBy = s.ID
-			return
+// Mute says that silences cover an incident. The zero value says that they do not.
+type Mute struct {
+	By    uint64    `json:"by"`    // the last of them to begin
+	Since time.Time `json:"since"` // when it did
+}
+
+// Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
+func Cover(inForce []Silence, lines []uint32, inventory *placement.Inventory) Mute {
+	needed := -1
+	for _, line := range lines {
+		at := inventory.Place(line)
+		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
+		first := slices.IndexFunc(inForce, func(s Silence) bool { return s.Place.Covers(place) })
+		if first < 0 {
+			return Mute{}
 		}
+		needed = max(needed, first)
 	}
+	if needed < 0 {
+		return Mute{}
+	}
+	since, _ := inForce[needed].Span()
+	return Mute{By: inForce[needed].ID, Since: since}
 }

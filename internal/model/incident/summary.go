@@ -18,7 +18,7 @@ func (t *Tracker) summarise(clusters []*cluster) []*cluster {
 	if len(clusters) <= max(room, 0) {
 		return clusters
 	}
-	slices.SortStableFunc(clusters, func(a, b *cluster) int { return cmp.Compare(len(b.lines), len(a.lines)) })
+	sortLargestFirst(clusters)
 	kept := 0
 	for kept < min(burstKept, len(clusters)) && len(clusters[kept].lines) >= t.policy.PageLines {
 		kept++
@@ -26,14 +26,24 @@ func (t *Tracker) summarise(clusters []*cluster) []*cluster {
 	if kept == len(clusters) {
 		return clusters
 	}
-	summary := &cluster{site: network, kind: clusters[0].kind}
-	for _, c := range clusters[kept:] {
-		summary.lines = append(summary.lines, c.lines...)
-	}
+	summary := summaryOf(clusters[kept:])
 	if t.house(summary) {
 		return clusters[:kept]
 	}
 	return append(clusters[:kept], summary)
+}
+
+func sortLargestFirst(clusters []*cluster) {
+	slices.SortStableFunc(clusters, func(a, b *cluster) int { return cmp.Compare(len(b.lines), len(a.lines)) })
+}
+
+// summaryOf joins clusters into one across the network.
+func summaryOf(clusters []*cluster) *cluster {
+	summary := &cluster{site: network, kind: clusters[0].kind}
+	for _, c := range clusters {
+		summary.lines = append(summary.lines, c.lines...)
+	}
+	return summary
 }
 
 // summary returns the oldest live incident of scattered faults that suits, or
@@ -56,7 +66,7 @@ func (t *Tracker) stray(c *cluster) bool {
 // With slow polls, weak faults look so by the hundred: once single lines crowd the
 // list, it is no news of one that has come and gone before.
 func (t *Tracker) sudden(line *trace) bool {
-	return line.alerts.count() == 1 && float64(line.strength().Value()) >= t.decisive &&
+	return line.alerts.count() == 1 && t.clear(line) &&
 		(t.habits.times(line.line, 0, t.window) < 2 || !t.crowded())
 }
 
@@ -79,12 +89,10 @@ func (t *Tracker) gather(lines []*trace) {
 	if len(lines) == 0 {
 		return
 	}
+	c := &cluster{site: network, kind: Fault, lines: lines}
 	if summary := t.summary(func(*tracked) bool { return true }); summary != nil {
-		t.reopen(summary)
-		summary.take(lines)
-		return
-	}
-	if c := (&cluster{site: network, kind: Fault, lines: lines}); t.crowded() && !t.house(c) {
+		t.join(summary, c)
+	} else if t.crowded() && !t.house(c) {
 		t.openOn(c)
 	}
 }
@@ -103,7 +111,7 @@ func (t *Tracker) crowded() bool {
 // trickle reports whether an incident is only the everyday coming and going of scattered lines, as
 // modems are switched off. That is so while it is small, and grows slowly, beside all the faults that stand.
 func (t *Tracker) trickle(c *tracked) bool {
-	if c.Kind != Fault || c.Scope.site() != network {
+	if c.Kind != Fault || c.Scope.site() != network || c.mustPage {
 		return false
 	}
 	standing := 0

@@ -59,6 +59,7 @@ type Tracker struct {
 
 	epoch    *placement.Epoch
 	topology topology
+	rewired  bool // the epoch has changed since the scopes were last checked
 	decisive float64
 	window   int64
 	now      time.Time // the window's end
@@ -95,7 +96,7 @@ func (t *Tracker) Restore(next ID, saved []Saved) {
 	members := map[seat][]uint32{}
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, ever: s.Ever}
-		c.Acknowledged, c.Notes, c.SilencedBy = nil, nil, 0
+		c.Handling = Handling{}
 		t.admit(c)
 		members[c.seat] = s.Members
 	}
@@ -114,9 +115,14 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	}
 	t.habits.expire(t.window)
 	t.forget()
+	if t.rewired {
+		t.rewired = false
+		t.rescope()
+	}
 
 	t.releaseFaulty()
 	t.place(Fault, nil)
+	t.split()
 	if w.Status == wire.Published {
 		t.place(Blind, t.releaseBlind())
 	} else {
@@ -131,6 +137,7 @@ func (t *Tracker) enter(window int64, epoch *placement.Epoch) error {
 		if err != nil {
 			return err
 		}
+		t.rewired = true
 		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
 	}
 	t.window, t.source, t.now = window, window, t.schedule.End(window).UTC()
@@ -214,5 +221,5 @@ func (t *Tracker) raiseOutage() {
 		t.open(Outage, Scope{Level: LevelNetwork})
 		return
 	}
-	t.reopen(t.at[network][i])
+	t.reopen(t.at[network][i], nil)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // alerting plays a window for each character: lines alert weakly at an x, besides the background.
@@ -120,4 +121,11 @@ func TestLinesThatComeAndGoKeepNoStormAlive(t *testing.T) {
 	if storm := s.saved[1]; storm.State != incident.Resolved {
 		t.Errorf("the storm is %+v", storm.Incident)
 	}
+}
+
+// The tracker sees only alerts, so it cannot tell these from a weak fault's.
+func TestKnownIssueNoiseThatAPortSharesForFourWindowsPages(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.alerting("xxxx", span(0, 12), seen{})
+	knownbug.Shows(t, len(s.saved) > 0 && s.saved[0].Paging(), "the pages are %q", s.titles())
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -12,6 +14,8 @@ var chainCommands = []func() Command{
 	func() Command { return new(Late) },
 	func() Command { return new(hiddenDecide) },
 	func() Command { return new(timedAppendRecord) },
+	func() Command { return new(expiringAppendRecord) },
+	func() Command { return new(expiringAbandon) },
 	func() Command { return new(Abandon) },
 	func() Command { return new(Lose) },
 }
@@ -29,10 +33,18 @@ type AppendRecord struct {
 }
 
 // Kind implements Command.
-func (*AppendRecord) Kind() Kind { return 513 }
+func (*AppendRecord) Kind() Kind { return 898 }
 
-// timedAppendRecord is the retired kind of AppendRecord, which went by NowMS alone.
-type timedAppendRecord struct{ AppendRecord }
+// expiringAppendRecord is a retired kind of AppendRecord, which expired windows that incidents had yet to follow.
+type expiringAppendRecord struct{ AppendRecord }
+
+// Kind implements Command.
+func (*expiringAppendRecord) Kind() Kind { return 513 }
+
+func (s *expiringAppendRecord) apply(c *change) ([]byte, error) { return s.append(c, c.expireFinal) }
+
+// timedAppendRecord is the kind before that, which went by NowMS alone.
+type timedAppendRecord struct{ expiringAppendRecord }
 
 // Kind implements Command.
 func (*timedAppendRecord) Kind() Kind { return 2 }
@@ -53,7 +65,9 @@ func latencyMS(schedule wire.Schedule, window, nowMS int64) int64 {
 	return max(0, nowMS-schedule.Close(window).UnixMilli())
 }
 
-func (s *AppendRecord) apply(c *change) ([]byte, error) {
+func (s *AppendRecord) apply(c *change) ([]byte, error) { return s.append(c, c.expireTracked) }
+
+func (s *AppendRecord) append(c *change, expire func(window int64) error) ([]byte, error) {
 	h := c.head
 	if !h.Pending || s.Window != h.Last+1 {
 		return refuse("window %d does not wait for its label", s.Window)
@@ -69,7 +83,7 @@ func (s *AppendRecord) apply(c *change) ([]byte, error) {
 		record.AllBlind, record.Blind = true, nil
 	}
 	record.Status = s.Label(h.Schedule)
-	return []byte{byte(record.Status)}, c.extend(record)
+	return []byte{byte(record.Status)}, c.extend(record, expire)
 }
 
 // Abandon defers the windows up to Through, whose reports are beyond the
@@ -83,9 +97,19 @@ type Abandon struct {
 const MaxAbandoned = 8192
 
 // Kind implements Command.
-func (*Abandon) Kind() Kind { return 3 }
+func (*Abandon) Kind() Kind { return 899 }
 
-func (a *Abandon) apply(c *change) ([]byte, error) {
+// expiringAbandon is the retired kind of Abandon, which expired windows that incidents had yet to follow.
+type expiringAbandon struct{ Abandon }
+
+// Kind implements Command.
+func (*expiringAbandon) Kind() Kind { return 3 }
+
+func (a *expiringAbandon) apply(c *change) ([]byte, error) { return a.abandon(c, c.expireFinal) }
+
+func (a *Abandon) apply(c *change) ([]byte, error) { return a.abandon(c, c.expireTracked) }
+
+func (a *Abandon) abandon(c *change, expire func(window int64) error) ([]byte, error) {
 	h := c.head
 	switch {
 	case h.Current == nil || h.Pending || a.Through <= h.Last || a.Through > h.Last+MaxAbandoned:
@@ -97,7 +121,7 @@ func (a *Abandon) apply(c *change) ([]byte, error) {
 		record := h.nextRecord(a.NowMS)
 		lines := h.Current.Inventory.Count()
 		record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
-		if err := c.extend(record); err != nil {
+		if err := c.extend(record, expire); err != nil {
 			return nil, err
 		}
 	}
@@ -143,15 +167,17 @@ func (h *Head) nextRecord(nowMS int64) *wire.Record {
 	}}
 }
 
-// extend seals a record and adds it to the chain.
-func (c *change) extend(record *wire.Record) error {
+// extend seals a record and adds it to the chain. expire is given the last window that is past the retention.
+func (c *change) extend(record *wire.Record, expire func(window int64) error) error {
 	h := c.head
 	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
 	c.appendRecord(record)
 	c.observe(record)
 	h.Latest, h.Digest = record.Window, record.Digest
 	if h.Retention > 0 {
-		h.Oldest = max(h.Oldest, min(record.Window-h.Retention, h.Final)+1)
+		if err := expire(record.Window - h.Retention); err != nil {
+			return err
+		}
 	}
 	if h.Oldest-h.Trimmed >= trimStep {
 		h.Trimmed = h.Oldest
@@ -160,6 +186,30 @@ func (c *change) extend(record *wire.Record) error {
 		}
 	}
 	return c.advance(record.Window)
+}
+
+// expireFinal expires the windows up to one, as far as their late lists are final.
+func (c *change) expireFinal(window int64) error {
+	c.head.Oldest = max(c.head.Oldest, min(window, c.head.Final)+1)
+	return nil
+}
+
+// expireTracked is expireFinal, but keeps the windows and late alerts that incidents have yet to follow.
+func (c *change) expireTracked(window int64) error {
+	var tracked int64
+	var trackedLate uint64
+	if err := errors.Join(load(c.tx, keyTracked, &tracked), load(c.tx, keyTrackedLate, &trackedLate)); err != nil {
+		return err
+	}
+	if tracked == 0 { // A leader tracks a cluster's first window at once.
+		return c.expireFinal(window)
+	}
+	window = min(window, tracked)
+	err := c.tx.Items(streamLateNews, trackedLate+1, c.head.LateSeq+1, false, func(_ uint64, news []byte) bool {
+		window = min(window, int64(binary.BigEndian.Uint64(news))-1)
+		return true
+	})
+	return errors.Join(err, c.expireFinal(window))
 }
 
 // advance moves past a window, and into the next epoch if that starts there.

@@ -11,6 +11,7 @@ var incidentCommands = []func() Command{
 	func() Command { return new(Track) },
 	func() Command { return new(KeepEvidence) },
 	func() Command { return new(Explain) },
+	func() Command { return new(Mute) },
 	func() Command { return new(Acknowledge) },
 	func() Command { return new(AddNote) },
 	func() Command { return new(AddSilence) },
@@ -24,17 +25,19 @@ type LineEvidence struct {
 	Reason      wire.Reason      `json:"reason,omitzero"`
 }
 
-// KeepEvidence stores an incident's opening evidence, once. An incident that has no reason gets the first in it.
+// KeepEvidence stores an incident's opening evidence, once until it relapses. An incident that has no reason gets the first in it.
 type KeepEvidence struct {
 	Incident incident.ID    `json:"incident"`
 	Lines    []LineEvidence `json:"lines"`
+	// Window, if set, is that of the evidence. It is dropped if the incident has relapsed since.
+	Window int64 `json:"window,omitempty"`
 }
 
 // Kind implements Command.
 func (*KeepEvidence) Kind() Kind { return 33 }
 
 func (k *KeepEvidence) apply(c *change) ([]byte, error) {
-	if _, err := c.incident(k.Incident); err != nil {
+	if i, err := c.incident(k.Incident); err != nil || outdated(i, k.Window) {
 		return nil, err
 	}
 	key := tableEvidence.key(uint64(k.Incident))
@@ -42,7 +45,7 @@ func (k *KeepEvidence) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	if at := slices.IndexFunc(k.Lines, func(l LineEvidence) bool { return l.Reason.Valid() }); at >= 0 {
-		if _, err := (&Explain{k.Incident, k.Lines[at].Reason}).apply(c); err != nil {
+		if _, err := (&Explain{Incident: k.Incident, Reason: k.Lines[at].Reason}).apply(c); err != nil {
 			return nil, err
 		}
 	}

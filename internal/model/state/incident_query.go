@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -65,10 +66,10 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
-				i.MarkSilenced(silences, q.Now)
+				err = s.markSilenced(r, i, silences, q.Now)
 				page = append(page, *i)
 			}
-			return !more, nil
+			return !more, err
 		})
 	})
 	return page, more, err
@@ -81,7 +82,7 @@ func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen, 
 		q.Kind != "" && q.Kind != i.Kind,
 		q.Severity != "" && q.Severity != i.Severity,
 		!q.Place.Covers(i.Scope.Place),
-		!q.To.IsZero() && !i.Opened.Before(q.To),
+		!q.To.IsZero() && !cmp.Or(i.First, i.Opened).Before(q.To),
 		!i.State.Live() && i.Ended.Before(q.From):
 		return false, nil
 	}

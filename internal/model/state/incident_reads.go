@@ -31,8 +31,7 @@ func (s *Store) Incident(id incident.ID, now time.Time) (*incident.Incident, err
 			return nil, err
 		}
 		silences, err := readSilences(r)
-		i.MarkSilenced(silences, now)
-		return i, err
+		return i, errors.Join(err, s.markSilenced(r, i, silences, now))
 	})
 }
 

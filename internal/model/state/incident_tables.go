@@ -30,6 +30,7 @@ const (
 	tableMembers   table = "incident/m/" // by id: the lines affected now
 	tableEver      table = "incident/a/" // by id: all lines ever affected
 	tableEvidence  table = "incident/v/" // by id
+	tableFormer    table = "incident/f/" // by id and window: the evidence with which it opened, once it has relapsed
 	tableHistory   table = "incident/h/" // by id and sequence number: its events, which outlive the stream's
 	tableLive      table = "incident/l/" // by id; an index
 	tableEnded     table = "incident/e/" // by the millisecond of its end and id; an index

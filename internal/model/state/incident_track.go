@@ -8,12 +8,14 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // Track commits what a window, or some late alerts, did to the incidents. It is accepted only from
 // a leader that knew of every Track before it, so each change is made once.
 // The windows between After and Window changed nothing. An incident that
-// escalates, widens or reopens loses its acknowledgement.
+// escalates, widens or reopens loses its acknowledgement. One that relapses
+// loses its reason and evidence. One that is merged passes its notes on.
 type Track struct {
 	After  int64 `json:"after"`
 	Window int64 `json:"window"`
@@ -24,8 +26,8 @@ type Track struct {
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // the joined and the left lines of each change
-	// keepsAcks is set only by a retired kind.
-	keepsAcks bool
+	// These are set only by retired kinds.
+	keepsAcks, keepsHandling bool
 }
 
 // trackedChange carries the title too, so that no build words an event differently.
@@ -46,7 +48,7 @@ func NewTrack(after, window int64, changes []incident.Change) *Track {
 }
 
 // Kind implements Command.
-func (*Track) Kind() Kind { return 576 }
+func (*Track) Kind() Kind { return 896 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
@@ -69,6 +71,13 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	for i, change := range changes {
 		if err := t.track(c, change, t.Changes[i].Title); err != nil {
 			return nil, err
+		}
+	}
+	for _, change := range changes {
+		if !t.keepsHandling && slices.Contains(change.Events, incident.EventMerged) {
+			if err := c.absorb(change.Incident.ID, t.Window); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if !t.Expire.IsZero() {
@@ -120,7 +129,15 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 			return err
 		}
 		if saved.Acknowledged != nil {
+			if !t.keepsHandling && saved.Severity == change.Incident.Severity {
+				saved.Repage(change.Incident.Updated)
+			}
 			saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
+		}
+	}
+	if !t.keepsHandling && slices.Contains(change.Events, incident.EventRelapsed) {
+		if err := c.forgetCause(&saved.Incident); err != nil {
+			return err
 		}
 	}
 	ever := len(saved.Ever)
@@ -142,6 +159,14 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 	return c.save(tableIncidents.key(uint64(id)), saved.Incident)
 }
 
+// Tracked returns the last window whose changes to the incidents are committed, or 0.
+func (s *Store) Tracked() (int64, error) {
+	return view(s, func(r raftlog.Reader) (window int64, err error) {
+		err = load(r, keyTracked, &window)
+		return window, err
+	})
+}
+
 // expireBatch bounds the work of one command. The next one goes on from there.
 const expireBatch = 256
 
@@ -158,6 +183,16 @@ func (c *change) expireIncidents(before time.Time) error {
 		}
 		for _, event := range events {
 			c.tx.Delete(tableHistory.key(id, event.Seq))
+		}
+		var windows []uint64
+		if err := tableFormer.scan(c.tx, id, id+1, false, func(window uint64, _ []byte) (bool, error) {
+			windows = append(windows, window)
+			return true, nil
+		}); err != nil {
+			return err
+		}
+		for _, window := range windows {
+			c.tx.Delete(tableFormer.key(id, window))
 		}
 		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableEvidence, tableNews} {
 			c.tx.Delete(t.key(id))

@@ -14,6 +14,7 @@ var retiredCommands = []func() Command{
 	func() Command { return new(stageWider) },
 	func() Command { return new(trackKeepingAcks) },
 	func() Command { return new(trackWithoutLate) },
+	func() Command { return new(trackKeepingHandling) },
 	func() Command { return new(addUnlikeNote) },
 	func() Command { return new(addUnlikeSilence) },
 }
@@ -29,8 +30,18 @@ type stageWider struct{ Stage }
 
 func (*stageWider) Kind() Kind { return 320 }
 
+// trackKeepingHandling is a Track that may withdraw an acknowledgement, but changes no reason, evidence or notes.
+type trackKeepingHandling struct{ Track }
+
+func (*trackKeepingHandling) Kind() Kind { return 576 }
+
+func (t *trackKeepingHandling) apply(c *change) ([]byte, error) {
+	t.keepsHandling = true
+	return t.Track.apply(c)
+}
+
 // trackWithoutLate is a Track from before there were late alerts.
-type trackWithoutLate struct{ Track }
+type trackWithoutLate struct{ trackKeepingHandling }
 
 func (*trackWithoutLate) Kind() Kind { return 288 }
 
@@ -40,7 +51,7 @@ type trackKeepingAcks struct{ Track }
 func (*trackKeepingAcks) Kind() Kind { return 32 }
 
 func (t *trackKeepingAcks) apply(c *change) ([]byte, error) {
-	t.keepsAcks = true
+	t.keepsAcks, t.keepsHandling = true, true
 	return t.Track.apply(c)
 }
 

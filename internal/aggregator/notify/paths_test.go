@@ -1,0 +1,198 @@
+package notify_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// peers are other aggregators, by id.
+type peers map[uint64]*notify.Notifier
+
+func (p peers) Paths(context.Context) map[uint64][]notify.Path {
+	paths := map[uint64][]notify.Path{}
+	for id, n := range p {
+		paths[id] = n.Paths()
+	}
+	return paths
+}
+
+func (p peers) Relay(ctx context.Context, id uint64, request notify.Request) (notify.Response, error) {
+	return p[id].Relay(ctx, request)
+}
+
+func TestAPageGoesOutIfAnyAggregatorCanSendIt(t *testing.T) {
+	for name, own := range map[string][]string{"a cut path": {"a"}, "a wrong URL": {"wrong"}, "no URL": nil, "one URL of two": {"b"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := incidentstest.New(t)
+				leader, cut := newNotifier(t, c, own...)
+				for host, m := range cut {
+					if host != "b" {
+						m.answer(-1)
+					}
+				}
+				first, unreachable := newNotifier(t, c, "a")
+				unreachable["a"].answer(http.StatusBadGateway)
+				second, managers := newNotifier(t, c, "a", "b")
+				leader.Peers = peers{2: first, 3: second}
+				for _, n := range []*notify.Notifier{leader, first, second} {
+					c.Go(n.Probe)
+				}
+				c.Lead()
+				c.Go(leader.Lead)
+				c.Play(3, port...)
+				managers["a"].expect(t, []string{critical}, critical)
+				c.Must(t, acknowledgement(1))
+				managers["a"].expectSilences(t, "test 1 critical")
+				c.Play(20)
+				if managers["a"].expect(t, nil, critical); leader.Failing() || first.Paths()[0].Trouble == "" {
+					t.Errorf("failing: %v, with the paths %v", leader.Failing(), first.Paths())
+				}
+			})
+		})
+	}
+}
+
+type transport func(*http.Request) *http.Response
+
+func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r), nil }
+
+func TestOnlyARealSuccessCountsAsDelivered(t *testing.T) {
+	for name, answer := range map[string]http.Response{
+		"plain HTTP to a TLS port": {StatusCode: http.StatusBadRequest},
+		"a page to sign in":        {StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/html; charset=utf-8"}}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			n, _ := newNotifier(t, c, "a")
+			n.Peers, n.Transport = peers{}, transport(func(*http.Request) *http.Response {
+				response := answer
+				response.Body = io.NopCloser(strings.NewReader(""))
+				return &response
+			})
+			c.Lead()
+			c.Go(n.Lead)
+			if c.Play(2, port...); !n.Failing() {
+				t.Errorf("%s counts as delivered", name)
+			}
+		})
+	}
+}
+
+// A firewall forgets a connection without a word, and new ones work.
+func TestAConnectionThatHasDiedIsNotUsedAgain(t *testing.T) {
+	first, giveUp := context.WithCancel(t.Context())
+	var once sync.Once
+	var dead string
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		once.Do(func() {
+			dead = r.RemoteAddr
+			giveUp()
+			<-r.Context().Done()
+		})
+		if r.RemoteAddr == dead {
+			w.WriteHeader(http.StatusGatewayTimeout)
+		}
+	}))
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	transport := notify.NewTransport()
+	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+	transport.TLSClientConfig.RootCAs.AddCert(server.Certificate())
+	n := &notify.Notifier{Targets: make([]notify.Target, 1), Transport: transport}
+	must.Do(n.Targets[0].UnmarshalText([]byte(server.URL)))
+	request := notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts"}
+	if _, err := n.Relay(first, request); err == nil {
+		t.Fatal("the first request was answered")
+	}
+	if response, err := n.Relay(t.Context(), request); err != nil || response.Status != http.StatusOK {
+		t.Fatalf("%+v, %v", response, err)
+	}
+}
+
+func TestSomeoneIsToldWhenIncidentsAreNotTracked(t *testing.T) {
+	const stuck = "QuorvetNotTracking critical"
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
+		c.Go(n.Lead)
+		stop := c.Lead()
+		c.Play(100)
+		managers["a"].expect(t, nil)
+		stop()
+		c.Play(40)
+		managers["a"].expect(t, []string{stuck}, stuck)
+		c.Lead()
+		c.Play(7)
+		managers["a"].expect(t, nil, stuck)
+	})
+}
+
+func TestASlowAlertmanagerStillGetsAnAcknowledgement(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		m.with(func() { m.delay = 3 * time.Second })
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, port...)
+		m.expectSilences(t, "test 1 critical")
+	})
+}
+
+func TestAnAcknowledgedOutageOfTheClusterIsSilencedWhileALeaderSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		stop := c.Go(n.Lead)
+		time.Sleep(time.Minute)
+		c.Play(7)
+		c.Must(t, acknowledgement(1))
+		for range 12 {
+			c.Play(1)
+			managers["a"].expectSilences(t, "test QuorvetCannotPublish critical")
+		}
+		stop()
+		time.Sleep(time.Minute)
+		managers["a"].expectSilences(t)
+	})
+}
+
+func TestAnEndIsSentOnceUnlessAlertmanagerRestarts(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(1, port...)
+		c.Play(40)
+		m.expectEnds(t, critical)
+		m.restart()
+		c.Play(10)
+		m.expectEnds(t, critical)
+	})
+}
+
+func TestARestartedAlertmanagerIsToldOfTheEndsThatItMissed(t *testing.T) {
+	for _, down := range []int{1, 180} {
+		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+			c.Play(1, port[0])
+			m.answer(http.StatusBadGateway)
+			c.Play(down, port...)
+			m.restart()
+			m.answer(0)
+			c.Play(3, port...)
+			m.expectEnds(t, warning)
+		})
+	}
+}

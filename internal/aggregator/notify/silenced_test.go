@@ -1,0 +1,135 @@
+package notify_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func acknowledgement(id incident.ID) state.Command {
+	return &state.Acknowledge{Incident: id, Stamp: incident.Stamp{By: "ada", At: time.Now()}}
+}
+
+func TestAnAcknowledgedOutageThatOutlastsASilencePagesAgain(t *testing.T) {
+	for _, during := range []bool{false, true} {
+		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+			c.Play(2, port...)
+			commands := []state.Command{acknowledgement(1), silence(time.Minute, incident.Place{Node: "node-0"})}
+			if during {
+				slices.Reverse(commands)
+			}
+			c.Must(t, commands...)
+			c.Play(3, port...)
+			m.expect(t, nil, critical)
+			c.Play(4, port...)
+			m.expect(t, []string{secondPage}, critical, secondPage)
+			m.expectSilences(t)
+			c.Must(t, acknowledgement(1))
+			m.expectSilences(t, "test 1 critical 2")
+		})
+	}
+}
+
+func TestASilencesEndPagesOnlyForAffectedLines(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(1, port...)
+		c.Play(7)
+		c.Must(t, silence(20*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(5)
+		m.expect(t, nil, critical)
+		c.Play(1, port...)
+		m.expect(t, []string{critical}, critical, critical)
+	})
+}
+
+func TestSilencesCoverAnIncidentTogether(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(time.Hour, incident.Place{Node: "node-0", Port: "port-0"}), silence(time.Hour, incident.Place{Node: "node-0", Port: "port-1"}))
+		c.Play(3, incidentstest.Lines(0, 96, 1)...)
+		m.expect(t, nil)
+		if i := must.Get(c.Incident(1, time.Now())); i.Scope.Level != incident.LevelNode || i.SilencedBy == 0 {
+			t.Errorf("%+v", i)
+		}
+		c.Play(1, incidentstest.Lines(0, 120, 1)...) // This makes no event.
+		m.expect(t, []string{critical}, critical)
+	})
+}
+
+// Ports of two nodes fail and are silenced at random, and everything that pages is acknowledged.
+func TestLinesPageIfAndOnlyIfTheyAreNotAllSilenced(t *testing.T) {
+	for seed := range uint64(12) {
+		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+			random, lines := rand.New(rand.NewPCG(seed, 27)), c.Head().Current.Inventory
+			var work, others []uint32
+			for n, p := range random.Perm(40)[:2+random.IntN(6)] {
+				if ids := incidentstest.Lines(48*p, 48, 1); n == 0 {
+					others = ids
+				} else {
+					at := lines.Place(ids[0])
+					c.Must(t, silence(30*time.Minute, incident.Place{Node: at.Node, Port: at.Port}))
+					work = append(work, ids...)
+				}
+			}
+			poll := []int{1, 6, 30}[random.IntN(3)]
+			var down []uint32
+			fail := func(more []uint32) (pages int) {
+				m.with(func() { m.pages = nil })
+				for window := range poll + 1 {
+					for n := window; n < len(more) && window < poll; n += poll {
+						down = append(down, more[n])
+					}
+					slices.Sort(down)
+					c.Play(1, down...)
+				}
+				m.with(func() {
+					pages = len(slices.DeleteFunc(m.pages, func(page string) bool { return !strings.Contains(page, "critical") }))
+				})
+				for _, i := range must.Get(c.Current(time.Now())) {
+					c.Must(t, acknowledgement(i.ID))
+				}
+				synctest.Wait()
+				return pages
+			}
+			if fail(work) > 0 {
+				t.Errorf("seed %d: planned work paged", seed)
+			}
+			if c.Play(random.IntN(40), down...); fail(others) == 0 {
+				t.Errorf("seed %d: a port that is not silenced did not page", seed)
+			}
+			c.Play(180, down...)
+			for _, i := range must.Get(c.Current(time.Now())) {
+				members, _, _ := c.IncidentLines(i.ID)
+				if i.Paging() && !slices.ContainsFunc(members, func(line uint32) bool { return slices.Contains(others, line) }) && i.Acknowledged != nil {
+					t.Errorf("seed %d: %q has outlasted its silences, and is still acknowledged", seed, i.Title())
+				}
+			}
+		})
+	}
+}
+
+func TestASilenceGoesByThePresentInventory(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(time.Hour, incident.Place{Node: "node-0"}))
+		c.Play(2, port...)
+		list := "line,region,node,port\n"
+		for line := range 960 {
+			list += fmt.Sprintf("line-%d,region-0,harbour,port-%d\n", line, line/48)
+		}
+		c.Must(t, statetest.ChangeLines(c.Head(), list)...)
+		c.Play(3, port...)
+		m.expect(t, []string{critical}, critical)
+		c.Must(t, silence(time.Hour, incident.Place{Node: "harbour"}))
+		c.Play(1, port...)
+		m.expect(t, nil, critical)
+	})
+}

@@ -1,0 +1,81 @@
+package state
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Mute records which incidents silences have begun or ceased to keep from the pager.
+// The pager takes the first for the incident's end. So the second must page, and ends an acknowledgement.
+type Mute struct {
+	At    time.Time `json:"at"`
+	Marks []MuteMark    `json:"marks"`
+}
+
+// MuteMark is an incident's new Muted.
+type MuteMark struct {
+	Incident incident.ID   `json:"incident"`
+	Muted    incident.Mute `json:"muted,omitzero"`
+}
+
+// Kind implements Command.
+func (*Mute) Kind() Kind { return 897 }
+
+func (m *Mute) apply(c *change) ([]byte, error) {
+	for _, mark := range m.Marks {
+		i, err := readIncident(c.tx, mark.Incident)
+		if errors.Is(err, ErrNoIncident) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if i.Muted.By != 0 && mark.Muted.By == 0 && i.Acknowledged != nil {
+			i.Repage(m.At)
+			if err := errors.Join(c.noteNews(i.ID), c.appendEvent(incident.Event{
+				Type: incident.EventUnacknowledged, At: m.At, Incident: i.ID, Silence: i.Muted.By, Severity: i.Severity, Lines: i.Lines, Text: i.Headline(),
+			})); err != nil {
+				return nil, err
+			}
+		}
+		i.Muted = mark.Muted
+		if err := c.save(tableIncidents.key(uint64(i.ID)), i); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// Silenced says whether some silences cover all of an incident's lines at a time. It is zero if not.
+func (s *Store) Silenced(i *incident.Incident, silences []incident.Silence, at time.Time) (incident.Mute, error) {
+	inForce := incident.InForce(silences, at)
+	if len(inForce) == 0 {
+		return incident.Mute{}, nil
+	}
+	return view(s, func(r raftlog.Reader) (incident.Mute, error) { return s.silenced(r, i, inForce) })
+}
+
+// silenced goes by the lines that are affected or, if none is, by all that were.
+// Work on the network never excuses an outage of the cluster itself, which has no lines.
+func (s *Store) silenced(r raftlog.Reader, i *incident.Incident, inForce []incident.Silence) (incident.Mute, error) {
+	if len(inForce) == 0 {
+		return incident.Mute{}, nil
+	}
+	lines, err := readLines(r, tableMembers, i.ID)
+	if err == nil && len(lines) == 0 {
+		lines, err = readLines(r, tableEver, i.ID)
+	}
+	return incident.Cover(inForce, lines, s.Head().Current.Inventory), err
+}
+
+// markSilenced sets a live incident's SilencedBy.
+func (s *Store) markSilenced(r raftlog.Reader, i *incident.Incident, silences []incident.Silence, now time.Time) error {
+	if !i.State.Live() {
+		return nil
+	}
+	mute, err := s.silenced(r, i, incident.InForce(silences, now))
+	i.SilencedBy = mute.By
+	return err
+}
