@@ -134,7 +134,7 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} cannot use some of its samples. Its log says why.'
       - alert: QuorvetCollectorCannotSave
-        expr: increase(quorvet_collector_save_failures_total[10m]) > 0
+        expr: quorvet_collector_save_failing == 1
         for: 10m
         labels: {severity: warning}
         annotations:

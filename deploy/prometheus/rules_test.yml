@@ -29,7 +29,7 @@ tests:
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="taken"}', values: '0+100x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="delayed"}', values: '0+50x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="standby"}', values: '0+100x40'}
-      - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0x40'}
+      - {series: 'quorvet_collector_save_failing{instance="c",job="quorvet-collector"}', values: '0x30 1x5 0x5'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -61,7 +61,8 @@ tests:
       - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '90x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="taken"}', values: '0+100x40'}
       - {series: 'quorvet_collector_samples_total{instance="c",job="quorvet-collector",outcome="late"}', values: '0+50x40'}
-      - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0+1x40'}
+      - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0x9 1x14 2x15'}
+      - {series: 'quorvet_collector_save_failing{instance="c",job="quorvet-collector"}', values: '0x9 1x30'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m

@@ -27,4 +27,3 @@ func (s *Server) yield(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
-

@@ -37,6 +37,12 @@ func (c *Collector) metricsHandler() http.Handler {
 	counter("reports_total", "Windows reported.", func() float64 { return float64(c.stats.reports) })
 	counter("refusals_total", "Times that an aggregator refused a report for good.", func() float64 { return float64(c.uplink.Refused()) })
 	counter("save_failures_total", "Times that the baselines could not be saved.", func() float64 { return float64(c.saveFailures) })
+	gauge("save_failing", "1 if the last save of the baselines failed.", func() float64 {
+		if c.saveFailing {
+			return 1
+		}
+		return 0
+	})
 	gauge("lines", "Lines covered by the last report.", func() float64 { return float64(c.stats.lines) })
 	gauge("outlier_lines", "Lines at or under the cut in the last report.", func() float64 { return float64(c.stats.outliers) })
 	gauge("no_data_lines", "Lines without a verdict in the last report.", func() float64 { return float64(c.stats.noData) })

@@ -13,7 +13,8 @@ import (
 // Alertmanager tells a pager of an alert's end only if it remembers its last
 // page, which it keeps for two repeat intervals. A silence can outlast that. Such an
 // alert's resolve is delayed: its silence is lifted, it fires until Alertmanager
-// has notified once more, and then it ends.
+// has notified once more, and then it ends. An outage's is not: the next outage has
+// the same labels, and one that began meanwhile would get no page of its own.
 
 const (
 	// Alertmanager's defaults.
@@ -87,7 +88,7 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	for i := range ends {
 		ending[ends[i].Labels] = &ends[i]
 	}
-	shown = slices.DeleteFunc(shown, func(a shownAlert) bool { return ending[a.Labels] == nil })
+	shown = slices.DeleteFunc(shown, func(a shownAlert) bool { return ending[a.Labels] == nil || a.Labels.Name == outageName })
 	if len(shown) == 0 || r.cannotLift {
 		return 0
 	}

@@ -196,3 +196,29 @@ func TestARestartedAlertmanagerIsToldOfTheEndsThatItMissed(t *testing.T) {
 		})
 	}
 }
+
+func TestALongAcknowledgedOutageOfTheClusterEndsWithNoFurtherPage(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		for window := range 4 * 360 {
+			time.Sleep(time.Until(incidentstest.Schedule.Close(c.Head().Last + 3)))
+			if c.Play(1); window == 0 {
+				c.Must(t, acknowledgement(1))
+			}
+		}
+		c.Play(21)
+		m.expect(t, nil, outage)
+	})
+}
+
+func TestANewClusterWithALagRaisesNoOutageBeforeItsFirstWindowIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		n.Schedule.Lag = 5 * time.Minute
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) })
+		time.Sleep(n.Schedule.Lag + 25*time.Second)
+		managers["a"].expect(t, nil)
+		time.Sleep(time.Minute)
+		managers["a"].expect(t, []string{outage}, outage)
+	})
+}

@@ -32,6 +32,9 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 	stuck := stall{since: time.Now()}
 	patience := n.Schedule.Window + wire.Deadline
 	last, overdue := int64(0), time.Now().Add(patience+startup)
+	if head := n.Store.Head(); head.Latest == 0 || head.Restored { // The first window then closes only after the lag.
+		overdue = overdue.Add(n.Schedule.Lag)
+	}
 	var sent time.Time
 	var raised string // the name of the alert, if any
 	missed := 0

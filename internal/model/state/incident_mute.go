@@ -11,8 +11,8 @@ import (
 // Mute records which incidents silences have begun or ceased to keep from the pager.
 // The pager takes the first for the incident's end. So the second must page, and ends an acknowledgement.
 type Mute struct {
-	At    time.Time `json:"at"`
-	Marks []MuteMark    `json:"marks"`
+	At    time.Time  `json:"at"`
+	Marks []MuteMark `json:"marks"`
 }
 
 // MuteMark is an incident's new Muted.
