@@ -12,7 +12,7 @@ import (
 const (
 	// transit is the time allowed for a report to arrive. One sent later than this before the cutoff need not count.
 	// While collectors are kept from most aggregators, one may first have to find another.
-	transit, splitTransit = time.Second, 7 * time.Second
+	transit, splitTransit = time.Second, 3 * time.Second
 	// relinking is how long collectors may take to agree on an owner, after one has failed or come back.
 	relinking = cutoff
 	// prompt is how soon after the close a report must be sent for the set to wait for it.

@@ -43,7 +43,8 @@ type rig struct {
 	// leader is 0 while there is none, and trip is how long its commits take.
 	leader, elections, trip atomic.Uint64
 	// doubt, if set, is a span in which aggregator 2 knows no leader.
-	doubt atomic.Pointer[[2]time.Time]
+	doubt  atomic.Pointer[[2]time.Time]
+	voters atomic.Pointer[[]uint64]
 	// stale, if set, is the state that an aggregator's report store goes by.
 	stale [6]atomic.Pointer[state.Head]
 
@@ -81,6 +82,7 @@ func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play
 		r.Replica = statetest.New(t, schedule, must.Get(placement.Synthetic(50*committees, seats*committees, seats, placement.Key{})), r.window)
 		r.activeEpoch = r.Head().Current
 		r.trip.Store(uint64(2 * hop))
+		r.voters.Store(&[]uint64{1, 2, 3, 4, 5})
 		ctx, stop := context.WithCancel(t.Context())
 		for id := uint64(1); id <= 5; id++ {
 			r.nodes[id] = r.newNode(ctx, id)
@@ -106,7 +108,7 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 		Leader:    func() (uint64, uint64) { return r.leaderOf(id), r.elections.Load() },
 		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
 		Commit:    r.commit,
-		Voters:    func() []uint64 { return []uint64{1, 2, 3, 4, 5} },
+		Voters:    func() []uint64 { return *r.voters.Load() },
 		Published: func(Outcome) {}, SendAway: func() {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	wires := wires{rig: r, from: id, queues: map[uint64]chan func(){}}

@@ -137,3 +137,21 @@ func TestADeafLeaderClosesNoLateList(t *testing.T) {
 		}
 	})
 }
+
+// Two of the three owners have no vote. The last honest report is sent to them after 9 s, and reaches a fourth aggregator 2 s later.
+func TestAListWaitsForAReportWhoseOwnersAreAllSilent(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		all := r.Head().Owners(0)
+		voters := all[2:]
+		r.voters.Store(&voters)
+		r.elect(all[4])
+		r.freeze(time.Second, all[:3]...)
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, []time.Duration{3 * time.Second, 11 * time.Second}[seat/(need-1)], strong(5), all[3])
+		}
+		if got := r.result(); len(got.late.Alerts) != 1 || got.late.Status != wire.Published {
+			t.Errorf("%+v", got.late)
+		}
+	})
+}

@@ -20,6 +20,8 @@ const (
 	lastWait = 2 * time.Second
 	// shortWait is how long a holder may say nothing after a last call, once its late list is lastWait past the cutoff.
 	shortWait = 400 * time.Millisecond
+	// detour is how long a report takes to reach another aggregator, if all that its collector is linked to are silent.
+	detour = 2 * time.Second
 	// repeat is how often a request is sent again.
 	repeat = time.Second
 )
@@ -198,7 +200,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	}
 	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
 	switch {
-	case lacking && heard && t.awaitsRoom(m):
+	case lacking && heard && (t.awaitsRoom(m) || t.awaitsDetour(m)):
 		if m.now.Sub(t.calledAt) < repeat {
 			return nil
 		}
@@ -222,130 +224,6 @@ func (t *tally) resume(m moment) {
 	if t.phase == gathered && (outage || m.pastDeadline && !t.ended.pastDeadline) || t.phase == finished && outage {
 		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
 	}
-}
-
-// heardByMost reports whether most voters have answered the last call.
-func (t *tally) heardByMost(m moment, voters []uint64) bool {
-	answers, silent := 0, 0
-	for _, id := range voters {
-		if a := t.holders[id]; a != nil && !a.answers.Before(t.calledAt) {
-			answers++
-		} else if m.silent(id) {
-			silent++
-		}
-	}
-	if 2*silent >= len(voters) {
-		t.deafAt = m.now
-	}
-	if 2*answers <= len(voters) {
-		t.unansweredAt = m.now
-	}
-	return 2*answers > len(voters)
-}
-
-// live returns the accounts of the holders to go by, and whether all have answered the last call.
-//
-// In a hurry, it leaves out a minority that has said nothing for a shortWait since. Each new
-// leader would otherwise wait for the one before, and a few of them would miss the deadline.
-func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account, answered bool) {
-	answered = true
-	hearing := m.now.Sub(t.deafAt) >= shortWait // Until then, a peer's silence may be this aggregator's fault.
-	for _, id := range members {
-		a, heardAt := t.holders[id], t.calledAt
-		if a != nil {
-			heardAt = later(heardAt, a.heardAt)
-		}
-		owes := a == nil || a.answers.Before(t.calledAt)
-		if hearing && (m.silent(id) || hurried && owes && m.now.Sub(heardAt) >= shortWait) {
-			continue
-		}
-		if answered = answered && !owes; a != nil {
-			live = append(live, a)
-		}
-	}
-	return live, answered
-}
-
-// queued yields the committees that lack a report for which a holder has lately had no room.
-func (t *tally) queued(yield func(committee int) bool) {
-	for _, a := range t.holders {
-		for _, pick := range a.queued {
-			c := &t.committees[pick.Committee]
-			matters := t.phase < open || len(c.doubts) > 0
-			if matters && pick.Seats&c.counted&^(c.known|c.merged) != 0 && !a.answers.Before(t.calledAt) && !yield(pick.Committee) {
-				return
-			}
-		}
-	}
-}
-
-// awaitsRoom reports whether a report is queued at its collector, behind those of earlier windows that are not final.
-// The wait ends a cutoff after there was room for the largest reports, whatever liars or a holder that lags may say.
-func (t *tally) awaitsRoom(m moment) bool {
-	for committee := range t.queued {
-		if t.key.Window > m.finalBefore+reports.Room(t.head.Schedule, len(t.activeEpoch.Committees[committee].Lines)) {
-			return true
-		}
-	}
-	return false
-}
-
-// lastCall returns when to ask once more for all that is lacking, and then go on without it.
-func (t *tally) lastCall(m moment) time.Time {
-	if t.phase == open {
-		return m.start.Add(wire.Cutoff)
-	}
-	if t.notePace(m); m.pastDeadline {
-		return t.recoveredAt(m)
-	}
-	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
-	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
-	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
-}
-
-// notePace notes mostAt and turnedOutAt. A committee is accounted for by a view, or by its first owner's word that the rush is over.
-func (t *tally) notePace(m moment) {
-	var all, viewed, accounted, seats, merged int
-	for i := range t.committees {
-		c := &t.committees[i]
-		if c.counted == 0 {
-			continue
-		}
-		all, viewed, seats, merged = all+1, viewed+min(1, count(c.merged)), seats+count(c.counted), merged+count(c.merged)
-		if owner := t.holders[c.firstOwner]; c.merged != 0 || owner != nil && owner.over {
-			accounted++
-		}
-	}
-	if t.mostAt.Before(m.start) && (2*accounted >= all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
-		t.mostAt = later(m.now, m.start)
-	}
-	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {
-		t.turnedOutAt = later(m.now, m.start)
-	}
-}
-
-// beyond returns a time a little after the given one, in proportion to the wait so far. If that has not come yet, it is the cutoff.
-func (m moment) beyond(reached time.Time) time.Time {
-	if reached.Before(m.start) {
-		return m.start.Add(wire.Cutoff)
-	}
-	return m.start.Add(min(max(soonestCall, reached.Sub(m.start)*5/4+50*time.Millisecond), wire.Cutoff))
-}
-
-// recoveredAt returns until when the set waits for collectors that are coming back from an outage.
-// They come in waves, so a lull says nothing. A set that can still be published goes by the turnout,
-// which liars are too few to hold down. Any other has nothing to gain by going without a report.
-func (t *tally) recoveredAt(m moment) time.Time {
-	if m.pastDeadline {
-		return m.start.Add(wire.Cutoff)
-	}
-	return slices.MinFunc([]time.Time{m.recovered, m.beyond(t.turnedOutAt)}, time.Time.Compare)
-}
-
-// recovering reports whether that wait is still on.
-func (t *tally) recovering(m moment) bool {
-	return t.phase == gathering && m.now.Before(t.recoveredAt(m)) &&
-		slices.ContainsFunc(t.committees, func(c committee) bool { return c.merged != c.counted })
 }
 
 // wants lists the committees to ask for. news says that the last request did not, lacking

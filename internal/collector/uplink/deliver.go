@@ -18,24 +18,24 @@ const overdue = wire.StatusDelay + time.Second/2
 // reports. It comes out of the time that the other links then have to answer.
 func (u *Uplink) slack() time.Duration { return min(u.crowding()-1, 2) * time.Second / 2 }
 
-// preferred returns the first open link, or nil.
-func (u *Uplink) preferred() *link {
-	for l := range u.links {
-		return l
-	}
-	return nil
-}
-
-// second returns the open link that gets the copies, or nil.
-func (u *Uplink) second() *link {
-	first := u.preferred()
-	for l := range u.links {
-		if l != first {
-			return l
+// holder returns the open link of some rank, or nil. Those that seem to work come first.
+func (u *Uplink) holder(rank int) *link {
+	for _, unheard := range []bool{false, true} {
+		for l := range u.links {
+			if l.unheard != unheard {
+				continue
+			}
+			if rank--; rank < 0 {
+				return l
+			}
 		}
 	}
 	return nil
 }
+
+// preferred returns the link that gets the reports, and second the one that gets the copies.
+func (u *Uplink) preferred() *link { return u.holder(0) }
+func (u *Uplink) second() *link    { return u.holder(1) }
 
 // deliver sends a new report.
 func (u *Uplink) deliver(p *pending) {
@@ -49,13 +49,14 @@ func (u *Uplink) deliver(p *pending) {
 		}
 	}
 	p.copyOn(u.second())
-	answers := first.answers
+	answers, received := first.answers, u.received.Load()
 	time.AfterFunc(overdue+u.slack(), func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if first.answers != answers {
 			return
 		}
+		u.lookFurther(received)
 		for l := range u.links {
 			if awaiting := l.awaiting; p.sendOn(l) && !awaiting {
 				_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - u.slack())) // It fails only if the next read will.

@@ -166,3 +166,35 @@ func TestAReportGetsPastOwnersThatHaveAllGoneSilent(t *testing.T) {
 		})
 	}
 }
+
+// Links that are silent take five seconds to fail, which is half of a cutoff.
+func TestAReportDoesNotWaitForSilentLinksToFail(t *testing.T) {
+	for frozen, within := range map[int]time.Duration{3: overdue, 4: overdue + headStart} {
+		scenario(t, nil, func(_ *testing.T, c *cluster) {
+			c.reportAtTheClose()
+			time.Sleep(wire.LinkTimeout)
+			c.locked(func() {
+				for _, name := range order[:frozen] {
+					c.nodes[name].frozen = true
+				}
+			})
+			window := c.reportAtTheClose()
+			time.Sleep(within + time.Millisecond)
+			c.wantWindows(order[frozen], window-1, window)
+		})
+	}
+}
+
+func TestOwnersThatWereOnlySlowAreKept(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		freeze := func(frozen bool) {
+			c.locked(func() { c.nodes["a"].frozen, c.nodes["b"].frozen, c.nodes["c"].frozen = frozen, frozen, frozen })
+		}
+		freeze(true)
+		c.send(7)
+		time.Sleep(3 * time.Second)
+		freeze(false)
+		time.Sleep(2 * time.Second)
+		c.wantLinks("abc")
+	})
+}

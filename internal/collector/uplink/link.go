@@ -42,6 +42,7 @@ type link struct {
 	queue    [][]byte
 	writing  bool
 	awaiting bool          // an answer is due, and the read deadline is set
+	unheard  bool          // no link had answered a report in time, and this one has not since
 	patience time.Duration // for an answer
 	ping     *time.Timer
 	written  time.Time // when a frame was last queued, copies aside

@@ -160,4 +160,32 @@ func (u *Uplink) forgetBackoff() {
 	}
 }
 
-func (u *Uplink) hasLink() bool { return u.linked() > 0 }
+// hasLink reports whether there is a link that seems to work.
+func (u *Uplink) hasLink() bool {
+	for l := range u.links {
+		if !l.unheard {
+			return true
+		}
+	}
+	return false
+}
+
+// lookFurther has other aggregators dialled as if there were no link, if none has sent anything since so
+// many frames were received. The links stay, since they may be only slow. For the same reason a large fleet takes turns.
+func (u *Uplink) lookFurther(received uint64) {
+	var turn time.Duration
+	if a := u.Assignment(); a != nil {
+		turn = time.Duration(u.luck * float64(time.Duration(a.Senders)*handshakeTime))
+	}
+	time.AfterFunc(turn, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.received.Load() != received {
+			return
+		}
+		for l := range u.links {
+			l.unheard = true
+		}
+		u.nudge()
+	})
+}

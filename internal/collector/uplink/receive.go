@@ -15,6 +15,7 @@ const restoreAfter = 2 * wire.PingInterval
 
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
+	u.received.Add(1)
 	switch kind {
 	case wire.KindStatus:
 		status, err := wire.DecodeStatus(body)
@@ -89,6 +90,10 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	}
 	l.revision = status.Revision
 	l.answers++
+	if l.unheard {
+		l.unheard = false
+		u.nudge()
+	}
 	u.fetchIfStale(l)
 	if opened {
 		l.send(u.pollingPing()) // The first Status may have queued behind handshakes: ask the time again.

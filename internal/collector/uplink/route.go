@@ -63,7 +63,9 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 				r.close()
 			}
 		case r.link != nil:
-			linked++
+			if !r.link.unheard {
+				linked++
+			}
 		case rank >= reach:
 			if u.stranded.IsZero() { // It was dialled for want of any link.
 				r.close()
