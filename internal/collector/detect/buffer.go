@@ -199,6 +199,8 @@ type scratch struct {
 	ends                    []uint32
 	grouped                 []sample
 	values, sorted, badness []float64
+	thinned                 []float64
+	follows                 []bool
 	rungs                   []uint8
 }
 

@@ -40,6 +40,9 @@ type common struct {
 	habits [checks]habits
 	kinds  kinds
 
+	latest  int64   // the time of their last sample
+	slowest float32 // the longest polling interval that any has confirmed
+
 	step   float64 // the smallest that they are known to take
 	shifts float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
 	slow   float64 // the mean share of their noise that is slow
@@ -66,6 +69,7 @@ func (m *metric) advance() {
 		if s.Reader.LastTime == 0 {
 			continue
 		}
+		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		for check := range all {
 			if t := &s.Counts[check].History.Healthy; t.Samples > 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
 				all[check].add(t, s.Reader.Interval)

@@ -135,5 +135,8 @@ func (c Config) of(name string) (MetricConfig, bool) {
 	if best != "" {
 		return c.Metrics[best], false
 	}
+	if clockName.MatchString(stemOf(name)) && !strings.Contains(strings.ToLower(name), "since") {
+		return MetricConfig{Ignore: true}, false
+	}
 	return c.Others, false
 }

@@ -64,30 +64,54 @@ func (b bet) add(evidence float32, bad float64) float32 {
 	return min(max(evidence+float32(bad*b.bad+(1-bad)*b.good), 0), mostEvidence)
 }
 
+// A wager is a law, and the bets against it on steady loss and on loss in bursts, by state.
+type wager struct {
+	null           law
+	steady, bursty [states]bet
+}
+
+func wagerOn(null law) wager {
+	lossy := min(max(5*null[calm], 0.2), (1+null[calm])/2)
+	onset := min(4*max(null[calm], 0.01), lossy)
+	return wager{
+		null:   null,
+		steady: [states]bet{betOn(lossy, null[calm]), betOn(max(lossy, min(2*null[near], 0.5)), null[near]), betOn(lossy, null[bursting])},
+		bursty: [states]bet{betOn(onset, null[calm]), betOn(onset, null[near]), betOn(max(0.85, (1+null[bursting])/2), null[bursting])},
+	}
+}
+
 // test takes how bad each of a window's samples was, from 0 to 1, and returns the window's p-value.
 // Doubtful is how many the history is told were bad: at least their sum.
 func (c *count) test(badness []float64, doubtful float64, stated func() law) float64 {
+	return c.testTrains(badness, doubtful, nil, func(bool) law { return stated() })
+}
+
+// testTrains is test where the last samples may follow others in a train, which have a law of their own.
+func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, stated func(inTrain bool) law) float64 {
 	fresh := &c.History.Fresh
 	c.History.add(len(badness), doubtful)
 	if c.idle() && !slices.ContainsFunc(badness, func(bad float64) bool { return bad > 0 }) {
 		return 1
 	}
-	null := stated()
-	lossy := min(max(5*null[calm], 0.2), (1+null[calm])/2)
-	onset := min(4*max(null[calm], 0.01), lossy)
-	steady := [states]bet{betOn(lossy, null[calm]), betOn(max(lossy, min(2*null[near], 0.5)), null[near]), betOn(lossy, null[bursting])}
-	bursty := [states]bet{betOn(onset, null[calm]), betOn(onset, null[near]), betOn(max(0.85, (1+null[bursting])/2), null[bursting])}
+	apart := wagerOn(stated(false))
+	inTrain := apart
+	if follows != nil {
+		inTrain, follows = wagerOn(stated(true)), follows[len(follows)-len(badness):]
+	}
 	var outage, loss float32
-	for _, bad := range badness {
-		after := c.state()
+	for i, bad := range badness {
+		after, w := c.state(), &apart
+		if follows != nil && follows[i] {
+			w = &inTrain
+		}
 		if after == near {
 			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
 		}
 		c.follow(bad)
 		if c.Run > 0 {
-			c.Outage = min(c.Outage+float32(math.Log(bad/null[after])), mostEvidence)
+			c.Outage = min(c.Outage+float32(math.Log(bad/w.null[after])), mostEvidence)
 		}
-		c.Steady, c.Bursty = steady[after].add(c.Steady, bad), bursty[after].add(c.Bursty, bad)
+		c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
 		if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
 			outage, loss = max(outage, c.Outage), max(loss, c.Steady, c.Bursty)
 		} else if clean > 2*heldGaps*c.Gap+2 {
@@ -95,7 +119,7 @@ func (c *count) test(badness []float64, doubtful float64, stated func() law) flo
 		}
 	}
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
-	chances := float64(len(badness)) + null[bursting]/(1-null[bursting])
+	chances := float64(len(badness)) + inTrain.null[bursting]/(1-inTrain.null[bursting])
 	return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
 }
 

@@ -31,7 +31,7 @@ import (
 const (
 	// WarmUp is how many windows with samples a metric of a line needs before its baseline is tested.
 	WarmUp = 20
-	// MaxMetrics is how many metrics are tested besides those that the config names.
+	// MaxMetrics is how many metrics are tested besides those that the config names. One that is no longer sent does not count.
 	MaxMetrics = 32
 )
 
@@ -44,7 +44,7 @@ type Detector struct {
 	lines   []string
 	metrics []*metric
 	ids     map[string]MetricID
-	unnamed int   // metrics that the config does not name exactly
+	places  places
 	lost    []int // see Lost
 	buffer  buffer
 	scratch scratch
@@ -97,17 +97,25 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 		return id, true
 	}
 	config, named := d.config.of(name)
-	if config.Ignore || !named && d.unnamed == MaxMetrics {
+	if config.Ignore || !named && d.places.full() {
 		return 0, false
 	}
-	if !named {
-		d.unnamed++
+	return d.register(d.newMetric(strings.Clone(name))), true
+}
+
+// register adds a metric, or replaces the one of its name.
+func (d *Detector) register(m *metric) MetricID {
+	id, known := d.ids[m.name]
+	if known {
+		d.metrics[id] = m
+		return id
 	}
-	id := MetricID(len(d.metrics))
-	name = strings.Clone(name)
-	d.metrics = append(d.metrics, d.newMetric(name))
-	d.ids[name] = id
-	return id, true
+	id = MetricID(len(d.metrics))
+	d.metrics, d.ids[m.name] = append(d.metrics, m), id
+	if !m.named {
+		d.places.taken, d.places.kept = d.places.taken+1, d.places.kept+1
+	}
+	return id
 }
 
 // Ignores reports whether the config ignores a metric.
@@ -142,6 +150,7 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 		}
 		d.buffer.recycle(b)
 	}
+	d.countPlaces()
 	v := &d.verdicts
 	v.resize(len(d.lines))
 	for line := range d.lines {
@@ -202,7 +211,7 @@ func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
 func (d *Detector) Clone() *Detector {
 	d.Learn()
 	clone := New(d.config, time.Duration(d.buffer.length))
-	clone.lines, clone.unnamed, clone.buffer.closed = slices.Clip(d.lines), d.unnamed, d.buffer.closed
+	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)
 		twin.series = slices.Clone(m.series)

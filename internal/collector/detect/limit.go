@@ -38,8 +38,11 @@ const (
 
 // testLimit counts the samples past the limit, the first of which follows before. It returns 0 for a probe
 // or link that has never worked. It explains the verdict if its p-value is under the baseline's.
-func (s *series) testLimit(m *metric, before float64, values []float64, baseline float64, buffers *scratch) float64 {
+func (s *series) testLimit(m *metric, before float64, values []float64, t trains, baseline float64, buffers *scratch) float64 {
 	badness, total, sum, weight := buffers.badness[:0], 0.0, 0.0, 0.0
+	if s.Counts[limit].idle() {
+		s.Episode = episode{}
+	}
 	works := s.Reach >= justReached || m.role == noRole
 	for _, v := range values {
 		bad := m.pastLimit(v)
@@ -53,6 +56,7 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 		badness, total = append(badness, bad), total+bad
 		if bad > 0 || m.role == success {
 			sum, weight = sum+v, weight+1
+			s.Episode.add(v, bad)
 		}
 	}
 	switch buffers.badness = badness; {
@@ -64,9 +68,17 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 	default:
 		s.Reach = reached
 	}
-	p := s.Counts[limit].test(badness, total, func() law {
+	c := &s.Counts[limit]
+	p := c.testTrains(badness, total, t.follows, func(inTrain bool) law {
+		if inTrain {
+			return m.law(limit, m.allowed(), t.shortest)
+		}
 		return m.law(limit, m.allowed(), cmp.Or(s.Reader.Interval, math.MaxFloat32))
 	})
+	// The evidence of partial loss is that of many windows, and this one may have none.
+	if e := &s.Episode; e.Weight > 0 && (weight == 0 || m.role == success && c.Outage < faultEvidence/2) {
+		sum, weight = e.Mean, 1
+	}
 	if p < baseline && weight > 0 {
 		s.Value, s.Expected = sum/weight, oneIf(m.role == success || m.role == linkState)
 		if m.role == noRole {
@@ -74,6 +86,18 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 		}
 	}
 	return p
+}
+
+// An episode is the mean of the values that have counted against a limit, over about the last episodeMemory. For a probe, all count.
+type episode struct{ Mean, Weight float64 }
+
+const episodeMemory = 100
+
+func (e *episode) add(v, bad float64) {
+	if e.Weight > 0 || bad > 0 {
+		e.Weight = min(e.Weight+1, episodeMemory)
+		e.Mean += (min(max(v, -MaxValue), MaxValue) - e.Mean) / e.Weight
+	}
 }
 
 // dark reports whether a signal has had no light in any sample. Its line is then unreachable, like one that has never answered.

@@ -270,3 +270,20 @@ func TestALineThatWasDarkWhenAddedIsBlindAndItsRepairNoFault(t *testing.T) {
 		b.within(2, beside(constant(dark)))
 	}
 }
+
+func TestTheReasonForPartialLossShowsTheLoss(t *testing.T) {
+	b := newProbes(t, 5)
+	b.quiet(20, constant(1))
+	lossy, alerts := every(2, with(b.losing(0.15), constant(1))), 0
+	for range 300 {
+		if !(b.next(lossy)[0] <= alertAt) {
+			continue
+		}
+		if alerts++; math.Abs(b.Why(0)[0].Now-0.8) > 0.15 {
+			t.Fatalf("window %d: %+v", b.window, b.Why(0))
+		}
+	}
+	if b.alerting(2, constant(0)); alerts < 200 || b.Why(0)[0].Now != 0 {
+		t.Errorf("%d windows alerted, and a dead line has the reason %+v", alerts, b.Why(0))
+	}
+}

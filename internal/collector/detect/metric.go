@@ -33,6 +33,8 @@ var signs = [...]float64{high: 1, low: -1}
 // A metric holds one series for each line, and the noise that they have in common.
 type metric struct {
 	name   string
+	named  bool   // exactly, by the config
+	probe  string // if it is a probe's delay, the metric that says whether that was answered
 	config MetricConfig
 	role   role
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
@@ -49,8 +51,12 @@ type metric struct {
 
 func (d *Detector) newMetric(fullName string) *metric {
 	name, _, _ := strings.Cut(fullName, siblingMark)
-	config, _ := d.config.of(name)
-	m := &metric{name: fullName, role: roleOf(name, config)}
+	config, named := d.config.of(name)
+	name = stemOf(name)
+	m := &metric{name: fullName, named: named, role: roleOf(name, config)}
+	if strings.HasSuffix(name, probeDuration) {
+		m.probe = strings.Replace(fullName, probeDuration, probeSuccess, 1)
+	}
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
 	m.config = config.completed(name, m.role)
 	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
@@ -90,10 +96,12 @@ func (m *metric) allowed() float64 {
 	return cmp.Or(float64(m.config.Allowed), defaultAllowed)
 }
 
+func (m *metric) burst() time.Duration { return cmp.Or(m.config.Burst, defaultBurst) }
+
 // law returns the null of a check, for a series with a share of bad samples and so many nanoseconds between them.
 func (m *metric) law(check int, share float64, interval float32) law {
 	lasts := 0.0
-	burst := float64(cmp.Or(m.config.Burst, defaultBurst))
+	burst := float64(m.burst())
 	if check != limit && m.role != noRole {
 		burst = max(burst, float64(congestion))
 	}

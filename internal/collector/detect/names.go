@@ -26,12 +26,32 @@ var (
 	// Of a signal, more is never worse.
 	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|cqi|sync_rate`)
 
-	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^(ping_|probe_|icmp_)?up$`)
+	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^up$|(^|_)(ping|probe|icmp)_up$`)
 	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)
 	ratioName   = regexp.MustCompile(`(?i)ratio|fraction|rate$`)
 	statusName  = regexp.MustCompile(`(?i)(status|state)$`)
 	linkName    = regexp.MustCompile(`(?i)(oper|link)_?(up|status|state)$|(network|interface|port)_(up|carrier)$`)
+
+	// clockName is of the time of an event, which never goes back to its old value.
+	clockName = regexp.MustCompile(`(?i)last_?(change|flap|seen|reboot|reset|restart|sync|update)d?(_?(time|at|seconds))?$|` +
+		`timestamp|(boot|start|discontinuity)_?time|_created$`)
+
+	// labelled finds the labels that --metric-label puts after a well-known ending. They say nothing of what is measured.
+	labelled = regexp.MustCompile(`(?i)^(.*(?:oper_?(?:status|state)|link_?(?:up|status|state)|(?:network|interface|port)_(?:up|carrier)|` +
+		`(?:probe|ping|icmp)_(?:success|up)|duration_seconds|(?:packet|ping|probe)_?loss|loss_(?:percent|pct|ratio|rate|fraction)|` +
+		`_(?:dbm?|dbmv|ms|total|count)|errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|last_?change))(?:_(.+))?$`)
+	// qualifier is of the words that go on with a name, and so are no label.
+	qualifier = regexp.MustCompile(`(?i)(^|_)(total|count|sum|bucket|rate|ratio|fraction|percent|pct|per|seconds|ms|time|duration|age|since|last|` +
+		`changes?|flaps?|events?|transitions?|code|info|margin|threshold|limit|speed|bytes|[kmg]?bps)($|_)`)
 )
+
+// stemOf returns a metric's name without any labels at its end.
+func stemOf(name string) string {
+	if parts := labelled.FindStringSubmatch(name); parts != nil && !qualifier.MatchString(parts[2]) && !errorName.MatchString(parts[2]) {
+		return parts[1]
+	}
+	return name
+}
 
 // A role is what a metric with a well-known name measures. A role brings its own limit.
 type role uint8

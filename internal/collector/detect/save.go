@@ -56,13 +56,14 @@ func (d *Detector) Save(w io.Writer) error {
 
 func (d *Detector) encode(encoder *gob.Encoder) error {
 	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
-	for _, m := range d.metrics {
+	metrics := d.worthSaving()
+	for _, m := range metrics {
 		h.Series = append(h.Series, len(m.series))
 	}
 	if err := encoder.Encode(h); err != nil {
 		return err
 	}
-	for _, m := range d.metrics {
+	for _, m := range metrics {
 		if err := encoder.Encode(&savedMetric{m.name, m.tails}); err != nil {
 			return err
 		}
@@ -93,8 +94,7 @@ func (d *Detector) Load(data []byte) error {
 	}
 	had := sampled(metrics, len(d.lines))
 	for _, m := range metrics {
-		id, ok := d.Metric(m.name)
-		if !ok {
+		if m.config.Ignore {
 			continue
 		}
 		for i := range m.series {
@@ -103,8 +103,9 @@ func (d *Detector) Load(data []byte) error {
 			}
 		}
 		m.advance()
-		d.metrics[id] = m
+		d.register(m)
 	}
+	d.countPlaces()
 	d.lost = nil
 	for line, kept := range sampled(d.metrics, len(d.lines)) {
 		if had[line] && !kept {

@@ -39,6 +39,7 @@ type series struct {
 	Counts   [checks]count
 	Sides    [2]excursion
 	Reach    reach
+	Episode  episode
 	OneProbe float32 // the smallest step of a loss ratio, or 0
 
 	Until     int64   // the last verdict stands in windows that end by then
@@ -96,7 +97,9 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if r.LastTime == 0 {
 		before = samples[0].value
 	}
-	elapsed := s.noteTiming(samples, at)
+	previous := r.LastTime
+	elapsed := s.noteTiming(m, samples, at)
+	trains := buffers.findTrains(m, r, previous, samples, at)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. The line is not blind for that.
 		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped {
 			s.P = 0
@@ -111,7 +114,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 
 	p, tests, doubtful := 1.0, 0, false
 	if len(m.sides) > 0 {
-		if p, doubtful = s.testBaseline(m, values, elapsed, at, buffers); p > 0 {
+		if p, doubtful = s.testBaseline(m, trains.thin(values, buffers), elapsed, at, buffers); p > 0 {
 			tests = len(m.sides)
 		}
 		if m.role != noRole && !m.config.Tolerance.Stated && r.Interval < float32(congestion) {
@@ -122,7 +125,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		}
 	}
 	if m.limited() {
-		if limited := s.testLimit(m, before, values, cmp.Or(p, 1), buffers); limited > 0 {
+		if limited := s.testLimit(m, before, values, trains, cmp.Or(p, 1), buffers); limited > 0 {
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
 	}
@@ -164,29 +167,6 @@ func (s *series) quickened(m *metric, samples []sample, at moment) bool {
 	}
 	b.Pace += (min(step, 2*r.Interval) - b.Pace) / float32(b.Age+1)
 	return false
-}
-
-// noteTiming learns the polling interval, and returns the time since the last window's samples.
-//
-// A line that is polled, or delivered, less often than once a window keeps its
-// verdict, as Repeated allows, until the next is overdue by half.
-func (s *series) noteTiming(samples []sample, at moment) (elapsed time.Duration) {
-	r, first, last := &s.Reader, at.timeOf(samples[0]), at.timeOf(samples[len(samples)-1])
-	if r.LastTime != 0 {
-		elapsed = time.Duration(last - r.LastTime)
-		interval := float32(elapsed) / float32(len(samples))
-		r.Interval = cmp.Or(r.Interval, interval)
-		r.Interval += (min(interval, 2*r.Interval) - r.Interval) / 4
-	} else if len(samples) > 1 {
-		r.Interval = float32(last-first) / float32(len(samples)-1)
-	}
-	period := int64(r.Interval)
-	if first < at.start {
-		period = max(period, min(last-r.LastTime+period, int64(MaxDelay)))
-	}
-	s.Until = max(at.start+at.length, max(last, at.start)+period+period/2)
-	r.LastTime, r.LastValue = last, samples[len(samples)-1].value
-	return elapsed
 }
 
 // become changes the series' kind. One that lay still has a known baseline as

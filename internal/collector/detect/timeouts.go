@@ -8,8 +8,8 @@ const probeSuccess, probeDuration = "probe_success", "probe_duration_seconds"
 
 // measured returns a metric's samples in a batch, less the durations of failed probes.
 func (d *Detector) measured(b *batch, id MetricID) []sample {
-	success, paired := d.ids[probeSuccess]
-	if !paired || d.metrics[id].name != probeDuration || int(success) >= len(b.samples) {
+	success, paired := d.ids[d.metrics[id].probe]
+	if !paired || d.metrics[id].probe == "" || int(success) >= len(b.samples) {
 		return b.samples[id]
 	}
 	failed := map[sample]bool{}

@@ -1,0 +1,48 @@
+package detect
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestALabelAfterANameChangesNothing(t *testing.T) {
+	d := New(Config{}, testWindow)
+	meaning := func(name string) string {
+		m := d.newMetric(name)
+		return fmt.Sprint(m.role, m.quantity, m.config.Kind, m.config.Bad, m.counterName, m.tolerance(0.001), d.Ignores(name))
+	}
+	for _, name := range []string{
+		"snmp_ifOperStatus", "node_network_up", "probe_success", "ping_up", "probe_duration_seconds", "ping_percent_packet_loss", "loss_ratio",
+		"ifInErrors", "ifInDiscards", "crc_errors_total", "fec_corrected_total", "rx_power_dbm", "snr_margin_db", "rtt_ms", "ifLastChange",
+	} {
+		for _, label := range []string{"_dsl0", "_up", "_GigabitEthernet0/1", "_wan_downstream"} {
+			if got, want := meaning(name+label), meaning(name); got != want {
+				t.Errorf("%s means %s, and %s means %s", name+label, got, name, want)
+			}
+		}
+	}
+	for _, name := range []string{"link_status_changes", "link_up_seconds", "probe_success_total", "link_state_errors", "loss_of_signal"} {
+		if m := d.newMetric(name); m.role != noRole {
+			t.Errorf("%s has the role %d", name, m.role)
+		}
+	}
+}
+
+func TestALinkWithALabelAlertsWhenItIsDown(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "snmp_ifOperStatus_dsl0"
+	b.quiet(30, polled(constant(1)))
+	b.alerting(30, polled(with(constant(2), constant(1))))
+}
+
+func TestTheTimeOfAnEventIsNotTestedUnlessTheConfigAsks(t *testing.T) {
+	d := New(Config{Metrics: map[string]MetricConfig{"modem_*": {}}}, testWindow)
+	for name, ignored := range map[string]bool{
+		"ifLastChange": true, "snmp_ifCounterDiscontinuityTime": true, "node_boot_time_seconds": true, "last_sync_timestamp_seconds": true,
+		"modem_last_change": false, "response_time_seconds": false, "seconds_since_last_change": false, "sysUpTime": false,
+	} {
+		if _, tested := d.Metric(name); tested == ignored {
+			t.Errorf("%s: tested is %t", name, tested)
+		}
+	}
+}

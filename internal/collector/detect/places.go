@@ -1,0 +1,45 @@
+package detect
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A metric gives up its place once the others have gone on for WarmUp windows, and idlePolls of its own polls, without it.
+	idlePolls = 3
+	// It keeps its baselines, in case it comes back. That holds for mostKept metrics. Past
+	// MaxMetrics of them, one that is not alerting is no longer saved after keptFor.
+	mostKept = 4 * MaxMetrics
+	keptFor  = 24 * time.Hour
+)
+
+// places bounds the metrics that the config does not name exactly.
+type places struct {
+	taken, kept int
+	latest      int64 // the time of any metric's last sample
+}
+
+func (p places) full() bool { return p.taken >= MaxMetrics || p.kept >= mostKept }
+
+func (d *Detector) countPlaces() {
+	p := places{}
+	for _, m := range d.metrics {
+		p.latest = max(p.latest, m.latest)
+	}
+	for _, m := range d.metrics {
+		if !m.named {
+			idle := m.latest != 0 && p.latest-m.latest > max(WarmUp*d.buffer.length, idlePolls*int64(m.slowest))
+			p.taken, p.kept = p.taken+int(oneIf(!idle)), p.kept+1
+		}
+	}
+	d.places = p
+}
+
+// worthSaving returns the metrics that are, in the order of their ids.
+func (d *Detector) worthSaving() []*metric {
+	return slices.DeleteFunc(slices.Clone(d.metrics), func(m *metric) bool {
+		return d.places.kept > MaxMetrics && !m.named && d.places.latest-m.latest > int64(keptFor) &&
+			!slices.ContainsFunc(m.series, func(s series) bool { return s.HeldSince != 0 })
+	})
+}

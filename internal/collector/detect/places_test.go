@@ -1,0 +1,53 @@
+package detect
+
+import (
+	"fmt"
+	"testing"
+)
+
+// sending gives each line 20 metrics besides the bench's. The last of line 0 is at the level.
+func (b *bench) sending(prefix string, level float64) signal {
+	return polled(func(line, second int) float64 {
+		for i := range 20 {
+			if id, tested := b.Metric(fmt.Sprint(prefix, i, "_snr_db")); tested {
+				b.Observe(line, id, timeOf(second), 20+(level-20)*oneIf(line == 0 && i == 19)+0.2*b.random.NormFloat64())
+			}
+		}
+		return 100
+	})
+}
+
+func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
+	b := newBench(t, 10, Config{})
+	restart := func() {
+		data := saved(t, b.Detector)
+		b.Detector = New(Config{}, testWindow)
+		if err := b.Load(data); err != nil || len(b.Lost()) > 0 {
+			t.Fatal(err, b.Lost())
+		}
+	}
+	b.quiet(30, b.sending("dsl", 20))
+	b.quiet(3*WarmUp, b.sending("xdsl", 20))
+	b.within(8, b.sending("xdsl", 2))
+	restart()
+	b.alerting(5, b.sending("xdsl", 2))
+	b.sighted(5, b.sending("xdsl", 20))
+	b.within(8, b.sending("dsl", 2)) // They have kept their baselines.
+	b.sighted(5, b.sending("dsl", 20))
+
+	b.skip(int(keptFor / testWindow))
+	b.quiet(1, b.sending("xdsl", 20))
+	if restart(); len(b.metrics) != 21 {
+		t.Errorf("%d metrics are kept after a day, want 21", len(b.metrics))
+	}
+}
+
+func TestNamesThatKeepChangingAreBounded(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	for round := range 20 {
+		b.quiet(2*WarmUp, b.sending(fmt.Sprint("round", round, "_"), 20))
+	}
+	if len(b.metrics) != mostKept {
+		t.Errorf("%d metrics are kept, want %d", len(b.metrics), mostKept)
+	}
+}
