@@ -79,16 +79,20 @@ func (c *tailsCommand) Run() error {
 	}
 	thresholdHeader("noise")
 	printRows(kinds, func(n *noise) string {
-		f, t := c.start(0, n)
-		f.run(t, c.Windows, nil)
-		var total tally
-		for range c.Rounds {
-			f.run(t, 3, nil)
-			tiltedFuture(f.fork(), t.clone(), n, &total)
-		}
+		total := c.estimate(n)
 		return fmt.Sprintf("| %s | %s |", n.name, total.ratios())
 	})
 	return nil
+}
+
+func (c *tailsCommand) estimate(n *noise) (total tally) {
+	f, t := c.start(0, n)
+	f.run(t, c.Windows, nil)
+	for range c.Rounds {
+		f.run(t, 3, nil)
+		tiltedFuture(f.fork(), t.clone(), n, &total)
+	}
+	return total
 }
 
 func tiltedFuture(f *fleet, t test, n *noise, total *tally) {

@@ -97,6 +97,10 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	}
 	improved, usual, far := m.improves(move), y.usual, math.Abs(move) > y.far
 	tolerated = tolerated && !(improved && math.Abs(move) > max(m.tolerance(b.Last), y.far)) // Its end would not be.
+	if lead := b.Level - b.Anchor; y.leash > 0 && math.Abs(lead) > y.leash && lead*move > 0 && !improved {
+		b.pullAnchor(elapsed)
+		return false // It is running away, which the other lines do not.
+	}
 	if b.Away == 0 || move*b.Kept < 0 {
 		b.Away, b.Kept = 0, move
 	}
@@ -128,11 +132,8 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 		reach, memory = max(limit, y.tolerance[high]), min(memory, max(float64(countMemory)/float64(elapsed), 4))
 	}
 	b.Level += min(max(move, -reach), reach) / memory
-	// The anchor follows in two stages, so the start of a decay hardly moves it.
-	pull := max(min(2*float64(elapsed)/float64(anchorMemory), 1), oneIf(b.Age <= WarmUp))
-	b.Lead += (b.Level - b.Anchor - b.Lead) * pull
-	b.Anchor, b.Lead = b.Anchor+b.Lead*pull, b.Lead*(1-pull)
-	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level {
+	b.pullAnchor(elapsed)
+	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash/4 && !m.improves(b.Level-b.Anchor) {
 		return false // A decay is under way, and is not noise.
 	}
 	distance, zeros, farthest := 0.0, 0.0, max(clip*y.noise, trusted)
@@ -150,6 +151,13 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	b.Smooth += (min(max(move, -limit), limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
 	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
 	return false
+}
+
+// pullAnchor lets the anchor follow the level. It does so in two stages, so the start of a decay hardly moves it.
+func (b *baseline) pullAnchor(elapsed time.Duration) {
+	pull := max(min(2*float64(elapsed)/float64(anchorMemory), 1), oneIf(b.Age <= WarmUp))
+	b.Lead += (b.Level - b.Anchor - b.Lead) * pull
+	b.Anchor, b.Lead = b.Anchor+b.Lead*pull, b.Lead*(1-pull)
 }
 
 // learnStep notes the smallest difference between values in a row, the first of which follows before.

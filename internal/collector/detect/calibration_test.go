@@ -5,6 +5,15 @@ import (
 	"testing"
 )
 
+func burstyCount(b *bench, state *float64) float64 {
+	if b.random.Float64() < 0.005+0.6*min(*state, 1) {
+		*state = math.Ceil(10 * b.random.ExpFloat64())
+	} else {
+		*state = 0
+	}
+	return *state
+}
+
 // A small version of lab/detectors' calibration, on lines of very different scales.
 func TestHealthyPValuesAreValid(t *testing.T) {
 	const lines, windows = 150, 800
@@ -15,14 +24,8 @@ func TestHealthyPValuesAreValid(t *testing.T) {
 			*state = 0.95**state + b.random.NormFloat64()
 			return *state
 		},
-		"bursty": func(b *bench, state *float64) float64 {
-			if b.random.Float64() < 0.005+0.6*min(*state, 1) {
-				*state = math.Ceil(10 * b.random.ExpFloat64())
-			} else {
-				*state = 0
-			}
-			return *state
-		},
+		"bursty":                burstyCount,
+		"bursty on many scales": burstyCount,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,6 +48,9 @@ func TestHealthyPValuesAreValid(t *testing.T) {
 				if count > level*lines*windows {
 					t.Errorf("%g of %d p-values are at most %g", count, lines*windows, level)
 				}
+			}
+			if name == "bursty on many scales" { // A large line's burst is the start of a small line's fault, so only its length tells.
+				b.alertsOf(6, constant(1e4))
 			}
 			if p := b.next(func(int, int) float64 { return 1e4 })[0]; !(p <= clearAt) {
 				t.Errorf("a huge fault gives p = %g: the test is deaf", p)

@@ -43,14 +43,15 @@ type common struct {
 	latest  int64   // the time of their last sample
 	slowest float32 // the longest polling interval that any has confirmed
 
-	step   float64 // the smallest that they are known to take
-	shifts float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
-	slow   float64 // the mean share of their noise that is slow
-	signed bool    // some run below zero, so zero is a value like any other
-	live   bool    // most of them run well above zero
-	still  bool    // most of them are well above zero, and far steadier than a count of use
-	varied bool    // some have been neither 0 nor 1
-	even   bool    // most of those with many errors have them one by one
+	step    float64 // the smallest that they are known to take
+	shifts  float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
+	slow    float64 // the mean share of their noise that is slow
+	signed  bool    // some run below zero, so zero is a value like any other
+	live    bool    // most of them run well above zero
+	still   bool    // most of them are well above zero, and far steadier than a count of use
+	resting bool    // most of them stay near their anchors
+	varied  bool    // some have been neither 0 nor 1
+	even    bool    // most of those with many errors have them one by one
 	// restless says that alerts are the metric's normal life, so the lines that keep alerting get no verdicts from it.
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
@@ -60,7 +61,7 @@ type common struct {
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, restless, shifting, live, still, erratic, uneven, even int
+	var lines, restless, shifting, live, still, moving, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	var c common
@@ -82,6 +83,7 @@ func (m *metric) advance() {
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
 		still += int(oneIf(b.Level >= fewCounts && b.Noise < stillNoise))
+		moving += int(oneIf(math.Abs(b.Level-b.Anchor) > m.tolerance(b.Anchor)/4))
 		erratic += int(oneIf(s.erratic(erraticAt / (1 + 3*oneIf(m.erratic)))))
 		if b.Rate.known() {
 			even, uneven = even+int(oneIf(b.Rate.even())), uneven+int(oneIf(!b.Rate.even()))
@@ -96,6 +98,7 @@ func (m *metric) advance() {
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
 	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
+	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
 	c.habits[limit] = all[limit].habits(commonShare)

@@ -14,6 +14,9 @@ const (
 	// A passing rise ends within spell on average, in seconds. Its size is that of most of its last grossSamples.
 	spell        = 40
 	grossSamples = 3
+	// A queue never holds levelSamples in a row within levelShare of their rise. A new route does.
+	levelSamples = 10
+	levelShare   = 0.04
 	// mostStay bounds what noise may say of the chance that a burst goes on.
 	mostStay = 0.9
 	// deadScore is how many standard deviations away a value of exactly zero is, at least.
@@ -31,6 +34,9 @@ type excursion struct {
 	Move    float32 // how far they were from the baseline
 	Lasted  float32 // seconds for which it has been unusual
 	Gross   int8    // by how many its samples that are too large to be passing outnumber the rest
+	// Lowest and Highest are the rises of its samples outside the bound, and Distinct how many of them were new readings.
+	Lowest, Highest float32
+	Distinct        uint8
 }
 
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
@@ -216,7 +222,7 @@ func (t *sideTest) shifted() bool {
 func (t *sideTest) mayPass(p float64, elapsed time.Duration) float64 {
 	s, e := t.series, &t.series.Sides[t.side]
 	if p > unusualAt {
-		e.Lasted, e.Gross = e.Lasted/2, 0
+		e.Lasted, e.Gross, e.Distinct = e.Lasted/2, 0, 0
 		return 0
 	}
 	passing, lasted := t.m.passing(s), float64(e.Lasted)
@@ -226,13 +232,27 @@ func (t *sideTest) mayPass(p float64, elapsed time.Duration) float64 {
 	for i, v := range t.values {
 		if t.buffers.badness[i] > 0 {
 			e.Gross = min(max(e.Gross+int8(2*oneIf(v-t.level > passing+t.bound)-1), -grossSamples), grossSamples)
+			e.noteRise(v-t.level, i == 0 && v == t.previous || i > 0 && v == t.values[i-1], s.Baseline.Noise == 0)
 		}
 	}
 	if c := &s.Counts[t.side]; p <= alertAt { // It may be a fault, so it must not become a habit.
 		c.History.advance(true, c.Run > 0)
 	}
 	e.Lasted += float32(elapsed.Seconds())
-	return oneIf(e.Gross <= 0) * 0.1 * math.Exp(-lasted/spell)
+	level := t.m.quantity == delay && e.Distinct == levelSamples && e.Highest-e.Lowest < levelShare*e.Lowest
+	return oneIf(e.Gross <= 0 && !level) * 0.1 * math.Exp(-lasted/spell)
+}
+
+// noteRise takes a sample outside the bound. One that is repeated may come from a cache, unless the series has no noise at all.
+func (e *excursion) noteRise(rise float64, repeated, noiseless bool) {
+	size := float32(min(rise, MaxValue))
+	if e.Distinct == 0 {
+		e.Lowest, e.Highest = size, size
+	}
+	e.Lowest, e.Highest = min(e.Lowest, size), max(e.Highest, size)
+	if !repeated || noiseless {
+		e.Distinct = min(e.Distinct+1, levelSamples)
+	}
 }
 
 // harmless is the short cut for most windows: one whose worst value is within both the bound

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -286,4 +287,14 @@ func TestTheReasonForPartialLossShowsTheLoss(t *testing.T) {
 	if b.alerting(2, constant(0)); alerts < 200 || b.Why(0)[0].Now != 0 {
 		t.Errorf("%d windows alerted, and a dead line has the reason %+v", alerts, b.Why(0))
 	}
+}
+
+func TestStrayLossesAfterARepairDoNotBringTheAlertBack(t *testing.T) {
+	b := newProbes(t, 20)
+	b.quiet(60, constant(1))
+	b.alertsOf(60, with(b.losing(0.2), constant(1)))
+	repair := 10 * b.window
+	strays := with(func(_, second int) float64 { return oneIf(!slices.Contains([]int{30, 130, 380, 900}, second-repair)) }, constant(1))
+	b.alertsOf(6, strays)
+	b.sighted(100, strays)
 }

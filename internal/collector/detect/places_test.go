@@ -19,6 +19,7 @@ func (b *bench) sending(prefix string, level float64) signal {
 
 func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
 	b := newBench(t, 10, Config{})
+	b.alert = alertAt
 	restart := func() {
 		data := saved(t, b.Detector)
 		b.Detector = New(Config{}, testWindow)

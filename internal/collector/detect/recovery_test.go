@@ -237,3 +237,14 @@ func TestAcceptLeavesAValuePastItsLimitAlerting(t *testing.T) {
 	b.Accept(0)
 	b.alerting(50, polled(b.margin(1)))
 }
+
+func TestADecayWithNoToleranceIsNotFollowed(t *testing.T) {
+	for seconds, windows := range map[float64]int{20: 45, 100: 300} { // It loses a hundredth of its level in so many seconds.
+		b := newBench(t, 20, Config{})
+		b.quiet(300, b.noisy)
+		decay := with(func(line, second int) float64 { return b.noisy(line, second) - min(float64(second-3000)/seconds, 60) }, b.noisy)
+		b.within(windows, decay)
+		b.alerting(600, decay)
+		b.sighted(100, b.noisy)
+	}
+}

@@ -32,6 +32,8 @@ type reference struct {
 	bound, nearer float64
 	// roam is how far the series may go by a walk of its own, which its baseline must follow unless it alerts.
 	roam float64
+	// leash is how far the baseline may follow a decay away from its anchor, where no tolerance is stated. It is 0 for no limit.
+	leash float64
 	// harm is how far a healthy series may go, by side: its tolerance, or more if its noise cannot be vouched for.
 	harm [2]float64
 	// events marks a count of a few things, of which one matters. In any other series one step is no change.
@@ -90,6 +92,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 		if b.Age < patience { // It has not seen much of a day yet.
 			y.harm = [2]float64{max(y.harm[high], noisy), max(y.harm[low], noisy)}
 		}
+	}
+	if !m.stated() && m.resting && !y.count && !y.events && y.roam == 0 && b.Age > 2*WarmUp {
+		y.leash = max(m.tolerance(b.Anchor), noisy)
 	}
 	if m.erratic {
 		y.harm = [2]float64{high: math.Inf(1), low: size}

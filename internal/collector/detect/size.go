@@ -151,7 +151,7 @@ func (t *tails) keepLasting() {
 	upper, lower, _ := t.top(0)
 	upper--
 	from := heightOf(upper) - origin
-	if lower--; heightOf(lower) <= origin || lower == upper {
+	if lower--; heightOf(lower) <= origin || lower >= upper { // The top may be past the last rung.
 		return
 	}
 	// Near the noise a heavy tail looks lighter than it is. Only one as steep as a Gaussian's is believed.

@@ -161,3 +161,14 @@ func TestAYoungBaselineAllowsForWhatItHasNotSeenOfTheDay(t *testing.T) {
 	b.quiet(30, with(plus(s, 5), s))
 	b.alerting(5, with(plus(s, 200), s))
 }
+
+func TestARiseAsSteadyAsANewRouteIsNoSpell(t *testing.T) {
+	for _, noise := range []float64{0, 0.05} {
+		b := newBench(t, 20, Config{})
+		b.metric = "rtt_ms"
+		s := func(int, int) float64 { return 50 + noise*b.random.NormFloat64() }
+		b.quiet(100, s)
+		b.within(2, with(plus(s, 20), s))
+		b.alerting(50, with(plus(s, 20), s))
+	}
+}

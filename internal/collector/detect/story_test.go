@@ -207,14 +207,19 @@ func TestAToleranceSaysWhichChangesMatter(t *testing.T) {
 	}
 }
 
-func TestShortOutagesDoNotHideLongerOnes(t *testing.T) {
-	b := newBench(t, 200, tolerant(10))
-	s := polled(func(line, second int) float64 {
+// shortOutages takes 59 lines down, one after another, for one or two polls each.
+func shortOutages(b *bench) signal {
+	return polled(func(line, second int) float64 {
 		if window := second/10 - 100 - line; line > 0 && line < 60 && window >= 0 && window <= line%2 {
 			return 3 + b.random.NormFloat64()
 		}
 		return b.noisy(line, second)
 	})
+}
+
+func TestShortOutagesDoNotHideLongerOnes(t *testing.T) {
+	b := newBench(t, 200, tolerant(10))
+	s := shortOutages(b)
 	b.alertsOf(200, s)
 	dead := with(polled(constant(2)), s)
 	b.alerting(50, dead)

@@ -1,0 +1,111 @@
+package detect
+
+import (
+	"math"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// healthyOf runs windows, and counts those in which line 0 reads as healthy.
+func (b *bench) healthyOf(windows int, s signal) (healthy int) {
+	for range windows {
+		healthy += int(oneIf(b.next(s)[0] > alertAt))
+	}
+	return healthy
+}
+
+// An error counter that is reset, and then has no errors, gives the very same samples.
+func TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "registered_onts"
+	rising := polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })
+	b.quiet(400, rising)
+	healthy := b.healthyOf(100, with(polled(constant(0)), rising))
+	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy after it fell from 500 to 0", healthy)
+}
+
+func TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "snr_margin_db"
+	b.blind(2, b.margin(20))
+	healthy := b.healthyOf(100, b.margin(10))
+	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a fall of 10 dB in the third", healthy)
+}
+
+// A household that starts a download gives the same samples.
+func TestKnownIssueARiseOfAnErraticMetricIsMissed(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
+	b.quiet(100, idle)
+	healthy := b.healthyOf(100, with(plus(idle, 6e5), idle))
+	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy at a thousand times the level", healthy)
+}
+
+func TestKnownIssueAModerateRiseReadsHealthyWhileItMayBeASpell(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "rtt_ms"
+	s := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+	b.quiet(100, s)
+	healthy := b.healthyOf(100, with(plus(s, 8), s))
+	knownbug.Shows(t, healthy > 10, "%d windows are healthy after the delay rose by 40%%", healthy)
+}
+
+// A healthy line may lose three probes in a row once in a million polls.
+func TestKnownIssueAShortOutageAtSlowPollsIsMissed(t *testing.T) {
+	b := newProbes(t, 20)
+	b.quiet(300, every(60, constant(1)))
+	healthy := b.healthyOf(18, every(60, with(constant(0), constant(1))))
+	knownbug.Shows(t, healthy == 18, "%d of the 18 windows of an outage are healthy", healthy)
+}
+
+func TestKnownIssueASmallStepAtOneSampleAWindowIsMissed(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	s := polled(func(int, int) float64 { return 100 + 5*b.random.NormFloat64() })
+	b.quiet(400, s)
+	healthy := b.healthyOf(100, with(plus(s, -15), s))
+	knownbug.Shows(t, healthy > 50, "%d of 100 windows are healthy after a step of three times the noise", healthy)
+}
+
+// Outages that were too short to alert have been learnt as noise.
+func TestKnownIssueShortOutagesOfOtherLinesDelayAFault(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	s := shortOutages(b)
+	b.alertsOf(200, s)
+	dead := with(polled(constant(2)), s)
+	clear := b.alertsOf(6, dead)
+	b.within(6, dead)
+	b.alerting(50, dead)
+	knownbug.Shows(t, clear == 0, "a fall from 100 to 2 is clear in %d of its first 6 polls", clear)
+}
+
+// Between its bursts, the line gives the samples of one that has been repaired.
+func TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem(t *testing.T) {
+	b := newProbes(t, 20)
+	b.quiet(20, constant(1))
+	bursts := with(b.gilbert(0.018, 0.9), constant(1))
+	b.within(100, bursts)
+	healthy := b.healthyOf(1000, bursts)
+	knownbug.Shows(t, healthy > 0, "%d of 1,000 windows are healthy at 15%% loss", healthy)
+}
+
+func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
+	b := newProbes(t, 20)
+	b.quiet(20, polled(constant(1)))
+	b.alertsOf(600, polled(with(b.losing(0.2), constant(1))))
+	alerts := b.alertsOf(100, polled(constant(1)))
+	b.sighted(20, polled(constant(1)))
+	knownbug.Shows(t, alerts > 2, "%d windows alert after the repair", alerts)
+}
+
+// It has too few lines to learn from within the time for which a dead line may wait.
+func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
+	b := newProbes(t, 50)
+	bursty, alerts := b.gilbert(0.002, 0.75), 0
+	for range 100 {
+		for _, p := range b.next(bursty) {
+			alerts += int(oneIf(p <= 1e-9))
+		}
+	}
+	knownbug.Shows(t, alerts > 0, "%d of 5,000 verdicts alert on bursts that all the lines have", alerts)
+}
