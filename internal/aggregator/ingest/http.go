@@ -152,9 +152,9 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if busy := compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
 		return busy
 	}
-	// Parsing that brings no new report is charged by its size, up to the price of the largest.
+	// Only parsing that brings no new report is charged by its size. There is one new report for each window, and a backlog's are all due at once.
 	if in.Reports.Taken(c.id) == taken {
-		c.meter.ReserveN(time.Now(), min(largest, largest*len(body)/smallBody))
+		c.meter.ReserveN(time.Now(), cost(len(body), jsonOverhead+jsonPerLine*c.mostLines())-1+min(largest, largest*len(body)/smallBody))
 	}
 	if refusal == nil {
 		reply(w, http.StatusAccepted, answer)
@@ -182,5 +182,5 @@ func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wir
 	} else if err != nil {
 		return nil, wire.Refuse(0, http.StatusRequestTimeout, "the report did not arrive whole within %v", bodyTimeout)
 	}
-	return body, c.pay(cost(len(body), limit) - 1)
+	return body, nil
 }

@@ -189,6 +189,15 @@ func TestRepeatsOfAReportAreRefusedLongBeforeNewOnes(t *testing.T) {
 	t.Fatal("40 repeats were parsed")
 }
 
+func TestABacklogOfLargeJSONReportsMeetsNoRateLimit(t *testing.T) {
+	r, padding := newRig(t), strings.Repeat(" ", 150_000)
+	for w := window - 30; w <= window; w++ {
+		if code, answer := r.post(fmt.Sprintf(`{"epoch":1,"window":%d%s}`, w, padding)); code != http.StatusAccepted {
+			t.Fatalf("report %d got %d: %s", w-window+31, code, answer)
+		}
+	}
+}
+
 // refusalOf sends frames, and returns the first refusal.
 func (r *rig) refusalOf(frames ...[]byte) *wire.Refusal {
 	conn := must.Get(tls.Dial("tcp", r.address, r.credentials(r.me).ClientTLS(wire.ReportProtocol)))
