@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -29,12 +30,13 @@ type holders struct {
 	leader, term uint64
 	// ledTerm is the last term that was seen to have a leader.
 	ledTerm uint64
-	// turnout is that of the last finished window.
-	turnout float64
+	// turnout is that of the last window that is finished and past its cutoff. uncounted has the finished ones that are not yet.
+	turnout   float64
+	uncounted map[reports.Key]*holder
 }
 
 func (n *Node) hold(ctx context.Context) {
-	all := holders{Node: n, windows: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
+	all := holders{Node: n, windows: map[reports.Key]*holder{}, uncounted: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -92,9 +94,23 @@ func (all *holders) follow() (hasLeader bool) {
 	return hasLeader
 }
 
+// countTurnout waits for a window's cutoff, so that a collector that missed the set counts as slow and not as dead.
+func (all *holders) countTurnout(head *state.Head, now time.Time) {
+	var newest int64
+	for key, h := range all.uncounted {
+		if now.Sub(head.Schedule.Close(key.Window)) < wire.Cutoff {
+			continue
+		}
+		if delete(all.uncounted, key); key.Window > newest {
+			newest, all.turnout = key.Window, h.turnout(h.reveal(all.Reports.HeldAndCopies(key, h.activeEpoch)))
+		}
+	}
+}
+
 // step steps every window, and returns how long that holds if nothing happens.
 func (all *holders) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, all.follow())
+	all.countTurnout(head, now)
 	newest := all.backlog.newestActive(head, now)
 	for window := head.Decided() + 1; window <= newest; window++ {
 		all.holder(head, keyOf(head, window))
@@ -102,9 +118,8 @@ func (all *holders) step(head *state.Head) time.Duration {
 	pause := min(untilNextClose(head.Schedule, now), all.askAhead(head, at))
 	for key, h := range all.windows {
 		if !unfinished(head, key) {
-			if delete(all.windows, key); key.Window == head.Final {
-				all.turnout = h.turnout()
-			}
+			delete(all.windows, key)
+			all.uncounted[key] = h
 			continue
 		}
 		if key.Window > newest && !h.requested {

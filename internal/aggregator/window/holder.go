@@ -39,7 +39,7 @@ type holder struct {
 	// start is when the reports were due, as of the last step, and seats how many could come here.
 	start time.Time
 	seats int
-	// usual is the turnout of the last finished window. It leaves out the collectors that are dead, but not those that are slow.
+	// usual is the turnout of an earlier window, at its cutoff. It leaves out the collectors that are dead, but not those that are slow.
 	usual float64
 	// toldOver says that the leader has been told that the rush is over.
 	toldOver bool
@@ -198,20 +198,18 @@ func (h *holder) advance(m moment, held []uint64) {
 		h.phase = collecting
 	}
 	h.start = m.start
-	var got, all, replies int
+	var replies int
 	for i := range h.committees {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
 		if c.majorityAt.IsZero() && majority(seats, c.counted) {
 			c.majorityAt = m.now
 		}
-		if !c.majorityAt.IsZero() || len(c.owners) > 0 && c.owners[0] == h.self {
-			got, all = got+count(seats), all+count(c.counted)
-		}
 		if c.wanted {
 			replies += count(seats)
 		}
 	}
+	got, all := h.received(held)
 	h.seats = all
 	h.arrivals.Observe(m.now, got)
 	h.replies.Observe(m.now, replies)
@@ -235,11 +233,22 @@ func (h *holder) rushIsOver(m moment) bool {
 func (h *holder) expected() int { return int(h.usual * float64(h.seats)) }
 
 // turnout returns the share that came of the reports that could have. With none, nothing is known of who is alive.
-func (h *holder) turnout() float64 {
-	if h.seats == 0 || h.arrivals.total() == 0 {
+func (h *holder) turnout(held []uint64) float64 {
+	got, all := h.received(held)
+	if got == 0 {
 		return 1
 	}
-	return float64(h.arrivals.total()) / float64(h.seats)
+	return float64(got) / float64(all)
+}
+
+// received counts the reports and the seats of the committees that report here.
+func (h *holder) received(held []uint64) (got, all int) {
+	for i := range h.committees {
+		if c := &h.committees[i]; !c.majorityAt.IsZero() || len(c.owners) > 0 && c.owners[0] == h.self {
+			got, all = got+count(held[i]&c.counted), all+count(c.counted)
+		}
+	}
+	return got, all
 }
 
 // due reports whether the leader should now have what is here of a committee.

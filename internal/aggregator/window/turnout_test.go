@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -150,5 +151,35 @@ func TestAViewThatIsBlindForWantOfOneReportWaitsAMoment(t *testing.T) {
 		if got := r.result(); got.BlindLines > 0 || got.took > 250*ms {
 			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
 		}
+	})
+}
+
+// Two seats of every committee are a second late in one window, and 0.2 s late from then on. No line is ever in doubt.
+func TestCollectorsThatMissedOneSetAreStillWaitedFor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		first := r.window
+		for ; r.window < first+4; r.window++ {
+			slow := map[bool]time.Duration{true: time.Second, false: 200 * ms}[r.window == first]
+			for i := range seats * committees {
+				r.send(i/seats, i%seats, map[bool]time.Duration{true: slow}[i%seats < 2], weakFault())
+			}
+		}
+		for r.window = first + 1; r.window < first+4; r.window++ {
+			if got := r.result(); len(got.Alerts) != committees {
+				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
+			}
+		}
+	})
+}
+
+// So few reports could be the liars' alone, ahead of a slow network's honest ones.
+func TestKnownIssueTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(committees-1, strong(3))
+		got := r.result()
+		if len(got.Alerts) != 1 || got.Status != wire.Published {
+			t.Fatalf("%+v", got.Record)
+		}
+		knownbug.Shows(t, got.took >= wire.Cutoff, "the one whole committee's alert took %v", got.took)
 	})
 }
