@@ -8,7 +8,7 @@
 
 **Fix.** Each aggregator tests its addresses by posting an empty list. Each second the leader asks how they fare, and sends through a peer wherever its own path fails or is missing. The leader still decides all that is sent. `quorvet status`, two metrics and two rules show failing paths.
 
-**Tests.** `TestAPageGoesOutIfAnyAggregatorCanSendIt`, for a cut path, a wrong URL, no URL, and one URL of two.
+**Tests.** `TestAPageGoesOutIfAnyAggregatorCanSendIt`, for a cut path, a wrong URL, no URL, and one URL of two. `TestALeaderThatCannotReachAlertmanagerPagesThroughAPeer` does it with whole aggregators.
 
 **Considered.** Handing over the leadership. That fails when no one aggregator reaches every Alertmanager, and disturbs the windows.
 

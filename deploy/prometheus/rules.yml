@@ -95,7 +95,10 @@ groups:
           summary: '{{ $labels.instance }} cannot send to an Alertmanager.'
           description: quorvet status says which, and why.
       - alert: QuorvetDiskDamaged
-        expr: max_over_time(quorvet_disk_damaged[1h]) > 0
+        # A repair can be over between two scrapes, or before a process's first.
+        expr: >
+          max_over_time(quorvet_disk_damaged[1h]) > 0 or increase(quorvet_disk_rebuilds_total[1h]) > 0
+          or quorvet_disk_rebuilds_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} found a corrupt block. Check its disk.'

@@ -115,3 +115,17 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="QuorvetLinesBlind"}', value: 1}
+  - name: disks are repaired between scrapes, and at a start
+    interval: 1m
+    input_series:
+      - {series: 'quorvet_disk_rebuilds_total{instance="a",job="quorvet-aggregator"}', values: '0x10 1x90'}
+      - {series: 'quorvet_disk_rebuilds_total{instance="b",job="quorvet-aggregator"}', values: '1x100'}
+      - {series: 'process_start_time_seconds{instance="b",job="quorvet-aggregator"}', values: '0x100'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="QuorvetDiskDamaged"}', value: 2}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []

@@ -133,6 +133,8 @@ func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
 func (s *Server) Status(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pulse)
 	defer cancel()
+	paging := make(chan []string, 1)
+	go func() { paging <- s.pagingWarnings(ctx) }()
 	own, ask := s.raftLog.Status(), checkup{}
 	var heard []uint64
 	head := s.store.Head()
@@ -162,6 +164,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 			status.CollectorsHeard += bits.OnesCount64(seats)
 		}
 	}
+	status.Warnings = append(status.Warnings, <-paging...)
 	status.Time = s.Now().UTC()
 	if own.Phase == raftlog.PhaseOutside {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregator %d is not a member, so it cannot see the cluster: ask another.", s.Folder.Index))
