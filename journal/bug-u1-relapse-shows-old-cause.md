@@ -10,4 +10,6 @@
 
 **Tests.** `TestARelapseHasItsOwnReasonAndEvidence`.
 
+**What failed.** At first every relapse was held back for its reason, as a new incident is. That ended an alert that was still firing, and paged again: `TestARelapseThatWaitsForItsReasonGoesOnFiring`.
+
 **Cost.** A relapse fetches evidence as an opening does.

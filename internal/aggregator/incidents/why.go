@@ -72,6 +72,10 @@ func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan stru
 	if i.Kind != incident.Fault {
 		return
 	}
+	defer p.fetches.Go(func() { p.explain(ctx, i, opened) })
+	if i.Sampled() != i.Window { // It has relapsed while its alert fired. Holding it back would end that.
+		return
+	}
 	p.Holds.held.Store(i.ID, true)
 	p.fetches.Go(func() {
 		defer p.Holds.release(i.ID)
@@ -81,7 +85,6 @@ func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan stru
 		case <-ctx.Done():
 		}
 	})
-	p.fetches.Go(func() { p.explain(ctx, i, opened) })
 }
 
 // explain commits the reason of an incident's strongest line that has one.

@@ -12,6 +12,8 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 const (
@@ -172,4 +174,22 @@ func TestABadAddressIsRefused(t *testing.T) {
 			t.Errorf("%q was taken", address)
 		}
 	}
+}
+
+func TestARelapseThatWaitsForItsReasonGoesOnFiring(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		c.Runner.Why = func(ctx context.Context, _ int64, _ uint32, _ []wire.Testimony) wire.Reason {
+			_ = clock.Sleep(ctx, time.Second) // The test's end cuts it short.
+			return wire.Reason{}
+		}
+		n, managers := newNotifier(t, c, "a")
+		n.Holds = c.Runner.Holds
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(2, port...)
+		c.Play(8)
+		c.Play(2, port...)
+		managers["a"].expect(t, []string{critical}, critical)
+	})
 }
