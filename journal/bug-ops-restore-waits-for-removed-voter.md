@@ -12,4 +12,4 @@
 
 **What failed on the way.** Rewriting the restored membership in a new lineage was considered. An old copy of a restored disk could then supersede the real cluster.
 
-**Cost.** If most of the backup's voters were removed, the restore must be run again. By then the folder has the file, and the log says so.
+**Cost.** If most of the backup's voters were removed, the restore must be run again. By then the folder has the file.

@@ -99,12 +99,12 @@ func (c restoreCommand) Run() error {
 		return err
 	}
 	defer backup.Close()
-	head, err := aggregator.Restore(home, cmp.Or(c.Data, filepath.Join(c.Folder, "data")), backup, c.FolderMembers)
+	head, voters, err := aggregator.Restore(home, cmp.Or(c.Data, filepath.Join(c.Folder, "data")), backup, c.FolderMembers)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Restored aggregator %d up to window %d, which ended at %s. The cluster resumes when all its voters have started.\n",
-		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339))
+	fmt.Printf("Restored aggregator %d up to window %d, which ended at %s. The cluster resumes when its voters, %v, have all started.\n",
+		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339), voters)
 	fmt.Println("Windows are now kept for ever, so that none of those restored expires. If you had set a limit, set it again with `quorvet admin retain`.")
 	fmt.Println("Later revocations and removals of aggregators are taken from revoked.json in the aggregators' folders. If none has survived, repeat them.\n" +
 		"Every other later change is undone: repeat any quarantine, silence, new aggregator, or change of lines or collectors.")

@@ -10,16 +10,16 @@ import (
 )
 
 // Restore fills an aggregator's empty data folder from a backup, and returns
-// the state that it holds. One voter is enough: the others copy it.
+// the state that it holds, and the indexes of the voters. One voter is enough: the others copy it.
 // With ownMembers, the aggregators are those of the folder, not the backup's. Either way, the removed are left out.
-func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (*state.Head, error) {
+func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (_ *state.Head, voters []int, _ error) {
 	revoked, err := openRevocations(home)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	store := state.NewStore(nil) // Only its head is read.
 	if revoked.has(peerIdentity(uint64(home.Index)+1), store.Head()) {
-		return nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
+		return nil, nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}
 	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, MembersPath: home.MembersPath, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
 		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
@@ -32,11 +32,18 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		return encodeAll(commands)
 	}}
 	options.Removed = func(id uint64) bool { return revoked.has(peerIdentity(id), store.Head()) }
-	if ownMembers {
-		options.Members = logMembers(home)
+	options.Chosen = func(members []raftlog.Member) {
+		for _, m := range members {
+			if m.Voter {
+				voters = append(voters, int(m.ID)-1)
+			}
+		}
+	}
+	if options.Listed = logMembers(home); ownMembers {
+		options.Members = options.Listed
 	}
 	err = raftlog.Restore(data, backup, options)
-	return store.Head(), err
+	return store.Head(), voters, err
 }
 
 func logMembers(home *folder.Aggregator) (members []raftlog.Member) {

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
 // Backup writes this replica's applied state, with all its history, while the
@@ -41,7 +43,7 @@ func (h haltingWriter) Write(p []byte) (int, error) {
 // Restore writes, from a backup, the data folder of one voter of a cluster
 // that is founded anew. The folder must hold no data. The other members start
 // with empty folders; the cluster serves once all its voters are up. If several
-// voters are restored, the latest restore wins and the others copy it. Replicas
+// voters are restored, the latest restore wins and the others copy it, unless its backup is the older. Replicas
 // that ran before the restore are ignored, and never become members again until
 // their folders are emptied.
 func Restore(dir string, backup io.Reader, options RestoreOptions) error {
@@ -49,11 +51,12 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
-	if options.Members == nil {
-		options.Members = image.header.Head.Membership.Members
+	members, err := openMembersFile(options.MembersPath, options.Cluster)
+	if err != nil {
+		return err
 	}
-	if options.Removed != nil {
-		options.Members = slices.DeleteFunc(slices.Clone(options.Members), func(m Member) bool { return options.Removed(m.ID) })
+	if options.Members, err = restoredMembers(image.header.Head, members.read(), options); err != nil {
+		return err
 	}
 	if err := checkMembers(options.Members); err != nil {
 		return err
@@ -61,10 +64,6 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	// A restored cluster starts from what its voters hold.
 	if slices.ContainsFunc(options.Members, func(m Member) bool { return m.ID == options.ID && !m.Voter }) {
 		return errors.New("this member does not vote: restore on a voter, and start this one with an empty data folder")
-	}
-	members, err := openMembersFile(options.MembersPath, options.Cluster)
-	if err != nil {
-		return err
 	}
 	lineage := lineageAfter(max(image.header.Head.Lineage, members.read().Lineage), time.Now())
 	f, err := openFolder(options.FS, dir, options.Cluster)
@@ -87,6 +86,9 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if err != nil {
 		return errors.Join(err, f.fs.RemoveAll(f.path(restoringName)))
 	}
+	if options.Chosen != nil {
+		options.Chosen(options.Members)
+	}
 	return f.rename(restoringName, storeName)
 }
 
@@ -108,7 +110,8 @@ func (s *store) refound(image *imageReader, options RestoreOptions, lineage uint
 			return fmt.Errorf("apply a command to the restored state: %w", t.outcome(err))
 		}
 	}
-	return s.bootstrap(t.batch, lineage, options.Members)
+	backup := image.header.Head
+	return s.bootstrap(t.batch, core.Head{Lineage: lineage, Origin: core.Origin{Lineage: backup.Lineage, Index: backup.Applied.Index}}, options.Members)
 }
 
 // randomBits are the low bits of a lineage.

@@ -94,8 +94,12 @@ type RestoreOptions struct {
 	Cluster string
 	// ID, if set, names the member whose folder this is. A learner is refused.
 	ID uint64
-	// Members are those of the new cluster. Nil keeps the backup's.
+	// Members are those of the new cluster. Nil keeps the backup's, or the last known if they have changed much.
 	Members []Member
+	// Listed is Config.Members, which may be later than the backup's.
+	Listed []Member
+	// Chosen, if set, is told the members of the new cluster.
+	Chosen func([]Member)
 	// Removed, if set, says which of those must be left out.
 	Removed func(id uint64) bool
 	// MembersPath is as in Config. The new lineage is later than the one that it names.

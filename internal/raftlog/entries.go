@@ -84,10 +84,11 @@ func (s *store) appendEntries(b *pebble.Batch, entries []*pb.Entry) {
 }
 
 // bootstrap stores the first state of a lineage, along with what the batch holds.
-func (s *store) bootstrap(b *pebble.Batch, lineage uint64, members []Member) error {
+func (s *store) bootstrap(b *pebble.Batch, head core.Head, members []Member) error {
 	first := core.Point{Term: core.BootstrapTerm, Index: 1}
+	head.Applied, head.Membership = first, core.Membership{Index: first.Index, Members: members}
 	return s.writeLog(b, []core.Write{{
-		Install: &core.Head{Lineage: lineage, Applied: first, Membership: core.Membership{Index: first.Index, Members: members}},
+		Install: &head,
 		Hard:    &pb.HardState{Term: new(first.Term), Commit: new(first.Index)},
 	}}, true)
 }

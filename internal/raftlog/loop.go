@@ -79,6 +79,8 @@ func (r *replica) remind() {
 	switch status := r.raftLog.Status(); {
 	case status.Phase == PhaseOutside:
 		r.log.Warn("this replica is not a member of the cluster; it waits to be added")
+	case r.node.Status().Contested:
+		r.log.Warn("another voter was restored from an older backup than this one: stop them all, keep the data of only the one that you want, and start them again")
 	case status.Phase == PhaseSuperseded:
 		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
 	case r.node.Status().Lacking:
@@ -165,7 +167,7 @@ func (r *replica) recovered() error {
 	head := r.head
 	r.machineMu.Unlock()
 	l := r.raftLog
-	l.remember(head, l.highestListed())
+	l.remember(head, highestID(l.cfg.Members))
 	return l.folder.fs.RemoveAll(l.folder.path(damagedName))
 }
 

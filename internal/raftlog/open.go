@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quorvet/quorvet/internal/raftlog/core"
 	"github.com/quorvet/quorvet/internal/raftlog/mesh"
 )
 
@@ -101,7 +102,7 @@ func (l *Log) spendToken(s *store) error {
 		if err := checkMembers(l.cfg.Members); err != nil {
 			return err
 		}
-		if err := s.bootstrap(s.db.NewBatch(), 0, l.cfg.Members); err != nil {
+		if err := s.bootstrap(s.db.NewBatch(), core.Head{}, l.cfg.Members); err != nil {
 			return err
 		}
 	}

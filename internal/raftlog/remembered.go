@@ -88,14 +88,6 @@ func (l *Log) remember(head core.Head, listed uint64) {
 	}
 }
 
-// highestListed returns the highest id in Config.Members.
-func (l *Log) highestListed() (highest uint64) {
-	for _, m := range l.cfg.Members {
-		highest = max(highest, m.ID)
-	}
-	return highest
-}
-
 // recollect fills in all that is known of the members without the disk.
 func (l *Log) recollect(cfg *core.Config) {
 	record := l.members.read()

@@ -30,7 +30,7 @@ func update(t *testing.T, s *store, change func(Tx)) {
 	tx := s.begin()
 	change(tx)
 	check(t, tx.outcome(nil))
-	check(t, s.bootstrap(tx.batch, 0, nil))
+	check(t, s.bootstrap(tx.batch, core.Head{}, nil))
 }
 
 // dump lists all that a reader can see.

@@ -46,6 +46,7 @@ type guard struct {
 
 	// supersededAt is the tick at which a later lineage last answered.
 	supersededAt *int
+	contested    bool
 	// outlived says that this replica has been in a later lineage than its disk's.
 	outlived bool
 
@@ -180,16 +181,19 @@ func (g *guard) sameLineage(m Message) bool {
 	if m.Lineage < head.Lineage || g.floor != nil {
 		return false
 	}
-	switch {
+	switch neverRun := g.n.log.last().Term == BootstrapTerm; {
 	case g.n.log.empty():
 		head.Lineage, g.membership = m.Lineage, m.Answer.Membership
 		g.begin(listen, 0)
 		g.n.recall()
-	case g.n.log.last().Term == BootstrapTerm && (head.Lineage == 0 || m.Answer.Last.Term == BootstrapTerm):
+	case neverRun && m.Answer.Last.Term == BootstrapTerm && m.Answer.Origin.before(head.Origin):
+		// Only the two machines' clocks say that the older backup was restored later, so an operator must choose.
+		g.supersededAt, g.contested = new(g.n.now), true
+	case neverRun && (head.Lineage == 0 || m.Answer.Last.Term == BootstrapTerm):
 		// It has never run: it was founded by a token, or is one of several restored together.
 		g.n.out.Discard = true
 	default:
-		g.supersededAt = new(g.n.now)
+		g.supersededAt, g.contested = new(g.n.now), false
 	}
 	return false
 }

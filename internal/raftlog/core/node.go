@@ -326,6 +326,7 @@ func (n *Node) Status() Status {
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
 		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.hopeless()
+		status.Contested = status.Superseded && n.guard.contested
 		return status
 	}
 	status.Barrier = n.barriers.done

@@ -30,6 +30,7 @@ type Answer struct {
 	Last Point `json:"last"`
 	// Membership is the latest that the replica knows to be committed.
 	Membership Membership `json:"roster"`
+	Origin     Origin     `json:"origin,omitzero"`
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
 	Damaged bool `json:"damaged,omitempty"`
@@ -67,6 +68,7 @@ func (n *Node) answer(poll Message) {
 		Term:       n.log.hard.GetTerm(),
 		Last:       n.log.last(),
 		Membership: n.log.committedMembership(),
+		Origin:     n.log.head.Origin,
 		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),

@@ -32,9 +32,20 @@ type Head struct {
 	// Lineage is 0 until a cluster is restored from a backup, and grows with
 	// each restore. Replicas of different lineages ignore each other.
 	Lineage uint64 `json:"lineage"`
+	Origin  Origin `json:"origin,omitzero"`
 	// Applied is zero on an empty disk. It is never inside a split command.
 	Applied    Point      `json:"applied"`
 	Membership Membership `json:"roster"`
+}
+
+// Origin is the backup that a lineage was restored from.
+type Origin struct {
+	Lineage uint64 `json:"lineage"`
+	Index   uint64 `json:"index"`
+}
+
+func (o Origin) before(p Origin) bool {
+	return Point{Term: o.Lineage, Index: o.Index}.Before(Point{Term: p.Lineage, Index: p.Index})
 }
 
 // Stored is what a disk held at the start.
@@ -129,6 +140,8 @@ type Status struct {
 	Polling bool
 	// Superseded says that the cluster has been restored without this disk.
 	Superseded bool
+	// Contested says that this is by a restore of an older backup, and that neither has run.
+	Contested bool
 	// Lacking says that all the voters that remain have answered, and that too few have their data to recover.
 	Lacking bool
 	// Current says that the node has applied all that was committed before it started.

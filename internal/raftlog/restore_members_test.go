@@ -1,0 +1,73 @@
+package raftlog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
+)
+
+func voters(ids ...uint64) (members []Member) {
+	for _, id := range ids {
+		members = append(members, Member{ID: id, Voter: true})
+	}
+	return members
+}
+
+func TestARestoreLeavesNoMajorityOfTheLastClusterOutside(t *testing.T) {
+	for name, c := range map[string]struct {
+		backup, remembered, listed, want []Member
+		removed                          []uint64
+	}{
+		"nothing changed":          {backup: voters(1, 2, 3), want: voters(1, 2, 3)},
+		"it grew a little":         {backup: voters(1, 2, 3), remembered: voters(1, 2, 3, 4, 5), want: voters(1, 2, 3)},
+		"it grew a lot":            {backup: voters(1), remembered: voters(1, 2, 3), want: voters(1, 2, 3)},
+		"it shrank":                {backup: voters(1, 2, 3), remembered: voters(1), removed: []uint64{2, 3}, want: voters(1)},
+		"one was replaced":         {backup: voters(1, 2, 3), remembered: voters(1, 3, 4), removed: []uint64{2}, want: voters(1, 3)},
+		"two were replaced":        {backup: voters(1, 2, 3), remembered: voters(1, 4, 5), removed: []uint64{2, 3}, want: voters(1, 4, 5)},
+		"only cluster.json knows":  {backup: voters(1, 2, 3), listed: voters(1, 4, 5), want: voters(1, 4, 5)},
+		"nothing names successors": {backup: voters(1, 2, 3), listed: voters(1, 2, 3), removed: []uint64{2, 3}},
+	} {
+		var record membersRecord
+		if c.remembered != nil {
+			record.Membership = core.Membership{Index: 9, Members: c.remembered}
+		}
+		options := RestoreOptions{Listed: c.listed, Removed: func(id uint64) bool { return slices.Contains(c.removed, id) }}
+		got, err := restoredMembers(core.Head{Membership: core.Membership{Index: 1, Members: c.backup}}, record, options)
+		if !slices.Equal(got, c.want) || (err != nil) != (c.want == nil) {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+	}
+}
+
+// A wrong clock can make the earlier restore look like the later.
+func TestARestoreOfANewerBackupIsNotGivenUpForAnOlder(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	older := c.backup()
+	c.proposeMany(20)
+	c.agree()
+	newer := c.backup()
+	for _, n := range c.nodes {
+		n.stop()
+		n.wipe()
+	}
+	kept := c.nodes[1]
+	check(t, kept.restore(newer))
+	restored := time.Now()
+	c.eventually("the clock has moved on", func() bool { return time.Since(restored) > time.Millisecond })
+	check(t, c.nodes[2].restore(older))
+	c.startAll()
+	c.eventually("the conflict shows", func() bool {
+		if kept.raftLog.Load().Rebuilds() > 0 {
+			t.Fatal("the newer backup was given up")
+		}
+		return kept.status().Phase == PhaseSuperseded
+	})
+	for _, id := range []uint64{2, 3} {
+		c.nodes[id].stop()
+		c.nodes[id].wipe()
+	}
+	c.startAll()
+	c.agree()
+}
