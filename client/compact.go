@@ -185,8 +185,8 @@ func (g *gathering) run(ctx context.Context, news <-chan partNews) (setPart, err
 			if refused(n.err) && silence == nil {
 				return setPart{}, n.err
 			}
-			if whole, done := g.take(n); done {
-				return whole, nil
+			if whole, done, err := g.take(n); done || err != nil {
+				return whole, err
 			}
 			if lag == nil && g.first != nil {
 				lag = time.After(minLag + g.first.took)
@@ -200,32 +200,33 @@ func (g *gathering) run(ctx context.Context, news <-chan partNews) (setPart, err
 }
 
 // take notes the end of a request, and returns the whole set once there is one.
-func (g *gathering) take(n partNews) (whole setPart, done bool) {
+func (g *gathering) take(n partNews) (whole setPart, done bool, err error) {
 	g.parts[n.index].running--
 	if n.err == nil && g.first != nil && (n.CRC32 != g.first.CRC32 || n.names != g.first.names) {
 		n.err = errors.New("its set differs from another replica's")
 	}
 	if n.err != nil {
-		g.broken[n.replica] = true
-		g.failed.add(g.client.addresses[n.replica], n.err)
-		return whole, false
+		if !g.broken[n.replica] {
+			g.broken[n.replica], err = true, g.failed.add(g.client, n.replica, n.err)
+		}
+		return whole, false, err
 	}
 	if g.first == nil {
 		g.first = &n.setPart
 		g.client.quickest.Store(int32(n.replica))
 	}
 	if len(n.packed) == n.Bytes {
-		return n.setPart, true
+		return n.setPart, true, nil
 	}
 	g.parts[n.index].packed, g.idle = n.packed, append(g.idle, n.replica)
 	pieces := make([][]byte, len(g.parts))
 	for i, part := range g.parts {
 		if pieces[i] = part.packed; part.packed == nil {
-			return whole, false
+			return whole, false, nil
 		}
 	}
 	n.packed = slices.Concat(pieces...)
-	return n.setPart, true
+	return n.setPart, true, nil
 }
 
 // askAgain gives an overdue part to an idle replica, so that a hedge never loads a busy one.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/http"
+	"strings"
 )
 
 // The outcomes that callers tell apart, with errors.Is.
@@ -56,5 +57,11 @@ func (e *Error) Is(target error) bool {
 // refused reports whether err is an answer that every replica would give.
 func refused(err error) bool {
 	refusal, ok := errors.AsType[*Error](err)
-	return ok && refusal.Code < http.StatusInternalServerError
+	return ok && refusal.Code < http.StatusInternalServerError && !refusedLocally(err)
+}
+
+// refusedLocally reports whether err is a refusal that one machine's own key file or program may explain.
+func refusedLocally(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusNotFound && strings.HasPrefix(refusal.Message, "there is no such path"))
 }

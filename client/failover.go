@@ -132,7 +132,9 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 				}
 				return a.answer, a.err
 			}
-			failed.add(c.addresses[a.replica], a.err)
+			if err := failed.add(c, a.replica, a.err); err != nil {
+				return nil, err
+			}
 		}
 	}
 }
@@ -177,24 +179,38 @@ func (c *Client) write(ctx context.Context, r request) ([]byte, error) {
 			c.preferred.Store(int32(replica))
 			return answer.bytes()
 		}
-		if _, answered := errors.AsType[*Error](err); errors.Is(err, ErrUncertain) || answered && !errors.Is(err, ErrUnavailable) {
+		if _, answered := errors.AsType[*Error](err); errors.Is(err, ErrUncertain) || answered && !errors.Is(err, ErrUnavailable) && !refusedLocally(err) {
 			return nil, err
 		}
-		failed.add(c.addresses[replica], err)
+		if err := failed.add(c, replica, err); err != nil {
+			return nil, err
+		}
 	}
 	return nil, failed.err(ctx)
 }
 
 // failures says why each replica did not answer.
-type failures []string
+type failures struct {
+	reasons []string
+	// refusers counts those that refused locally.
+	refusers int
+}
 
-func (f *failures) add(address string, err error) { *f = append(*f, address+": "+err.Error()) }
+// add returns a local refusal once most replicas have given one, since it is then the cluster's answer.
+func (f *failures) add(c *Client, replica int, err error) (final error) {
+	if f.reasons = append(f.reasons, c.addresses[replica]+": "+err.Error()); refusedLocally(err) {
+		if f.refusers++; 2*f.refusers > len(c.addresses) {
+			return err
+		}
+	}
+	return nil
+}
 
 func (f failures) err(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return fmt.Errorf("%w (%s)", ErrUnavailable, strings.Join(f, "; "))
+	return fmt.Errorf("%w (%s)", ErrUnavailable, strings.Join(f.reasons, "; "))
 }
 
 // outage logs the start and the end of a spell in which no replica answers.

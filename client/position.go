@@ -29,7 +29,7 @@ const mostOvertakes = 50
 func (c *Client) change(ctx context.Context, r request) ([]byte, error) {
 	for overtakes := 1; ; overtakes++ {
 		present, err := get[Position](ctx, c, "/v1/position")
-		if err != nil && !errors.Is(err, ErrNotFound) { // An older cluster has no positions.
+		if err != nil {
 			return nil, err
 		}
 		r.position = present.Position

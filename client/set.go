@@ -115,11 +115,12 @@ func followSets[T any](ctx context.Context, c *Client, from int64, finish func(*
 		defer loading.Wait()
 		defer cancel()
 		loading.Go(func() { c.keepLoadingNames(ctx) })
-		follow(ctx, c, from, func(number int64) (*T, error) {
-			set, err := c.Set(ctx, number, followWait)
+		follow(ctx, c, from, func(next *int64) (*T, error) {
+			set, err := c.Set(ctx, *next, followWait)
 			if err != nil {
 				return nil, err
 			}
+			*next = set.Number
 			return finish(set)
 		}, number)(yield)
 	}
@@ -160,14 +161,14 @@ func (c *Client) LateSoFar(ctx context.Context, number int64, after int, wait ti
 
 // FollowLate is Follow for late lists. It yields one for every window, and most are empty.
 func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
-	return follow(ctx, c, from, func(number int64) (*Late, error) {
-		if number == FromLatest {
-			set, err := c.Set(ctx, number, followWait)
+	return follow(ctx, c, from, func(next *int64) (*Late, error) {
+		if *next == FromLatest {
+			set, err := c.Set(ctx, FromLatest, followWait)
 			if err != nil {
 				return nil, err
 			}
-			number = set.Number
+			*next = set.Number
 		}
-		return c.Late(ctx, number, followWait)
+		return c.Late(ctx, *next, followWait)
 	}, func(l *Late) int64 { return l.Number })
 }

@@ -108,15 +108,17 @@ func (c *Client) Blind(ctx context.Context, number int64) (BlindLines, error) {
 // Windows that are gone yield one ErrGone, and the sequence goes on after them
 // if the caller does. Any other error is the last thing yielded.
 func (c *Client) Follow(ctx context.Context, from int64) iter.Seq2[*Window, error] {
-	return follow(ctx, c, from, func(number int64) (*Window, error) { return c.Await(ctx, number, followWait) }, func(w *Window) int64 { return w.Number })
+	return follow(ctx, c, from, func(number *int64) (*Window, error) { return c.Await(ctx, *number, followWait) }, func(w *Window) int64 { return w.Number })
 }
 
-// follow yields what await returns for one window after another.
-func follow[T any](ctx context.Context, c *Client, from int64, await func(int64) (*T, error), number func(*T) int64) iter.Seq2[*T, error] {
+// follow yields what await returns for one window after another. An await that takes several
+// requests replaces FromLatest as soon as it knows that window, so that a retry does not skip it.
+func follow[T any](ctx context.Context, c *Client, from int64, await func(next *int64) (*T, error), number func(*T) int64) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		down := outage{client: c}
 		for next := from; ctx.Err() == nil; {
-			window, err := await(next)
+			began := time.Now()
+			window, err := await(&next)
 			refusal, _ := errors.AsType[*Error](err)
 			switch {
 			case ctx.Err() != nil:
@@ -124,7 +126,7 @@ func follow[T any](ctx context.Context, c *Client, from int64, await func(int64)
 			case errors.Is(err, ErrUnavailable):
 				down.endure(ctx, err)
 				continue
-			case errors.Is(err, ErrNotFound):
+			case errors.Is(err, ErrNotFound) && time.Since(began) >= followWait/2: // A quicker one is not the end of a long poll.
 				continue
 			case errors.Is(err, ErrGone) && refusal.Next > next:
 				next = refusal.Next

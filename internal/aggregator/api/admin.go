@@ -80,7 +80,7 @@ func (s *server) committees(c *call) (any, error) {
 			watching = append(watching, index)
 		}
 	}
-	return pageAt(c, watching, func(index int) client.Committee {
+	return pageUp(c, watching, func(index int) client.Committee {
 		committee := head.Current.Committees[index]
 		return client.Committee{Index: index, Lines: len(committee.Lines), Members: convert(committee.Members, func(id uint32) client.Member {
 			return seated(head, id)

@@ -1,9 +1,13 @@
 package api
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"sort"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // page cuts a list that was read with one item to spare, and gives the cursor after its last item.
@@ -14,11 +18,36 @@ func page[T any](items []T, limit int, cursor func(last T) int64) client.Page[T]
 	return client.Page[T]{Items: items[:limit], Next: fmt.Sprint(cursor(items[limit-1]))}
 }
 
-// pageAt serves one page of a list that is held whole. Its cursor is a position in the list.
+// pageAt serves one page of a list that never changes. Its cursor is a position in the list.
 func pageAt[T, U any](c *call, all []T, public func(T) U) (any, error) {
 	from, limit := int(min(c.number("cursor", 0), int64(len(all)))), c.limit()
 	items := convert(all[from:min(len(all), from+limit+1)], public)
 	return page(items, limit, func(U) int64 { return int64(from + limit) }), c.invalid
+}
+
+// pageUp serves one page of a list of ascending keys.
+func pageUp[K int | uint32, U any](c *call, keys []K, public func(K) U) (any, error) {
+	after, limit := c.number("cursor", -1), c.limit()
+	from := sort.Search(len(keys), func(i int) bool { return int64(keys[i]) > after })
+	cut := page(keys[from:], limit, func(last K) int64 { return int64(last) })
+	return client.Page[U]{Items: convert(cut.Items, public), Next: cut.Next}, c.invalid
+}
+
+// encodeCursor makes a cursor that holds more than a number.
+func encodeCursor(value any) string {
+	return base64.RawURLEncoding.EncodeToString(must.Get(json.Marshal(value)))
+}
+
+// cursor reads what encodeCursor made, and reports whether the request has one.
+func (c *call) cursor(value any) (continued bool) {
+	text := c.query.Get("cursor")
+	if text == "" {
+		return false
+	}
+	if raw, err := base64.RawURLEncoding.DecodeString(text); err != nil || json.Unmarshal(raw, value) != nil {
+		c.reject("cursor must be the next of the page before, not %.40q", text)
+	}
+	return true
 }
 
 // pageDown serves one page of a list that ascends by a key, newest first.

@@ -21,7 +21,8 @@ func (s *server) suspects(c *call) (any, error) {
 		return nil, err
 	}
 	head := s.Store.Head()
-	return pageAt(c, findings, func(f suspects.Finding) client.Suspect {
+	ids := collectorsByName(head)
+	return pageRanked(c, findings, func(f suspects.Finding) uint64 { return uint64(ids[f.Collector]) }, func(f suspects.Finding) client.Suspect {
 		id, enrolled := head.Current.CollectorID(f.Collector)
 		_, quarantined := head.Quarantined[id]
 		return client.Suspect{
@@ -34,7 +35,7 @@ func (s *server) suspects(c *call) (any, error) {
 
 func (s *server) quarantined(c *call) (any, error) {
 	head := s.Store.Head()
-	return pageAt(c, slices.Sorted(maps.Keys(head.Quarantined)), func(id uint32) client.Quarantined {
+	return pageUp(c, slices.Sorted(maps.Keys(head.Quarantined)), func(id uint32) client.Quarantined {
 		mark := head.Quarantined[id]
 		return client.Quarantined{Collector: head.Current.Collectors[id].Name, Reason: mark.Reason,
 			Stamp: client.Stamp{By: mark.By, At: time.UnixMilli(mark.AtMS).UTC()}}
@@ -124,10 +125,7 @@ func collectorIDs(c *call, head *state.Head, names []string) ([]uint32, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	known := make(map[string]uint32, len(head.Current.Collectors))
-	for id, collector := range head.Current.Collectors {
-		known[collector.Name] = uint32(id)
-	}
+	known := collectorsByName(head)
 	ids := make([]uint32, len(names))
 	for i, name := range names {
 		var ok bool
@@ -136,4 +134,12 @@ func collectorIDs(c *call, head *state.Head, names []string) ([]uint32, error) {
 		}
 	}
 	return ids, nil
+}
+
+func collectorsByName(head *state.Head) map[string]uint32 {
+	ids := make(map[string]uint32, len(head.Current.Collectors))
+	for id, collector := range head.Current.Collectors {
+		ids[collector.Name] = uint32(id)
+	}
+	return ids
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -13,17 +12,29 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// lineGroup is the lines of a window that are in one state. No line is in two.
+// lineGroup is the lines of a window that were in one state when its first page was read. No line is in two.
 type lineGroup struct {
 	state  string
-	lists  []string // the values of ?list= that hold it
 	alerts []wire.Alert
 }
 
-// windowLines pages through all that a window says of lines. The cursor is a
-// group and a line's id, so it holds while late alerts are added.
+// linesCursor is a place in a window's lines.
+type linesCursor struct {
+	// At is a group and a line's id.
+	At int64 `json:"a"`
+	// LateSeq is the head's at the first page. A line that turns late after that keeps its place among the undecided.
+	LateSeq uint64 `json:"l"`
+}
+
+// inLists has, by a line's state, the values of ?list= that hold it.
+var inLists = map[string][]string{
+	"late": {"", "late", "undecided", "blind"}, "alert": {"", "alerts"}, "undecided": {"", "undecided", "blind"}, "blind": {"", "blind"},
+}
+
+// windowLines pages through all that a window says of lines.
 func (s *server) windowLines(c *call) (any, error) {
-	number, cursor, limit := c.pathNumber("number"), c.number("cursor", 0), c.limit()
+	var cursor linesCursor
+	number, continued, limit := c.pathNumber("number"), c.cursor(&cursor), c.limit()
 	list := choice(c, "list", c.query.Get("list"), "alerts", "late", "undecided", "blind")
 	search := strings.ToLower(strings.TrimSpace(c.query.Get("search")))
 	if c.invalid != nil {
@@ -32,20 +43,29 @@ func (s *server) windowLines(c *call) (any, error) {
 	if err := s.awaitWindow(c, number, 0); err != nil {
 		return nil, err
 	}
+	if !continued {
+		cursor.LateSeq = s.Store.Head().LateSeq
+	} else if _, err := s.await(c, 0, func(h *state.Head) bool { return h.LateSeq >= cursor.LateSeq }); err != nil {
+		return nil, err
+	}
 	return readingHistory(c.Context(), s, func() (any, error) {
-		found, groups, err := s.lineGroups(number, list != "late" && list != "undecided")
+		found, groups, err := s.lineGroups(number, cursor.LateSeq, list != "late" && list != "undecided")
 		inventory := s.Store.Head().Current.Inventory
 		for i, group := range groups {
 			for _, alert := range group.alerts {
 				at, name := int64(i)<<32|int64(alert.Line), inventory.Name(alert.Line)
-				if at < cursor || list != "" && !slices.Contains(group.lists, list) || !strings.Contains(strings.ToLower(name), search) {
+				is := group.state
+				if alert.E != 0 && is == "undecided" {
+					is = "late"
+				}
+				if at < cursor.At || !slices.Contains(inLists[is], list) || !strings.Contains(strings.ToLower(name), search) {
 					continue
 				}
 				if len(found.Items) == limit {
-					found.Next = fmt.Sprint(at)
+					found.Next = encodeCursor(linesCursor{at, cursor.LateSeq})
 					return found, nil
 				}
-				found.Items = append(found.Items, client.WindowLine{Line: name, State: group.state, E: alert.E.Value()})
+				found.Items = append(found.Items, client.WindowLine{Line: name, State: is, E: alert.E.Value()})
 			}
 		}
 		return found, err
@@ -54,7 +74,7 @@ func (s *server) windowLines(c *call) (any, error) {
 
 // lineGroups returns an empty page of a window's lines, and the lines. Without
 // the record, which is large in a storm, it has only the undecided ones.
-func (s *server) lineGroups(number int64, withRecord bool) (page client.WindowLines, groups []lineGroup, err error) {
+func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page client.WindowLines, groups []lineGroup, err error) {
 	record := new(wire.Record)
 	if withRecord {
 		if record, err = s.record(number); err != nil {
@@ -66,7 +86,8 @@ func (s *server) lineGroups(number int64, withRecord bool) (page client.WindowLi
 	if errors.Is(err, state.ErrLost) {
 		late, err = &wire.LateList{Final: true}, nil
 	}
-	if err = cmp.Or(err, undecidedErr); err != nil {
+	news, newsErr := s.Store.LateAfter(lateSeq)
+	if err = cmp.Or(err, undecidedErr, newsErr); err != nil {
 		return page, nil, s.explain(number, err)
 	}
 	if record.AllBlind {
@@ -81,10 +102,16 @@ func (s *server) lineGroups(number int64, withRecord bool) (page client.WindowLi
 	without := func(lines, others []uint32) []wire.Alert {
 		return convert(lineset.Without(lines, others), func(line uint32) wire.Alert { return wire.Alert{Line: line} })
 	}
-	return page, []lineGroup{
-		{"late", []string{"late", "undecided", "blind"}, late.Alerts},
-		{"alert", []string{"alerts"}, record.Alerts},
-		{"undecided", []string{"undecided", "blind"}, without(undecided, convert(late.Alerts, func(a wire.Alert) uint32 { return a.Line }))},
-		{"blind", []string{"blind"}, without(record.Blind, undecided)},
-	}, nil
+	since := map[uint32]wire.Strength{}
+	for _, n := range slices.DeleteFunc(news, func(n state.LateNews) bool { return n.Window != number }) {
+		for _, alert := range n.Alerts {
+			since[alert.Line] = alert.E
+		}
+	}
+	earlier := slices.DeleteFunc(slices.Clone(late.Alerts), func(a wire.Alert) bool { return since[a.Line] != 0 })
+	open := without(undecided, convert(earlier, func(a wire.Alert) uint32 { return a.Line }))
+	for i := range open {
+		open[i].E = since[open[i].Line]
+	}
+	return page, []lineGroup{{"late", earlier}, {"alert", record.Alerts}, {"undecided", open}, {"blind", without(record.Blind, undecided)}}, nil
 }
