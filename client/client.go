@@ -98,8 +98,18 @@ func (c *Client) Pin(address string) *Client {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func newTransport(config Config, roots *x509.CertPool) *http.Transport {
+	dial := config.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
 	return &http.Transport{
-		DialContext: config.Dial,
+		// A dial outlives the request that began it, so it needs bounds of its own.
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, config.Timeout)
+			defer cancel()
+			return dial(ctx, network, address)
+		},
+		MaxConnsPerHost: 32,
 		TLSClientConfig: &tls.Config{
 			MinVersion: tls.VersionTLS13,
 			// The host name is not checked, so that an aggregator may be reached

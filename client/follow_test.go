@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -105,5 +107,39 @@ func TestAFollowerEndsOnA404ThatDidNotWait(t *testing.T) {
 	})
 	if _, err := firstOf(c.Client(identity.Reader).Follow(ctx, apitest.First)); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("after %d requests: %v", asked.Load(), err)
+	}
+}
+
+func TestDialsToAnAggregatorThatDropsPacketsAreFewAndEnd(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	for range 100 {
+		c.Decide(nil, nil)
+	}
+	var pending, most atomic.Int32
+	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	reader := must.Get(client.New(client.Config{
+		Addresses: []string{c.Replicas[0].Address, c.Replicas[1].Address, "dark:1"}, CA: access.CA, Token: access.Token,
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != "dark:1" {
+				return new(net.Dialer).DialContext(ctx, network, address)
+			}
+			if _, ends := ctx.Deadline(); !ends {
+				t.Error("a dial has no deadline")
+			}
+			most.Store(max(most.Load(), pending.Add(1)))
+			defer pending.Add(-1)
+			select {
+			case <-ctx.Done():
+			case <-t.Context().Done():
+			}
+			return nil, context.Canceled
+		},
+	}))
+	must.Do(reader.LoadNames(t.Context()))
+	for window := range int64(100) {
+		must.Get(reader.Set(t.Context(), apitest.First+window, 0))
+	}
+	if most.Load() > 32 {
+		t.Errorf("%d dials were pending at once", most.Load())
 	}
 }
