@@ -3,6 +3,7 @@ package display
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 )
@@ -19,5 +20,15 @@ func TestEvidenceGivesItsReasonAsTextInEveryFormat(t *testing.T) {
 		if err := Evidence(&out, format, Each([]client.Evidence{evidence})); err != nil || !strings.Contains(out.String(), want) {
 			t.Errorf("got %q and %v, want %q in it", out.String(), err, want)
 		}
+	}
+}
+
+func TestASilenceIsListedTruly(t *testing.T) {
+	from := time.Date(2027, 1, 5, 22, 0, 0, 0, time.UTC)
+	s := client.Silence{Place: client.Place{Port: "1"}, From: from, Until: from.Add(time.Hour), Lifted: &client.Stamp{At: from.Add(-time.Hour)}, Reason: "+4930123456"}
+	var out strings.Builder
+	want := "0,,port 1,2027-01-05T22:00:00Z,2027-01-05T22:00:00Z,,'+4930123456\n"
+	if err := Silences.Print(&out, CSV, Each([]client.Silence{s})); err != nil || !strings.HasSuffix(out.String(), want) {
+		t.Errorf("got %q and %v", out.String(), err)
 	}
 }

@@ -10,27 +10,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/input"
-	"github.com/chromedp/chromedp"
-
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // clickTwice clicks where a button is, and again there after a pause, as a slow double click or tap does.
 func (b browser) clickTwice(text string) {
 	b.t.Helper()
-	button := fmt.Sprintf(`[...document.querySelectorAll("button")].find(c => c.textContent === %q)`, text)
-	b.until(button)
-	at := must.Get(chromedp.Run(b.ctx, chromedp.Evaluate[[]float64](`(r => [r.x + r.width / 2, r.y + r.height / 2])(`+button+`.getBoundingClientRect())`)))
+	click := b.pointAt(text)
 	for range 2 {
-		for _, kind := range []input.DispatchMouseEventType{"mousePressed", "mouseReleased"} {
-			must.Get(chromedp.Call(b.ctx, input.DispatchMouseEvent, input.DispatchMouseEventParams{Type: kind, X: at[0], Y: at[1], Button: "left", ClickCount: 1}))
-		}
+		click()
 		time.Sleep(300 * time.Millisecond)
 	}
 }
