@@ -45,10 +45,13 @@ func (s *server) incidents(c *call) (any, error) {
 			q.Search = lines.Name(line)
 		}
 	}
+	tracked, err := s.Store.Tracked()
+	if err != nil {
+		return nil, err
+	}
 	found, _, err := s.Store.Incidents(q)
 	if worstFirst && err == nil {
-		slices.SortFunc(found, incident.WorstFirst)
-		return pageAt(c, found, publicIncident)
+		return s.pageWorstFirst(c, found, tracked)
 	}
 	return page(convert(found, publicIncident), limit, func(last client.Incident) int64 { return int64(last.ID) }), err
 }
