@@ -1,10 +1,13 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 )
@@ -86,14 +89,25 @@ var Events = Table[client.Event]{
 var Silences = Table[client.Silence]{
 	Columns: []string{"id", "state", "place", "from", "until", "by", "reason"},
 	Row: func(s client.Silence) []string {
-		place := s.Place.String()
-		if place == "" {
-			place = "(everything)"
-		}
 		if s.Lifted != nil {
-			s.Until = s.Lifted.At
+			s.Until = slices.MaxFunc([]time.Time{s.Lifted.At, s.From}, time.Time.Compare)
 		}
-		return []string{unsigned(s.ID), s.State, place, when(s.From), when(s.Until), s.Created.By, s.Reason}
+		return []string{unsigned(s.ID), s.State, covered(s.Place), when(s.From), when(s.Until), s.Created.By, s.Reason}
 	},
 	Empty: "No silences.",
+}
+
+// covered names a silence's place. If that leaves out a wider level, a path would mislead, so it names the levels.
+func covered(p client.Place) string {
+	var named []string
+	path := true
+	for i, level := range [][2]string{{"region", p.Region}, {"node", p.Node}, {"port", p.Port}, {"line", p.Line}} {
+		if level[1] != "" {
+			path, named = path && len(named) == i, append(named, level[0]+" "+level[1])
+		}
+	}
+	if path {
+		return cmp.Or(p.String(), "(everything)")
+	}
+	return strings.Join(named, ", ")
 }

@@ -1,27 +1,45 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
+
+type listedWindow struct {
+	client.Summary
+	LateAlerts int `json:"late_alerts,omitempty"`
+}
 
 // summaries lists windows without their alerts, newest first.
 func (s *server) summaries(c *call) (any, error) {
 	schedule := s.Store.Head().Schedule
 	from, to := c.windows(schedule)
-	limit := c.limit()
+	limit, withLate := c.limit(), c.flag("late")
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	var items []client.Summary
+	var items []listedWindow
 	err := s.Store.Summaries(from, to, true, func(summary wire.Summary) bool {
-		items = append(items, publicSummary(summary, schedule))
+		items = append(items, listedWindow{Summary: publicSummary(summary, schedule)})
 		return len(items) <= limit
 	})
-	return page(items, limit, func(last client.Summary) int64 { return last.Number }), err
+	for i := 0; withLate && err == nil && i < len(items); i++ {
+		if items[i].BlindLines == 0 { // Then none was undecided.
+			continue
+		}
+		var late *wire.LateList
+		if late, err = s.Store.Late(items[i].Number); err == nil {
+			items[i].LateAlerts = len(late.Alerts)
+		} else if errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) {
+			err = nil
+		}
+	}
+	return page(items, limit, func(last listedWindow) int64 { return last.Number }), err
 }
 
 // windows reads from, to and cursor as the range [from, to) of the windows that overlap those times.

@@ -18,8 +18,8 @@ func (s *server) silences(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if now := s.Cluster.Now(); !c.flag("all") {
-		all = slices.DeleteFunc(all, func(silence incident.Silence) bool { return silence.Over(now) })
+	if now, past := s.Cluster.Now(), c.flag("past"); past || !c.flag("all") {
+		all = slices.DeleteFunc(all, func(silence incident.Silence) bool { return silence.Over(now) != past })
 	}
 	return pageDown(c, all, func(silence incident.Silence) int64 { return int64(silence.ID) }, s.publicSilence)
 }

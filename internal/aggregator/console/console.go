@@ -7,17 +7,21 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"regexp"
 )
 
 //go:embed static
 var files embed.FS
 
 // policy lets the page run only its own files, and parse no string as HTML.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; connect-src 'self'"
 
-// Handler serves the console at "/".
-func Handler() http.Handler {
+// plainAddress is what a policy can name.
+var plainAddress = regexp.MustCompile(`^[\w.-]+:\d+$`)
+
+// Handler serves the console at "/". The page may also ask whether the aggregators at some addresses are running.
+func Handler(addresses func() []string) http.Handler {
 	static, _ := fs.Sub(files, "static") // The name is valid.
 	server := http.FileServerFS(static)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -26,7 +30,13 @@ func Handler() http.Handler {
 			return
 		}
 		header := w.Header()
-		header.Set("Content-Security-Policy", policy)
+		allowed := policy
+		for _, address := range addresses() {
+			if plainAddress.MatchString(address) {
+				allowed += " https://" + address + "/healthz"
+			}
+		}
+		header.Set("Content-Security-Policy", allowed)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-cache")

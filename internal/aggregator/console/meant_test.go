@@ -23,7 +23,7 @@ import (
 func (b browser) pointAt(text string) (click func()) {
 	b.t.Helper()
 	button := fmt.Sprintf(`[...document.querySelectorAll("button")].find(c => c.textContent === %q)`, text)
-	b.until(button)
+	b.until(button + ` && !document.querySelector("#waiting")`)
 	at := must.Get(chromedp.Run(b.ctx, chromedp.Evaluate[[]float64](`(r => [r.x + r.width / 2, r.y + r.height / 2])(`+button+`.getBoundingClientRect())`)))
 	must.Get(chromedp.Call(b.ctx, input.DispatchMouseEvent, input.DispatchMouseEventParams{Type: "mouseMoved", X: at[0], Y: at[1]}))
 	return func() {

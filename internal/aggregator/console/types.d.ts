@@ -11,6 +11,7 @@ interface LateCounts { undecided_lines: number; late_alerts: number; late_final:
 interface Summary {
   window: number; start: string; end: string; status: "published" | "deferred"; epoch: number;
   alert_count: number; blind_lines: number; degraded_lines: number; latency_ms: number; digest: string;
+  late_alerts?: number;
 }
 
 interface Reason { metric?: string; value?: number; expected?: number; why?: string }

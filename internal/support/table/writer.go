@@ -44,8 +44,9 @@ func needsGuard(field string) bool {
 	if field == "" || strings.IndexByte(formulaStarts, field[0]) < 0 {
 		return false
 	}
+	// A number is left alone. None is written with a plus, which a spreadsheet would drop from a phone number.
 	_, err := strconv.ParseFloat(field, 64)
-	return err != nil
+	return err != nil || field[0] == '+' && field != "+Inf"
 }
 
 func unguard(field string) string {

@@ -56,9 +56,9 @@ async function request(path, options, type = "application/json") {
   const patience = new AbortController();
   setTimeout(() => patience.abort(), timeoutMS);
   const response = await fetch("v1/" + path, {
-    headers: { Authorization: "Bearer " + session.token(), Accept: type, [positionHeader]: position },
     signal: patience.signal,
     ...options,
+    headers: { Authorization: "Bearer " + session.token(), Accept: type, [positionHeader]: position, ...options.headers },
   });
   position = response.headers.get(positionHeader) ?? position;
   if (!response.ok) throw new Refusal(response.status, await response.json());
@@ -116,12 +116,13 @@ export async function getAll(path, query = {}) {
 /**
  * @param {string} path
  * @param {object} change
+ * @param {string} key is the same only for another attempt at the same note
  * @param {number} tries
  * @returns {Promise<any>}
  */
-export function post(path, change = {}, tries = 5) {
-  return call(path, { method: "POST", body: JSON.stringify(change) }).catch((error) => {
-    if (refused(error, 412) && tries > 1) return post(path, change, tries - 1); // Another change came first.
+export function post(path, change = {}, key = "", tries = 5) {
+  return call(path, { method: "POST", body: JSON.stringify(change), headers: { "Idempotency-Key": key } }).catch((error) => {
+    if (refused(error, 412) && tries > 1) return post(path, change, key, tries - 1); // Another change came first.
     throw error instanceof Refusal ? error : new Error("no answer came, so the change may or may not have been made");
   });
 }

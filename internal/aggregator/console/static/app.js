@@ -1,6 +1,7 @@
 // @ts-check
 // Signing in, choosing the view, and keeping it current.
 import { get, Refusal, refused, replica, session } from "./api.js";
+import { watchClicks } from "./clicks.js";
 import { clusterView } from "./cluster.js";
 import { draw, find, h } from "./dom.js";
 import { sentence } from "./format.js";
@@ -10,7 +11,7 @@ import { onKey } from "./keys.js";
 import { lineView } from "./line.js";
 import { silencesView } from "./silences.js";
 import { suspectsView } from "./suspects.js";
-import { address, card, form, ignoreSecondClick, labelled, quiet } from "./widgets.js";
+import { address, card, form, labelled, quiet } from "./widgets.js";
 import { windowsView, windowView } from "./windows.js";
 
 const refreshMS = 2000;
@@ -31,7 +32,7 @@ const views = new Map(Object.entries({
  * @param {URLSearchParams} params
  */
 function show(make, me, params) {
-  const failure = h("p", { class: "card empty", role: "status" }), waiting = h("p", { class: "empty", role: "status" }, "Loading…");
+  const failure = h("p", { class: "card empty", role: "status" }), waiting = h("p", { id: "waiting", class: "empty", role: "status" }, "Loading…");
   const view = make({ me, params, refresh });
   let timer = 0, running = false, asked = false;
 
@@ -81,8 +82,9 @@ async function load(view, failure) {
   } catch (error) {
     if (refused(error, 401)) return signOut(sentence(error));
     if (!failure.isConnected) return;
-    if (!refused(error, 400, 403, 404, 410)) return missed(error instanceof Refusal ? sentence(error) : notAnswering);
-    draw(failure, sentence(error));
+    if (error instanceof RangeError) draw(failure, "The address is not valid.");
+    else if (refused(error, 400, 403, 404, 410)) draw(failure, sentence(error));
+    else return missed(error instanceof Refusal ? sentence(error) : notAnswering);
   }
   view.element.hidden = failure.hasChildNodes();
   if (status) heard(status);
@@ -115,7 +117,7 @@ async function signIn(token) {
   draw(find("#who"), me.name, me.name !== me.role && quiet(me.role), h("button", { onclick: () => signOut() }, "Sign out"));
   addEventListener("hashchange", () => (linkedToken() ? location.reload() : route(me)));
   addEventListener("keydown", onKey);
-  addEventListener("click", ignoreSecondClick, { capture: true });
+  watchClicks();
   document.body.classList.add("signed-in");
   route(me);
   setInterval(showFreshness, 1000);
@@ -125,7 +127,7 @@ async function signIn(token) {
 function askForToken(reason) {
   session.end();
   const input = h("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
-  const entry = form("stack", ({ token }) => signIn(token), h("h1", {}, "Sign in"),
+  const entry = form("stack", ({ token }) => () => signIn(token), h("h1", {}, "Sign in"),
     h("p", {}, quiet("Paste a reader's or an operator's token. It carries your name, and is kept until this tab closes.")),
     labelled("Token", input), h("button", { class: "primary" }, "Sign in"));
   draw(/** @type {Element} */ (entry.lastChild), reason);

@@ -1,5 +1,6 @@
 // @ts-check
 // Building the page. A string only ever becomes a text node, never markup.
+import { notingMoves } from "./clicks.js";
 
 /**
  * @template {Element} E
@@ -58,7 +59,7 @@ export function find(selector) {
  */
 export function draw(element, ...children) {
   const focused = element.contains(document.activeElement) ? document.activeElement : null;
-  patch(element, flatten(children).map((child) => (typeof child === "string" ? new Text(child) : child)));
+  notingMoves(() => patch(element, flatten(children).map((child) => (typeof child === "string" ? new Text(child) : child))));
   if (focused && !focused.isConnected) {
     [...element.querySelectorAll("a, button")].map((e) => /** @type {HTMLElement} */ (e))
       .find((e) => e.isEqualNode(focused))?.focus({ preventScroll: true });

@@ -45,8 +45,26 @@ function staleness() {
   return age > status.window_ms + deadlineMS && `No window has been published since ${clock(lastClose)}, ${duration(age)} ago. Faults since then are not shown.`;
 }
 
+/** @type {Map<string, {answers: boolean, askedAt: number}>} the other aggregators, by address, since this one went stale */
+const probes = new Map();
+
+/**
+ * What the status said of them may be as old as the trouble, so they are asked.
+ * @param {Aggregator} a
+ */
+function prospects(a) {
+  const probe = probes.get(a.address) ?? { answers: false, askedAt: -Infinity };
+  probes.set(a.address, probe);
+  if (Date.now() - probe.askedAt > silenceMS) {
+    probe.askedAt = Infinity; // One at a time.
+    void fetch(`https://${a.address}/healthz`, { mode: "no-cors", cache: "no-store" })
+      .then(() => true, () => false).then((answers) => Object.assign(probe, { answers, askedAt: Date.now() }));
+  }
+  return 2 * Number(probe.answers) + Number(a.reachable && a.serving);
+}
+
 function others() {
-  const rest = status?.aggregators.filter((a) => a.index !== status?.self) ?? [];
+  const rest = (status?.aggregators.filter((a) => a.index !== status?.self) ?? []).sort((a, b) => prospects(b) - prospects(a));
   return rest.length > 0 && [" Try another: ", rest.map((a) => [consoleOf(a), " "])];
 }
 

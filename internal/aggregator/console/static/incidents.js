@@ -111,10 +111,19 @@ function noteForm(context, id) {
   const text = h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" });
   text.value = drafts.get(id) ?? "";
   text.addEventListener("input", () => drafts.set(id, text.value));
-  return form("controls", async (values) => {
-    await post(`incidents/${id}/notes`, values);
-    drafts.delete(id);
-    context.refresh();
+  /** @type {Map<string, string>} the keys of notes whose outcome is not known, by their text */
+  const keys = new Map();
+  /** @param {string} value */
+  const show = (value) => drafts.set(id, (text.value = value));
+  return form("controls", (note) => {
+    const key = keys.get(note.text) ?? crypto.randomUUID();
+    keys.delete(note.text);
+    show("");
+    return () => post(`incidents/${id}/notes`, note, key).then(context.refresh, (error) => {
+      keys.set(note.text, key);
+      show(`${note.text} ${text.value}`.trim());
+      throw error;
+    });
   }, text, h("button", {}, "Add"));
 }
 

@@ -53,8 +53,9 @@ async function evidenceCard(line, window) {
 /**
  * @param {LineHistory} past
  * @param {Status} status
+ * @param {string} period
  */
-function historyCard(past, status) {
+function historyCard(past, status, period) {
   const span = Math.max(1, past.through_window - past.from_window + 1);
   const start = moment(past.from_window * status.window_ms);
   return card("History",
@@ -66,11 +67,11 @@ function historyCard(past, status) {
       h("div", { class: "axis quiet" }, h("span", {}, start), h("span", {}, moment((past.through_window + 1) * status.window_ms)))),
     table(past.items, {
       "Was": (s) => stateTag(s.late ? "late" : s.undecided ? "undecided" : s.state),
-      "From:main": (s) => link("line", { search: past.place.line, window: s.from_window }, moment(s.start)),
+      "From:main": (s) => link("line", { search: past.place.line, window: s.from_window, span: period }, moment(s.start)),
       "For:number": (s) => between(s.start, s.end),
       "Peak e-value:number:wide": (s) => s.peak_e !== undefined && magnitude(s.peak_e),
     }, `Neither alerting nor blind since ${start}.`),
-    past.next && h("div", { class: "pager" }, link("line", { search: past.place.line, cursor: past.next }, "Earlier")));
+    past.next && h("div", { class: "pager" }, link("line", { search: past.place.line, cursor: past.next, span: period }, "Earlier")));
 }
 
 /**
@@ -101,7 +102,7 @@ export function lineView(context) {
       evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
     draw(body,
       h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
-      h("div", { class: "columns" }, historyCard(past, status), evidence),
+      h("div", { class: "columns" }, historyCard(past, status, span), evidence),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
   }
   return { title: "Lines", element: h("div", {}, card("", narrow.element), body), refresh };

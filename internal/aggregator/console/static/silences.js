@@ -2,7 +2,14 @@
 import { post } from "./api.js";
 import { h } from "./dom.js";
 import { path } from "./format.js";
-import { ask, button, card, form, labelled, pagedList, quiet, select, table, tag, when } from "./widgets.js";
+import { ask, button, card, form, labelled, pagedList, quiet, select, table, tag, timeBox, when } from "./widgets.js";
+
+/** @param {Place} place whose levels are named if it leaves out a wider one */
+function covered(place) {
+  const levels = Object.entries({ region: place.region, node: place.node, port: place.port, line: place.line }), named = levels.filter(([, name]) => name);
+  if (levels.slice(0, named.length).every(([, name]) => name)) return path(place) || "The whole network";
+  return named.map((pair) => pair.join(" ")).join(", ");
+}
 
 /** @param {Context} context */
 function silenceForm(context) {
@@ -15,12 +22,12 @@ function silenceForm(context) {
     await post("silences", { place, everything, seconds: Number(seconds), from: from ? `${from}:00Z` : undefined, reason });
     context.refresh();
   }
-  return form("fields", add,
+  return form("fields", (values) => () => add(values),
     ["Region", "Node", "Port", "Line"].map((label) => {
       const name = label.toLowerCase();
       return labelled(label, h("input", { name, value: context.params.get(name) ?? "", placeholder: "any" }));
     }),
-    labelled("Starts (UTC), if not now", h("input", { name: "from", type: "datetime-local" })),
+    labelled("Starts (UTC), if not now", timeBox("from")),
     labelled("Lasts", select("seconds", { 3600: "1 hour", 14400: "4 hours", 28800: "8 hours", 86400: "1 day", 604800: "1 week" })),
     labelled("Reason", h("input", { name: "reason", required: true })),
     h("button", { class: "primary" }, "Silence"));
@@ -32,24 +39,22 @@ function silenceForm(context) {
  */
 export function silencesView(context) {
   const operator = context.me.role === "operator";
-  /** @param {Silence} s */
-  const current = (s) => s.state === "active" || s.state === "pending";
   /** @type {Record<string, (s: Silence) => Child>} */
   const columns = {
     "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
-    "Place:main": (s) => [h("div", {}, path(s.place) || "The whole network"), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`)],
+    "Place:main": (s) => [h("div", {}, covered(s.place)), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`)],
     "From:wide": (s) => when(s.from),
-    "Until": (s) => when(s.lifted?.at ?? s.until),
+    "Until": (s) => when(s.lifted && Date.parse(s.lifted.at) < Date.parse(s.from) ? s.from : s.lifted?.at ?? s.until),
   };
   /** @param {Silence} s */
   const lift = (s) => operator && button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` });
   const list = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, { ...columns, "": lift }, "None."));
-  const past = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items.filter((s) => !current(s)), columns, "None."));
+  const past = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, columns, "None."));
   return {
     title: "Silences",
     element: h("div", {},
       h("div", {}, h("h1", {}, "Silences"), h("p", {}, quiet("Incidents within a silenced place do not page. They are still recorded."))),
       operator && card("", silenceForm(context)), card("In force and scheduled", list.element), card("Past", past.element)),
-    refresh: () => Promise.all([list.refresh(), past.refresh({ all: true })]),
+    refresh: () => Promise.all([list.refresh(), past.refresh({ past: true })]),
   };
 }

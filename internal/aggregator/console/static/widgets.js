@@ -1,6 +1,7 @@
 // @ts-check
 // The parts that views share.
 import { encode, get } from "./api.js";
+import { acting, mayHaveSlipped } from "./clicks.js";
 import { draw, h } from "./dom.js";
 import { moment, sentence } from "./format.js";
 
@@ -109,9 +110,9 @@ export function pagedList(context, path, limit, render) {
 export function filters(context, ...controls) {
   const element = h("form", { class: "controls", role: "search", onsubmit: (event) => event.preventDefault() }, controls);
   for (const control of element.elements) {
-    if (control instanceof HTMLInputElement || control instanceof HTMLSelectElement) {
-      control.value = context.params.get(control.name) ?? control.value;
-    }
+    if (!(control instanceof HTMLInputElement || control instanceof HTMLSelectElement)) continue;
+    control.value = context.params.get(control.name) ?? control.value;
+    if (control instanceof HTMLSelectElement && control.selectedIndex < 0) control.selectedIndex = 0;
   }
   let pause = 0;
   element.addEventListener("input", ({ target }) => {
@@ -127,6 +128,9 @@ export function filters(context, ...controls) {
 
 /** @param {HTMLFormElement} form */
 const values = (form) => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+
+/** @param {string} name */
+export const timeBox = (name) => h("input", { type: "datetime-local", name, max: "9999-12-31T23:59" });
 
 /** @param {string} hint */
 export const searchBox = (hint) => h("input", { type: "search", name: "search", placeholder: hint, "aria-label": hint, autocomplete: "off" });
@@ -145,44 +149,34 @@ export const select = (name, options) =>
 export const labelled = (label, control) => h("label", {}, h("span", {}, label), control);
 
 /**
- * A form that runs one action at a time, and shows why it failed.
+ * A form that runs its actions in turn, and shows why one failed. What is typed meanwhile stays.
  * @param {string} className
- * @param {(values: Record<string, string>) => Promise<unknown>} action
+ * @param {(values: Record<string, string>) => () => Promise<unknown>} prepare is called at once, and returns the action
  * @param {Child[]} children
  */
-export function form(className, action, ...children) {
+export function form(className, prepare, ...children) {
   const failure = h("p", { class: "failure", role: "alert" });
   const element = h("form", { class: className }, children, failure);
-  element.addEventListener("submit", async (event) => {
+  let running = "", turn = Promise.resolve();
+  element.addEventListener("submit", (event) => {
     event.preventDefault();
-    if (element.ariaBusy) return;
-    [element.ariaBusy, lastAction] = ["true", performance.now()];
-    try {
-      await action(values(element));
-      element.reset();
-      draw(failure);
-    } catch (error) {
-      draw(failure, sentence(error));
-    }
-    element.ariaBusy = null;
+    const sent = values(element), mark = encode(sent);
+    if (element.ariaBusy && mark === running) return;
+    [element.ariaBusy, running] = ["true", mark];
+    acting();
+    const run = prepare(sent);
+    const own = (turn = turn.then(async () => {
+      try {
+        await run();
+        if (encode(values(element)) === mark) element.reset();
+        draw(failure);
+      } catch (error) {
+        draw(failure, sentence(error));
+      }
+      if (turn === own) element.ariaBusy = null;
+    }));
   });
   return element;
-}
-
-/** A double click or tap, with time to spare. */
-const secondClickMS = 700;
-let lastAction = -Infinity;
-
-/**
- * An action moves what is on the page, so the second click of a pair would hit some other control.
- * @param {MouseEvent} event
- */
-export function ignoreSecondClick(event) {
-  const byPointer = event.detail > 0;
-  if (byPointer && performance.now() - lastAction < secondClickMS && event.target instanceof Element && event.target.closest("a, button")) {
-    event.preventDefault();
-    event.stopPropagation();
-  }
 }
 
 /**
@@ -193,10 +187,13 @@ export function ignoreSecondClick(event) {
  */
 export function button(text, action, attributes = {}) {
   let busy = false;
-  async function onclick() {
+  /** @param {Event} event */
+  async function onclick(event) {
     if (busy) return;
-    [busy, lastAction] = [true, performance.now()];
-    await action().catch((error) => ask(sentence(error)));
+    busy = true;
+    acting();
+    const label = String(attributes["aria-label"]);
+    if (!mayHaveSlipped(event, label) || (await ask(`The rows have just moved. ${label}?`, text))) await action().catch((error) => ask(sentence(error)));
     busy = false;
   }
   return h("button", { type: "button", onclick, ...attributes }, text);
@@ -214,7 +211,7 @@ export function ask(message, yes) {
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", () => {
-    lastAction = performance.now();
+    acting();
     dialog.remove();
     resolve(dialog.returnValue === "yes");
   }));

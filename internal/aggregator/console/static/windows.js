@@ -7,7 +7,7 @@ import { count, latency, magnitude, moment } from "./format.js";
 import { stateTag } from "./line.js";
 import { readSet } from "./sets.js";
 import { lateCounts, overview, windowFigures } from "./timeline.js";
-import { button, card, figure, filters, link, pagedList, quiet, searchBox, select, table, tag } from "./widgets.js";
+import { button, card, figure, filters, link, pagedList, quiet, searchBox, select, table, tag, timeBox } from "./widgets.js";
 
 /**
  * @param {Context} context
@@ -18,18 +18,20 @@ export function windowsView(context) {
   const list = pagedList(context, "windows", 30, (/** @type {Summary[]} */ items) => table(items, {
     "Start:main": (w) => [link("window", { number: w.window }, moment(w.start)), w.status === "deferred" && tag("deferred", "bad")],
     "Window:number:wide": (w) => quiet(String(w.window)),
-    "Alerts:number": (w) => count(w.alert_count),
+    "Alerts:number": (w) => [count(w.alert_count), w.late_alerts !== undefined && tag(`${count(w.late_alerts)} late`, "bad")],
     "Blind:number": (w) => count(w.blind_lines),
     "Degraded:number:wide": (w) => count(w.degraded_lines),
     "Latency:number": (w) => latency(w.latency_ms),
   }, "No windows."));
-  const narrow = filters(context, h("label", { class: "inline" }, "Before (UTC)", h("input", { type: "datetime-local", name: "before" })));
+  const time = timeBox("before"), fault = h("span", { class: "failure", role: "alert" });
+  const narrow = filters(context, h("label", { class: "inline" }, "Before (UTC)", time), fault);
   return {
     title: "Windows",
     element: h("div", {}, top.element, card("", narrow.element, list.element)),
     refresh(status) {
-      const { before } = narrow.values();
-      return Promise.all([top.refresh(status), list.refresh({ to: before && `${before}:00Z` })]);
+      const before = time.validity.rangeOverflow ? "" : time.value;
+      draw(fault, time.validity.rangeOverflow && "The year must have four digits.");
+      return Promise.all([top.refresh(status), list.refresh({ to: before && `${before}:00Z`, late: true })]);
     },
   };
 }
