@@ -8,6 +8,6 @@ Found by the tester of the clients.
 
 **Fix.** A 401, or a path that is unknown, counts only once most of the client's aggregators have given it. Until then it is one replica's failure. `status` names an aggregator whose key differs.
 
-**Test.** `TestOnlyMostAggregatorsCanRefuseATokenOrAPath`.
+**Test.** `TestOnlyMostAggregatorsCanRefuseATokenOrAPath` and `TestStatusNamesAnAggregatorThatMissedARekey`.
 
 **Cost.** A bad token is tried on three of five aggregators. While most are down, it reads as an outage, with the refusals among the reasons.

@@ -38,6 +38,8 @@ type health struct {
 	// Rekeying says that it takes tokens of an old key too, and KeyError why it takes none.
 	Rekeying bool
 	KeyError string
+	// Key tells the newest of its token keys from others.
+	Key string
 	// Stalled says that it has a leader, and yet has long failed to catch up with it.
 	Stalled bool
 	// Uptime is how long the cluster has had a majority that takes reports, or 0 while there is no leader or this aggregator takes none.
@@ -53,6 +55,8 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	var err error
 	if h.Rekeying, err = s.Folder.Tokens.Check(); err != nil {
 		h.KeyError = err.Error()
+	} else {
+		h.Key = s.Folder.Tokens.Newest().Fingerprint()
 	}
 	if head.Current != nil && head.Current.Number == ask.Epoch {
 		h.Heard = s.reports.Heard(head.Current)
@@ -136,6 +140,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	paging := make(chan []string, 1)
 	go func() { paging <- s.pagingWarnings(ctx) }()
 	own, ask := s.raftLog.Status(), checkup{}
+	ownKey := s.Folder.Tokens.Newest().Fingerprint()
 	var heard []uint64
 	head := s.store.Head()
 	active := head.Current
@@ -148,6 +153,9 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
+			if key := answer.Reply.Key; key != "" && key != ownKey {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregators %d and %d have different token keys: copy token.key to both.", s.Folder.Index, row.Index))
+			}
 		} else if s.isSuperseded(m.ID) {
 			row.Reachable, row.Phase = true, raftlog.PhaseSuperseded
 		}

@@ -203,3 +203,15 @@ func TestAKeyFileThatCannotBeReadAdmitsNobodyAndSaysSo(t *testing.T) {
 		warns("token.key is damaged")
 	})
 }
+
+func TestStatusNamesAnAggregatorThatMissedARekey(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		path := filepath.Join(folder.AggregatorDir(c.Dir, 2), "token.key")
+		old := must.Get(os.ReadFile(path))
+		must.Get(must.Get(folder.LoadOperator(c.Dir)).Rekey())
+		must.Do(os.WriteFile(path, old, 0o600))
+		if got := must.Get(c.Operator(0).Status(t.Context())).Warnings; !strings.Contains(strings.Join(got, " "), "0 and 2 have different token keys") {
+			t.Errorf("status warns of %q", got)
+		}
+	})
+}

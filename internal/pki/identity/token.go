@@ -24,6 +24,12 @@ var ErrKeyUnreadable = errors.New("no token is accepted until the key file can b
 // TokenKey signs and checks bearer tokens.
 type TokenKey [32]byte
 
+// Fingerprint tells keys apart, and gives nothing of them away.
+func (k TokenKey) Fingerprint() string {
+	sum := sha256.Sum256(append([]byte("fingerprint"), k[:]...))
+	return tokenEncoding.EncodeToString(sum[:8])
+}
+
 // NewTokenKey returns a random key.
 func NewTokenKey() TokenKey {
 	var key TokenKey
