@@ -37,16 +37,17 @@ func committees(t *testing.T, c *simcluster.Cluster) (all [][]string) {
 	return all
 }
 
-// One committee's lines are all faulty, so its reports of the outage are twice what an aggregator will hold.
+// One committee's lines are all faulty, so its reports of the outage are more than an aggregator will hold.
 func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
-	const lines, outage = 3500, 70 * time.Second
+	const lines = 3500
 	for name, scene := range map[string]struct {
 		// dead is how many collectors of another committee stop. Two keep every late list open.
-		dead int
-		fail func(*simcluster.Aggregator) (undo func())
+		dead   int
+		outage time.Duration
+		fail   func(*simcluster.Aggregator) (undo func())
 	}{
-		"behind an open list": {2, func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start }},
-		"while disks stall": {0, func(a *simcluster.Aggregator) func() {
+		"behind an open list": {2, 70 * time.Second, func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start }},
+		"while disks stall": {0, 150 * time.Second, func(a *simcluster.Aggregator) func() {
 			a.SetSyncTime(time.Hour)
 			return func() { a.SetSyncTime(0) }
 		}},
@@ -71,7 +72,7 @@ func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
 				for i := range 3 {
 					undos = append(undos, scene.fail(c.Aggregators[(leader+1+i)%5]))
 				}
-				time.Sleep(outage)
+				time.Sleep(scene.outage)
 				for _, undo := range undos {
 					undo()
 				}
@@ -102,7 +103,7 @@ func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 	})
 }
 
-// One honest collector is slow, and one liar says that all is well. The other honest one stops, along with the first owner.
+// One honest collector is slow, and one liar says that all is well. The other honest one loses power, along with the first owner.
 func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 10, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		names, honest := c.CollectorNames(), simcluster.Faulty("line-7")
@@ -118,7 +119,7 @@ func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
 		window := c.Schedule.At(time.Now()) + 2
 		time.Sleep(time.Until(c.Schedule.Close(window).Add(time.Second)))
 		first := collectors[names[2]].Assignment().Aggregators[0]
-		collectors[names[2]].Stop()
+		c.Network.Cut(simnet.Touching(names[2]))
 		c.Aggregators[slices.IndexFunc(c.Aggregators, func(a *simcluster.Aggregator) bool { return a.Address == first })].Kill()
 		if late := must.Get(c.Operator().Late(t.Context(), window, 30*time.Second)); len(late.Alerts) != 1 {
 			t.Errorf("%+v", late)

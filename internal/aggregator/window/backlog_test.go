@@ -65,3 +65,28 @@ func TestAFaultThatIsContestedInABacklogIsBlind(t *testing.T) {
 		}
 	})
 }
+
+// Every clock is set 40 s ahead, and 40 s later the cluster follows. To its windows that is like waking from a suspension.
+// The collectors follow 3 s after it.
+func TestAJumpOfTheClustersTimeLosesNoWindow(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		const jump = 40 * time.Second
+		r.ahead.Store(int64(jump))
+		for r.nodes[1].Clock.Now().Sub(time.Now()) < jump/2 {
+			time.Sleep(time.Second)
+			r.prompt(0, normal)
+			for _, node := range r.nodes {
+				node.Clock.Observe(1, node.Clock.Wall(), time.Now(), 1)
+				node.Uptime.Extend(time.Hour) // From a peer that has yet to jump.
+			}
+			r.window = r.schedule.At(time.Now())
+		}
+		r.window++
+		for i := range seats * committees {
+			r.send(i/seats, i%seats, time.Since(r.closed())+3*time.Second, strong(3))
+		}
+		if got := r.result(); len(got.Alerts) != committees {
+			t.Errorf("%+v", got.Summary)
+		}
+	})
+}

@@ -113,6 +113,7 @@ func New(config Config) *Node {
 		Config: config, self: config.Mesh.Self(), peers: map[uint64]heartbeat{},
 		requests: make(chan *request, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
 	}
+	n.Uptime.clock = n.Clock
 	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
 	return n
 }

@@ -45,6 +45,8 @@ type rig struct {
 	// doubt, if set, is a span in which aggregator 2 knows no leader.
 	doubt  atomic.Pointer[[2]time.Time]
 	voters atomic.Pointer[[]uint64]
+	// ahead is how far the machines' wall clocks are.
+	ahead atomic.Int64
 	// stale, if set, is the state that an aggregator's report store goes by.
 	stale [6]atomic.Pointer[state.Head]
 
@@ -100,7 +102,7 @@ func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play
 }
 
 func (r *rig) newNode(ctx context.Context, id uint64) *Node {
-	now := clock.New(nil)
+	now := clock.New(func() time.Time { return time.Now().Add(time.Duration(r.ahead.Load())) })
 	now.Observe(1, time.Now(), time.Now(), 1)
 	head := func() *state.Head { return cmp.Or(r.stale[id].Load(), r.Head()) }
 	n := New(Config{

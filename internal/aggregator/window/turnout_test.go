@@ -154,19 +154,19 @@ func TestAViewThatIsBlindForWantOfOneReportWaitsAMoment(t *testing.T) {
 	})
 }
 
-// Two seats of every committee are a second late in one window, and 0.2 s late from then on. No line is ever in doubt.
+// Three seats of every committee are a second late in one window, and 0.2 s late from then on. No line is ever in doubt.
 func TestCollectorsThatMissedOneSetAreStillWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		first := r.window
 		for ; r.window < first+4; r.window++ {
 			slow := map[bool]time.Duration{true: time.Second, false: 200 * ms}[r.window == first]
 			for i := range seats * committees {
-				r.send(i/seats, i%seats, map[bool]time.Duration{true: slow}[i%seats < 2], weakFault())
+				r.send(i/seats, i%seats, map[bool]time.Duration{true: slow}[i%seats < 3], weakFault())
 			}
 		}
 		for r.window = first + 1; r.window < first+4; r.window++ {
-			if got := r.result(); len(got.Alerts) != committees {
-				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
+			if got := r.result(); len(got.Alerts) != committees || got.DegradedLines > 0 {
+				t.Errorf("window %d had %d alerts and %d degraded lines after %v", r.window-first, len(got.Alerts), got.DegradedLines, got.took)
 			}
 		}
 	})

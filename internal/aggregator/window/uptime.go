@@ -3,6 +3,9 @@ package window
 import (
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // Outage is the longest time without a leader that still counts as an election.
@@ -14,14 +17,30 @@ const Outage = 3 * time.Second
 type QuorumUptime struct {
 	mu          sync.Mutex
 	began, last time.Time
+	// clock, if set, is the cluster's. lastTime is what it showed at last, and jumped when it was last seen to jump.
+	clock            *clock.Clock
+	lastTime, jumped time.Time
 }
 
 // Extend notes that there is a leader and reports are taken now, and that the uptime is at least so
 // long. It returns the uptime. Call it well within each Outage.
+//
+// A jump of the cluster's time, as after a suspension, closes windows whose reports had no chance to come.
+// So it is an outage too, whatever peers say that have yet to jump.
 func (u *QuorumUptime) Extend(atLeast time.Duration) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := time.Now()
+	if u.clock != nil && u.clock.Known() {
+		shown := u.clock.Now()
+		if !u.lastTime.IsZero() && shown.Sub(u.lastTime)-now.Sub(u.last) > Outage {
+			u.began, u.jumped = now, now
+		}
+		u.lastTime = shown
+	}
+	if now.Sub(u.jumped) < wire.Cutoff {
+		atLeast = 0
+	}
 	if now.Sub(u.last) > Outage || now.Sub(u.began) < atLeast {
 		u.began = now.Add(-atLeast)
 	}
