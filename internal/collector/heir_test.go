@@ -2,11 +2,13 @@ package collector
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
@@ -168,4 +170,30 @@ func TestARepairIsNoAlertWhereverTheOtherLinesAre(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Another metric stopped long ago, or while it alerted, so the line's level was handed over as a spare.
+func TestAnHeirOfALineThatIsOffTakesEveryBaseline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 30.5}
+		b.tell(troubleOf(nil, l3))
+		b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 30.5, Now: 30.5, Noise: 0.02, Spare: true}}})
+		b.feedLevels(10, healthy, nil)
+		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `.{0,3}A+`)
+	})
+}
+
+func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, both, left := newBenchOn(t, data, nil), levels{"snr_margin_db": 30.5, "temperature": 40.5}, levels{"snr_margin_db": 30.5}
+		b.feedLevels(30, both, both)
+		b.feedLevels(30, left, left)
+		b.stop()
+		b = newBenchOn(t, data, nil)
+		b.feedLevels(5, left, left)
+		if got := b.offered(3); len(got.Baselines) != 2 || slices.ContainsFunc(got.Baselines, func(b wire.Baseline) bool { return b.Spare || b.Alerting }) {
+			t.Errorf("it offers %+v", got)
+		}
+	})
 }

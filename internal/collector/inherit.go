@@ -95,7 +95,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that. One that saw the line well needs no spare.
 		level, ok := levelOf(own, b.Metric)
-		wanted := wasUnsure || !b.Spare && (!ok || !level.Alerting || d.stage != witnessing)
+		wanted := wasUnsure || !ok || !b.Spare && (!level.Alerting || d.stage != witnessing)
 		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
 			continue
 		}

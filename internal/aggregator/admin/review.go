@@ -87,7 +87,11 @@ func (r *reviewer) watched(id uint32) int64 {
 
 // tooSoon reports whether so many windows are too few to learn a committee's lines, at the pace at which they
 // are polled now. A new collector cannot say so itself: it may not have heard of their slowest metric yet.
+// An operator who shortens the warm-up bounds that wait too.
 func (r *reviewer) tooSoon(committee int, watched int64) bool {
+	if r.next.Change.WarmUp < DefaultWarmUp && !within(r.head, learningPatience) {
+		return false
+	}
 	return r.polling[committee] > 1 && watched < learningPolls*r.polling[committee]
 }
 

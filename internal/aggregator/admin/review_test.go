@@ -118,6 +118,20 @@ func TestASuccessorIsAwaitedForAsLongAsMostMembersPollsTake(t *testing.T) {
 	}
 }
 
+func TestAShortWarmUpBoundsTheWaitForSlowPolls(t *testing.T) {
+	for warmUpMS, wait := range map[int64]bool{0: true, 10_000: false} {
+		head, constraints := newHead(t, 14)
+		stageFor(t, head, client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-0"}}, WarmUpMS: warmUpMS})
+		heard := append(answers(head, func(_, _ uint32) bool { return false }), Readiness{Collector: 0})
+		for i := range heard {
+			heard[i].Polling, heard[i].Known = 360, 1000
+		}
+		if head.Last = learningPatience; reviewStaged(head, constraints, heard).mustWait(head) != wait {
+			t.Errorf("with a warm-up of %d ms, waiting should be %v", warmUpMS, wait)
+		}
+	}
+}
+
 func TestRisksAreNamed(t *testing.T) {
 	for want, request := range map[string]client.ChangeRequest{
 		"it retires 279 of 280 lines": {Lines: []byte("line\nline-0\n")},
