@@ -11,6 +11,9 @@ import (
 // An acceptance says that a line's present state is normal. A collector may not have seen that
 // state yet: its poller is down or slow, or it was down itself. So for a metric with no recent
 // sample the acceptance stays pending, and applies to the next level that the metric shows.
+//
+// That level could be a later fault's. So nothing is pending for a line that had no active fault,
+// nor for a metric that has stopped, if the collector has seen the change in another.
 
 // unknownSerial stands for the last acceptance when the baselines do not say which they reflect.
 const unknownSerial = -1
@@ -28,14 +31,18 @@ type acceptance struct {
 // accept acts on the acceptances that are new to this collector, for the lines that
 // it already had: one from before a line came may be about an earlier fault. The caller holds the lock.
 func (c *Collector) accept(had []bool) {
-	done, due := c.accepted, map[int]bool{}
+	done, due := c.accepted, map[int]bool{} // whether each line was faulty
 	c.accepted = max(done, 0)
 	for _, duty := range c.lineTable.assignment.Duties() {
 		for _, a := range duty.Accepted {
 			c.accepted = max(c.accepted, a.Serial)
+			quiet := map[string]bool{}
+			for _, name := range a.Quiet {
+				quiet[name] = true
+			}
 			for _, name := range a.Lines {
 				if line, ok := c.lineTable.index[name]; ok && had[line] && done != unknownSerial && a.Serial > done {
-					due[line] = true
+					due[line] = due[line] || !quiet[name]
 				}
 				if a.Serial > c.absent[name].Since.UnixMilli() {
 					delete(c.absent, name)
@@ -43,12 +50,12 @@ func (c *Collector) accept(had []bool) {
 			}
 		}
 	}
-	for line := range due {
-		c.acceptLine(line)
+	for line, faulty := range due {
+		c.acceptLine(line, faulty)
 	}
 }
 
-func (c *Collector) acceptLine(line int) {
+func (c *Collector) acceptLine(line int, faulty bool) {
 	name := c.lineTable.lines[line]
 	d, unchecked := c.doubts[name], c.rechecks.holds(name)
 	delete(c.doubts, name)
@@ -65,7 +72,8 @@ func (c *Collector) acceptLine(line int) {
 	schedule := c.lineTable.assignment.Schedule()
 	recent := schedule.Start(schedule.LastClosed(c.now()))
 	for poll := range c.detector.Polls(line) {
-		if poll.Warm && (poll.Last.Before(recent) || poll.Last.Before(c.running)) {
+		unpolled, stopped := poll.Last.Before(recent) || poll.Last.Before(c.running), recent.Sub(poll.Last) > 2*poll.Interval
+		if faulty && poll.Warm && unpolled && (pending.Missed || !stopped) {
 			pending.Metrics[poll.Metric] = poll.Last
 		}
 	}

@@ -24,10 +24,12 @@ func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
 		restarts bool
 		back     levels
 		want     string
+		quiet    []string
 	}{
-		"the line has changed": {false, newProfile, `\.?\?+\.+`},
-		"a restart follows":    {true, newProfile, `\.?\?+\.+`},
-		"it has not changed":   {false, oldProfile, `\.+`},
+		"the line has changed":     {false, newProfile, `\.?\?+\.+`, nil},
+		"a restart follows":        {true, newProfile, `\.?\?+\.+`, nil},
+		"it has not changed":       {false, oldProfile, `\.+`, nil},
+		"nobody had seen a change": {false, newProfile, `.{0,5}A+`, []string{"L3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -35,7 +37,9 @@ func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
 				b := newBenchOn(t, data, nil)
 				b.feedLevels(60, oldProfile, oldProfile)
 				b.feedLevels(5, nil, nil)
-				b.assign(acceptingL3())
+				a := acceptingL3()
+				a.Accepted[0].Quiet = c.quiet
+				b.assign(a)
 				if b.feedLevels(5, nil, nil); c.restarts {
 					b.stop()
 					b = newBenchOn(t, data, nil)

@@ -202,7 +202,7 @@ func (c *Collector) stillDeparted(line int, d *doubt) bool {
 	own := c.detector.Baselines(line)
 	return slices.ContainsFunc(d.expected, func(b wire.Baseline) bool {
 		level, ok := levelOf(own, b.Metric)
-		return ok && departed(b, level.Bad) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
+		return ok && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
 	})
 }
 

@@ -179,7 +179,7 @@ func TestAnHeirOfALineThatIsOffTakesEveryBaseline(t *testing.T) {
 		b.tell(troubleOf(nil, l3))
 		b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 30.5, Now: 30.5, Noise: 0.02, Spare: true}}})
 		b.feedLevels(10, healthy, nil)
-		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `.{0,3}A+`)
+		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `.{0,5}A+`)
 	})
 }
 

@@ -52,7 +52,7 @@ func (j *levelJudge) improved(before, after []detect.Baseline, value func(detect
 	for _, old := range before {
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
-		if !ok || math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))) {
+		if !ok || !sameUnits(old, level) || math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))) {
 			continue
 		}
 		if better = j.better(level, from, to); !better {
@@ -89,6 +89,11 @@ func (j *levelJudge) mayBeRepair(before, after, causes []detect.Baseline) bool {
 		far := max(most-least, movedShare*math.Abs(old.Usual), movedNoises*old.Noise)
 		return old.Usual < least-far && level.Now < old.Usual || old.Usual > most+far && level.Now > old.Usual
 	})
+}
+
+// sameUnits is false once the config has given a metric another kind.
+func sameUnits(a, b detect.Baseline) bool {
+	return a.Reading == "" || b.Reading == "" || (a.Reading == "gauge") == (b.Reading == "gauge")
 }
 
 func levelOf(levels []detect.Baseline, metric string) (detect.Baseline, bool) {

@@ -112,6 +112,7 @@ func (c *Collector) save() error {
 	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		c.absent.expire(c.now())
 		sum := crc32.New(castagnoli)
 		saveErr := c.detector.Save(io.MultiWriter(w, sum))
 		saved := c.savedDoubts(sum.Sum32())

@@ -26,12 +26,16 @@ type Acceptance struct {
 	// Serial follows the time, so that it keeps growing after a restore.
 	Serial int64 `json:"serial"`
 	Accept
+	// Quiet lists, in order, those of its lines that had no active fault.
+	Quiet []uint32 `json:"quiet,omitempty"`
 }
 
 // Kind implements Command.
 func (*Accept) Kind() Kind { return 864 }
 
-func (a *Accept) apply(c *change) ([]byte, error) { return a.applyWith(c, a.after) }
+func (a *Accept) apply(c *change) ([]byte, error) {
+	return a.applyWith(c, func(earlier []Acceptance) []Acceptance { return a.after(earlier, c.head.Faults.Has) })
+}
 
 // acceptCrowding is an Accept that remembers only MaxAccepted lines in all.
 type acceptCrowding struct{ Accept }
@@ -76,14 +80,16 @@ func (a *Accept) following(earlier []Acceptance) Acceptance {
 
 // after returns the earlier acceptances that are still worth keeping, and then this one.
 // A line stays only in its latest, so together they are never larger than the inventory.
-func (a *Accept) after(earlier []Acceptance) (kept []Acceptance) {
+func (a *Accept) after(earlier []Acceptance, faulty func(line uint32) bool) (kept []Acceptance) {
 	next := a.following(earlier)
 	next.Lines = slices.Compact(slices.Sorted(slices.Values(a.Lines)))
+	next.Quiet = slices.DeleteFunc(slices.Clone(next.Lines), faulty)
+	again := func(line uint32) bool {
+		_, found := slices.BinarySearch(next.Lines, line)
+		return found
+	}
 	for _, old := range earlier {
-		old.Lines = slices.DeleteFunc(slices.Clone(old.Lines), func(line uint32) bool {
-			_, again := slices.BinarySearch(next.Lines, line)
-			return again
-		})
+		old.Lines, old.Quiet = slices.DeleteFunc(slices.Clone(old.Lines), again), slices.DeleteFunc(slices.Clone(old.Quiet), again)
 		if len(old.Lines) > 0 && !a.outlives(old) {
 			kept = append(kept, old)
 		}
@@ -99,15 +105,17 @@ func (h *Head) Acceptances(lines []uint32) (found []wire.Acceptance) {
 	}
 	wanted := lineset.NewBitmap(int(lines[len(lines)-1]) + 1)
 	wanted.Add(lines...)
-	for _, a := range h.Accepted {
-		var names []string
-		for _, id := range a.Lines {
+	named := func(ids []uint32) (names []string) {
+		for _, id := range ids {
 			if wanted.Has(id) {
 				names = append(names, h.Current.Inventory.Name(id))
 			}
 		}
-		if names != nil {
-			found = append(found, wire.Acceptance{Serial: a.Serial, Lines: names})
+		return names
+	}
+	for _, a := range h.Accepted {
+		if names := named(a.Lines); names != nil {
+			found = append(found, wire.Acceptance{Serial: a.Serial, Lines: names, Quiet: named(a.Quiet)})
 		}
 	}
 	return found

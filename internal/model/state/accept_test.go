@@ -11,7 +11,7 @@ import (
 func TestAcceptancesAreOrderedAndBounded(t *testing.T) {
 	var accepted []Acceptance
 	accept := func(atMS int64, lines ...uint32) {
-		accepted = (&Accept{Lines: lines, Mark: Mark{AtMS: atMS}}).after(accepted)
+		accepted = (&Accept{Lines: lines, Mark: Mark{AtMS: atMS}}).after(accepted, func(line uint32) bool { return line != 3 })
 	}
 	want := func(want ...wire.Acceptance) {
 		t.Helper()
@@ -20,7 +20,7 @@ func TestAcceptancesAreOrderedAndBounded(t *testing.T) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	}
-	first, second := wire.Acceptance{Serial: 100, Lines: []string{"line-1"}}, wire.Acceptance{Serial: 101, Lines: []string{"line-3"}}
+	first, second := wire.Acceptance{Serial: 100, Lines: []string{"line-1"}}, wire.Acceptance{Serial: 101, Lines: []string{"line-3"}, Quiet: []string{"line-3"}}
 	accept(100, 1, 2)
 	accept(90, 3) // A clock that is behind.
 	want(first, second)

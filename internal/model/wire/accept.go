@@ -6,4 +6,6 @@ type Acceptance struct {
 	// Serial grows with each acceptance. A collector acts on each once.
 	Serial int64    `json:"serial"`
 	Lines  []string `json:"lines"`
+	// Quiet names those of them that had no active fault, so that a collector can have missed nothing.
+	Quiet []string `json:"quiet,omitempty"`
 }

@@ -1,0 +1,31 @@
+package collector
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// The disk was lost, and the level fell before it had been learnt again. No collector alerts, so the cluster knows no fault.
+func TestKnownIssueAFaultThatBeginsWhileALineIsRelearntIsLearntAsNormal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5}
+		b.feedLevels(2, healthy, healthy)
+		got := story(b.feedLevels(60, healthy, levels{"snr_margin_db": 8.5}), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a line that fell from 20 dB to 8 reads %s", got)
+	})
+}
+
+// The line was repaired after its baselines were lost, and before the collector's first sample.
+func TestKnownIssueALineThatIsRepairedWhileNobodyHasItsBaselinesStaysBlind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchFor(t, "", assignment(0, names(0, 20)), detect.Low)
+		b.tell(troubleOf(l3, l3))
+		b.poll(2 * warmUp)
+		got := story(b.sent(), 3)
+		knownbug.Shows(t, !strings.Contains(got, "."), "a healthy line reads %s", got)
+	})
+}
