@@ -47,8 +47,8 @@ func TestACrashBetweenTheFilesOfASaveRaisesNoDoubt(t *testing.T) {
 		crashInASave(b, data, func() { b.detector.Relearn(0) })
 		b = newBenchOn(t, data, nil)
 		b.tell(troubleOf(l3, nil))
-		b.neverPasses(5, -15)
-		b.wantLast(l3, nil)
+		b.poll(5 * window)
+		b.wantLast(nil, nil)
 	})
 }
 

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -24,7 +25,8 @@ func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
 				wantStory(t, old.feedLevels(10, healthy, faulty), 3, `.*A`)
 				wantStory(t, old.feedLevels(5, healthy, rest), 3, `.*\?`)
 				b := heirOf(t, old, nil)
-				wantStory(t, b.feedLevels(150, rest, rest), 3, `\?+`)
+				wantStory(t, b.feedLevels(20, rest, levels{"temperature": 900.5}), 3, `\?*A+`) // A second fault passes.
+				wantStory(t, b.feedLevels(150, rest, rest), 3, `A?\?+`)
 				wantStory(t, b.feedLevels(10, healthy, faulty), 3, `\?*A+`)
 				wantStory(t, b.feedLevels(60, healthy, healthy), 3, `.*\.{10}`)
 			})
@@ -94,14 +96,14 @@ func TestAnHeirCountsTheLossOfALineThatHasBaselinesToo(t *testing.T) {
 
 func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// count polls twelve times a window a counter that is refreshed at every fourth poll.
+		// count polls four times a window a counter that is refreshed at every fourth poll.
 		polls := 0
 		count := func(b *bench, windows int) string {
 			from := len(b.sent())
-			for range 12 * windows {
+			for range 4 * windows {
 				polls++
-				b.write("in_octets_total,line=L3 value=%d", polls/4*1_000_000)
-				time.Sleep(window / 12)
+				b.write("in_octets_total,line=L3 value=%d", 1_000_000_000+polls/4*1_000_000+polls/4*7919%20000)
+				time.Sleep(window / 4)
 			}
 			return story(b.sent()[from:], 3)
 		}
@@ -111,7 +113,10 @@ func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
 		b.tell(troubleOf(nil, l3))
 		b.feedLevels(10, nil, nil)
 		b.tell(troubleOf(nil, nil))
-		wantLetters(t, count(b, 30), `\?{0,3}\.+`)
+		wantLetters(t, count(b, 100), `\?{0,3}\.+`)
+		if got := b.offered(3).Baselines[0]; math.Abs(got.Now-got.Usual) > got.Usual/20 {
+			t.Errorf("a steady rate reads as %+v", got)
+		}
 	})
 }
 

@@ -107,3 +107,23 @@ func TestARelapseIsAskedAboutInEveryTurnHoweverManyFaultsStand(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryStandingFaultIsRenewedInTurn(t *testing.T) {
+	replica := newRig(t).replica
+	lines := replica.Head().Current.Committees[0].Lines
+	var alerts []wire.Alert
+	kept := &state.KeepExpected{Revision: replica.Head().Revision, Asked: replica.Head().Last + 1, Lines: map[uint32]wire.Expected{}}
+	for _, line := range lines {
+		alerts, kept.Lines[line] = append(alerts, wire.Alert{Line: line, E: 255}), wire.Expected{Complete: true}
+	}
+	replica.Must(t, state.NewDecide(kept.Asked, 1, alerts, nil, nil, 0), &state.AppendRecord{Window: kept.Asked}, kept)
+	asked := map[uint32]bool{}
+	for turn := range 384 / calm.every {
+		for _, position := range calm.wanted(replica.Head().Faults, lines, turn, func(uint32) bool { return false }) {
+			asked[position] = true
+		}
+	}
+	if len(asked) != len(lines) {
+		t.Errorf("%d of %d faults are renewed in 384 windows", len(asked), len(lines))
+	}
+}

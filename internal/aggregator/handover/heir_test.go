@@ -63,7 +63,7 @@ func takeOver(t *testing.T, spares bool) {
 				}
 			}
 			t.Logf("the old collector and the heir: %v faults are clear, %v are missed that the other has, and %v windows alert after the repair", kept, lost, afterRepair)
-			if lost[1] > lost[0]+lines/500 || afterRepair[1] > afterRepair[0]+lines/250 {
+			if lost[1] > 0 || afterRepair[1] > afterRepair[0]+lines/250 {
 				t.Fail()
 			}
 		})

@@ -1,0 +1,13 @@
+# Successors with no poller ended a fault
+
+Found by the tester of the collector.
+
+**How it showed.** Two of three collectors were replaced by ones that probed, but had no poller yet. A line at 2 dB read healthy.
+
+**Cause.** The probes' verdicts used up the trial of a baseline that never had a sample.
+
+**Fix.** See [the rule for heirs](bug-edge-move-clears-stopped-metric.md). The line is blind until the pollers run, and then alerts.
+
+**Test.** `TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault`.
+
+**Cost.** None. The successors still take their seats, since their probes are samples.
