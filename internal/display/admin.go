@@ -40,7 +40,7 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	if p.PerLine != 0 {
 		committees += " of " + number(p.PerLine)
 	}
-	fmt.Fprintf(w, "%-20s %s, %s, %.2g%% chance of capture\n", "result", committees, count(p.Spares, "spare"), 100*p.CaptureProbability)
+	fmt.Fprintf(w, "%-20s %s, %s, %s chance of capture\n", "result", committees, count(p.Spares, "spare"), chance(p.CaptureProbability))
 	if p.Doubtful > 0 {
 		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "doubtful spares", p.Doubtful)
 	}

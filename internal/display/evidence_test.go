@@ -32,3 +32,9 @@ func TestASilenceIsListedTruly(t *testing.T) {
 		t.Errorf("got %q and %v", out.String(), err)
 	}
 }
+
+func TestACertainCaptureIsAHundredPercent(t *testing.T) {
+	if got := chance(1) + " " + chance(0.996) + " " + chance(0.00075); got != "100% 100% 0.075%" {
+		t.Error(got)
+	}
+}

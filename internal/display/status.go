@@ -51,8 +51,8 @@ func overview(w io.Writer, s client.Status) {
 	if s.Epoch != 0 {
 		fmt.Fprintf(w, "epoch        %d: %s in %s of %d\n", s.Epoch, count(s.Lines, "line"), count(s.Committees, "committee"), s.PerLine)
 		fmt.Fprintf(w, "collectors   %d of %d heard, %d quarantined\n", s.CollectorsHeard, s.Collectors, s.Quarantined)
-		fmt.Fprintf(w, "capture      %.2g%% chance that some committee has a lying majority, if %.3g%% lie\n",
-			100*s.CaptureProbability, 100*s.Compromised)
+		fmt.Fprintf(w, "capture      %s chance that some committee has a lying majority, if %.3g%% lie\n",
+			chance(s.CaptureProbability), 100*s.Compromised)
 	}
 	fmt.Fprintln(w)
 }
@@ -93,4 +93,12 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 		fmt.Fprintf(w, "No difference in the undecided lines, or in %s.\n", count(v.LateLists, "late list"))
 	}
 	return nil
+}
+
+// chance gives a probability as a percentage of two digits, or as 100%.
+func chance(p float64) string {
+	if p >= 0.995 {
+		return "100%"
+	}
+	return fmt.Sprintf("%.2g%%", 100*p)
 }
