@@ -27,7 +27,7 @@ type Incident struct {
 	Lines      int `json:"lines"`
 	BlindLines int `json:"blind_lines"`
 	PeakLines  int `json:"peak_lines"`
-	// Window is the one that opened it.
+	// Window is the one that opened it, or brought it back after it was resolved. Opened is that window's end.
 	Window     int64     `json:"window"`
 	Opened     time.Time `json:"opened"`
 	Updated    time.Time `json:"updated"`
@@ -35,12 +35,12 @@ type Incident struct {
 	Flapping   bool      `json:"flapping"`
 	Flaps      int       `json:"flaps"`
 	MergedInto uint64    `json:"merged_into,omitempty"`
-	// Reason is that of its strongest line, as it opened.
+	// Reason is that of its strongest line, as it opened or last relapsed.
 	Reason
 
 	Acknowledged *Stamp `json:"acknowledged,omitempty"`
 	Notes        []Note `json:"notes,omitempty"`
-	// SilencedBy is the id of a silence that is in force, or 0.
+	// SilencedBy is the id of one of the silences that cover all its affected lines, or 0.
 	SilencedBy uint64 `json:"silenced_by,omitempty"`
 }
 
@@ -140,13 +140,13 @@ func (c *Client) IncidentEvents(ctx context.Context, id uint64) iter.Seq2[Event,
 	return list[Event](ctx, c, incidentPath(id, "/events"), nil)
 }
 
-// IncidentEvidence yields what the collectors said of an incident's strongest lines as it opened.
+// IncidentEvidence yields what the collectors said of an incident's strongest lines as it opened or last relapsed.
 func (c *Client) IncidentEvidence(ctx context.Context, id uint64) iter.Seq2[Evidence, error] {
 	return list[Evidence](ctx, c, incidentPath(id, "/evidence"), nil)
 }
 
 // Acknowledge takes an incident, in the operator's name. The first acknowledgement
-// stands, until the incident escalates, widens, or comes back after it was resolved.
+// stands, until the incident escalates, widens, comes back after it was resolved, or outlasts a silence.
 func (c *Client) Acknowledge(ctx context.Context, id uint64) (Incident, error) {
 	return post[Incident](ctx, c, incidentPath(id, "/acknowledge"), struct{}{})
 }

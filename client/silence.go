@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Silence keeps the incidents that lie wholly within a place from paging. It changes no alert set.
+// Silence keeps the lines of a place from paging. It changes no alert set.
 type Silence struct {
 	ID uint64 `json:"id"`
 	// State is "pending", "active", "expired" or "lifted".

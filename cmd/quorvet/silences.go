@@ -48,7 +48,7 @@ type silenceCommand struct {
 }
 
 func (silenceCommand) Help() string {
-	return `Incidents that lie wholly within the place do not page. They are still recorded, and no alert set changes.
+	return `An incident does not page while all its affected lines are in silenced places. It is still recorded, and no alert set changes.
 
 Example:
 
