@@ -6,6 +6,6 @@
 
 **Cause.** Only the merged incident was changed.
 
-**Fix.** The survivor gets the notes, and an event `absorbed` that names the other incident, who had acknowledged it, and its notes. The acknowledgement does not pass on, since the survivor is wider.
+**Fix.** The survivor gets the notes, and an event `absorbed` that names the other incident, who had acknowledged it, and its notes. The acknowledgement does not pass on, since the survivor is wider. A note that is added to the merged incident afterwards goes to both.
 
-**Tests.** `TestTheSurvivorOfAMergeHasTheOthersNotes`.
+**Tests.** `TestTheSurvivorOfAMergeHasTheOthersNotes`, `TestANoteThatComesJustAfterAMergeReachesTheSurvivor`.

@@ -280,7 +280,7 @@ paths:
     get:
       operationId: incidentEvidence
       tags: [reader]
-      summary: What the collectors said of its strongest lines as it opened.
+      summary: What the collectors said of its strongest lines as it opened or last relapsed.
       parameters:
         - {$ref: '#/components/parameters/id'}
         - {$ref: '#/components/parameters/cursor'}
@@ -295,7 +295,7 @@ paths:
     post:
       operationId: acknowledge
       tags: [operator]
-      summary: Take an incident. The first acknowledgement stands, until the incident escalates, widens or reopens.
+      summary: Take an incident. The first acknowledgement stands, until the incident escalates, widens, reopens or outlasts a silence.
       parameters:
         - {$ref: '#/components/parameters/id'}
       responses:
@@ -813,19 +813,19 @@ components:
         blind_lines: {type: integer, format: int64, description: "Those of lines that have no verdict."}
         peak_lines: {type: integer, format: int64}
         window: {type: integer, format: int64, description: "The window that opened it."}
-        opened: {type: string, format: date-time}
+        opened: {type: string, format: date-time, description: "When it opened, or came back after it was resolved."}
         updated: {type: string, format: date-time}
         ended: {type: string, format: date-time}
         flapping: {type: boolean}
         flaps: {type: integer, format: int64}
         merged_into: {type: integer, format: int64}
-        metric: {type: string, description: "Why its strongest line alerted as it opened, as a majority of its collectors say. The four fields are left out if they do not."}
+        metric: {type: string, description: "Why its strongest line alerted as it opened or last relapsed, as a majority of its collectors say. The four fields are left out if they do not."}
         value: {type: number}
         expected: {type: number, description: "The baseline or limit that the value passed."}
         why: {type: string, description: "The same for people."}
         acknowledged: {$ref: '#/components/schemas/Stamp'}
         notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
-        silenced_by: {type: integer, format: int64, description: "A silence in force."}
+        silenced_by: {type: integer, format: int64, description: "One of the silences that together cover all its affected lines."}
     IncidentPage:
       type: object
       required: [items]

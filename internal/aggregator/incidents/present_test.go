@@ -104,3 +104,19 @@ func TestALongOutageHoldsUpNoNewFault(t *testing.T) {
 		}
 	})
 }
+
+func TestANoteThatComesJustAfterAMergeReachesTheSurvivor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		c.Lead()
+		c.Play(1, append(slices.Clone(port), 500)...)
+		c.Play(1, incidentstest.Lines(0, 960, 1)...)
+		note := &state.AddNote{Incident: 2, Note: incident.Note{Stamp: incident.Stamp{By: "ada", At: time.Now()}, Text: "crew sent"}}
+		c.Must(t, note, note)
+		for id := range incident.ID(2) {
+			if notes := must.Get(c.Incident(id+1, time.Now())).Notes; len(notes) != 1 {
+				t.Errorf("incident %d has the notes %v", id+1, notes)
+			}
+		}
+	})
+}

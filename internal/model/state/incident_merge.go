@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,11 +14,9 @@ func (c *change) absorb(id incident.ID, window int64) error {
 	if err != nil {
 		return err
 	}
-	survivor := merged
-	for survivor.MergedInto != 0 {
-		if survivor, err = readIncident(c.tx, survivor.MergedInto); err != nil {
-			return err
-		}
+	survivor, err := c.survivor(merged)
+	if err != nil {
+		return err
 	}
 	survivor.Notes = append(survivor.Notes, merged.Notes...)
 	slices.SortStableFunc(survivor.Notes, func(a, b incident.Note) int { return a.At.Compare(b.At) })
@@ -35,4 +34,31 @@ func (c *change) absorb(id incident.ID, window int64) error {
 		return err
 	}
 	return c.save(tableIncidents.key(uint64(survivor.ID)), survivor)
+}
+
+// survivor returns the incident that another has become part of.
+func (c *change) survivor(i *incident.Incident) (_ *incident.Incident, err error) {
+	for err == nil && i.MergedInto != 0 {
+		i, err = readIncident(c.tx, i.MergedInto)
+	}
+	return i, err
+}
+
+// addThroughMerge is add, and gives a note on a merged incident to the survivor too. Its author may not have seen the merge.
+func (a *AddNote) addThroughMerge(c *change, repeats func([]incident.Note) bool) ([]byte, error) {
+	before, err := c.incident(a.Incident)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.add(c, repeats); err != nil || before.MergedInto == 0 || repeats(before.Notes) {
+		return nil, err
+	}
+	survivor, err := c.survivor(before)
+	if errors.Is(err, ErrNoIncident) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	survivor.Notes = append(survivor.Notes, a.Note)
+	return nil, c.annotate(survivor, incident.EventNoted, a.Stamp, a.Text)
 }

@@ -49,13 +49,13 @@ func (*AddNote) Kind() Kind { return 768 }
 
 func (a *AddNote) apply(c *change) ([]byte, error) {
 	if a.Key == "" {
-		return a.add(c, a.repeatsLast)
+		return a.addThroughMerge(c, a.repeatsLast)
 	}
 	key, noted, err := c.earlierRequest("note", a.By, a.Key, a.Incident, a.Text)
 	if err != nil || noted != 0 {
 		return nil, err
 	}
-	if _, err := a.add(c, func([]incident.Note) bool { return false }); err != nil {
+	if _, err := a.addThroughMerge(c, func([]incident.Note) bool { return false }); err != nil {
 		return nil, err
 	}
 	return nil, c.save(key, a.Incident)
