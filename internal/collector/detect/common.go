@@ -13,6 +13,9 @@ const (
 	commonWithin = 2000
 	commonFor    = 12 * time.Hour
 
+	// It takes outageLines for bursts that end together to be one outage.
+	outageLines = 3
+
 	// With no tolerance, it takes only shiftShare of the lines to show that levels shift and stay.
 	shiftShare = 0.1
 
@@ -65,6 +68,7 @@ func (m *metric) advance() {
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	var c common
+	outage := m.sharedOutage()
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline
 		if s.Reader.LastTime == 0 {
@@ -72,7 +76,7 @@ func (m *metric) advance() {
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		for check := range all {
-			if t := &s.Counts[check].History.Healthy; t.Samples > 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1) {
+			if t := &s.Counts[check].History.Healthy; t.Samples > 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1 && !outage(s)) {
 				all[check].add(t, s.Reader.Interval)
 			}
 		}
@@ -112,6 +116,24 @@ func (m *metric) advance() {
 	}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
+}
+
+// sharedOutage returns a test of whether a series' last burst ended with many of the others'. That was one outage, and no habit of the lines.
+func (m *metric) sharedOutage() func(*series) bool {
+	slot := func(s *series) int64 { return s.BurstEnd / int64(max(s.Reader.Interval, float32(time.Second))) }
+	ends, bursting := map[int64]int{}, 0
+	for i := range m.series {
+		if s := &m.series[i]; s.BurstEnd != 0 {
+			ends[slot(s)], bursting = ends[slot(s)]+1, bursting+1
+		}
+	}
+	return func(s *series) bool {
+		if s.BurstEnd == 0 {
+			return false
+		}
+		together := ends[slot(s)] + max(ends[slot(s)-1], ends[slot(s)+1])
+		return together >= outageLines && float64(together) > commonShare*float64(bursting)
+	}
 }
 
 // habitual reports whether a series of a restless metric is one of those that keep leaving their baselines, and does no more than that now.

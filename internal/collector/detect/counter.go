@@ -38,9 +38,10 @@ type reader struct {
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
-type kinds struct{ gauges, counters, sureCounters int }
+type kinds struct{ all, gauges, counters, sureCounters int }
 
 func (k *kinds) add(r *reader) {
+	k.all++
 	k.gauges += int(oneIf(r.wanders()))
 	k.counters += int(oneIf(r.climbs()))
 	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
@@ -49,9 +50,15 @@ func (k *kinds) add(r *reader) {
 // mixed reports whether gauges share their name with a fair number of counters.
 func (k kinds) mixed() bool { return k.sureCounters >= 2 && 10*k.sureCounters > k.gauges }
 
+// amongCounters reports whether a series that lies still is likely to be an idle counter. A few lines that have risen a few times do not show that.
+func (m *metric) amongCounters() bool {
+	k := m.kinds
+	return k.counters >= 2 && k.counters > 3*k.gauges && (m.counterName || k.sureCounters >= 2 && 50*k.counters > k.all || 10*k.counters > k.all)
+}
+
 // warnOfKind names, once, a metric that is taken for a counter only because it rises. No test can tell it from a rising gauge.
 func (m *metric) warnOfKind(warnings []string) []string {
-	if m.warnedOfKind || m.config.Kind == Gauge || m.config.Kind == Counter || m.kinds.sureCounters == 0 || m.counterName {
+	if m.warnedOfKind || m.config.Kind == Gauge || m.config.Kind == Counter || m.kinds.sureCounters == 0 && !m.amongCounters() || m.counterName {
 		return warnings
 	}
 	m.warnedOfKind = true
@@ -67,7 +74,7 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 	}
 	peers, last := m.kinds, r.LastValue
 	known := peers.counters+peers.gauges >= 2
-	amongCounters := known && peers.counters > 3*peers.gauges
+	amongCounters := m.amongCounters()
 	likely := amongCounters || peers.mixed() || !known && m.counterName
 	if r.Rises+r.Falls >= mostMoves && r.Counter {
 		r.Rises, r.Falls = r.Rises/2, r.Falls/2 // A smooth gauge rises for hours, so a counter is never settled.

@@ -138,3 +138,13 @@ func TestACounterThatWasTakenForAGaugeIsCorrected(t *testing.T) {
 		b.sighted(200, s)
 	}
 }
+
+func TestTwoLinesThatRiseMakeNoCounterOfTheRest(t *testing.T) {
+	b := newBench(t, 200, Config{})
+	b.metric = "adslAtucChanCurrTxRate"
+	s := polled(func(line, second int) float64 {
+		return 50_000 + 200*float64(min(second/200, 3))*oneIf(line == 10 || line == 11)
+	})
+	b.quiet(100, s)
+	b.within(3, with(polled(constant(10_000)), s))
+}

@@ -63,7 +63,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, false
 	}
 	if s.neverLive(m) {
-		if b.Last != 0 {
+		if b.Last != b.Level {
 			s.forgetBaseline()
 		}
 		return 0, false
@@ -100,6 +100,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if told, doubtful = t.follow(p, told, elapsed); told < p && read {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
+	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
 	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
@@ -114,10 +115,11 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	return told * oneIf(warm), doubtful
 }
 
-// neverLive reports whether a series has only ever been zero, where that is the reading of a dead line. Its first signs of life are no fault.
+// neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
 func (s *series) neverLive(m *metric) bool {
 	b := &s.Baseline
-	return b.Level == 0 && b.Noise == 0 && !s.Departed && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live)
+	zero := b.Level == 0 && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live)
+	return b.Noise == 0 && !s.Departed && (zero || b.Level == noLight && m.quantity == decibels)
 }
 
 // endExcursions drops what was counted against a level that has moved.

@@ -64,6 +64,11 @@ func (h *history) advance(alerting, inBurst bool) {
 	}
 }
 
+// skip ends one of the first windows, which would alert if more were known. It teaches nothing, and nor does its burst.
+func (h *history) skip(inBurst bool) {
+	h.Fresh, h.Spoilt, h.Windows = tally{}, inBurst, min(h.Windows+1, WarmUp)
+}
+
 // share returns a generous estimate of the share of the series' samples that are bad.
 func (h *history) share() float64 {
 	bad := float64(h.Healthy.Bad)

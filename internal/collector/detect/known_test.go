@@ -42,13 +42,14 @@ func TestKnownIssueARiseOfAnErraticMetricIsMissed(t *testing.T) {
 	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy at a thousand times the level", healthy)
 }
 
-func TestKnownIssueAModerateRiseReadsHealthyWhileItMayBeASpell(t *testing.T) {
+// A download gives the same samples until it ends.
+func TestKnownIssueAModerateRiseWaitsToOutlastASpell(t *testing.T) {
 	b := newBench(t, 20, Config{})
-	b.metric = "rtt_ms"
+	b.metric, b.alert = "rtt_ms", alertAt
 	s := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
 	b.quiet(100, s)
-	healthy := b.healthyOf(100, with(plus(s, 8), s))
-	knownbug.Shows(t, healthy > 10, "%d windows are healthy after the delay rose by 40%%", healthy)
+	alerts := b.alertsOf(30, with(plus(s, 8), s))
+	knownbug.Shows(t, alerts == 0, "%d windows alert in the five minutes after the delay rose by 40%%", alerts)
 }
 
 // A healthy line may lose three probes in a row once in a million polls.

@@ -69,12 +69,16 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 		s.Reach = reached
 	}
 	c := &s.Counts[limit]
+	bursts := c.History.Fresh.Past[1]
 	p := c.testTrains(badness, total, t.follows, func(inTrain bool) law {
 		if inTrain {
 			return m.law(limit, m.allowed(), t.shortest)
 		}
 		return m.law(limit, m.allowed(), cmp.Or(s.Reader.Interval, math.MaxFloat32))
 	})
+	if c.History.Fresh.Past[1] > bursts {
+		s.BurstEnd = s.Reader.LastTime - int64(c.Clean)*int64(s.Reader.Interval)
+	}
 	// The evidence of partial loss is that of many windows, and this one may have none.
 	if e := &s.Episode; e.Weight > 0 && (weight == 0 || m.role == success && c.Outage < faultEvidence/2) {
 		sum, weight = e.Mean, 1
@@ -103,8 +107,13 @@ func (e *episode) add(v, bad float64) {
 // dark reports whether a signal has had no light in any sample. Its line is then unreachable, like one that has never answered.
 func (s *series) dark(m *metric, values []float64) bool {
 	lit := func(v float64) bool { return v != noLight && !math.IsInf(v, -1) }
-	if s.Reach = untried; m.quantity == decibels && m.config.Bad == Low && s.Baseline.Age == 0 && !slices.ContainsFunc(values, lit) {
+	switch {
+	case m.quantity == decibels && m.config.Bad == Low && s.Baseline.Age == 0 && !slices.ContainsFunc(values, lit):
 		s.Reach = unreached
+	case s.Reach == unreached:
+		s.Reach = justReached
+	default:
+		s.Reach = untried
 	}
 	return s.Reach == unreached
 }

@@ -298,3 +298,40 @@ func TestStrayLossesAfterARepairDoNotBringTheAlertBack(t *testing.T) {
 	b.alertsOf(6, strays)
 	b.sighted(100, strays)
 }
+
+func TestALinesFirstLightStartsItsOtherBaselinesAfresh(t *testing.T) {
+	for _, early := range []int{0, 3} { // Windows by which the laser is on before light is received.
+		b := newBench(t, 1, Config{})
+		b.metric = "rx_power_dbm"
+		laser, _ := b.Metric("tx_power_dbm")
+		heat, _ := b.Metric("laser_temperature")
+		s := func(line, second int) float64 {
+			on, lit := oneIf(second >= 600-10*early), oneIf(second >= 600)
+			b.Observe(line, laser, timeOf(second), noLight+on*(42.5+0.1*b.random.NormFloat64()))
+			b.Observe(line, heat, timeOf(second), 15+lit*(30+0.1*b.random.NormFloat64()))
+			return noLight + lit*(20+0.1*b.random.NormFloat64())
+		}
+		b.blind(60, s)
+		b.quiet(WarmUp+5, s)
+		b.sighted(50, s)
+	}
+}
+
+func TestAnUnusedSignalBlindsOnlyALineWithNoSignOfLife(t *testing.T) {
+	for other, live := range map[string]bool{"probe_success": true, "snr_margin_db": true, "supply_volts": false} {
+		for unused, value := range map[string]float64{"snr_margin_band3_db": 0, "lane4_rx_power_dbm": noLight} {
+			b := newBench(t, 4, Config{})
+			b.metric = unused
+			id, _ := b.Metric(other)
+			s := func(line, second int) float64 {
+				b.Observe(line, id, timeOf(second), 1)
+				return value
+			}
+			if b.quiet(WarmUp, s); live {
+				b.sighted(50, s)
+			} else {
+				b.blind(50, s)
+			}
+		}
+	}
+}

@@ -134,7 +134,7 @@ func (t *sideTest) outsideNow() bool {
 		}
 		reach := t.reach(side)
 		if t.nearerTheFault() {
-			reach = min(reach, t.series.Fault.Bounds[side])
+			reach = min(reach, max(t.series.Fault.Bounds[side], t.m.tolerance(t.level)+t.least))
 		}
 		if t.unread() || t.dead(last) || move > reach && !(side == low && t.mostlyZero) {
 			return true
@@ -211,6 +211,9 @@ func (s *series) acceptOverdue(m *metric, at moment) {
 // wake takes the first answer of the series' line. What was learnt of a dead line says nothing of a live one.
 // But it may be only the probe that did not work, so a baseline is kept if it shows a fault, or was a live line's.
 func (s *series) wake(m *metric, start int64) {
+	if !m.limited() && s.Reach == justReached { // It is the light that woke the line, and has only now begun to learn.
+		return
+	}
 	b := &s.Baseline
 	held := s.HeldSince != 0 && s.HeldSince < start || s.Fault.Unsteady
 	move := b.Last - b.Level

@@ -248,3 +248,15 @@ func TestADecayWithNoToleranceIsNotFollowed(t *testing.T) {
 		b.sighted(100, b.noisy)
 	}
 }
+
+func TestStatingAToleranceEndsTheAlertOfAChangeWithinIt(t *testing.T) {
+	b := newMargins(t, Config{})
+	b.alerting(20, b.margin(16))
+	data := saved(t, b.Detector)
+	b.Detector = New(tolerant(6), testWindow)
+	if err := b.Load(data); err != nil {
+		t.Fatal(err)
+	}
+	b.alertsOf(backAfter, b.margin(16))
+	b.sighted(100, b.margin(16))
+}

@@ -66,7 +66,11 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	if m.stated() {
 		y.stated = tolerance
 	} else if y.count = m.mayCountUse(b); y.count {
-		y.tolerance[high] = max(tolerance, fewCounts*unit, countMargin*math.Sqrt(size*unit))
+		spread := math.Sqrt(size * unit)
+		if m.quantity != usage { // It may be a measurement, which is far steadier.
+			spread = min(spread, 4*b.Noise)
+		}
+		y.tolerance[high] = max(tolerance, fewCounts*unit, countMargin*spread)
 		if b.Steps == trustedSteps || b.Zeros > 0.3 || b.Least < unit && b.Age >= WarmUp || m.quantity == usage {
 			y.tolerance[low] = y.tolerance[high]
 		}

@@ -40,6 +40,7 @@ type series struct {
 	Sides    [2]excursion
 	Reach    reach
 	Episode  episode
+	BurstEnd int64   // of its last burst past the limit
 	OneProbe float32 // the smallest step of a loss ratio, or 0
 
 	Until     int64   // the last verdict stands in windows that end by then
@@ -144,7 +145,9 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		s.HeldSince = 0
 	}
 	for check := range s.Counts {
-		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
+		if c := &s.Counts[check]; check == limit && tests == 0 && p > 0 && p <= alertAt {
+			c.History.skip(c.Run > 0)
+		} else if c.History.Fresh.Samples > 0 {
 			c.History.advance(alerting || check != limit && s.Fault.Probation > 0, c.Run > 0)
 		}
 	}

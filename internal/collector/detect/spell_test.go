@@ -172,3 +172,20 @@ func TestARiseAsSteadyAsANewRouteIsNoSpell(t *testing.T) {
 		b.alerting(50, with(plus(s, 20), s))
 	}
 }
+
+// The cluster hands over the baselines of blind lines, and so a move cannot make the rise normal.
+func TestARiseThatOutlastsMostSpellsIsBlindUntilItAlerts(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "rtt_ms"
+	s := func(int, int) float64 { return 30 + b.random.NormFloat64() }
+	b.quiet(100, s)
+	slow := with(plus(s, 20), s)
+	b.quiet(4, slow)
+	b.blind(10, slow)
+	b.sighted(50, s)
+	b.quiet(4, slow)
+	if healthy := b.healthyOf(100, slow); healthy > 0 {
+		t.Errorf("%d windows are healthy", healthy)
+	}
+	b.alerting(10, slow)
+}

@@ -312,4 +312,8 @@ func TestAWholeNumberThatIsNoCountHasTheUsualTolerance(t *testing.T) {
 		b.quiet(100, s)
 		b.alerting(100, with(plus(s, 11), s))
 	}
+	b := newBench(t, 20, Config{}) // It may be a count, but is far steadier than one of calls.
+	s := func(int, int) float64 { return math.Round(40 + 0.4*b.random.NormFloat64()) }
+	b.quiet(100, s)
+	b.alerting(100, with(plus(s, 28), s))
 }

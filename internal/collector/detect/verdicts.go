@@ -12,6 +12,8 @@ type verdict struct {
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
 	// has never worked, has only failed since a gap, or is withheld.
 	unknown bool
+	// unlit says that a signal has only ever been that of a dead line. That is unknown too, unless the line is alive: it answers, or has another signal.
+	unlit, alive bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
 
@@ -51,11 +53,14 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
 	if current {
-		to.unknown = to.unknown || s.Reach == unreached || s.unwatched || s.Withheld
+		unlit := m.role == noRole && (s.Reach == unreached || m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m))
+		to.unlit = to.unlit || unlit
+		to.alive = to.alive || m.role != noRole && s.Reach >= justReached || m.config.Bad == Low && s.Baseline.Age >= seeds && !unlit
+		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld
 		to.waking = to.waking || s.Reach == justReached && !s.Told
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0 || current && m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m)
+		to.unknown = to.unknown || s.HeldSince != 0
 		return
 	}
 	other := cause{s.tell(), id, s.Value, s.Expected}
@@ -78,7 +83,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 // A line with a metric that is unknown may alert, but is never called healthy.
 func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
-	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || of.unknown && v.p[line] > alertAt {
+	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || of.unlit && !of.alive) && v.p[line] > alertAt {
 		v.p[line] = math.NaN()
 	}
 }
