@@ -6,7 +6,7 @@ Found by a second tester of the clients and connectors.
 
 **Cause.** A signal that had only read 0 was taken to show a dead line.
 
-**Fix.** It does so only if the line neither answers nor has another signal.
+**Fix.** It does so only if the line neither answers nor has another signal. A receiver with no light is taken for unused only if the line answers.
 
 **Test.** `TestAnUnusedSignalBlindsOnlyALineWithNoSignOfLife`.
 

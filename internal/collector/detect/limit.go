@@ -49,6 +49,9 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 		works = works || bad < 1
 		if m.role == lossRatio || m.role == lossPercent {
 			bad, before = s.weighLoss(bad, m.pastLimit(before)), v
+			if bad >= burstShare && s.Reader.Interval < float32(m.burst()) { // A burst may go on more often than such a share, so only its length tells.
+				bad = 1
+			}
 		}
 		if !works {
 			continue

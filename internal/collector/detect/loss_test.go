@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -327,10 +328,30 @@ func TestAnUnusedSignalBlindsOnlyALineWithNoSignOfLife(t *testing.T) {
 				b.Observe(line, id, timeOf(second), 1)
 				return value
 			}
-			if b.quiet(WarmUp, s); live {
+			if b.quiet(WarmUp, s); live && (value == 0 || other == "probe_success") {
 				b.sighted(50, s)
 			} else {
 				b.blind(50, s)
+			}
+		}
+	}
+}
+
+func TestSteadyLossAlertsAtAnyPaceOfPolls(t *testing.T) {
+	for _, polls := range []int{10, 40, 80, 200} { // in a window
+		for _, percent := range []float64{30, 50, 60, 100} {
+			b := newBench(t, 5, Config{})
+			id, _ := b.Metric("percent_packet_loss")
+			p := 1.0
+			for window := range 36 {
+				for poll := range polls * 5 {
+					at := timeOf(10 * window).Add(testWindow * time.Duration(poll/5) / time.Duration(polls))
+					b.Observe(poll%5, id, at, percent*oneIf(poll%5 == 0 && window >= 30))
+				}
+				p = b.next(constant(noSample))[0]
+			}
+			if !(p <= clearAt) {
+				t.Errorf("%g%% loss at %d polls a window has p = %g after a minute", percent, polls, p)
 			}
 		}
 	}

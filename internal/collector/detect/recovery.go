@@ -136,7 +136,7 @@ func (t *sideTest) outsideNow() bool {
 		if t.nearerTheFault() {
 			reach = min(reach, max(t.series.Fault.Bounds[side], t.m.tolerance(t.level)+t.least))
 		}
-		if t.unread() || t.dead(last) || move > reach && !(side == low && t.mostlyZero) {
+		if t.unread() || t.dead(last) || move > reach && (side == high || !t.mostlyZero) {
 			return true
 		}
 	}

@@ -12,8 +12,9 @@ type verdict struct {
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
 	// has never worked, has only failed since a gap, or is withheld.
 	unknown bool
-	// unlit says that a signal has only ever been that of a dead line. That is unknown too, unless the line is alive: it answers, or has another signal.
-	unlit, alive bool
+	// A line is dark if it has never had light, and flat if a signal has only been 0. Either may be an unused input.
+	// That is so if the line answers or, for a flat one, if it has another signal.
+	dark, flat, answers, signal bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
 
@@ -53,9 +54,14 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
 	if current {
-		unlit := m.role == noRole && (s.Reach == unreached || m.config.Bad == Low && s.Baseline.Age >= seeds && s.neverLive(m))
-		to.unlit = to.unlit || unlit
-		to.alive = to.alive || m.role != noRole && s.Reach >= justReached || m.config.Bad == Low && s.Baseline.Age >= seeds && !unlit
+		if m.role != noRole {
+			to.answers = to.answers || s.Reach >= justReached
+		} else if s.Reach == unreached {
+			to.dark = true
+		} else if m.config.Bad == Low && s.Baseline.Age >= seeds {
+			flat := s.neverLive(m)
+			to.flat, to.signal = to.flat || flat, to.signal || !flat
+		}
 		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld
 		to.waking = to.waking || s.Reach == justReached && !s.Told
 	}
@@ -83,7 +89,8 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 // A line with a metric that is unknown may alert, but is never called healthy.
 func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
-	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || of.unlit && !of.alive) && v.p[line] > alertAt {
+	lifeless := !of.answers && (of.dark || of.flat && !of.signal)
+	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || lifeless) && v.p[line] > alertAt {
 		v.p[line] = math.NaN()
 	}
 }
