@@ -109,8 +109,8 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 			awaited = append(awaited, b.Metric)
 		}
 	}
-	if wasUnsure && expected.Complete && len(d.expected) == 0 {
-		d.stage = witnessing // Its fault needs no baseline.
+	if wasUnsure && expected.Complete && (len(d.expected) == 0 || expected.Well) {
+		d.stage = witnessing // Its fault needs no baseline, or has ended. A trial would have nothing to find.
 	}
 	for _, metric := range expected.Worked {
 		c.detector.InheritWorked(line, metric)

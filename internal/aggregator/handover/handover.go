@@ -324,6 +324,7 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 		case ok:
 			// The line may be alerting for a later fault, on a metric that an early answer lacks.
 			expected.Complete = expected.Complete && (!expected.Early || !head.Faults.Has(lines[i]) || head.Faults.Mended(lines[i]))
+			expected.Well = head.Faults.Mended(lines[i]) && !head.Faults.Blind(lines[i])
 			reply.Answers[position] = expected
 		}
 	}

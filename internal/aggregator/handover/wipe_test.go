@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // wipe starts every collector again with no baselines, and waits out their warm-up. No faulty line may read as healthy meanwhile.
@@ -121,5 +123,22 @@ func TestALearnerDoesNotSideWithLiars(t *testing.T) {
 				c.t.Fatalf("window %d reads healthy", c.window)
 			}
 		}
+	})
+}
+
+// Nobody can tell such an alert from one by chance.
+func TestABriefAlertEarlyInAMoveBlindsNothing(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 6}, oneMetric, 1, 0, func(c *carrier) {
+		var brief []string
+		for id := 1; id < 12; id++ {
+			brief = append(brief, fmt.Sprint("line-", id))
+		}
+		must.Get(c.operator.Change(c.t.Context(), client.ChangeRequest{Remove: c.members(1)[:1], AcceptRisks: true}))
+		c.skip(16)
+		c.set(telemetry.Collapse, brief...)
+		c.skip(1)
+		c.set(telemetry.Healthy, brief...)
+		c.skip(2)
+		c.expect(60, c.faulty, nil, nil)
 	})
 }

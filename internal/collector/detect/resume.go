@@ -44,7 +44,7 @@ func (d *Detector) Calm(line int) bool {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		troubled := slices.ContainsFunc(s.Counts[:], func(c count) bool {
-			return c.Clean < calmAfter && (m.counted() && !c.idle() || max(c.Steady, c.Bursty) >= episodeEvidence)
+			return m.counted() && !c.idle() && c.Clean < calmAfter || c.Clean == 0 && max(c.Steady, c.Bursty) >= episodeEvidence
 		})
 		if troubled || s.suspect() || s.away(m) {
 			return false

@@ -46,6 +46,8 @@ type Expected struct {
 	Complete bool `json:"complete,omitempty"`
 	// Early says that some metric was still being learnt, so this covers only the fault that the line had then.
 	Early bool `json:"early,omitempty"`
+	// Well says that the line's fault was one run of alerts, and that the last window saw it well. Only an aggregator's answer has it.
+	Well bool `json:"well,omitempty"`
 }
 
 // Baseline is one metric's healthy level, in the metric's units, and how much it varies.
