@@ -11,3 +11,8 @@ Found by the project's own drills, one of which failed now and then.
 **Test.** `TestALevelAtItsBaselineIsHealthyAtOnceAfterARestart`.
 
 **Cost.** For the few faulty lines after a start, learning is done at the close and not after it.
+
+## The same mistake in a move
+
+A line that alerted once while its heirs were still cold had a trial of 32 windows, which could outlast the warm-up. The line was then blind.
+The aggregator's answer now says that the line is well again, and the heir skips the trial. `TestABriefAlertEarlyInAMoveBlindsNothing` shows it.

@@ -5,7 +5,7 @@ Found by the project's own audit and notes. It has three parts.
 | the fault begins | state |
 | --- | --- |
 | On a slowly polled metric, just after a move | Fixed unless `--warm-up` is shortened: a step waits for 22 polls. `TestAMoveWaitsForAMetricThatIsPolledEveryTwentyMinutes` shows it. |
-| After a move, and a restore undoes the move | Fixed for 7 days after the move: the earlier collectors [keep the baselines](bug-ops-restore-ends-fault-of-added-line.md). |
+| After a move, and a restore undoes the move | Fixed for 7 days after the move: the earlier collectors [keep the baselines](bug-ops-restore-ends-fault-of-added-line.md). Collectors that have none still learn the fault, as in the next row. |
 | While most of the committee is learning again, after losing its disks | **Open.** `TestKnownIssueAFaultThatBeginsWhileALineIsRelearntIsLearntAsNormal` shows it. |
 
 **Why the last is open.** A line that was always at 8 dB and one that fell there before the first samples give the same samples. Only a copy of the lost baseline can tell them apart.
