@@ -14,3 +14,7 @@ Found by the project's own audit and notes.
 Their samples and their alerts are the same, so any rule gives both the same answer. Calling both healthy hides a fault, and alerting on both is a false alert for good. So both stay blind until they improve or are accepted.
 
 **Test.** `TestKnownIssueALineThatIsRepairedWhileNobodyHasItsBaselinesStaysBlind`.
+
+**The other side.** Any metric that improved was taken for the repair, so a shorter route could end a fault in the signal. Now no metric may have stayed far worse than on all other lines.
+`TestAnotherMetricsImprovementIsNoRepair` shows it. A fault whose level lies among the healthy lines' can still be ended so: `TestKnownIssueAnotherMetricsImprovementEndsAFaultWithNoBaselines`.
+The only safe rule is that no improvement counts. Every repaired line would then stay blind until it was accepted.

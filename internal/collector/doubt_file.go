@@ -42,9 +42,9 @@ type savedDoubt struct {
 }
 
 type savedRecheck struct {
-	Need    time.Duration `json:"need"`
-	Unseen  bool          `json:"unseen,omitempty"`
-	Awaited []string      `json:"awaited,omitempty"`
+	Need    time.Duration        `json:"need"`
+	Unseen  bool                 `json:"unseen,omitempty"`
+	Awaited map[string]time.Time `json:"awaited,omitempty"`
 }
 
 // savedDoubts shares memory with the collector. The caller holds the lock.
@@ -55,7 +55,10 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 	}
 	for name, r := range c.rechecks {
 		if r.faulty {
-			s.Rechecks[name] = savedRecheck{r.need, r.unseen, slices.Collect(maps.Keys(r.awaited))}
+			s.Rechecks[name] = savedRecheck{r.need, r.unseen, map[string]time.Time{}}
+			for metric, count := range r.awaited {
+				s.Rechecks[name].Awaited[metric] = count.last
+			}
 		}
 	}
 	for name, d := range c.doubts {
@@ -101,9 +104,9 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 	maps.Copy(c.absent, s.Absent)
 	for name, saved := range s.Rechecks {
 		r := &recheck{need: saved.Need, unseen: saved.Unseen, faulty: true}
-		for _, metric := range saved.Awaited {
+		for metric, last := range saved.Awaited {
 			if !c.detector.Ignores(metric) {
-				r.await(metric, time.Time{})
+				r.await(metric, last)
 			}
 		}
 		c.rechecks[name] = r

@@ -202,3 +202,13 @@ func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherMetricsImprovementIsNoRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 30.5}
+		b.tell(troubleOf(l3, l3))
+		b.feedLevels(60, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 30.5})
+		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3, `\?+`)
+		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 20.5}), 3, `\?+\.+`)
+	})
+}

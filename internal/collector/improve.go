@@ -48,14 +48,20 @@ func now(l detect.Baseline) float64   { return l.Now }
 func usual(l detect.Baseline) float64 { return l.Usual }
 
 // improved reports whether some metric has moved from its old baseline for the better, and none for the worse.
+// Nobody knows which metric the fault is in, so none may have stayed far worse than all other lines either.
 func (j *levelJudge) improved(before, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
 	for _, old := range before {
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
-		if !ok || !sameUnits(old, level) || math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))) {
-			continue
-		}
-		if better = j.better(level, from, to); !better {
+		switch {
+		case !ok || !sameUnits(old, level):
+		case math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
+			if below, above := j.beyond(old); below && level.Bad != detect.High || above && level.Bad != detect.Low {
+				return false
+			}
+		case j.better(level, from, to):
+			better = true
+		default:
 			return false
 		}
 	}
@@ -85,10 +91,16 @@ func (j *levelJudge) mayBeRepair(before, after, causes []detect.Baseline) bool {
 		if !had || !has || level.Bad == detect.High || level.Bad == detect.Low {
 			return true
 		}
-		least, _, most := j.usual(cause.Metric)
-		far := max(most-least, movedShare*math.Abs(old.Usual), movedNoises*old.Noise)
-		return old.Usual < least-far && level.Now < old.Usual || old.Usual > most+far && level.Now > old.Usual
+		below, above := j.beyond(old)
+		return below && level.Now < old.Usual || above && level.Now > old.Usual
 	})
+}
+
+// beyond reports whether a baseline is further from all the other lines' than those are from each other.
+func (j *levelJudge) beyond(level detect.Baseline) (below, above bool) {
+	least, _, most := j.usual(level.Metric)
+	far := max(most-least, movedShare*math.Abs(level.Usual), movedNoises*level.Noise)
+	return level.Usual < least-far, level.Usual > most+far
 }
 
 // sameUnits is false once the config has given a metric another kind.

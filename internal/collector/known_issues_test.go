@@ -29,3 +29,14 @@ func TestKnownIssueALineThatIsRepairedWhileNobodyHasItsBaselinesStaysBlind(t *te
 		knownbug.Shows(t, !strings.Contains(got, "."), "a healthy line reads %s", got)
 	})
 }
+
+// The baselines are lost, and the fault's level is no worse than that of a healthy long line.
+func TestKnownIssueAnotherMetricsImprovementEndsAFaultWithNoBaselines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, long := newBenchOn(t, "", nil), levels{"snr_margin_db": 8.5, "rtt_ms": 30.5}
+		b.tell(troubleOf(l3, l3))
+		b.feedLevels(60, long, long)
+		got := story(b.feedLevels(60, long, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a line that had fallen to 8 dB, and gets a shorter route, reads %s", got)
+	})
+}

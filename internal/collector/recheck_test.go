@@ -232,6 +232,10 @@ func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
 		b = newBenchOn(t, data, nil)
 		b.tell(troubleOf(l3, nil))
 		wantStory(t, b.feedLevels(300, fast, fast), 3, `\?+`)
+		b.stop()
+		b = newBenchOn(t, data, nil)
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.feedLevels(10, fast, fast), 3, `\?+`)
 		wantStory(t, b.feedLevels(1, both, levels{"temperature": 40.5, "ifOperStatus": 2}), 3, `A`)
 	})
 }

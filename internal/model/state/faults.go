@@ -151,7 +151,7 @@ type noticeKey struct {
 func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
 	f := h.Faults
 	key := noticeKey{active.Number, committee, cmp.Or(f.issued, h.Current.Inventory.Len())}
-	if h.Latest != h.Last {
+	if h.Restored || h.Latest != h.Last {
 		key.seen = 0
 	}
 	if notice, ok := f.notices.Load(key); ok {

@@ -67,9 +67,10 @@ func TestALineThatNoWindowHasCoveredIsToldAsBlind(t *testing.T) {
 	if got := blind(r.Head().Next); got != 1 {
 		t.Errorf("%d lines are blind while one is added", got)
 	}
-	r.Must(t, &state.Lose{Through: r.Head().Last + 10})
-	if got := blind(r.Head().Current); got != 1024 {
-		t.Errorf("%d lines are blind after a restore", got)
+	for _, command := range []state.Command{&state.Restore{}, &state.Resume{Through: r.Head().Last + 10}} {
+		if r.Must(t, command); blind(r.Head().Current) != 1024 {
+			t.Errorf("%d lines are blind after a %T", blind(r.Head().Current), command)
+		}
 	}
 }
 
