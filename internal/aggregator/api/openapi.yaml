@@ -185,6 +185,7 @@ paths:
       tags: [reader]
       summary: Windows without their alerts, newest first.
       parameters:
+        - {name: late, in: query, schema: {type: boolean}, description: "Give each window that has late alerts their number so far, as late_alerts."}
         - {$ref: '#/components/parameters/from'}
         - {$ref: '#/components/parameters/to'}
         - {$ref: '#/components/parameters/cursor'}
@@ -343,6 +344,7 @@ paths:
       summary: Pending and active silences, newest first.
       parameters:
         - {name: all, in: query, schema: {type: boolean}, description: "Include those that are over."}
+        - {name: past, in: query, schema: {type: boolean}, description: "Only those that are over."}
         - {$ref: '#/components/parameters/cursor'}
         - {$ref: '#/components/parameters/limit'}
         - {$ref: '#/components/parameters/stale'}
