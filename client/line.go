@@ -93,8 +93,8 @@ type Testimony struct {
 }
 
 // Evidence returns what a line's collectors said in a window, or in the latest
-// with FromLatest. It is kept for recent windows, and for those that opened an
-// incident on the line; for others it returns ErrGone.
+// with FromLatest. It is kept for recent windows, and for the window in which an
+// incident opened with the line among its 8 strongest; for others it returns ErrGone.
 func (c *Client) Evidence(ctx context.Context, line string, window int64) (Evidence, error) {
 	query := url.Values{"line": {line}}
 	if window != FromLatest {

@@ -91,7 +91,7 @@ func awaitChanges(ctx context.Context, cluster *client.Client) error {
 }
 
 type applyCommand struct {
-	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node and port."`
+	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node, port and address."`
 	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
 	PerLine    int         `placeholder:"K" help:"Raise the number of collectors that test each line. See quorvet plan."`
 	Trust      bool        `help:"Declare that no collector is one that left a seat and came back under a new name."`

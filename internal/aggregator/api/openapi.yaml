@@ -651,7 +651,7 @@ paths:
         '202':
           description: Taken
           content: {application/json: {schema: {type: object, properties: {window: {type: integer, format: int64}, decided: {type: integer, format: int64}}}}}
-        '409': {description: "The window is decided, too old, or already reported otherwise.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '409': {description: "The window's late alerts are final, or it is too old, or it was already reported otherwise.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '413': {description: "Larger than any report on the caller's lines.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '422': {description: "A bad p-value, a line that is not the caller's, or an old epoch.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '425': {description: "The window or the epoch has not started here. Send it again.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
@@ -1069,6 +1069,18 @@ components:
         cut: {type: number, description: "The largest p-value worth reporting."}
         lines: {type: array, items: {type: string}}
         aggregators: {type: array, items: {type: string}, description: "Report to the first three that answer."}
+        addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
+        faulty: {type: array, items: {type: string}, description: The lines that have an active fault.}
+        accepted:
+          type: array
+          description: Recent acceptances of these lines, oldest first. Act on each once.
+          items:
+            type: object
+            required: [serial, lines]
+            properties:
+              serial: {type: integer, format: int64}
+              lines: {type: array, items: {type: string}}
+              quiet: {type: array, items: {type: string}, description: Those of them that had no active fault.}
     Assignment:
       allOf:
         - {$ref: '#/components/schemas/Duty'}
@@ -1089,6 +1101,7 @@ components:
         window: {type: integer, format: int64}
         p: {type: object, additionalProperties: {type: number, minimum: 0, maximum: 1}}
         no_data: {type: array, items: {type: string}}
+        poll_windows: {type: integer, format: int64, description: "The windows between polls, if there are several."}
         why:
           type: object
           description: Why some lines are outliers, by line. There is room for 256.
@@ -1119,7 +1132,7 @@ components:
         rotate: {type: boolean}
         batch: {type: integer, description: "How many committees each step of a rotation touches."}
         evacuate: {type: array, items: {type: integer}}
-        force: {type: boolean, description: "Do not wait for collectors, or for lines that alert or are blind."}
+        force: {type: boolean, description: "Do not wait for collectors, or for the baselines of faulty and blind lines."}
         cancel: {type: boolean}
         warm_up_ms: {type: integer, format: int64, description: "At most 365 days."}
         dry_run: {type: boolean}

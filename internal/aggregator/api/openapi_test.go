@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -86,4 +88,21 @@ func (t *tee) conforms(operation *openapi3.Operation) error {
 		return err
 	}
 	return response.Value.Content.Get("application/json").Schema.Value.VisitJSON(value)
+}
+
+func TestOpenAPIHasEveryFieldOfAnAssignment(t *testing.T) {
+	schemas := must.Get(specification()).Components.Schemas
+	for name, test := range map[string]struct {
+		of     reflect.Type
+		schema *openapi3.Schema
+	}{
+		"Duty":       {reflect.TypeFor[wire.Duty](), schemas["Duty"].Value},
+		"Assignment": {reflect.TypeFor[wire.Assignment](), schemas["Assignment"].Value.AllOf[1].Value},
+	} {
+		for field := range test.of.Fields() {
+			if member, _, _ := strings.Cut(field.Tag.Get("json"), ","); member != "" && test.schema.Properties[member] == nil {
+				t.Errorf("%s lacks %s", name, member)
+			}
+		}
+	}
 }
