@@ -141,11 +141,11 @@ func (h *holder) repliesAreIn(m moment) bool {
 }
 
 // reveal takes out of held the second copies that are not needed yet, so that a calm window is merged once.
-// A copy counts from the moment at which its collector would be asked.
+// Copies count once their collectors would be asked, or another of the committee reports here: its first owner may lack that one.
 func (h *holder) reveal(held, copies []uint64) []uint64 {
 	for i := range h.committees {
-		if c := &h.committees[i]; !c.wanted {
-			held[i] &^= copies[i] &^ c.toAsk
+		if c := &h.committees[i]; !c.wanted && c.toAsk == 0 && held[i] == copies[i] {
+			held[i] = 0
 		}
 	}
 	return held

@@ -155,3 +155,18 @@ func TestAListWaitsForAReportWhoseOwnersAreAllSilent(t *testing.T) {
 		}
 	})
 }
+
+// The first owner has just come back, and two collectors still report to the second. Without them, two liars leave line 7 in doubt.
+func TestCopiesMakeWholeACommitteeThatIsSplitBetweenOwners(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range seats - 2 {
+			r.sendAndDie(0, seat, 0, strong([]uint32{7}[:1-min(seat/2, 1)]...))
+		}
+		r.post(0, seats-2, 0, normal, r.owners(0)[1])
+		r.post(0, seats-1, 0, normal, r.owners(0)[1])
+		if got := r.result(); got.BlindLines > 0 || got.took > 150*ms {
+			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
+		}
+	})
+}
