@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -86,6 +87,29 @@ func TestAJumpOfTheClustersTimeLosesNoWindow(t *testing.T) {
 			r.send(i/seats, i%seats, time.Since(r.closed())+3*time.Second, strong(3))
 		}
 		if got := r.result(); len(got.Alerts) != committees {
+			t.Errorf("%+v", got.Summary)
+		}
+	})
+}
+
+// Commits stall for 40 s, with an epoch's activation among them. Collectors then hear of it, and report its windows again.
+func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		const stall = 40 * time.Second
+		r.trip.Store(uint64(stall))
+		r.prompt(0, normal)
+		time.Sleep(time.Until(r.closed().Add(stall)))
+		r.trip.Store(uint64(2 * hop))
+		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
+		next := r.Head().Next
+		r.window = next.First
+		time.Sleep(2 * time.Second)
+		for i, committee := range next.Committees {
+			for _, collector := range committee.Members {
+				_ = r.nodes[r.owners(i)[0]].Reports.Take(collector, keyOf(r.Head(), r.window), wire.AppendFindings(nil, &normal))
+			}
+		}
+		if got := r.result(); got.BlindLines > 0 {
 			t.Errorf("%+v", got.Summary)
 		}
 	})

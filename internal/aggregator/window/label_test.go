@@ -62,3 +62,30 @@ func TestKnownIssueALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *test
 		knownbug.Shows(t, got.late.Status == wire.Published && got.final > wire.Deadline, "the late list is %v, and could first be read after %v", got.late.Status, got.final)
 	})
 }
+
+// The set's commit is slow, and the label's is quick. The leader cannot know that when it chooses the label.
+func TestKnownIssueOneSlowCommitDefersAWindowThatWasOnTime(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.trip.Store(uint64(8 * time.Second))
+		r.prompt(0, normal)
+		r.at(time.Second, func() { r.trip.Store(uint64(2 * hop)) })
+		got := r.result()
+		knownbug.Shows(t, got.Status == wire.Deferred && got.final < wire.Deadline, "the window is %v, and could be read after %v", got.Status, got.final)
+	})
+}
+
+// Each freezes before it can commit anything.
+func TestKnownIssueLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for turn, at := uint64(1), wire.Cutoff; at < wire.Deadline; turn, at = turn+1, at+500*ms {
+			r.at(at, func() {
+				r.elect(0)
+				r.locked(func() { r.frozen = map[uint64]bool{(turn-1)%5 + 1: true} })
+			})
+			r.at(at+480*ms, func() { r.elect(turn%5 + 1) })
+		}
+		got := r.result()
+		knownbug.Shows(t, got.late.Status == wire.Deferred, "the late list is %v after %v", got.late.Status, got.final)
+	})
+}

@@ -90,6 +90,8 @@ type Node struct {
 	peers   map[uint64]heartbeat
 	// leaderless is how long this node has listened in vain for a leader that hears it too.
 	leaderless time.Duration
+	// announced has when each epoch's first window became known here. It is zero for those that were known at the start.
+	announced map[uint64]time.Time
 }
 
 type sender interface {
@@ -129,6 +131,8 @@ func (n *Node) Run(ctx context.Context) {
 	n.mu.Lock()
 	n.started = n.Clock.Now()
 	n.mu.Unlock()
+	head, _ := n.Store.Watch()
+	n.noteEpochs(head, time.Time{})
 	var loops sync.WaitGroup
 	loops.Go(func() { n.beat(ctx) })
 	loops.Go(func() { n.hold(ctx) })
@@ -211,13 +215,34 @@ func (n *Node) beat(ctx context.Context) {
 	}
 }
 
+// noteEpochs returns when each epoch that takes reports was announced. Until then, nobody could report on its windows.
+func (n *Node) noteEpochs(head *state.Head, now time.Time) map[uint64]time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	announced := map[uint64]time.Time{}
+	for active := range head.Epochs {
+		if at, known := n.announced[active.Number]; known {
+			announced[active.Number] = at
+		} else if active.First != 0 {
+			announced[active.Number] = now
+		}
+	}
+	n.announced = announced
+	return announced
+}
+
 // moments returns what the steps of each window see now.
 func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) moment {
 	now, resumed := n.Clock.Now(), time.Time{}
 	if hasLeader {
 		resumed = now.Add(-n.Uptime.Extend(0))
 	}
+	announced := n.noteEpochs(head, now)
 	return func(window int64) moment {
+		resumed := resumed
+		if at := announced[head.EpochFor(window).Number]; at.After(head.Schedule.Close(window)) {
+			resumed = later(resumed, at)
+		}
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
 		silent := map[uint64]bool{}
 		n.mu.Lock()

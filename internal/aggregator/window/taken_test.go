@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // These tests hold that a report which was taken by the cutoff counts.
@@ -168,5 +169,24 @@ func TestCopiesMakeWholeACommitteeThatIsSplitBetweenOwners(t *testing.T) {
 		if got := r.result(); got.BlindLines > 0 || got.took > 150*ms {
 			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
 		}
+	})
+}
+
+// That takes more than five aggregators in practice, since most voters must be left.
+func TestKnownIssueACommitteeThatLosesAllItsOwnersAtTheCloseIsBlindInThatSet(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		all := r.Head().Owners(0)
+		voters := all[2:]
+		r.voters.Store(&voters)
+		r.elect(all[4])
+		r.freeze(0, all[:3]...)
+		for i := seats; i < seats*committees; i++ {
+			r.post(i/seats, i%seats, 0, normal, all[4])
+		}
+		for seat := range seats {
+			r.post(0, seat, detour, normal, all[3])
+		}
+		got := r.result()
+		knownbug.Shows(t, got.BlindLines > 0, "%d healthy lines are blind, though their reports were sent at the close", got.BlindLines)
 	})
 }
