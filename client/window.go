@@ -29,7 +29,7 @@ type Summary struct {
 	AlertCount int          `json:"alert_count"`
 	// BlindLines had fewer verdicts than an alert needs, or were undecided: nothing is known of them.
 	BlindLines int `json:"blind_lines"`
-	// DegradedLines lacked a third or more of their verdicts.
+	// DegradedLines were blind, or lacked a third or more of their verdicts.
 	DegradedLines int `json:"degraded_lines"`
 	// LatencyMS runs from the window's close to the commit of its alerts.
 	LatencyMS int64 `json:"latency_ms"`

@@ -693,7 +693,7 @@ components:
         epoch: {type: integer, format: int64}
         alert_count: {type: integer, format: int64}
         blind_lines: {type: integer, format: int64, description: "Lines with fewer verdicts than an alert needs, and undecided lines."}
-        degraded_lines: {type: integer, format: int64, description: "Lines that lack a third or more of their verdicts."}
+        degraded_lines: {type: integer, format: int64, description: "Lines that are blind, or lack a third or more of their verdicts."}
         latency_ms: {type: integer, format: int64, description: "From the window's close to the commit of its alerts."}
         previous: {type: string}
         digest: {type: string}
