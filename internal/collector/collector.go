@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -47,6 +48,7 @@ type Collector struct {
 	faults   func() (wire.ActiveFaults, int64) // the uplink's
 	ask      func(wire.Handover)               // likewise
 	now      func() time.Time                  // likewise
+	stopped  atomic.Bool                       // the last save has begun
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector

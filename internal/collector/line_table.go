@@ -71,6 +71,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	maps.DeleteFunc(c.pending, func(name string, _ *acceptance) bool { _, stays := r.index[name]; return !stays })
 	if starting {
 		c.running = c.now()
+		c.detector.Open(a.Schedule().LastClosed(c.running)+1, a.Schedule().Lag)
 	}
 	c.accept(kept)
 	if starting {

@@ -8,10 +8,10 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
-// Ready reports whether the collector knows its lines.
-func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil }
+// Ready reports whether the collector knows its lines, and will test or save the samples that it has taken.
+func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil && !c.stopped.Load() }
 
-// Take passes samples to the test. The collector must be Ready.
+// Take passes samples to the test. The collector must know its lines.
 func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
 	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample

@@ -77,8 +77,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
-	for windows := int64(2); ctx.Err() == nil; windows = min(2*windows, saveWindows) {
+	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
+		c.stopped.Store(ctx.Err() != nil)
 		err := c.save()
 		c.mu.Lock()
 		if c.saveFailing = err != nil; c.saveFailing {
@@ -114,7 +115,11 @@ func (c *Collector) save() error {
 		defer c.mu.Unlock()
 		c.absent.expire(c.now())
 		sum := crc32.New(castagnoli)
-		saveErr := c.detector.Save(io.MultiWriter(w, sum))
+		write := c.detector.Save
+		if c.stopped.Load() {
+			write = c.detector.SaveLast
+		}
+		saveErr := write(io.MultiWriter(w, sum))
 		saved := c.savedDoubts(sum.Sum32())
 		var memoErr, doubtsErr, fileErr error
 		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Contests: c.sources.contests(c.lineTable.lines)})

@@ -52,7 +52,7 @@ var errSetBack = errors.New("the cluster's time was set back")
 func (c *Collector) rewind(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.detector.Rewind(window)
+	c.detector.Open(window, c.lineTable.assignment.Schedule().Lag)
 	c.readings, c.askAt, c.running = nil, 0, c.now()
 	for _, d := range c.doubts {
 		if d.outlierIn, d.warmIn = min(d.outlierIn, window), min(d.warmIn, window); d.askAt != never {

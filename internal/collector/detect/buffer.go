@@ -16,12 +16,11 @@ type Outcome uint8
 const (
 	// Taken samples count in their window.
 	Taken Outcome = iota
-	// Delayed samples missed their window by under MaxDelay. They count in the
-	// oldest open one, if they are newer than all that their series has tested.
+	// Delayed samples missed their window by under MaxDelay. They count in the oldest open one.
 	Delayed
 	// Late samples missed their window by more, and are dropped.
 	Late
-	// Early samples are over five minutes, and over 16 windows, past the last closed window.
+	// Early samples are over five minutes, and over 16 windows, ahead of the present.
 	Early
 	// Invalid samples are NaN, or finite and absurdly large, or name no line or metric.
 	Invalid
@@ -63,7 +62,8 @@ type batch struct {
 type buffer struct {
 	length  int64 // of a window, in nanoseconds
 	shift   uint
-	ahead   int64
+	ahead   int64 // how many windows a sample may be ahead of the present
+	behind  int64 // how many windows the lag keeps the closes behind it
 	closed  int64
 	waiting int
 	open    map[int64]*batch
@@ -100,27 +100,39 @@ func (b *buffer) add(line uint32, metric MetricID, t time.Time, v float64) Outco
 			return refusal
 		}
 	}
+	b.put(metric, sample{line, uint32(at>>b.shift - b.latest.origin), v})
+	return outcome
+}
+
+// put adds a sample to the latest batch.
+func (b *buffer) put(metric MetricID, s sample) {
 	to := b.latest
 	for int(metric) >= len(to.samples) {
 		to.samples = append(to.samples, nil)
 	}
-	to.samples[metric] = append(to.samples[metric], sample{line, uint32(at>>b.shift - to.origin), v})
+	to.samples[metric] = append(to.samples[metric], s)
 	b.waiting++
-	return outcome
 }
 
 // turnTo makes a window's batch the latest, opening it if need be.
 func (b *buffer) turnTo(window int64) Outcome {
-	to, ok := b.open[window]
 	switch {
-	case ok:
 	case window <= b.closed:
 		return Late
-	case b.closed != unopened && window > b.closed+b.ahead:
+	case b.closed != unopened && b.early(window):
 		return Early
-	case len(b.open) >= maxBatches:
+	case b.open[window] == nil && int64(len(b.open)) >= maxBatches+b.behind:
 		return Full
-	default:
+	}
+	b.latest = b.batchOf(window)
+	return Taken
+}
+
+func (b *buffer) early(window int64) bool { return window > b.closed+b.behind+b.ahead }
+
+func (b *buffer) batchOf(window int64) *batch {
+	to := b.open[window]
+	if to == nil {
 		if to, b.spare = b.spare, nil; to == nil {
 			to = &batch{}
 		}
@@ -128,8 +140,7 @@ func (b *buffer) turnTo(window int64) Outcome {
 		to.origin = (to.start - int64(MaxDelay)) >> b.shift
 		b.open[window] = to
 	}
-	b.latest = to
-	return Taken
+	return to
 }
 
 // close removes and returns the batches up to a window, oldest first.
@@ -141,7 +152,7 @@ func (b *buffer) close(window int64) []*batch {
 		switch {
 		case number <= window:
 			due = append(due, open)
-		case number > b.closed+b.ahead: // It was taken before the first close said what time it is.
+		case b.early(number): // It was taken before the first close said what time it is.
 			b.recycle(open)
 		default:
 			continue

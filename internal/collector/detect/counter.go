@@ -21,6 +21,7 @@ const (
 // A reader turns a series' samples into the values to test: a gauge's own, or a counter's rates.
 type reader struct {
 	LastTime    int64 // of the last sample, in Unix nanoseconds; 0 before the first
+	Tested      tested
 	LastValue   float64
 	FirstValue  float64 // the least of its warm-up
 	Interval    float32 // usual time between samples, in nanoseconds

@@ -7,6 +7,7 @@
 // A sample passes through these steps:
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
+//   - stragglers.go sets aside what is older than the last sample tested.
 //   - counter.go turns a counter's totals into rates.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
@@ -14,7 +15,7 @@
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
-//   - verdicts.go joins a line's metrics.
+//   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
 // forecast.go takes most of the work away from the moment of a close.
@@ -211,6 +212,7 @@ func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
 func (d *Detector) Clone() *Detector {
 	d.Learn()
 	clone := New(d.config, time.Duration(d.buffer.length))
+	clone.buffer.behind = d.buffer.behind
 	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)

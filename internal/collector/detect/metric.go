@@ -42,11 +42,13 @@ type metric struct {
 	counterName, status bool
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
+	liveness            liveness
+	result              bool // it is a probe's result code
 
 	series []series
 	tails  [2]tails
 	common
-	warned, warnedOfKind bool
+	warned, warnedOfKind, warnedOfStop bool
 }
 
 func (d *Detector) newMetric(fullName string) *metric {
@@ -60,6 +62,7 @@ func (d *Detector) newMetric(fullName string) *metric {
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
 	m.config = config.completed(name, m.role)
 	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
+	m.liveness, m.result = livenessOf(name, m.role), resultName.MatchString(name)
 	m.status = statusName.MatchString(name)
 	m.quantity = quantityOf(name, m.config.Bad)
 	switch {

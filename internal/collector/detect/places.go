@@ -23,17 +23,21 @@ type places struct {
 func (p places) full() bool { return p.taken >= MaxMetrics || p.kept >= mostKept }
 
 func (d *Detector) countPlaces() {
-	p := places{}
+	p := &d.places
+	*p = places{}
 	for _, m := range d.metrics {
 		p.latest = max(p.latest, m.latest)
 	}
 	for _, m := range d.metrics {
 		if !m.named {
-			idle := m.latest != 0 && p.latest-m.latest > max(WarmUp*d.buffer.length, idlePolls*int64(m.slowest))
-			p.taken, p.kept = p.taken+int(oneIf(!idle)), p.kept+1
+			p.taken, p.kept = p.taken+int(oneIf(!d.idle(m))), p.kept+1
 		}
 	}
-	d.places = p
+}
+
+// idle reports whether the other metrics have long gone on without one.
+func (d *Detector) idle(m *metric) bool {
+	return m.latest != 0 && d.places.latest-m.latest > max(WarmUp*d.buffer.length, idlePolls*int64(m.slowest))
 }
 
 // worthSaving returns the metrics that are, in the order of their ids.

@@ -14,8 +14,8 @@ import (
 
 // Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
 // all that. The stream is a heading, and then each metric without its series,
-// followed by those in batches. gob buffers a whole value, so batches keep a
-// save from needing memory in proportion to the lines.
+// followed by those in batches, and last any waiting samples. gob buffers a
+// whole value, so batches keep a save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
 	saveVersion = 4
@@ -32,6 +32,8 @@ type heading struct {
 	Window time.Duration
 	Lines  []string
 	Series []int // how many each metric has
+
+	waiting []savedSamples // from the end of the stream
 }
 
 type savedMetric struct {
@@ -40,15 +42,26 @@ type savedMetric struct {
 }
 
 // Save writes the lines, their baselines and the tails, but no waiting samples.
-func (d *Detector) Save(w io.Writer) error {
+func (d *Detector) Save(w io.Writer) error { return d.save(w, false) }
+
+// SaveLast is Save with the waiting samples, for when no more windows will be closed.
+func (d *Detector) SaveLast(w io.Writer) error { return d.save(w, true) }
+
+func (d *Detector) save(w io.Writer, waiting bool) error {
 	d.Learn()
 	sum := crc32.NewIEEE()
 	summed := io.MultiWriter(w, sum)
 	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
 		return err
 	}
-	if err := d.encode(gob.NewEncoder(summed)); err != nil {
+	encoder := gob.NewEncoder(summed)
+	if err := d.encode(encoder); err != nil {
 		return err
+	}
+	if waiting {
+		if err := d.encodeWaiting(encoder); err != nil {
+			return err
+		}
 	}
 	_, err := w.Write(sum.Sum(nil))
 	return err
@@ -76,7 +89,7 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 	return nil
 }
 
-// Load replaces the lines and baselines with saved ones, and drops any waiting samples;
+// Load replaces the lines, baselines and waiting samples with saved ones;
 // call SetLines afterwards. Metric ids stay as they are. A series that is given another
 // kind than it had starts afresh. On an error nothing changes.
 func (d *Detector) Load(data []byte) error {
@@ -106,6 +119,7 @@ func (d *Detector) Load(data []byte) error {
 		d.register(m)
 	}
 	d.countPlaces()
+	d.restoreWaiting(h.waiting)
 	d.lost = nil
 	for line, kept := range sampled(d.metrics, len(d.lines)) {
 		if had[line] && !kept {
@@ -161,7 +175,8 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		}
 		metrics = append(metrics, m)
 	}
-	return h, metrics, nil
+	h.waiting, err = decodeWaiting(decoder, len(h.Lines))
+	return h, metrics, err
 }
 
 func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err error) {

@@ -58,7 +58,9 @@ type series struct {
 	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
+	Retired   bool    // it had stopped when its line was accepted
 
+	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 }
@@ -69,18 +71,9 @@ func noReading(v float64) bool {
 	return size >= math.MaxUint16 && (size > MaxValue || size == math.MaxUint16 || size == math.MaxInt32 || size == 1<<31 || size == math.MaxUint32)
 }
 
-// step tests one window's samples, which are in time order, and learns from them.
-func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
+// test tests samples that are newer than the series' last, and learns from them.
+func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
 	r := &s.Reader
-	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
-		r.LastTime = 0
-	}
-	for len(samples) > 0 && r.LastTime != 0 && at.timeOf(samples[0]) <= r.LastTime {
-		samples = samples[1:]
-	}
-	if len(samples) == 0 {
-		return
-	}
 	unwatched := s.unwatched || r.LastTime != 0 && s.Until < at.start
 	s.acceptOverdue(m, at)
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {

@@ -184,6 +184,7 @@ func (d *Detector) Accept(line int) (alerting bool) {
 			s.accept(m)
 			alerting = true
 		}
+		s.Retired = s.Until < (d.buffer.closed+1)*d.buffer.length
 	}
 	return alerting
 }

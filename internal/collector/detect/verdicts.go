@@ -18,6 +18,10 @@ type verdict struct {
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
 
+	// shown and awaited are the best signs of life among the metrics that are sent, and those that have stopped.
+	shown, awaited liveness
+	erred          bool // a probe has failed with an error
+
 	// several says that the line is in verdicts.others.
 	several bool
 }
@@ -53,6 +57,10 @@ func (v *verdicts) reset(line int) {
 func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
+	to.noteLiveness(m, s, current, end)
+	if s.late != nil && s.late.end == end && current {
+		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
+	}
 	if current {
 		if m.role != noRole {
 			to.answers = to.answers || s.Reach >= justReached
@@ -69,7 +77,12 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.unknown = to.unknown || s.HeldSince != 0
 		return
 	}
-	other := cause{s.tell(), id, s.Value, s.Expected}
+	v.count(line, cause{s.tell(), id, s.Value, s.Expected})
+}
+
+// count adds one test to a line's verdict.
+func (v *verdicts) count(line int, other cause) {
+	to := &v.lines[line]
 	if other.p < to.p {
 		other, to.cause = to.cause, other
 	}
@@ -90,7 +103,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
 	lifeless := !of.answers && (of.dark || of.flat && !of.signal)
-	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || lifeless) && v.p[line] > alertAt {
+	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || lifeless || of.unproven()) && v.p[line] > alertAt {
 		v.p[line] = math.NaN()
 	}
 }

@@ -9,7 +9,7 @@ import (
 func (d *Detector) Worked(line int) (metrics []string) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
-		if m.role != noRole && s.Reach >= justReached {
+		if m.role != noRole && s.Reach >= justReached && !s.Retired {
 			metrics = append(metrics, m.name)
 		}
 	}

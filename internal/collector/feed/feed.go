@@ -38,7 +38,8 @@ const (
 
 // A Sink receives what the parsers find. It must be safe for concurrent use.
 type Sink interface {
-	// Ready reports whether samples can be taken. Until then senders are told to retry.
+	// Ready reports whether samples can be taken. A write is confirmed only if that holds
+	// both before and after it. Otherwise its sender is told to retry.
 	Ready() bool
 	// Take consumes samples, and adds to the receipt those that it does not keep.
 	// local says that the sender runs on this machine, and so shares its clock.

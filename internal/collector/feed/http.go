@@ -36,6 +36,8 @@ var errorCodes = map[int]string{
 	http.StatusUnsupportedMediaType: "unsupported media type", http.StatusServiceUnavailable: "unavailable",
 }
 
+var errNotReady = &refusal{http.StatusServiceUnavailable, "the collector has no assignment yet, or is stopping: retry"}
+
 type receiver struct {
 	sink       Sink
 	turns      chan struct{}
@@ -95,7 +97,7 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 
 func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) (Receipt, error) {
 	if !rc.sink.Ready() {
-		return Receipt{}, &refusal{http.StatusServiceUnavailable, "the collector has no assignment yet: retry"}
+		return Receipt{}, errNotReady
 	}
 	select {
 	case rc.turns <- struct{}{}:
@@ -115,7 +117,11 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
 	rc.batch.local = err == nil && from.Addr().IsLoopback()
 	parse(body, &rc.batch)
-	return rc.batch.finish()
+	receipt, err := rc.batch.finish()
+	if !rc.sink.Ready() {
+		return receipt, errNotReady
+	}
+	return receipt, err
 }
 
 // refuseWhole counts a write that could not be read at all as one malformed sample.

@@ -2,8 +2,10 @@ package probe
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 )
 
@@ -12,10 +14,11 @@ const checkPatience = 900 * time.Millisecond
 
 // network is what a prober knows of the collector's own network.
 type network struct {
-	worked time.Time // when it was last seen to
-	since  time.Time // Probes that were sent before this say nothing about their lines.
-	down   bool
-	check  chan bool // gives the result of a check that is under way
+	worked   time.Time // when it was last seen to
+	since    time.Time // Probes that were sent before this say nothing about their lines.
+	down     bool
+	answered netip.AddrPort // the last address that did
+	check    chan bool      // gives the result of a check that is under way
 }
 
 func (p *Prober) networkWorked(now time.Time) {
@@ -26,10 +29,20 @@ func (p *Prober) networkWorked(now time.Time) {
 	p.network.worked = now
 }
 
-// check starts to find out whether the network works, when nothing has answered since a probe to this address.
-func (p *Prober) check(ctx context.Context, address netip.AddrPort) {
+// unrouted reports whether a probe failed for want of a route. A blackhole or prohibit route gives an error that has other causes too.
+func (p *Prober) unrouted(to netip.AddrPort, err error) bool {
+	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) ||
+		(errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES)) && !p.transport.linked(to)
+}
+
+// check starts to find out whether the network works, when nothing has answered since a probe.
+func (p *Prober) check(ctx context.Context, f flight) {
 	if p.network.check != nil {
 		return
+	}
+	address := f.target.address
+	if f.unrouted && p.network.answered.IsValid() { // Its own route may be the only one that is gone.
+		address = p.network.answered
 	}
 	result := make(chan bool, 1)
 	p.network.check = result

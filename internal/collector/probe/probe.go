@@ -4,8 +4,8 @@
 // answers, gives the samples of probes whose time is up, and sends those that
 // are due. The kernel times the answers, so nothing need wake for each.
 //
-// A probe that gets no answer is the line's fault only if the collector's own
-// network worked meanwhile. An answer from any line shows that. If there is
+// A probe that gets no answer, or has no route, is the line's fault only if the
+// collector's own network worked meanwhile. An answer from any line shows that. If there is
 // none, the Reachable check decides between an outage of every line and no data.
 package probe
 
@@ -39,8 +39,8 @@ const (
 const (
 	// MinEvery is the shortest time between the probes of one line.
 	MinEvery = 10 * time.Millisecond
-	// longestWait for an answer ends before TCP would send again, and so hide a loss.
-	longestWait = time.Second
+	// timeout is how long a probe may take, however often they are sent. It ends before TCP would send again, and so hide a loss.
+	timeout = time.Second
 	// A round sends about roundProbes, whose answers fit in a socket's buffer, and rounds are at most longestRound apart.
 	roundProbes  = 64
 	longestRound = 20 * time.Millisecond
@@ -73,7 +73,7 @@ type transport interface {
 	send(number uint64, to netip.AddrPort) (sent time.Time, err error)
 	// collect visits the answers that have come.
 	collect(visit func(answer))
-	// forget is called for each probe that was sent, in order, once its time is up.
+	// forget is called for each probe that has a number, in order, once its time is up.
 	forget(number uint64)
 	// linked reports whether the interface that leads to an address has a link.
 	linked(to netip.AddrPort) bool
@@ -97,6 +97,7 @@ type flight struct {
 	sent     time.Time
 	took     time.Duration
 	answered bool
+	unrouted bool // it never left, since this machine has no route to its line
 }
 
 // A Prober probes a host's lines.
@@ -104,7 +105,6 @@ type Prober struct {
 	Config
 	host      Host
 	transport transport
-	wait      time.Duration // for an answer
 
 	targets []target
 	next    int       // of targets
@@ -130,7 +130,7 @@ func New(config Config, host Host) (*Prober, error) {
 }
 
 func newProber(config Config, host Host, t transport) *Prober {
-	return &Prober{Config: config, host: host, transport: t, wait: min(config.Every, longestWait), warning: rate.Sometimes{Interval: time.Minute}}
+	return &Prober{Config: config, host: host, transport: t, warning: rate.Sometimes{Interval: time.Minute}}
 }
 
 // Run probes until ctx ends, and closes the sockets.
@@ -188,13 +188,14 @@ func (p *Prober) send(now time.Time) {
 	for ; len(p.targets) > 0 && !p.due.After(now); p.due = p.due.Add(p.spacing()) {
 		t := &p.targets[p.next]
 		p.next = (p.next + 1) % len(p.targets)
-		if sent, err := p.transport.send(p.first+uint64(len(p.flights)), t.address); err != nil {
-			p.warning.Do(func() {
-				p.Logger.Warn("a probe could not be sent, so its line has no data", "line", t.success.Line, "address", t.address.Addr(), "error", err)
-			})
-		} else {
-			p.flights = append(p.flights, flight{target: t, sent: sent})
+		sent, err := p.transport.send(p.first+uint64(len(p.flights)), t.address)
+		if err == nil || p.unrouted(t.address, err) {
+			p.flights = append(p.flights, flight{target: t, sent: sent, unrouted: err != nil})
+			continue
 		}
+		p.warning.Do(func() {
+			p.Logger.Warn("a probe could not be sent, so its line has no data", "line", t.success.Line, "address", t.address.Addr(), "error", err)
+		})
 	}
 }
 
@@ -204,6 +205,7 @@ func (p *Prober) answered(a answer, now time.Time) {
 		return
 	}
 	p.networkWorked(now)
+	p.network.answered = p.flights[i].target.address
 	p.flights[i].answered, p.flights[i].took = !a.refused, a.took
 }
 
@@ -213,19 +215,19 @@ func (p *Prober) judge(ctx context.Context, now time.Time) {
 	p.hearCheck(now)
 	done := 0
 	for _, f := range p.flights {
-		at := f.sent.Add(p.wait)
+		at := f.sent.Add(timeout)
 		void := f.sent.Before(p.network.since)
 		if at.After(now) {
 			break
 		}
 		if !void && !p.network.worked.After(f.sent) {
-			p.check(ctx, f.target.address)
+			p.check(ctx, f)
 			break
 		}
 		p.transport.forget(p.first + uint64(done))
 		done++
 		if !void {
-			p.samples = f.appendSamples(p.samples, at.Add(p.round()), p.wait)
+			p.samples = f.appendSamples(p.samples, at.Add(p.round()))
 		}
 	}
 	p.flights, p.first = p.flights[:copy(p.flights, p.flights[done:])], p.first+uint64(done)
@@ -235,12 +237,12 @@ func (p *Prober) judge(ctx context.Context, now time.Time) {
 	}
 }
 
-func (f flight) appendSamples(to []feed.Sample, at time.Time, wait time.Duration) []feed.Sample {
+func (f flight) appendSamples(to []feed.Sample, at time.Time) []feed.Sample {
 	if !f.answered {
 		return append(to, feed.Sample{Series: &f.target.success, Time: at})
 	}
 	to = append(to, feed.Sample{Series: &f.target.success, Time: at, Value: 1})
-	if f.took <= 0 || f.took > 2*wait { // The clock was set meanwhile.
+	if f.took <= 0 || f.took > 2*timeout { // The clock was set meanwhile.
 		return to
 	}
 	return append(to, feed.Sample{Series: &f.target.duration, Time: at, Value: f.took.Seconds()})

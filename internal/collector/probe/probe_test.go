@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,8 @@ type world struct {
 	recorder
 	dead     func(netip.AddrPort) bool
 	noRoute  bool
+	refuse   func(netip.AddrPort) error // if set, why a probe cannot be sent
+	delay    time.Duration
 	pause    time.Duration // of the next collect
 	sent     []time.Time
 	to       map[netip.AddrPort]int
@@ -97,15 +100,17 @@ type world struct {
 
 const roundTrip = 30 * time.Millisecond
 
-func newWorld(t *testing.T, lines int) *world {
-	w := &world{dead: func(netip.AddrPort) bool { return false }, to: map[netip.AddrPort]int{}, underWay: map[uint64]time.Time{}}
+func newWorld(t *testing.T, lines int) *world { return newWorldAt(t, lines, time.Second, roundTrip) }
+
+func newWorldAt(t *testing.T, lines int, every, delay time.Duration) *world {
+	w := &world{delay: delay, dead: func(netip.AddrPort) bool { return false }, to: map[netip.AddrPort]int{}, underWay: map[uint64]time.Time{}}
 	var addresses []string
 	for i := range lines {
 		addresses = append(addresses, fmt.Sprintf("10.0.%d.%d", i/250, 1+i%250))
 	}
 	w.aim(addresses...)
 	w.watch(0)
-	run(t, newProber(Config{ICMP, time.Second, slog.New(slog.DiscardHandler)}, w, w))
+	run(t, newProber(Config{ICMP, every, slog.New(slog.DiscardHandler)}, w, w))
 	time.Sleep(3*time.Second + time.Millisecond)
 	return w
 }
@@ -116,9 +121,12 @@ func (w *world) send(number uint64, to netip.AddrPort) (time.Time, error) {
 	if w.noRoute {
 		return time.Time{}, errors.New("no route")
 	}
+	if w.refuse != nil && w.refuse(to) != nil {
+		return time.Now(), w.refuse(to)
+	}
 	w.sent = append(w.sent, time.Now())
 	if w.to[to]++; !w.cutOff && !w.dead(to) {
-		w.underWay[number] = time.Now().Add(roundTrip)
+		w.underWay[number] = time.Now().Add(w.delay)
 	}
 	return time.Now(), nil
 }
@@ -131,7 +139,7 @@ func (w *world) collect(visit func(answer)) {
 		}
 		for number, due := range w.underWay {
 			if !due.After(time.Now()) {
-				visit(answer{number: number, took: roundTrip})
+				visit(answer{number: number, took: w.delay})
 				delete(w.underWay, number)
 			}
 		}
@@ -139,9 +147,14 @@ func (w *world) collect(visit func(answer)) {
 	time.Sleep(pause)
 }
 
-func (*world) forget(uint64)              {}
-func (*world) linked(netip.AddrPort) bool { return true }
-func (*world) close()                     {}
+func (*world) forget(uint64) {}
+func (*world) close()        {}
+
+func (w *world) linked(to netip.AddrPort) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.refuse == nil || w.refuse(to) == nil
+}
 
 func sum(byLine map[string]int) (total int) {
 	for _, n := range byLine {
@@ -206,6 +219,39 @@ func TestItsOwnOutageIsNoDataAndThatOfAllItsLinesIsLoss(t *testing.T) {
 			w.change(func() { w.dead = func(netip.AddrPort) bool { return true } })
 			if got := w.watch(10 * time.Second); len(got.lost) != lines || sum(got.lost) < 8*lines {
 				t.Errorf("of %d dead lines, %d lost %d probes", lines, len(got.lost), sum(got.lost))
+			}
+		})
+	}
+}
+
+func TestALineWithNoRouteLosesItsProbes(t *testing.T) {
+	for _, failure := range []error{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.EINVAL, syscall.EACCES} {
+		for _, every := range []time.Duration{time.Second, 10 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorldAt(t, 3, every, roundTrip)
+				w.change(func() {
+					w.refuse = func(to netip.AddrPort) error { return map[string]error{"10.0.0.2": failure}[to.Addr().String()] }
+				})
+				time.Sleep(2 * every)
+				if got := w.watch(10 * every); !maps.Equal(got.lost, map[string]int{"10.0.0.2": 10}) || sum(got.answered) != 20 {
+					t.Errorf("%v, every %v: lost %v, answered %v", failure, every, got.lost, got.answered)
+				}
+				w.change(func() { w.refuse = func(netip.AddrPort) error { return failure } })
+				time.Sleep(2 * every)
+				if got := w.watch(10 * every); len(got.lost) > 0 {
+					t.Errorf("%v, every %v: with no route to any line, lost %v", failure, every, got.lost)
+				}
+			})
+		}
+	}
+}
+
+func TestAProbeHasASecondHoweverOftenTheyAreSent(t *testing.T) {
+	for delay, lost := range map[time.Duration]int{600 * time.Millisecond: 0, 1200 * time.Millisecond: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorldAt(t, 3, 500*time.Millisecond, delay)
+			if got := w.watch(10 * time.Second); len(got.lost) != lost || len(got.answered) != 3-lost {
+				t.Errorf("answers after %v: lost %v, answered %v", delay, got.lost, got.answered)
 			}
 		})
 	}

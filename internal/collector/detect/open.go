@@ -1,0 +1,36 @@
+package detect
+
+import (
+	"slices"
+	"time"
+)
+
+// Open says which window is the next to be reported, and how long after its end each window closes.
+// A live feed needs both to tell late and early samples from prompt ones.
+//
+// Samples that wait for an earlier window count in this one, as delayed samples do. Those too old for that are tested before it.
+// If the window has been closed, time was set back. Waiting samples are then dropped, and baselines kept.
+func (d *Detector) Open(window int64, lag time.Duration) {
+	d.beforeChange()
+	b := &d.buffer
+	if b.closed >= window {
+		*b = newBuffer(time.Duration(b.length))
+	}
+	b.closed, b.latest, b.behind = window-1, nil, (int64(lag)+b.length-1)/b.length
+	var missed []*batch
+	for number, open := range b.open {
+		if number < window {
+			missed = append(missed, open)
+		}
+	}
+	for _, open := range missed {
+		at := d.moment(open)
+		for id, samples := range open.samples {
+			open.samples[id] = slices.DeleteFunc(samples, func(s sample) bool {
+				t := at.timeOf(s)
+				return t >= window*b.length-int64(MaxDelay) && b.add(s.line, MetricID(id), time.Unix(0, t), s.value) == Delayed
+			})
+			b.waiting -= len(samples) - len(open.samples[id])
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package detect
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+)
+
+// Samples that wait for their windows to close have been confirmed to their sender, so the last save holds them too.
+// An earlier one does not: after a crash it would have their windows reported a second time.
+
+// savedSamples is one metric's samples in one open window. The slices are of one length.
+type savedSamples struct {
+	Window         int64
+	Metric         string
+	Lines, Offsets []uint32
+	Values         []float64
+}
+
+// samplesPerValue bounds what gob buffers at a time.
+const samplesPerValue = 4096
+
+func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
+	var saved savedSamples
+	for _, window := range slices.Sorted(maps.Keys(d.buffer.open)) {
+		for id, samples := range d.buffer.open[window].samples {
+			for part := range slices.Chunk(samples, samplesPerValue) {
+				saved = savedSamples{window, d.metrics[id].name, saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
+				for _, s := range part {
+					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.line), append(saved.Offsets, s.offset), append(saved.Values, s.value)
+				}
+				if err := encoder.Encode(&saved); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// decodeWaiting reads to the end of the stream.
+func decodeWaiting(decoder *gob.Decoder, lines int) (all []savedSamples, _ error) {
+	for {
+		var saved savedSamples
+		if err := decoder.Decode(&saved); errors.Is(err, io.EOF) {
+			return all, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if n := len(saved.Lines); n == 0 || len(saved.Offsets) != n || len(saved.Values) != n || int(slices.Max(saved.Lines)) >= lines {
+			return nil, errors.New("the waiting samples do not fit the lines")
+		}
+		all = append(all, saved)
+	}
+}
+
+// restoreWaiting fills an empty buffer. It leaves out the metrics that are no longer tested.
+func (d *Detector) restoreWaiting(all []savedSamples) {
+	b := &d.buffer
+	for _, saved := range all {
+		if id, tested := d.Metric(saved.Metric); tested {
+			b.latest = b.batchOf(saved.Window)
+			for i, line := range saved.Lines {
+				b.put(id, sample{line, saved.Offsets[i], saved.Values[i]})
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package collector
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// link writes the state of a line's link as of so long ago, and wants it confirmed.
+func (b *bench) link(line, state int, ago time.Duration) {
+	b.t.Helper()
+	if code := b.write("port,line=L%d oper_status=%d %d", line, state, b.now().Add(-ago).UnixMilli()); code != http.StatusNoContent {
+		b.t.Fatalf("a write got %d", code)
+	}
+}
+
+// linksUp says once a second, for some windows, that the links of L0 and L1 are up. It returns the story of L1.
+func (b *bench) linksUp(windows int) string {
+	b.t.Helper()
+	from := len(b.sent())
+	for range windows * int(window/time.Second) {
+		b.link(0, 1, 0)
+		b.link(1, 1, 0)
+		time.Sleep(time.Second)
+	}
+	return story(b.sent()[from:], 1)
+}
+
+func TestPromptSamplesAreTakenWhateverTheLag(t *testing.T) {
+	for _, lag := range []time.Duration{0, 5 * time.Minute, 20 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(lag, names(0, 2)))
+			wantLetters(t, b.linksUp(int(lag/window)+5), `\?*\.{5}`)
+			b.link(1, 2, 100*time.Millisecond)
+			wantLetters(t, b.linksUp(int(lag/window)+1), `\.*A`)
+			if b.link(0, 1, -6*time.Minute); b.tally.of(early) != 1 {
+				t.Errorf("with a lag of %v, %d samples were early, want 1", lag, b.tally.of(early))
+			}
+		})
+	}
+}
+
+func TestSamplesThatWaitAtACleanStopAreTested(t *testing.T) {
+	for _, c := range []struct{ lag, down time.Duration }{{0, 0}, {0, 3 * window}, {time.Minute, 0}, {time.Minute, 9 * window}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				a := assignment(c.lag, names(0, 2))
+				b := newBench(t, data, a)
+				b.linksUp(10)
+				b.link(1, 2, 0)
+				b.stop()
+				if code := b.write("port,line=L0 oper_status=2"); code != http.StatusServiceUnavailable {
+					t.Errorf("a write after the last save got %d", code)
+				}
+				time.Sleep(c.down)
+				b = newBench(t, data, a)
+				wantLetters(t, b.linksUp(12), `\.*A[^A]*\.`)
+				wantStory(t, b.sent(), 0, `[^A]*`)
+			})
+		})
+	}
+}
+
+func TestWhatIsReplayedAtAStartCountsInTheFirstWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.link(0, 1, time.Hour)
+		b.link(1, 1, 40*time.Second)
+		b.link(1, 2, 30*time.Second)
+		wantLetters(t, b.linksUp(3), `A\.\.`)
+		if got := b.tally.of(late); got != 1 {
+			t.Errorf("%d samples were late, want 1", got)
+		}
+	})
+}
+
+func TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.linksUp(10)
+		time.Sleep(window) // The writes of this window are held up.
+		b.linksUp(2)
+		b.link(1, 2, 25*time.Second)
+		wantLetters(t, b.linksUp(2), `A\.`)
+		b.link(1, 2, 45*time.Second) // The same again.
+		wantLetters(t, b.linksUp(2), `\.\.`)
+	})
+}
