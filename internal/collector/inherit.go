@@ -129,14 +129,14 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 
 func fromWire(b wire.Baseline) detect.Baseline {
 	return detect.Baseline{
-		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays,
+		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
 		Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
 	}
 }
 
 func toWire(b detect.Baseline) wire.Baseline {
 	return wire.Baseline{
-		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays,
+		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
 		Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped,
 	}
 }

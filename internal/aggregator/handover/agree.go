@@ -16,6 +16,8 @@ const (
 	fewStrays = 0.01
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
 	levelShare = 0.001
+	// rateShare is the share of a rate of errors by which they may differ on it.
+	rateShare = 0.25
 )
 
 // agree returns what a majority of a committee expects of a line. answers has
@@ -93,8 +95,14 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
-	alerting, stopped, readings := 0, 0, map[string]int{}
+	rate, _ := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Rate })
+	alerting, stopped, rated, readings := 0, 0, 0, map[string]int{}
 	for _, b := range offered {
+		if math.Abs(b.Rate-rate) <= rateShare*rate {
+			if rated++; rated == majority {
+				m.Rate = rate
+			}
+		}
 		if b.Alerting {
 			alerting++
 		}

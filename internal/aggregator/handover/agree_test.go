@@ -78,3 +78,17 @@ func TestAProbeHasWorkedIfAMajoritySaysSo(t *testing.T) {
 		t.Errorf("with one honest member away: %+v", got)
 	}
 }
+
+func TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt(t *testing.T) {
+	for rates, want := range map[[3]float64]float64{{0.05, 0.052, 9}: 0.052, {0, 0.05, 0.05}: 0.05, {0, 0.01, 0.05}: 0} {
+		var answers []wire.Expected
+		for _, rate := range rates {
+			answer := says(0, 0.2)
+			answer.Baselines[0].Rate = rate
+			answers = append(answers, answer)
+		}
+		if got := agree(answers, 2); !got.Complete || got.Baselines[0].Rate != want {
+			t.Errorf("%v give %+v, want a rate of %g", rates, got, want)
+		}
+	}
+}

@@ -16,14 +16,21 @@ const (
 	// From repairEvidence the fault is forgotten.
 	signEvidence   = 3
 	repairEvidence = 7
+	// But one that has alerted needs backEvidence against heldTimes the usual rate, or half its own rate if that is more.
+	// Until then a lull may be chance, so its line is not healthy.
+	backEvidence = 14
+	heldTimes    = 7
 )
 
 // An errorRate tests errors that come one by one, too seldom for one window
 // to show that their rate has risen. It runs Page's CUSUM on a Poisson law.
 type errorRate struct {
-	Errors, Seconds float32 // of healthy windows, over about anchorMemory
-	Spread          float32 // sum of their squared distances from the usual count
-	Fault, Repair   float32 // evidence
+	Errors, Seconds     float32 // of healthy windows, over about anchorMemory
+	Spread              float32 // sum of their squared distances from the usual count
+	Fault, Repair, Back float32 // evidence
+	// Seen and Expected are the errors of a fault that has alerted, and what a healthy line would have had. Expected is 0 if there is none.
+	Seen, Expected float32
+	Vouched        bool // another collector found it steady
 }
 
 func (r *errorRate) known() bool {
@@ -33,7 +40,45 @@ func (r *errorRate) known() bool {
 func (r *errorRate) even() bool { return r.Spread <= steadySpread*r.Errors }
 
 // steady needs the other lines' word too, since among many whose errors come in bursts, a few look even by luck.
-func (r *errorRate) steady(m *metric) bool { return m.even && r.known() && r.even() }
+func (r *errorRate) steady(m *metric) bool {
+	return r.held() || (m.even || r.Vouched) && r.known() && r.even()
+}
+
+// held reports whether the rate has alerted, and has not been found back.
+func (r *errorRate) held() bool { return r.Expected > 0 }
+
+// perSecond returns the healthy rate, or 0 if it is not steady.
+func (r *errorRate) perSecond(m *metric) float64 {
+	if !r.steady(m) {
+		return 0
+	}
+	return float64(r.Errors / r.Seconds)
+}
+
+// inheritedRate is one that another collector found steady.
+func inheritedRate(perSecond float64, alerting bool) errorRate {
+	seconds := float32(anchorMemory.Seconds() / 2)
+	errors := float32(min(perSecond, math.MaxUint32)) * seconds
+	r := errorRate{Errors: errors, Seconds: seconds, Spread: errors, Vouched: true}
+	if alerting {
+		r.Fault, r.Expected = mostEvidence, 1
+	}
+	return r
+}
+
+// hold takes a sample's errors into the search for a repair, once a fault has alerted.
+func (r *errorRate) hold(count, usual float64) {
+	if !r.held() && float64(r.Fault) < -math.Log(alertAt) {
+		return
+	}
+	if r.Back == 0 {
+		r.Seen, r.Expected = r.Seen+float32(count), r.Expected+float32(usual)
+	}
+	times := max(heldTimes, float64(r.Seen/(r.Expected+1))/2)
+	if r.Back = max(r.Back+float32((times-1)*usual-count*math.Log(times)), 0); r.Back >= backEvidence {
+		r.Fault, r.Back, r.Seen, r.Expected = 0, 0, 0, 0
+	}
+}
 
 // test returns the p-value of a window's values, and learns from them if the series is healthy.
 func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
@@ -54,11 +99,11 @@ func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
 		fault := min(count*math.Log(faultTimes/healthyTimes)-(faultTimes-healthyTimes)*usual, -math.Log(defaultAllowed))
 		repair := (faultTimes-1)*usual - count*math.Log(faultTimes)
 		r.Fault, r.Repair = min(max(r.Fault+float32(fault), 0), mostEvidence), min(max(r.Repair+float32(repair), 0), repairEvidence)
-		if r.Repair == repairEvidence {
-			r.Fault = 0
+		if r.hold(count, usual); r.Repair == repairEvidence {
+			r.Fault = min(r.Fault, keptEvidence*float32(oneIf(r.held())))
 		}
 	}
-	if seconds := interval * float64(len(values)); !s.Departed && r.Fault < signEvidence && seconds > 0 {
+	if seconds := interval * float64(len(values)); !s.faulty() && r.Fault < signEvidence && seconds > 0 {
 		kept, surprise := float32(max(0.9, 1-seconds/anchorMemory.Seconds())), errors-usual*float64(len(values))
 		r.Spread = r.Spread*kept + float32(surprise*surprise)*(r.Seconds/(r.Seconds+float32(seconds)))
 		r.Errors, r.Seconds = r.Errors*kept+float32(errors), r.Seconds*kept+float32(seconds)

@@ -46,7 +46,7 @@ type fault struct {
 }
 
 // faulty reports whether a series has left its baseline, or keeps doing so.
-func (s *series) faulty() bool { return s.Departed || s.Fault.Unsteady }
+func (s *series) faulty() bool { return s.Departed || s.Fault.Unsteady || s.Baseline.Rate.held() }
 
 // follow takes a window's p-value, and the part of it that can be told, into the series' fault.
 // It returns the verdict, and whether that is in doubt: the level is not back, but the evidence is too weak for an alert.
@@ -70,7 +70,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	} else {
 		doubtful = outside && atFault
 	}
-	doubtful = doubtful && told > alertAt
+	doubtful = (doubtful || s.Baseline.Rate.held()) && told > alertAt
 
 	switch {
 	case told <= alertAt:

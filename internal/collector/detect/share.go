@@ -19,6 +19,8 @@ type Baseline struct {
 	Wander float64
 	// Step is that of a quantised metric, or 0. Strays is the share of healthy samples that are outside their bound.
 	Step, Strays float64
+	// Rate is the healthy number of errors a second, if they come one by one, or else 0.
+	Rate float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
 	// Stopped says that it has had no sample for longer than its verdict stands.
@@ -70,6 +72,7 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 		if b := &s.Baseline; b.Age >= WarmUp {
 			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
+			level.Rate = b.Rate.perSecond(m)
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -137,6 +140,9 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	b := baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}
 	if l.Step > 0 {
 		b.Step, b.Steps = min(l.Step, MaxValue), trustedSteps
+	}
+	if l.Rate > 0 && m.quantity == impulses && !m.config.Tolerance.Stated {
+		b.Rate = inheritedRate(l.Rate, l.Alerting)
 	}
 	s.inherit(m, b, l.Alerting)
 	for _, side := range m.sides {

@@ -60,6 +60,8 @@ type Baseline struct {
 	// Step is that of a quantised metric. Strays is the share of healthy samples that are outside their bound.
 	Step   float64 `json:"step,omitempty"`
 	Strays float64 `json:"strays,omitempty"`
+	// Rate is the healthy number of errors a second, if they come one by one.
+	Rate float64 `json:"rate,omitempty"`
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`
 	Now      float64 `json:"now"`
@@ -73,7 +75,7 @@ type Baseline struct {
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return min(b.Noise, b.Wander, b.Step, b.Strays) >= 0 && b.Strays <= 1 && max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step) <= math.MaxFloat32
+	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate) >= 0 && b.Strays <= 1 && max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate) <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.

@@ -1,0 +1,62 @@
+package detect
+
+import "testing"
+
+const erringLines, erringFaults = 60, 15
+
+// erring is a bench whose lines have had an error every 20 s for long enough to be steady. The first have so many times as many.
+func erring(t *testing.T) (b *bench, times func(float64) signal) {
+	b = newBench(t, erringLines, Config{})
+	b.metric = "crc_errors_total"
+	totals := make([]float64, erringLines)
+	times = func(times float64) signal {
+		return func(line, _ int) float64 {
+			totals[line] += b.poisson(0.05 * (1 + (times-1)*oneIf(line < erringFaults)))
+			return totals[line]
+		}
+	}
+	b.quiet(200, times(1))
+	return b, times
+}
+
+// wantHeld runs windows in which no line that has alerted may read as healthy, and most of theirs must alert.
+func (b *bench) wantHeld(windows int, alerted map[int]bool, s signal) {
+	b.t.Helper()
+	alerts, all := 0.0, 0.0
+	for range windows {
+		for line, p := range b.next(s)[:erringFaults] {
+			if alerted[line] = alerted[line] || p <= alertAt; !alerted[line] {
+				continue
+			}
+			if alerts, all = alerts+oneIf(p <= alertAt), all+1; p > alertAt {
+				b.t.Fatalf("window %d: line %d has p = %g", b.window, line, p)
+			}
+		}
+	}
+	if all < float64(windows*erringFaults/3) || alerts < 0.7*all {
+		b.t.Errorf("%g of %g windows alert", alerts, all)
+	}
+}
+
+func TestARiseOfRareErrorsIsNotLearntInALull(t *testing.T) {
+	b, times := erring(t)
+	b.wantHeld(600, map[int]bool{}, times(7))
+	b.alertsOf(30, times(1))
+	b.sighted(200, times(1))
+}
+
+func TestARiseOfRareErrorsOutlivesAMove(t *testing.T) {
+	b, times := erring(t)
+	alerted := map[int]bool{}
+	b.wantHeld(60, alerted, times(10))
+	old := b.Detector
+	b.Detector = New(Config{}, testWindow)
+	b.SetLines(old.Lines())
+	b.alertsOf(WarmUp+5, times(10))
+	for line := range erringFaults {
+		b.Inherit(line, old.Baselines(line)[0])
+	}
+	b.wantHeld(300, alerted, times(10))
+	b.alertsOf(30, times(1))
+	b.sighted(200, times(1))
+}
