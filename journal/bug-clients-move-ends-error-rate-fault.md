@@ -6,7 +6,7 @@ Found by a second tester of the clients and connectors.
 
 **Cause.** Only the test of the rate finds such a fault, and the healthy rate was not handed over.
 
-**Fix.** A baseline carries it, if a majority agrees on it to within a quarter. The heir holds the fault [until it is found back](bug-clients-error-rate-fault-is-learnt.md).
+**Fix.** A baseline carries it, if a majority agrees on it to within a quarter. If none does while it alerts, the hand-over is incomplete, and the line is blind until the fault is clear. The heir holds the fault [until it is found back](bug-clients-error-rate-fault-is-learnt.md).
 
 **Test.** `TestARiseOfRareErrorsOutlivesAMove`, `TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt`.
 

@@ -114,5 +114,6 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		}
 	}
 	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
-	return m, agreed && spread <= near
+	// Only its rate may show a fault in rare errors.
+	return m, agreed && spread <= near && (rated >= majority || !m.Alerting)
 }

@@ -87,7 +87,7 @@ func TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt(t *testing.T) {
 			answer.Baselines[0].Rate = rate
 			answers = append(answers, answer)
 		}
-		if got := agree(answers, 2); !got.Complete || got.Baselines[0].Rate != want {
+		if got := agree(answers, 2); got.Complete != (want > 0) || got.Baselines[0].Rate != want {
 			t.Errorf("%v give %+v, want a rate of %g", rates, got, want)
 		}
 	}
