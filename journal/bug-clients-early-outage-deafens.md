@@ -6,8 +6,10 @@ Found by a second tester of the clients and connectors.
 
 **Cause.** A verdict that was withheld as too early did not count as an alert, so its burst was learnt as healthy.
 
-**Fix.** Such a window teaches nothing. Nor do bursts that end together on many lines, however short: they are one outage.
+**Fix.** A withheld burst of 15 probes teaches nothing. Nor do bursts that end together on many lines, however short: they are one outage.
 
 **Test.** `TestAnOutageInANewCollectorsFirstMinuteDeafensNoLine`.
 
-**Cost.** A new collector learns harmless bursts only from those that are too short to alert.
+**On the way.** Leaving out every withheld burst hid how long harmless ones last, and two more drills were invalid with seed 91.
+
+**Cost.** None measured.

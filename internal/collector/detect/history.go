@@ -64,7 +64,7 @@ func (h *history) advance(alerting, inBurst bool) {
 	}
 }
 
-// skip ends one of the first windows, which would alert if more were known. It teaches nothing, and nor does its burst.
+// skip ends one of the first windows, which is in an outage that cannot alert yet. It teaches nothing, and nor does its burst.
 func (h *history) skip(inBurst bool) {
 	h.Fresh, h.Spoilt, h.Windows = tally{}, inBurst, min(h.Windows+1, WarmUp)
 }

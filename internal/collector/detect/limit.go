@@ -29,6 +29,8 @@ const (
 	// Whether healthy lines lose probes in bursts is known after firstWindows, or from firstProbes on all the lines.
 	firstWindows = 6
 	firstProbes  = 20_000
+	// Meanwhile a burst of outageRun probes is an outage, and teaches nothing.
+	outageRun = 15
 	// Under fewestLines, waiting so long would teach nothing.
 	fewestLines = 100
 

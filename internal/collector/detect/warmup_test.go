@@ -22,7 +22,7 @@ func TestAStormDuringTheWarmUpDeafensNoOtherLine(t *testing.T) {
 
 func TestAnOutageInANewCollectorsFirstMinuteDeafensNoLine(t *testing.T) {
 	for _, seconds := range []int{4, 20} {
-		for _, share := range []int{2, 4, 20} {
+		for _, share := range []int{2, 4, 20, 60} {
 			b := newProbes(t, 120)
 			s := func(line, second int) float64 {
 				return oneIf(line%share != 1 || second < 15 || second >= 15+seconds)
