@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -71,11 +74,7 @@ func TestRealTargets(t *testing.T) {
 				probeRealTargets(t, c.method, name == "raw")
 				return
 			}
-			inside := exec.Command("unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", os.Args[0], "-test.run", "^"+t.Name()+"$")
-			inside.Env = append(os.Environ(), role+"=prober")
-			if output, err := inside.CombinedOutput(); err != nil {
-				t.Errorf("%v\n%s", err, output)
-			}
+			runInside(t)
 		})
 	}
 }
@@ -91,7 +90,7 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 	host.aim("10.1.0.1:80", "10.1.0.2:80", "10.1.0.3:80", "10.1.0.1:81", "[fd01::1]:80", "[fd01::2]:80", "[fd01::3]:80", "[fd01::1]:81")
 	host.watch(0)
 	p := must.Get(New(Config{method, 20 * time.Millisecond, slog.Default()}, &host))
-	if ping, ok := p.transport.(*pinger); ok && ping.sockets[0].raw != raw {
+	if ping, ok := p.transport.(*pinger); ok && ping.families[0].sockets[0].raw != raw {
 		t.Errorf("raw is %v", !raw)
 	}
 	run(t, p)
@@ -122,5 +121,41 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 		if got := host.watch(time.Second); len(got.lost) != step.lost || len(got.answered) > 0 {
 			t.Errorf("after %q: lost %v, answered %v", step.script, got.lost, got.answered)
 		}
+	}
+}
+
+// runInside runs a test again in namespaces of its own.
+func runInside(t *testing.T) {
+	inside := exec.Command("unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", os.Args[0], "-test.run", "^"+t.Name()+"$")
+	inside.Env = append(os.Environ(), role+"=prober")
+	if output, err := inside.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
+func TestDeadNeighboursKeepNoProbeFromBeingSent(t *testing.T) {
+	for name, setUp := range map[string]string{"raw": "", "unprivileged": "echo 0 0 >/proc/sys/net/ipv4/ping_group_range"} {
+		t.Run(name, func(t *testing.T) {
+			if os.Getenv(role) == "" {
+				runInside(t)
+				return
+			}
+			shell(t, topology+"ip route add 10.2.0.0/24 dev near\n"+setUp)
+			p := must.Get(openPinger())
+			defer p.close()
+			must.Do(unix.SetsockoptInt(p.families[0].sockets[0].fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 4096))
+			const dead = 200
+			for i := range uint64(dead) {
+				if _, err := p.send(i, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 2, 0, byte(1 + i%4)}), 0)); err != nil {
+					t.Fatalf("probe %d: %v", i, err)
+				}
+			}
+			must.Get(p.send(dead, netip.MustParseAddrPort("10.1.0.1:0")))
+			for answered, deadline := false, time.Now().Add(time.Minute); !answered; time.Sleep(10 * time.Millisecond) {
+				if p.collect(func(a answer) { answered = answered || a.number == dead }); time.Now().After(deadline) {
+					t.Fatal("the healthy line's answer never came")
+				}
+			}
+		})
 	}
 }

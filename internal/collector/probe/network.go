@@ -12,13 +12,17 @@ import (
 // checkPatience bounds a check of the collector's own network.
 const checkPatience = 900 * time.Millisecond
 
+// watchEvery spaces out the looks at its link while nothing answers.
+const watchEvery = 100 * time.Millisecond
+
 // network is what a prober knows of the collector's own network.
 type network struct {
-	worked   time.Time // when it was last seen to
-	since    time.Time // Probes that were sent before this say nothing about their lines.
-	down     bool
-	answered netip.AddrPort // the last address that did
-	check    chan bool      // gives the result of a check that is under way
+	worked         time.Time // when it was last seen to
+	since          time.Time // Probes that were sent before this say nothing about their lines.
+	down           bool
+	answered       netip.AddrPort // the last address that answered
+	heard, watched time.Time      // when an answer last came, and the link was last looked at
+	check          chan bool      // gives the result of a check that is under way
 }
 
 func (p *Prober) networkWorked(now time.Time) {
@@ -27,6 +31,33 @@ func (p *Prober) networkWorked(now time.Time) {
 		p.network.down, p.network.since = false, now
 	}
 	p.network.worked = now
+}
+
+func (p *Prober) networkFailed(now time.Time) {
+	if !p.network.down {
+		p.Logger.Warn("no line answers, and the collector's own network is down: its lines have no data")
+	}
+	p.network.down, p.network.since = true, now
+}
+
+// linkOf returns an address on the link that a probe needed. If it had no route, that route may be the only one that is gone.
+func (p *Prober) linkOf(f flight) netip.AddrPort {
+	if f.unrouted && p.network.answered.IsValid() {
+		return p.network.answered
+	}
+	return f.target.address
+}
+
+// watchLink looks at the link again before a probe is called lost on the word of a check alone.
+// The kernel may take a second to say that a link is down, so the check may have missed that.
+func (p *Prober) watchLink(f flight, now time.Time) {
+	n := &p.network
+	if f.sent.Before(n.since) || n.heard.After(f.sent) || now.Sub(n.watched) < watchEvery {
+		return
+	}
+	if n.watched = now; !p.transport.linked(p.linkOf(f)) {
+		p.networkFailed(now)
+	}
 }
 
 // unrouted reports whether a probe failed for want of a route. A blackhole or prohibit route gives an error that has other causes too.
@@ -40,11 +71,7 @@ func (p *Prober) check(ctx context.Context, f flight) {
 	if p.network.check != nil {
 		return
 	}
-	address := f.target.address
-	if f.unrouted && p.network.answered.IsValid() { // Its own route may be the only one that is gone.
-		address = p.network.answered
-	}
-	result := make(chan bool, 1)
+	address, result := p.linkOf(f), make(chan bool, 1)
 	p.network.check = result
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, checkPatience)
@@ -60,10 +87,7 @@ func (p *Prober) hearCheck(now time.Time) {
 			p.networkWorked(now)
 			return
 		}
-		if !p.network.down {
-			p.Logger.Warn("no line answers, and the collector's own network is down: its lines have no data")
-		}
-		p.network.down, p.network.since = true, now
+		p.networkFailed(now)
 	default:
 	}
 }

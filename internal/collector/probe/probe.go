@@ -205,7 +205,7 @@ func (p *Prober) answered(a answer, now time.Time) {
 		return
 	}
 	p.networkWorked(now)
-	p.network.answered = p.flights[i].target.address
+	p.network.answered, p.network.heard = p.flights[i].target.address, now
 	p.flights[i].answered, p.flights[i].took = !a.refused, a.took
 }
 
@@ -216,10 +216,11 @@ func (p *Prober) judge(ctx context.Context, now time.Time) {
 	done := 0
 	for _, f := range p.flights {
 		at := f.sent.Add(timeout)
-		void := f.sent.Before(p.network.since)
 		if at.After(now) {
 			break
 		}
+		p.watchLink(f, now)
+		void := f.sent.Before(p.network.since)
 		if !void && !p.network.worked.After(f.sent) {
 			p.check(ctx, f)
 			break
