@@ -52,7 +52,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
-// withMembership answers 503 until the lines are known: an empty list would make a poller drop its targets.
+// withRoster answers 503 until the lines are known: an empty list would make a poller drop its targets.
 func (c *Collector) withRoster(serve func(http.ResponseWriter, lineTable)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		if r := c.currentLineTable(); r.assignment != nil {
@@ -111,6 +111,7 @@ func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feed
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

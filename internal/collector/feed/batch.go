@@ -17,6 +17,8 @@ type batch struct {
 	samples []Sample
 	dropped [Ignored + 1]tally
 	receipt Receipt
+	spent   int      // of writeBudget
+	held    int      // bytes of names that samples refer to
 	symbols [][]byte // room for those of a remote write 2.0
 }
 
@@ -28,7 +30,10 @@ type tally struct {
 func (b *batch) add(s *Series, t time.Time, value float64) {
 	if s.refusal != nil {
 		b.drop(s.refusal.problem, 1, func() string { return s.refusal.why })
-	} else if b.samples = append(b.samples, Sample{s, t, value}); len(b.samples) == batchSize {
+		return
+	}
+	b.samples, b.held = append(b.samples, Sample{s, t, value}), b.held+len(s.Line)+len(s.Metric)
+	if len(b.samples) == batchSize || b.held > MaxBody {
 		b.deliver()
 	}
 }
@@ -36,7 +41,7 @@ func (b *batch) add(s *Series, t time.Time, value float64) {
 func (b *batch) deliver() {
 	if len(b.samples) > 0 {
 		b.sink.Take(b.samples, b.local, &b.receipt)
-		b.samples = b.samples[:0]
+		b.samples, b.held = b.samples[:0], 0
 	}
 }
 
@@ -49,11 +54,11 @@ func (b *batch) drop(p Problem, n int, describe func() string) {
 }
 
 // finish delivers what is left and readies b for another write. It returns an
-// error if part of this one was malformed.
+// error if part of this one was malformed, or was wanted and could not be used.
 func (b *batch) finish() (Receipt, error) {
 	b.deliver()
 	dropped, receipt := b.dropped, b.receipt
-	b.dropped, b.receipt = [len(dropped)]tally{}, Receipt{}
+	b.dropped, b.receipt, b.spent = [len(dropped)]tally{}, Receipt{}, 0
 	for p, t := range dropped {
 		if t.n > 0 {
 			b.sink.Drop(Problem(p), t.n, t.first)
@@ -61,6 +66,9 @@ func (b *batch) finish() (Receipt, error) {
 	}
 	if t := dropped[Malformed]; t.n > 0 {
 		return receipt, fmt.Errorf("partial write: %d malformed and the rest taken; the first: %s", t.n, t.first)
+	}
+	if receipt.Lost > 0 {
+		return receipt, fmt.Errorf("partial write: %d dropped and the rest taken; the first: %s", receipt.Lost, receipt.Why)
 	}
 	return receipt, nil
 }

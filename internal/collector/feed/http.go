@@ -89,9 +89,6 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples-receipt.Unwanted-receipt.Lost))
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
-	if err == nil && receipt.Lost > 0 {
-		return fmt.Errorf("partial write: %d dropped and the rest taken; the first: %s", receipt.Lost, receipt.Why)
-	}
 	return err
 }
 

@@ -64,8 +64,8 @@ func parseInflux(body []byte, unit time.Duration, b *batch) {
 		switch {
 		case plain && p.addKnown():
 		case !plain && bytes.IndexByte(body[:size], '"') >= 0: // Quoted text may run on into the next row.
-			p.decode(body, above, nil)
-			return
+			size = p.decodeQuoted(body, size, above)
+			above += bytes.Count(body[:size-1], []byte("\n"))
 		case plain:
 			p.decode(body[:size], above, p.row.fields)
 		default:
@@ -113,12 +113,35 @@ func (p *influxParser) addField(s *Series, t time.Time, f *field) {
 	}
 }
 
+// decodeQuoted reads the point that begins text, and returns its size. If the rows that its quotes
+// join make no point, a quote was left open. Then only its first row, of so many bytes, is spoilt.
+func (p *influxParser) decodeQuoted(text []byte, row, above int) (size int) {
+	maskStrayBytes(text[:row])
+	if size = row; p.spent < writeBudget {
+		var read int
+		size, read = pointEnd(text, row)
+		p.spent += rereadCost * max(0, read-row)
+	}
+	if size > row {
+		maskStrayBytes(text[:size])
+		if decoder := lineprotocol.NewDecoderWithBytes(text[:size]); !decoder.Next() || p.point.read(decoder, p.unit) != nil {
+			size = row
+		}
+	}
+	p.decode(text[:size], above, nil)
+	return size
+}
+
 // decode reads any text, which has so many rows above it. If the text was
 // scanned to the same fields, their series are known by those hashes from now on.
 func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
 	maskStrayBytes(text)
 	for decoder := lineprotocol.NewDecoderWithBytes(text); decoder.Next(); {
-		if err := p.point.read(decoder, p.unit); err != nil {
+		err := p.point.read(decoder, p.unit)
+		if err == nil {
+			err = p.charge(len(p.point.fields), p.point.cost())
+		}
+		if err != nil {
 			if placed, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
 				placed.Line += int64(above)
 			}
@@ -206,6 +229,9 @@ func (p *point) readFields(d *lineprotocol.Decoder) error {
 		if err != nil || key == nil {
 			return err
 		}
+		if len(p.fields) == maxFields {
+			return errTooManyFields
+		}
 		f := field{key: p.keep(key), numeric: true}
 		switch value.Kind() {
 		case lineprotocol.Float:
@@ -236,6 +262,11 @@ func parseTime(digits []byte, unit time.Duration) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("timestamp %.30s is out of range in units of %v: check the precision parameter", digits, unit)
 	}
 	return time.Unix(0, nanos), nil
+}
+
+// cost is that of each field's labels, apart from its own key. Its name repeats the measurement.
+func (p *point) cost() int {
+	return fieldIndex*labelCost + len(p.labels[measurementIndex].value) + p.labels[measurementIndex:fieldIndex].cost() + p.labels[fieldIndex+1:].cost()
 }
 
 // labelsOf returns a field's labels, which are valid until the next call.

@@ -44,7 +44,11 @@ func parseRemoteWrite2(body []byte, b *batch) (count written) {
 		if !f.is(request2Series, protowire.BytesType) {
 			return nil
 		}
-		if err := series.read(f.bytes); err != nil {
+		err := series.read(f.bytes)
+		if err == nil {
+			err = b.charge(1, series.labels.cost())
+		}
+		if err != nil {
 			malformed(err)
 			return nil
 		}

@@ -45,7 +45,7 @@ func (r *row) scan(text []byte) bool {
 			high, low := bits.Mul64(hash^uint64(text[equals]), 0x9e3779b97f4a7c15)
 			hash = high ^ low
 		}
-		if equals+1 >= len(text) {
+		if equals+1 >= len(text) || len(r.fields) == maxFields {
 			return false
 		}
 		r.fields = append(r.fields, rowField{hash: hash})
