@@ -11,11 +11,19 @@ scrape_configs:
     relabel_configs:
       - source_labels: [__address__]
         target_label: __param_target
+      - source_labels: [__address__]
+        regex: '(?:([0-9.]+)|\[(.+)\]):[0-9]+' # A ping takes no port. Delete this rule for a module that does.
+        replacement: $1$2
+        target_label: __param_target
       - target_label: __address__
         replacement: 127.0.0.1:9115 # the exporter
     metric_relabel_configs:
+      - source_labels: [__name__, phase]
+        regex: probe_icmp_duration_seconds;setup # It is 0 if the exporter could not ping, which is no fault of the line.
+        replacement: probe_icmp_setup_seconds
+        target_label: __name__
       - source_labels: [__name__]
-        regex: probe_(dns|icmp|ip)_.* # These describe the probe, and not the line.
+        regex: probe_(dns|icmp_duration|icmp_reply|ip)_.* # These describe the probe, and not the line.
         action: drop
 
 remote_write:

@@ -62,9 +62,9 @@ type Collector struct {
 	askAt        int64     // the first window in which to ask for more baselines
 	readings     []reading
 	sources      sources
-	skew         time.Duration // the cluster's clock less this machine's, in whole seconds
-	generation   int32         // grows whenever the lines change
-	accepted     int64         // the serial of the last acceptance acted on
+	skew         skew
+	generation   int32 // grows whenever the lines change
+	accepted     int64 // the serial of the last acceptance acted on
 	stats        stats
 	saveFailures uint64
 	saveFailing  bool // the last save failed

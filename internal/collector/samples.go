@@ -18,10 +18,10 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
-	c.skew = steadySkew(c.skew, measureSkew(now))
+	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
 	for i := range samples {
 		s := &samples[i]
-		result := c.observe(s, clusterTime(s.Time, now, c.skew, local), uptime)
+		result := c.observe(s, clusterTime(s.Time, now, skew, local), uptime)
 		if counts[result]++; first[result] == nil {
 			first[result] = s
 		}

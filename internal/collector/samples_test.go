@@ -35,8 +35,8 @@ func TestPromptSamplesAreTakenWhateverTheLag(t *testing.T) {
 			wantLetters(t, b.linksUp(int(lag/window)+5), `\?*\.{5}`)
 			b.link(1, 2, 100*time.Millisecond)
 			wantLetters(t, b.linksUp(int(lag/window)+1), `\.*A`)
-			if b.link(0, 1, -6*time.Minute); b.tally.of(early) != 1 {
-				t.Errorf("with a lag of %v, %d samples were early, want 1", lag, b.tally.of(early))
+			if code := b.write("port,line=L0 oper_status=1 %d", b.now().Add(6*time.Minute).UnixMilli()); code != http.StatusBadRequest || b.tally.of(early) != 1 {
+				t.Errorf("with a lag of %v, an early sample got %d, and %d were early", lag, code, b.tally.of(early))
 			}
 		})
 	}
@@ -67,7 +67,9 @@ func TestSamplesThatWaitAtACleanStopAreTested(t *testing.T) {
 func TestWhatIsReplayedAtAStartCountsInTheFirstWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
-		b.link(0, 1, time.Hour)
+		if code := b.write("port,line=L0 oper_status=1 %d", b.now().Add(-time.Hour).UnixMilli()); code != http.StatusBadRequest {
+			t.Errorf("a sample an hour old got %d", code)
+		}
 		b.link(1, 1, 40*time.Second)
 		b.link(1, 2, 30*time.Second)
 		wantLetters(t, b.linksUp(3), `A\.\.`)
@@ -88,4 +90,40 @@ func TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst(t *testing.T) {
 		b.link(1, 2, 45*time.Second) // The same again.
 		wantLetters(t, b.linksUp(2), `\.\.`)
 	})
+}
+
+func TestAnOldWriteAtAStartEndsNoFault(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 20))
+		b := newBench(t, data, a)
+		b.poll(warmUp)
+		before := b.now()
+		b.shift = map[string]float64{"L3": -8}
+		b.poll(12 * window)
+		b.stop()
+
+		b = newBench(t, data, a)
+		for i := range 10 {
+			b.write("dsl,line=L3 snr=30 %d", before.Add(-time.Duration(i)*time.Second).UnixMilli())
+		}
+		b.shift = map[string]float64{"L3": -8}
+		b.poll(30 * window)
+		wantStory(t, b.sent(), 3, `A+`)
+		if got := b.tally.of(late); got != 10 {
+			t.Errorf("%d samples were late, want 10", got)
+		}
+	})
+}
+
+func TestStampsStayEvenlySpacedWhenTheMachinesClockIsStepped(t *testing.T) {
+	for _, step := range []time.Duration{-700 * time.Millisecond, 300 * time.Millisecond, -3400 * time.Millisecond, time.Hour} {
+		for _, behind := range []time.Duration{0, step, 400 * time.Millisecond} {
+			var s skew
+			before := s.follow(behind, 0)
+			if after := s.follow(behind-step, step); after+step != before {
+				t.Errorf("a step of %v, from %v behind, moved stamps by %v", step, behind, after+step-before)
+			}
+		}
+	}
 }

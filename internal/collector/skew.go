@@ -7,13 +7,28 @@ import (
 // measureSkew returns how far this machine's wall clock is behind the cluster's time.
 func measureSkew(now time.Time) time.Duration { return now.Sub(time.Now().Round(0)) }
 
-// steadySkew follows the measured skew in whole seconds and with some slack, so
-// that a sample sent twice gets the same time twice.
-func steadySkew(held, measured time.Duration) time.Duration {
-	if (measured - held).Abs() < 750*time.Millisecond {
-		return held
+// stepsSince returns how far this machine's wall clock has been stepped since a reading of it.
+func stepsSince(start time.Time) time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(start.Round(0)) - now.Sub(start)
+}
+
+// leastStep is more than the error in reading the wall clock and the monotonic one together.
+const leastStep = 20 * time.Millisecond
+
+// A skew is what is added to this machine's timestamps to give the cluster's time.
+type skew struct{ held, stepped time.Duration }
+
+// follow takes the measured skew, and the wall clock's steps so far. It undoes a step exactly, so that a counter's polls stay
+// evenly spaced. Otherwise it moves in whole seconds and with some slack, so that a sample sent twice gets the same time twice.
+func (s *skew) follow(measured, stepped time.Duration) time.Duration {
+	if step := stepped - s.stepped; step.Abs() >= leastStep {
+		s.held, s.stepped = s.held-step, stepped
 	}
-	return measured.Round(time.Second)
+	if (measured - s.held).Abs() >= 750*time.Millisecond {
+		s.held = measured.Round(time.Second)
+	}
+	return s.held
 }
 
 // clusterTime moves a timestamp to the cluster's clock, if it was read off this

@@ -207,7 +207,7 @@ func (b *buffer) move(moved []int) {
 
 // scratch is memory that every series reuses.
 type scratch struct {
-	ends                    []uint32
+	ends, newest            []uint32
 	grouped                 []sample
 	values, sorted, badness []float64
 	thinned                 []float64

@@ -146,9 +146,7 @@ func (d *Detector) Close(window int64) []float64 {
 func (d *Detector) conclude(window int64, due ...*batch) {
 	d.forecast.batch = nil
 	for _, b := range due {
-		for id := range b.samples {
-			d.test(d.metrics[id], b, d.measured(b, MetricID(id)))
-		}
+		d.testBatch(b)
 		d.buffer.recycle(b)
 	}
 	d.countPlaces()

@@ -31,7 +31,8 @@ func (d *Detector) Forecast(window int64) {
 	for id, m := range d.metrics {
 		var samples []sample
 		if id < len(b.samples) {
-			samples = d.scratch.group(d.measured(b, MetricID(id)), len(d.lines), f.stale)
+			samples, _ = d.measured(b, MetricID(id))
+			samples = d.scratch.group(samples, len(d.lines), f.stale)
 		}
 		d.try(MetricID(id), m, b, samples)
 	}

@@ -32,11 +32,11 @@ var signs = [...]float64{high: 1, low: -1}
 
 // A metric holds one series for each line, and the noise that they have in common.
 type metric struct {
-	name   string
-	named  bool   // exactly, by the config
-	probe  string // if it is a probe's delay, the metric that says whether that was answered
-	config MetricConfig
-	role   role
+	name      string
+	named     bool   // exactly, by the config
+	companion string // the metric whose 0 voids a sample of this one, if any
+	config    MetricConfig
+	role      role
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
 	sides               []int
 	counterName, status bool
@@ -44,6 +44,7 @@ type metric struct {
 	quantity            quantity
 	liveness            liveness
 	result              bool // it is a probe's result code
+	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
 	series []series
 	tails  [2]tails
@@ -56,9 +57,7 @@ func (d *Detector) newMetric(fullName string) *metric {
 	config, named := d.config.of(name)
 	name = stemOf(name)
 	m := &metric{name: fullName, named: named, role: roleOf(name, config)}
-	if strings.HasSuffix(name, probeDuration) {
-		m.probe = strings.Replace(fullName, probeDuration, probeSuccess, 1)
-	}
+	m.companion, m.setup = companionOf(fullName, name), strings.Contains(name, probeSetup)
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
 	m.config = config.completed(name, m.role)
 	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
@@ -66,6 +65,8 @@ func (d *Detector) newMetric(fullName string) *metric {
 	m.status = statusName.MatchString(name)
 	m.quantity = quantityOf(name, m.config.Bad)
 	switch {
+	case m.setup:
+		m.config.Kind, m.config.Limit = Gauge, nil
 	case m.role == success || m.role == linkState:
 	case m.config.Bad == High:
 		m.sides = []int{high}

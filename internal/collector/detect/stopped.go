@@ -41,7 +41,7 @@ func (s *series) awaited(m *metric, end int64) bool {
 // noteLiveness takes one series into a line's verdict. current says that its samples are coming.
 func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
 	if current {
-		v.shown, v.erred = max(v.shown, m.liveness), v.erred || m.result && s.Reader.LastValue != 0
+		v.shown, v.erred = max(v.shown, m.liveness), v.erred || m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0
 	} else if m.liveness > v.awaited && s.awaited(m, end) {
 		v.awaited = m.liveness
 	}

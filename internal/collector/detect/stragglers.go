@@ -10,9 +10,9 @@ import (
 // So they can raise an alert. Being old news, they end none and teach nothing.
 // A counter's add nothing, since its later totals include them.
 
-// tested has a bit for each of the 64 seconds up to a series' last sample, the lowest for that one, which is set if the second had a sample.
-// That covers MaxDelay, and tells a straggler from a sample that is sent again.
-type tested uint64
+// seconds is a set of the 64 seconds up to a series' last sample, whose own is the lowest bit.
+// That covers MaxDelay, so those that had samples tell a straggler from a sample that is sent again.
+type seconds uint64
 
 func secondsBetween(earlier, later int64) uint64 {
 	return uint64(later/int64(time.Second) - earlier/int64(time.Second))
@@ -40,12 +40,13 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if samples = samples[old:]; len(samples) == 0 {
 		return
 	}
-	seconds, last := r.Tested, r.LastTime
+	tested, zeros, last := r.Tested, r.Zeros, r.LastTime
 	for _, one := range samples {
-		seconds, last = seconds<<secondsBetween(last, at.timeOf(one))|1, at.timeOf(one)
+		passed := secondsBetween(last, at.timeOf(one))
+		tested, zeros, last = tested<<passed|1, zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
 	}
 	s.test(m, samples, at, buffers)
-	r.Tested, s.Retired = seconds, false
+	r.Tested, r.Zeros, s.Retired = tested, zeros, false
 }
 
 // testStragglers takes samples that are no newer than the series' last.
@@ -55,8 +56,8 @@ func (s *series) testStragglers(m *metric, old []sample, at moment, buffers *scr
 		return
 	}
 	stragglers := slices.DeleteFunc(slices.Clone(old), func(one sample) bool {
-		second := tested(1) << secondsBetween(at.timeOf(one), r.LastTime)
-		r.Tested |= second
+		second := seconds(1) << secondsBetween(at.timeOf(one), r.LastTime)
+		r.Tested, r.Zeros = r.Tested|second, r.Zeros|second*seconds(oneIf(one.value == 0))
 		return second&^before == 0
 	})
 	if len(stragglers) == 0 {

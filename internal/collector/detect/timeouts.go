@@ -1,26 +1,95 @@
 package detect
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
-// The blackbox exporter gives a failed probe a duration: the time that it waited.
-// That is no measurement of the line. Taken for one, it would make two lost probes look like a gross delay.
-const probeSuccess, probeDuration = "probe_success", "probe_duration_seconds"
+// The blackbox exporter gives some numbers that measure no line. A failed probe has a duration, which is the time
+// that it waited: two lost probes would look like a gross delay. A ping that could not be set up has a success of 0:
+// a broken exporter would look like dead lines. So these metrics have a companion, whose 0 voids their sample of the same time.
+const (
+	probeSuccess, probeDuration = "probe_success", "probe_duration_seconds"
+	// probeSetup is what the shipped feed.yml calls the exporter's setup phase. It is not tested itself.
+	probeSetup = "probe_icmp_setup_seconds"
+)
 
-// measured returns a metric's samples in a batch, less the durations of failed probes.
-func (d *Detector) measured(b *batch, id MetricID) []sample {
-	success, paired := d.ids[d.metrics[id].probe]
-	if !paired || d.metrics[id].probe == "" || int(success) >= len(b.samples) {
-		return b.samples[id]
+// companionOf returns the name of a metric's companion, or none. stem is its name without labels.
+func companionOf(name, stem string) string {
+	switch {
+	case strings.HasSuffix(stem, probeDuration):
+		return strings.Replace(name, probeDuration, probeSuccess, 1)
+	case strings.HasSuffix(stem, probeSuccess):
+		return strings.Replace(name, probeSuccess, probeSetup, 1)
 	}
-	failed := map[sample]bool{}
-	for _, s := range b.samples[success] {
-		if s.value == 0 {
-			failed[s] = true
+	return ""
+}
+
+// The two of a pair may come in different writes, on either side of a close. A sample waits for its companion's until
+// companionWait past its window. Times that are within samePoll are taken for those of one poll.
+const (
+	companionWait = 10 * time.Second
+	samePoll      = 50 * time.Millisecond
+)
+
+// measured returns a metric's samples in a batch, less those that are void and those that wait. No series may have taken the batch yet.
+func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
+	name := d.metrics[id].companion
+	other, paired := d.ids[name]
+	if !paired || name == "" || len(b.samples[id]) == 0 {
+		return b.samples[id], nil
+	}
+	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, len(d.lines))...)
+	if d.scratch.newest = newest; int(other) < len(b.samples) {
+		for _, s := range b.samples[other] {
+			if newest[s.line] = max(newest[s.line], s.offset); s.value == 0 {
+				zeros[s] = true
+			}
 		}
 	}
-	timedOut := func(s sample) bool { return failed[sample{line: s.line, offset: s.offset}] }
-	if len(failed) == 0 || !slices.ContainsFunc(b.samples[id], timedOut) {
-		return b.samples[id]
+	at, companions := d.moment(b), d.metrics[other].series
+	fate := func(s sample) (void, waits bool) {
+		t := at.timeOf(s)
+		if zeros[sample{line: s.line, offset: s.offset}] {
+			return true, false
+		}
+		if int(s.line) >= len(companions) || s.offset <= newest[s.line] && t >= b.start {
+			return false, false
+		}
+		c := &companions[s.line]
+		if r := &c.Reader; t <= r.LastTime {
+			return r.Zeros>>secondsBetween(t, r.LastTime)&1 == 1, false
+		}
+		heard := max(c.Reader.LastTime, at.timeOf(sample{offset: newest[s.line]}))
+		recent := t >= max(b.start-int64(companionWait), b.start+at.length-int64(MaxDelay))
+		return false, t > heard+int64(samePoll) && t <= c.Until+at.length && recent && b.window >= d.buffer.closed
 	}
-	return slices.DeleteFunc(slices.Clone(b.samples[id]), timedOut)
+	leftOut := func(s sample) bool { void, waits := fate(s); return void || waits }
+	if !slices.ContainsFunc(b.samples[id], leftOut) {
+		return b.samples[id], nil
+	}
+	for _, s := range b.samples[id] {
+		if void, waits := fate(s); waits {
+			waiting = append(waiting, s)
+		} else if !void {
+			tested = append(tested, s)
+		}
+	}
+	return tested, waiting
+}
+
+// testBatch tests a batch that has closed, and passes on to the next those of its samples that wait for a companion's.
+func (d *Detector) testBatch(b *batch) {
+	tested := make([][]sample, len(b.samples))
+	for id := range b.samples {
+		var waiting []sample
+		tested[id], waiting = d.measured(b, MetricID(id))
+		for _, s := range waiting {
+			d.buffer.add(s.line, MetricID(id), time.Unix(0, d.moment(b).timeOf(s)), s.value)
+		}
+	}
+	for id, samples := range tested {
+		d.test(d.metrics[id], b, samples)
+	}
 }

@@ -8,6 +8,12 @@ import (
 // longestGuess bounds a polling interval that only one gap has shown, where no other line has shown one.
 const longestGuess = 15 * time.Minute
 
+// No verdict stands for a polling interval of over longestPeriod, or mostWindows if that is more. Stray dates can show any interval.
+const (
+	longestPeriod = 24 * time.Hour
+	mostWindows   = 1000
+)
+
 // noteTiming learns the polling interval, and returns the time since the last window's samples.
 //
 // A line that is polled, or delivered, less often than once a window keeps its verdict, as Repeated allows,
@@ -20,7 +26,7 @@ func (s *series) noteTiming(m *metric, samples []sample, at moment) (elapsed tim
 	} else if len(samples) > 1 {
 		r.Interval = float32(last-first) / float32(len(samples)-1)
 	}
-	period := int64(r.Interval)
+	period := int64(min(r.Interval, max(float32(longestPeriod), mostWindows*float32(at.length))))
 	if r.Unconfirmed {
 		period = min(period, int64(cmp.Or(m.slowest, float32(longestGuess))))
 	}

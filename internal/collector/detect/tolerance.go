@@ -63,7 +63,7 @@ func (m *metric) tolerance(level float64) float64 {
 		return t.Size / 100 * math.Abs(level)
 	case t.Stated:
 		return t.Size
-	case m.probe != "":
+	case strings.Contains(m.name, probeDuration):
 		return max(level/2, probeSlack)
 	case m.quantity == decibels:
 		return defaultDecibels

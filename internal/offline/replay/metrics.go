@@ -25,6 +25,31 @@ type metric struct {
 	tested   bool
 	firstRow int
 	rows     int
+	on       []bool // by line
+	lines    int    // that it is on
+}
+
+// note counts a row of a line.
+func (m *metric) note(line uint32) {
+	if m.rows++; !m.tested {
+		return
+	}
+	if missing := int(line) + 1 - len(m.on); missing > 0 {
+		m.on = append(m.on, make([]bool, missing)...)
+	}
+	if !m.on[line] {
+		m.on[line], m.lines = true, m.lines+1
+	}
+}
+
+// replaces reports whether the metric is on just a few lines, which are lines that lack a commoner one.
+func (m *metric) replaces(common *metric) bool {
+	for line, on := range m.on[:min(len(m.on), len(common.on))] {
+		if on && common.on[line] {
+			return false
+		}
+	}
+	return m.lines == 1 && common.lines > 1 || m.lines > 0 && 10*m.lines <= common.lines
 }
 
 // rare says that no line has enough of the metric for a verdict.
@@ -82,7 +107,7 @@ func (ms *metrics) slip(m, meant *metric) bool {
 		return false
 	}
 	typed, wanted = table.Fold(typed), table.Fold(wanted)
-	return typed == wanted || m.rare() && !meant.rare() && oneKeyApart(typed, wanted)
+	return typed == wanted || (m.rare() && !meant.rare() || m.replaces(meant)) && oneKeyApart(typed, wanted)
 }
 
 func numbersIn(name string) []string {

@@ -109,7 +109,7 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if err != nil {
 		return err
 	}
-	if m.rows++; !m.tested {
+	if m.note(line); !m.tested {
 		return nil
 	}
 	value, err := valueOf(rows, text)

@@ -160,3 +160,37 @@ func TestEveryMetricIsAccountedFor(t *testing.T) {
 		t.Errorf("got %+v, want %+v", recording.Metrics, want)
 	}
 }
+
+func TestASlipThatRunsThroughALineIsRefused(t *testing.T) {
+	for metrics, refused := range map[string]bool{"rx_powr": true, "rx_power tx_power": false, "snr": false} {
+		text := header
+		for i := range 50 {
+			text += fmt.Sprintf("%[1]d,a,rx_power,1\n%[1]d,b,rx_power,1\n", 1800000000+i)
+			for name := range strings.FieldsSeq(metrics) {
+				text += fmt.Sprintf("%d,c,%s,1\n", 1800000000+i, name)
+			}
+		}
+		if _, err := runWith(t, text, Options{Window: time.Second}); refused != (err != nil) || refused && !strings.Contains(err.Error(), "slip") {
+			t.Errorf("a line with %s: %v", metrics, err)
+		}
+	}
+}
+
+func TestStrayDatesGiveFewWindows(t *testing.T) {
+	for strays := range 6 {
+		text := header + "1800000000,a,ifOperStatus,1\n"
+		for i := range strays {
+			text += fmt.Sprintf("%d-01-01T00:00:00Z,a,ifOperStatus,1\n", 1971+10*i)
+		}
+		recording, err := Read(t.Context(), strings.NewReader(text), Options{Window: 10 * time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		windows := 0
+		for range recording.Windows() {
+			if windows++; windows > 1+strays*15_000 {
+				t.Fatalf("%d stray dates give over %d windows", strays, windows)
+			}
+		}
+	}
+}
