@@ -187,9 +187,9 @@ func TestStrayDatesGiveFewWindows(t *testing.T) {
 			t.Fatal(err)
 		}
 		windows := 0
-		for range recording.Windows() {
-			if windows++; windows > 1+strays*15_000 {
-				t.Fatalf("%d stray dates give over %d windows", strays, windows)
+		for _, err := range recording.Windows() {
+			if windows++; err != nil || windows > 1+strays*15_000 {
+				t.Fatalf("%d stray dates give %d windows or more (%v)", strays, windows, err)
 			}
 		}
 	}
