@@ -6,10 +6,10 @@ Found by a second tester of the clients and connectors.
 
 **Cause.** A verdict that was withheld as too early did not count as an alert, so its burst was learnt as healthy.
 
-**Fix.** A withheld burst of 15 probes teaches nothing. Nor do bursts that end together on many lines, however short: they are one outage.
+**Fix.** A burst of 15 probes in a line's first windows teaches nothing. Nor do bursts that end together on many lines, however short: they are one outage.
 
 **Test.** `TestAnOutageInANewCollectorsFirstMinuteDeafensNoLine`.
 
-**On the way.** Leaving out every withheld burst hid how long harmless ones last, and two more drills were invalid with seed 91.
+**On the way.** Leaving out every withheld burst hid how long harmless ones last, and two more drills were invalid with seed 91. The ends of bursts were first compared in each line's own polling interval, which only real probes' jitter showed to be wrong.
 
 **Cost.** None measured.

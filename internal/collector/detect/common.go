@@ -120,11 +120,17 @@ func (m *metric) advance() {
 
 // sharedOutage returns a test of whether a series' last burst ended with many of the others'. That was one outage, and no habit of the lines.
 func (m *metric) sharedOutage() func(*series) bool {
-	slot := func(s *series) int64 { return s.BurstEnd / int64(max(s.Reader.Interval, float32(time.Second))) }
-	ends, bursting := map[int64]int{}, 0
+	bursting, intervals := 0, 0.0
 	for i := range m.series {
 		if s := &m.series[i]; s.BurstEnd != 0 {
-			ends[slot(s)], bursting = ends[slot(s)]+1, bursting+1
+			bursting, intervals = bursting+1, intervals+float64(s.Reader.Interval)
+		}
+	}
+	ends, width := map[int64]int{}, max(int64(intervals)/int64(max(bursting, 1)), int64(time.Second))
+	slot := func(s *series) int64 { return s.BurstEnd / width }
+	for i := range m.series {
+		if s := &m.series[i]; s.BurstEnd != 0 {
+			ends[slot(s)]++
 		}
 	}
 	return func(s *series) bool {

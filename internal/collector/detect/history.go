@@ -40,7 +40,7 @@ func (h *history) add(samples int, bad float64) {
 }
 
 func (h *history) addBurst(length uint16) {
-	if h.Spoilt {
+	if h.Spoilt || h.Windows < firstWindows && length >= outageRun {
 		return
 	}
 	for k := range min(int(length), len(h.Fresh.Past)) {
@@ -62,11 +62,6 @@ func (h *history) advance(alerting, inBurst bool) {
 		h.Healthy.merge(&h.Waiting, max(0, 1-h.Waiting.Samples/historyMemory))
 		h.Waiting, h.Fresh = h.Fresh, tally{}
 	}
-}
-
-// skip ends one of the first windows, which is in an outage that cannot alert yet. It teaches nothing, and nor does its burst.
-func (h *history) skip(inBurst bool) {
-	h.Fresh, h.Spoilt, h.Windows = tally{}, inBurst, min(h.Windows+1, WarmUp)
 }
 
 // share returns a generous estimate of the share of the series' samples that are bad.

@@ -138,9 +138,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		s.HeldSince = 0
 	}
 	for check := range s.Counts {
-		if c := &s.Counts[check]; check == limit && tests == 0 && c.Run >= outageRun {
-			c.History.skip(c.Run > 0)
-		} else if c.History.Fresh.Samples > 0 {
+		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
 			c.History.advance(alerting || check != limit && s.Fault.Probation > 0, c.Run > 0)
 		}
 	}

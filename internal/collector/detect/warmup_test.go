@@ -3,6 +3,7 @@ package detect
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // Those lines learn their faults, and that is all that they may cost.
@@ -21,14 +22,20 @@ func TestAStormDuringTheWarmUpDeafensNoOtherLine(t *testing.T) {
 }
 
 func TestAnOutageInANewCollectorsFirstMinuteDeafensNoLine(t *testing.T) {
-	for _, seconds := range []int{4, 20} {
+	for _, seconds := range []int{4, 12, 20} {
 		for _, share := range []int{2, 4, 20, 60} {
-			b := newProbes(t, 120)
-			s := func(line, second int) float64 {
-				return oneIf(line%share != 1 || second < 15 || second >= 15+seconds)
+			for _, from := range []int{15, 18} {
+				b := newProbes(t, 120)
+				probe, _ := b.Metric(b.metric)
+				// Probes are never a whole second apart.
+				s := func(line, second int) float64 {
+					lost := line%share == 1 && second >= from && second < from+seconds || line == 0 && second >= 100
+					b.Observe(line, probe, timeOf(second).Add(time.Duration(b.random.Int64N(int64(20*time.Millisecond)))), oneIf(!lost))
+					return noSample
+				}
+				b.alertsOf(10, s)
+				b.alerting(3, s)
 			}
-			b.alertsOf(10, s)
-			b.alerting(3, with(constant(0), s))
 		}
 	}
 }
