@@ -20,6 +20,25 @@ Two property tests hold the rules, on ten kinds of metric. Each draws eight of: 
 In one, a lasting fault never reads healthy, and is blind for at most four polls after each event. In the other, a healthy or repaired line never alerts, and has a verdict within four polls.
 `go test ./internal/collector/detect -run 'Lasting|Repaired' -first-seed 5000 -seeds 1000` tries others.
 
+## Measured
+
+Both with seed 1. "Before" is the code with spells and heavy tails, but without these rules and the fixes that came with them.
+
+| | 4fb5333 | before | after |
+| --- | --- | --- | --- |
+| `lab/trial`: failing cases, of 2,510 | 827 | 756 | 747 |
+| Healthy windows at 1e-7 | 12,305 | 1 | 1 |
+| Lines still alarming after a repair | 13 | 2 | 0 |
+| Faults' windows that are clear, at ten samples a window | 95.6% | 96.6% | 97.8% |
+| The same, at one | 90.7% | 91.9% | 92.6% |
+| `drills --all`: faults found in time | 17,960 | 17,913 | 17,916 |
+| Later windows that held | 415,679 | 427,699 | 428,454 |
+| Overdue windows after a repair | 4,135 | 2,519 | 2,530 |
+| Healthy windows at 1e-7 | 15 | 0 | 0 |
+
+The drills find 0.2% fewer faults in time than 4fb5333 did. Outages in a new collector's first minute are now blind, and light loss in a ratio must outlast congestion. Both ended false alerts.
+`night --lines 200000 --seed 6021` has one false alert in 200 windows, before and after.
+
 ## What went wrong on the way
 
 - A fault kept the bound that it began with, so that neighbours could not widen it. Stating a larger tolerance then ended no alert. The tolerance now always counts.
