@@ -73,7 +73,7 @@ func TestAJumpOfTheClustersTimeLosesNoWindow(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		const jump = 40 * time.Second
 		r.ahead.Store(int64(jump))
-		for r.nodes[1].Clock.Now().Sub(time.Now()) < jump/2 {
+		for time.Until(r.nodes[1].Clock.Now()) < jump/2 {
 			time.Sleep(time.Second)
 			r.prompt(0, normal)
 			for _, node := range r.nodes {

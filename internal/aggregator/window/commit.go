@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -171,7 +172,7 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 			continue
 		}
 		alerts = slices.SortedFunc(slices.Values(alerts), func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
-		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, all.couldHold(head, head.Schedule.Close(window))))
+		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, all.couldHold(head, t.key)))
 		command.NowMS, command.Deferred = now.UnixMilli(), overdue
 		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, ended })
 	}
@@ -187,11 +188,15 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 
 // couldHold returns the aggregators that may have taken reports since a close. One that
 // had been silent for two outages by then is down, or has no leader and refuses them.
-func (n *Node) couldHold(head *state.Head, closed time.Time) (ids []uint64) {
+// So does one that has run throughout, and still lacks the window's epoch.
+func (n *Node) couldHold(head *state.Head, key reports.Key) (ids []uint64) {
+	closed := head.Schedule.Close(key.Window)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range head.Aggregators {
-		if closed.Sub(later(n.peers[a.ID].at, n.started)) < 2*Outage {
+		last := n.peers[a.ID]
+		behind := last.lacks(key.Epoch) && last.started.Before(head.Schedule.Start(key.Window)) && last.at.Sub(closed) > wire.Cutoff-2*idleBeat
+		if !behind && closed.Sub(later(last.at, n.started)) < 2*Outage {
 			ids = append(ids, a.ID)
 		}
 	}

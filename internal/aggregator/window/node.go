@@ -29,6 +29,7 @@ package window
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -100,9 +101,13 @@ type sender interface {
 }
 
 type heartbeat struct {
-	at      time.Time
-	decided int64
+	at, started time.Time
+	decided     int64
+	epoch       uint64
 }
+
+// lacks reports whether its sender has yet to hear of an epoch, as when its disk hangs. It can then neither take reports nor answer.
+func (h heartbeat) lacks(epoch uint64) bool { return !h.at.IsZero() && h.epoch < epoch }
 
 type delivered struct {
 	from uint64
@@ -161,7 +166,7 @@ func (n *Node) CutOff() bool {
 func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	n.mu.Lock()
-	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Decided}); from == leader && !note.Unheard {
+	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.Decided, note.Epoch}); from == leader && !note.Unheard {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
@@ -182,7 +187,7 @@ func offer[T any](queue chan<- T, item T) {
 
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	n.mu.Lock()
-	note.Decided, note.Started = head.Decided(), n.started
+	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
 	note.Unheard = to != n.self && n.Clock.Now().Sub(n.peers[to].at) > 3*idleBeat/2
 	n.mu.Unlock()
 	n.notes.Send(to, note)
@@ -239,8 +244,8 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	}
 	announced := n.noteEpochs(head, now)
 	return func(window int64) moment {
-		resumed := resumed
-		if at := announced[head.EpochFor(window).Number]; at.After(head.Schedule.Close(window)) {
+		resumed, epoch := resumed, head.EpochFor(window).Number
+		if at := announced[epoch]; at.After(head.Schedule.Close(window)) {
 			resumed = later(resumed, at)
 		}
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
@@ -252,7 +257,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			if !decided && last.decided < window {
 				missed = now.Sub(later(last.at, closed)) > silence+now.Sub(closed)/8
 			}
-			silent[a.ID] = a.ID != n.self && (missed || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
+			silent[a.ID] = a.ID != n.self && (missed || last.lacks(epoch) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
 		}
 		// The window whose turn it is keeps its own cutoff, if it can, and so its deadline.
 		recovered := resumed.Add(wire.Cutoff)

@@ -16,6 +16,8 @@ import (
 type note struct {
 	// Decided is the last window whose set the sender has applied.
 	Decided int64
+	// Epoch is the newest whose first window the sender knows.
+	Epoch uint64
 	// Started is when the sender began to take reports.
 	Started time.Time
 	// Unheard says that the receiver's heartbeats have stopped coming.

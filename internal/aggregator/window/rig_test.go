@@ -47,6 +47,8 @@ type rig struct {
 	voters atomic.Pointer[[]uint64]
 	// ahead is how far the machines' wall clocks are.
 	ahead atomic.Int64
+	// hung, if set, is the last state that an aggregator's node has applied.
+	hung [6]atomic.Pointer[state.Head]
 	// stale, if set, is the state that an aggregator's report store goes by.
 	stale [6]atomic.Pointer[state.Head]
 
@@ -106,7 +108,7 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	now.Observe(1, time.Now(), time.Now(), 1)
 	head := func() *state.Head { return cmp.Or(r.stale[id].Load(), r.Head()) }
 	n := New(Config{
-		Mesh: peer.NewMesh(id, nil), Reports: reports.New(head, now.Now), Store: r.Store, Clock: now, Uptime: new(QuorumUptime),
+		Mesh: peer.NewMesh(id, nil), Reports: reports.New(head, now.Now), Store: laggingStore{r.Store, &r.hung[id]}, Clock: now, Uptime: new(QuorumUptime),
 		Leader:    func() (uint64, uint64) { return r.leaderOf(id), r.elections.Load() },
 		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
 		Commit:    r.commit,
@@ -130,6 +132,16 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	}
 	n.notes = wires
 	return n
+}
+
+type laggingStore struct {
+	Store
+	hung *atomic.Pointer[state.Head]
+}
+
+func (s laggingStore) Watch() (*state.Head, <-chan struct{}) {
+	head, changed := s.Store.Watch()
+	return cmp.Or(s.hung.Load(), head), changed
 }
 
 func (r *rig) leaderOf(id uint64) uint64 {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestTheCutoffLosesNoReportThatASlowHolderHas(t *testing.T) {
@@ -156,4 +158,34 @@ func TestAQuarantineDuringAWindowDoesNotHoldIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Aggregator 2 has applied nothing since before the epoch was announced. It sends heartbeats, and can answer no last call.
+func TestAFollowerThatIsAnEpochBehindIsNotWaitedFor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.hung[2].Store(r.Head())
+		r.prompt(0, normal)
+		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
+		r.window++
+		if got := r.result(); got.took > wire.Cutoff+time.Second || !got.late.Complete {
+			t.Errorf("with no report, the set took %v, and the list is %+v", got.took, got.late)
+		}
+	})
+}
+
+// Every aggregator is so short of processor time that its notes take 16 s.
+func TestKnownIssueStarvedAggregatorsDeferWindows(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.locked(func() {
+			for id := range r.nodes {
+				r.slow[id] = 16 * time.Second
+			}
+		})
+		r.prompt(0, strong(3))
+		got := r.result()
+		if len(got.found()) != committees {
+			t.Fatalf("%d clear faults alerted", len(got.found()))
+		}
+		knownbug.Shows(t, got.Status == wire.Deferred, "the window is %v after %v, with every aggregator running", got.Status, got.took)
+	})
 }
