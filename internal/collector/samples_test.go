@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // link writes the state of a line's link as of so long ago, and wants it confirmed.
@@ -126,4 +128,14 @@ func TestStampsStayEvenlySpacedWhenTheMachinesClockIsStepped(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueALateSampleIsPassedOverIfAnotherOfItsSecondWasTested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.linksUp(10)
+		b.link(1, 2, 15*time.Second-500*time.Millisecond)
+		got := b.linksUp(2)
+		knownbug.Shows(t, got == "..", "a link that was down between two polls a second apart reads %s", got)
+	})
 }
