@@ -36,17 +36,16 @@ func (l *link) ask(head *state.Head) {
 	}
 }
 
-func (l *link) handOver(c caller, body []byte) error {
+func (l *link) handOver(c caller, body []byte) (reply []byte, _ *wire.Refusal) {
 	message, err := wire.DecodeHandover(body)
 	if err != nil {
-		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+		return nil, wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}
 	l.seen(c)
-	l.asked.unanswered.Store(0)
 	if l.Handovers != nil {
-		if reply := l.Handovers.Take(c.head, c.id, message); reply != nil {
-			l.send(reply.Frame())
+		if answer := l.Handovers.Take(c.head, c.id, message); answer != nil {
+			return answer.Frame(), nil
 		}
 	}
-	return nil
+	return nil, nil
 }

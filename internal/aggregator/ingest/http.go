@@ -80,6 +80,8 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if refusal == nil {
 			return
 		}
+		// The server reads on in a body that is left, which must not wait for ever.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(refusalTimeout))
 		if refusal.Retryable() {
 			w.Header().Set("Retry-After", "1")
 		}

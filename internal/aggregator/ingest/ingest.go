@@ -60,6 +60,8 @@ type meter struct {
 	// uploading is held while a large JSON report is in memory.
 	uploading sync.Mutex
 	inFlight  atomic.Int32
+	// waiting has a place for each frame that waits for the background budget.
+	waiting chan struct{}
 }
 
 // New returns an ingest server.
@@ -128,7 +130,7 @@ func (in *Server) recognise(who identity.Identity) (caller, *wire.Refusal) {
 	m, ok := in.meters.Load(who.Name)
 	if !ok {
 		refill := rate.Every(min(head.Schedule.Window, 10*time.Second) / perWindow)
-		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst)})
+		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst), waiting: make(chan struct{}, mostWaiting)})
 	}
 	c.meter = m.(*meter)
 	return c, nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -162,7 +161,7 @@ func (r *jsonReport) eachP(visit func(name string, p fdr.P) error) error {
 		key, _ := decoder.ReadToken()
 		name := key.String()
 		raw, _ := decoder.ReadValue()
-		value, err := strconv.ParseFloat(string(raw), 64)
+		value, err := parseNumber(raw)
 		if err != nil {
 			return fmt.Errorf(`line %.80q: %.40s is not a p-value; a line without one goes under "no_data"`, name, raw)
 		}

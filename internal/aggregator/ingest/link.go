@@ -117,6 +117,14 @@ func (l *link) serveFrame() error {
 		return tooManyRequests()
 	}
 
+	handling, known := frameKinds[kind]
+	if !known {
+		return wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
+	}
+	if handling.serve != nil {
+		l.inBackground(c, handling, body)
+	}
+
 	acknowledge := kind != wire.KindFetch
 	if kind != wire.KindWhy {
 		l.spare.Store(kind == wire.KindSparePing)
@@ -131,9 +139,10 @@ func (l *link) serveFrame() error {
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
 	case wire.KindHandover:
-		acknowledge, price, err = false, max(price, largest/4), l.handOver(c, body)
+		acknowledge, price = false, max(price, largest/4)
+		l.asked.unanswered.Store(0)
 	case wire.KindWhy:
-		if acknowledge, err = false, l.answerWhy(c, body); l.whys.answer() {
+		if acknowledge = false; l.whys.answer() {
 			price = 0 // Questions must not slow a collector's reports.
 		}
 	case wire.KindSparePing:
@@ -149,8 +158,6 @@ func (l *link) serveFrame() error {
 		if frame, err = l.assignments.frame(c); err == nil {
 			l.send(frame)
 		}
-	default:
-		err = wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
 	}
 	if acknowledge {
 		l.statuses.owe(l)

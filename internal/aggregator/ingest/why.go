@@ -22,15 +22,15 @@ type Reasons interface {
 	Tell(collector uint32, collectors int, window int64, reasons []wire.LineReason)
 }
 
-func (l *link) answerWhy(c caller, body []byte) error {
+func (l *link) answerWhy(c caller, body []byte) (reply []byte, _ *wire.Refusal) {
 	answer, err := wire.DecodeWhy(body)
 	if err != nil {
-		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+		return nil, wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}
 	if l.Reasons != nil {
 		l.Reasons.Answer(c.id, answer)
 	}
-	return nil
+	return nil, nil
 }
 
 // AskWhy sends a KindWhy frame to those of the collectors that are linked here, and returns them. It never blocks.
@@ -82,9 +82,9 @@ func whyRoom(lines int) int { return min(lines, whyLines) * whyPerLine }
 // so that a committee's members are cut short alike.
 func parseReasons(why jsontext.Value, position func(name string) (uint32, bool)) ([]wire.LineReason, error) {
 	var given map[string]struct {
-		Metric   string   `json:"metric"`
-		Value    *float64 `json:"value"`
-		Expected *float64 `json:"expected"`
+		Metric   string  `json:"metric"`
+		Value    *number `json:"value"`
+		Expected *number `json:"expected"`
 	}
 	if err := json.Unmarshal(why, &given); err != nil {
 		return nil, fmt.Errorf("%.200s", err.Error())
@@ -98,7 +98,7 @@ func parseReasons(why jsontext.Value, position func(name string) (uint32, bool))
 		if r.Value == nil || r.Expected == nil {
 			return nil, fmt.Errorf(`line %q needs a "metric", a "value" and an "expected"`, line)
 		}
-		reason := wire.Reason{Metric: r.Metric, Value: *r.Value, Expected: *r.Expected}
+		reason := wire.Reason{Metric: r.Metric, Value: float64(*r.Value), Expected: float64(*r.Expected)}
 		if !reason.Valid() {
 			return nil, fmt.Errorf(`line %q needs a "metric" of 1 to %d bytes, and numbers under 1e38`, line, wire.MaxMetricName)
 		}

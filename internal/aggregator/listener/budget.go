@@ -11,7 +11,11 @@ import (
 const (
 	// sharedPerCore is the part of each core that all callers together may use beyond their allowances.
 	sharedPerCore = 0.4
-	// sharedBurst is how much of that can be saved up. It is small, since it is spent all at once.
+	// backgroundPerCore is the part of each core for the work that no window waits for.
+	backgroundPerCore = 0.2
+	// backgroundHalfLife is long, so that a caller is remembered until its next turn, however many wait.
+	backgroundHalfLife = 10 * time.Minute
+	// sharedBurst is how much of a budget can be saved up. It is small, since it is spent all at once.
 	sharedBurst = 5 * time.Millisecond
 	// longestWait is how long work may wait for the shared budget. A report is of no use after it.
 	longestWait = 10 * time.Second
@@ -46,7 +50,13 @@ type account struct {
 }
 
 func newBudget(window time.Duration) *budget {
-	b := &budget{cores: sharedPerCore * float64(runtime.GOMAXPROCS(0)), halfLife: min(window, 10*time.Second) / 4, counted: time.Now()}
+	return startBudget(sharedPerCore, min(window, 10*time.Second)/4)
+}
+
+func newBackgroundBudget() *budget { return startBudget(backgroundPerCore, backgroundHalfLife) }
+
+func startBudget(perCore float64, halfLife time.Duration) *budget {
+	b := &budget{cores: perCore * float64(runtime.GOMAXPROCS(0)), halfLife: halfLife, counted: time.Now()}
 	b.timer = time.AfterFunc(0, func() { b.release(0) })
 	return b
 }
@@ -80,6 +90,20 @@ func (b *budget) wait(used, cost time.Duration) bool {
 	}
 	heap.Remove(&b.queue, w.index)
 	return false
+}
+
+// run does work once the budget covers the most that it can cost, and then settles for the time that it took.
+// The account that has used least goes first. It returns false if it gives up.
+func (b *budget) run(a *account, most time.Duration, work func()) bool {
+	if !b.wait(b.charge(a, 0), most) {
+		return false
+	}
+	began := time.Now()
+	work()
+	took := min(time.Since(began), mostOverrun*most)
+	b.charge(a, took)
+	b.release(most - took)
+	return true
 }
 
 // release adds a refund, which may be negative, to the shared budget, and admits as many waiters as it then covers.

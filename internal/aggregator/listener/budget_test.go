@@ -173,7 +173,9 @@ func TestWorkThatOverrunsItsPriceIsChargedForThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := new(conn)
 		b := newBudget(time.Second)
+		b.mu.Lock()
 		b.cores = 0.5
+		b.mu.Unlock()
 		c.tariff.Store(&tariff{budget: b, account: new(account), allowance: func() time.Duration { return 0 }})
 		request, began := context.WithValue(t.Context(), connKey{}, c), time.Now()
 		var callers sync.WaitGroup

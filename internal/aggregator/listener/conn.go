@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -15,9 +16,15 @@ type conn struct {
 	connections *connections
 	debtor
 	meter
-	// lane is set while the handshake holds a turn, and only its goroutine reads the socket.
+	// lane is set once the handshake has had a turn, and turn while it holds one. Only its goroutine reads the socket.
 	lane *lane
 	turn chan struct{}
+	// slow is the lane that the handshake moves to if its address runs out of credit.
+	slow *lane
+	// handshake is set until the handshake is over.
+	handshake *handshake
+	// spare says that the client has another link, or is about to.
+	spare bool
 	// greeting is what its route's Greet returned, if any.
 	greeting func(context.Context) context.Context
 	// who is set once a collector is identified. connections.mu guards it.
@@ -25,26 +32,56 @@ type conn struct {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	if c.lane == nil {
+	h := c.handshake
+	if h == nil {
 		return c.read(c.Conn, b)
 	}
-	<-c.turn
-	n, err := c.read(c.Conn, b)
-	c.turn = c.lane.finish
-	c.turn <- struct{}{}
+	if h.room == 0 {
+		return 0, errLongHandshake
+	}
+	c.endTurn()
+	n, err := c.read(c.Conn, b[:min(len(b), h.room)])
+	if h.room -= n; n > 0 && c.lane != nil {
+		if !c.takeTurnToFinish() {
+			return 0, refusal("busy")
+		}
+		h.answered = true
+	}
 	return n, err
+}
+
+// takeTurnToFinish waits until the handshake's deadline. It looks at the address's credit once
+// the turn has come, since thousands of handshakes can begin before the first of them fails.
+func (c *conn) takeTurnToFinish() bool {
+	timeout := time.After(time.Until(c.handshake.deadline))
+	for take(c.lane.finish, timeout) {
+		c.turn, c.handshake.turnBegan = c.lane.finish, time.Now()
+		if c.lane == c.slow || c.connections.inCredit(c.debtor) {
+			return true
+		}
+		c.endTurn()
+		c.lane = c.slow
+	}
+	return false
+}
+
+// endTurn lets the lane's next handshake compute. The slow lane first rests, in proportion to the work that the client's answer took.
+func (c *conn) endTurn() {
+	if c.turn == nil {
+		return
+	}
+	turn := c.turn
+	c.turn = nil
+	if began := c.handshake.turnBegan; c.lane == c.slow && !began.IsZero() {
+		time.AfterFunc(min(slowRest*time.Since(began), longestRest), func() { <-turn })
+		return
+	}
+	<-turn
 }
 
 func (c *conn) Write(b []byte) (int, error) {
 	c.wrote(len(b))
 	return c.Conn.Write(b)
-}
-
-func (c *conn) leaveLane() {
-	if c.lane != nil {
-		<-c.turn
-		c.lane = nil
-	}
 }
 
 func (c *conn) Close() error {

@@ -46,6 +46,8 @@ type connections struct {
 	unauthenticated map[netip.Addr][]*conn
 	crowd           int
 	collectors      map[identity.Identity]*visits
+	// spares has the collectors' connections that began as spare links.
+	spares map[*conn]struct{}
 	// debts has when each debtor's credit will be whole again.
 	debts map[debtor]time.Time
 }
@@ -53,7 +55,8 @@ type connections struct {
 type visits struct {
 	limiter *rate.Limiter
 	conns   []*conn
-	account account
+	// account is charged for its reports and traffic, and background for the work that can wait.
+	account, background account
 }
 
 // debtor is an address on one route.
@@ -73,6 +76,7 @@ func newConnections(window time.Duration, sockets *Sockets) *connections {
 		open:            map[*conn]struct{}{},
 		unauthenticated: map[netip.Addr][]*conn{},
 		collectors:      map[identity.Identity]*visits{},
+		spares:          map[*conn]struct{}{},
 		debts:           map[debtor]time.Time{},
 	}
 }
@@ -121,13 +125,21 @@ func (g *connections) identify(c *conn, who identity.Identity) bool {
 			v = &visits{limiter: rate.NewLimiter(g.connectRate, ConnectBurst)}
 			g.collectors[who] = v
 		}
-		if !g.hasRoom() || !v.limiter.Allow() {
+		if !g.fits(c) || !v.limiter.Allow() {
 			return false
 		}
 		if len(v.conns) == MaxPerCollector {
 			g.expel(v.conns[0])
 		}
-		c.who, v.conns = who, append(v.conns, c)
+		for spare := range g.spares {
+			if g.hasRoom() {
+				break
+			}
+			g.expel(spare)
+		}
+		if c.who, v.conns = who, append(v.conns, c); c.spare {
+			g.spares[c] = struct{}{}
+		}
 	}
 	g.know(c)
 	return true
@@ -138,6 +150,13 @@ func (g *connections) accountOf(who identity.Identity) *account {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return &g.collectors[who].account
+}
+
+// backgroundOf is accountOf for the work that can wait.
+func (g *connections) backgroundOf(who identity.Identity) *account {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return &g.collectors[who].background
 }
 
 func (g *connections) trust(c *conn) (wasUnauthenticated bool) {
@@ -200,10 +219,10 @@ func (g *connections) charge(who debtor, amount time.Duration) {
 	g.debts[who] = now.Add(debt)
 }
 
-func (g *connections) roomForCollector() bool {
+func (g *connections) roomForCollector(c *conn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.hasRoom()
+	return g.fits(c)
 }
 
 // The rest needs g.mu.
@@ -216,6 +235,9 @@ func (g *connections) hasRoom() bool {
 	return len(g.open)-g.crowd < g.sockets.capacity-min(g.sockets.capacity/4, 200)
 }
 
+// fits reports whether a collector's connection has room, or is a first link that can take a spare's.
+func (g *connections) fits(c *conn) bool { return g.hasRoom() || !c.spare && len(g.spares) > 0 }
+
 // expel closes the socket without waiting: Close waits for the socket's reader.
 func (g *connections) expel(c *conn) {
 	g.forget(c)
@@ -225,6 +247,7 @@ func (g *connections) expel(c *conn) {
 func (g *connections) forget(c *conn) {
 	if _, open := g.open[c]; open {
 		delete(g.open, c)
+		delete(g.spares, c)
 		g.sockets.open.Add(-1)
 	}
 	g.know(c)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // errIdle says that a read would wait. It is temporary, so a TLS connection survives it.
@@ -22,6 +23,9 @@ type parkable interface {
 type frames struct {
 	net.Conn
 	meter *meter
+	// background and its account pay for Background.
+	background *budget
+	account    *account
 	// socket is nil if the link must keep a goroutine.
 	socket parkable
 	// peeked has what Idle has read, in buffer, and err how that failed.
@@ -45,6 +49,12 @@ func (f *frames) Read(b []byte) (int, error) {
 	return f.Conn.Read(b)
 }
 
+// Background does work that no window waits for, and that takes at most so much processor time, or
+// returns false if its turn does not come. Its budget is apart, so it never delays the collector's reports.
+func (f *frames) Background(most time.Duration, work func()) bool {
+	return f.background.run(f.account, most, work)
+}
+
 // Idle reports whether Read would wait. If so the caller must return, and resume takes its place when there is news.
 func (f *frames) Idle(resume func()) bool {
 	if f.socket == nil || len(f.peeked) > 0 {
@@ -64,7 +74,7 @@ func (f *frames) Idle(resume func()) bool {
 
 // frames hands a collector's socket to the poller, if it is a real one, and returns its link.
 func (d *server) frames(c *conn, secure net.Conn) *frames {
-	f := &frames{Conn: secure, meter: &c.meter}
+	f := &frames{Conn: secure, meter: &c.meter, background: d.background, account: d.connections.backgroundOf(c.who)}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()
 		d.connections.mu.Lock() // Whoever closes c has taken it first.

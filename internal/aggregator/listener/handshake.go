@@ -16,6 +16,31 @@ import (
 // handshakeTimeout is allowed for the client's hello, and again once the handshake has had its turn.
 const handshakeTimeout = 10 * time.Second
 
+// A client may send so many bytes up to the end of its hello, and so many more to finish. That leaves room for a
+// second hello and a certificate, but not for a long chain, each of whose signatures would be checked.
+const (
+	helloRoom  = 16 << 10
+	finishRoom = 4 << 10
+)
+
+var errLongHandshake = errors.New("the handshake is too long")
+
+// A handshake is what is known of one that is under way.
+type handshake struct {
+	// room is how many more bytes the client may send, and deadline by when.
+	room     int
+	deadline time.Time
+	// answered says that the client's answer has had a turn, the last of which came at turnBegan.
+	answered  bool
+	turnBegan time.Time
+}
+
+// expect gives the client some bytes, and handshakeTimeout, for its next step.
+func (c *conn) expect(room int) {
+	c.handshake.room, c.handshake.deadline = room, time.Now().Add(handshakeTimeout)
+	_ = c.SetDeadline(c.handshake.deadline)
+}
+
 const httpsHint = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n" +
 	"This is a Quorvet aggregator, which speaks only TLS: use https:// instead of http://.\n"
 
@@ -27,6 +52,7 @@ func (r refusal) Error() string { return string(r) }
 // greet shakes hands with a new connection, and passes it to its route.
 func (d *server) greet(c *conn) {
 	spent := false
+	c.handshake, c.slow = new(handshake), d.slow
 	secure := tls.Server(c, &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true, // Or each connection would make a key that it never uses.
@@ -35,7 +61,7 @@ func (d *server) greet(c *conn) {
 			if err := d.queue(c, hello.SupportedProtos); err != nil {
 				return nil, err
 			}
-			_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+			c.expect(finishRoom)
 			// A client that gives up after a long wait for its turn is not to blame.
 			spent = time.Since(began) < time.Second
 			if greet := d.Routes[c.route].Greet; greet != nil {
@@ -44,9 +70,10 @@ func (d *server) greet(c *conn) {
 			return d.servers[c.route], nil
 		},
 	})
-	_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+	c.expect(helloRoom)
 	err := secure.Handshake()
-	c.leaveLane()
+	c.endTurn()
+	spent, c.handshake = spent || c.handshake.answered, nil
 
 	who, known := identity.Peer(secure.ConnectionState())
 	reason, _ := errors.AsType[refusal](err)
@@ -106,7 +133,8 @@ func (d *server) collectorAllowance() time.Duration {
 func (d *server) queue(c *conn, protocols []string) error {
 	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
 	route := d.Routes[c.route]
-	if route.Role == identity.Collector && !d.connections.roomForCollector() {
+	c.spare = slices.Contains(protocols, wire.SpareHint)
+	if route.Role == identity.Collector && !d.connections.roomForCollector(c) {
 		return refusal("out_of_files")
 	}
 	closed := func() bool { return route.Open != nil && !route.Open() }
@@ -118,7 +146,7 @@ func (d *server) queue(c *conn, protocols []string) error {
 	var entered bool
 	switch {
 	case lane == d.slow && closed(): // It would hold up the other routes.
-	case slices.Contains(protocols, wire.SpareHint):
+	case c.spare:
 		entered = lane.enterLast(timeout, route.Hold)
 	default:
 		entered = lane.enter(timeout)

@@ -18,6 +18,9 @@ const (
 	laneWait = 8 * time.Second
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
+	// slowRest is how many times as long as a turn to finish the slow lane then rests, up to longestRest.
+	slowRest    = 3
+	longestRest = 100 * time.Millisecond
 	// poll is how often a handshake at the front of its queue looks whether it may go.
 	poll = 10 * time.Millisecond
 )

@@ -60,12 +60,13 @@ type server struct {
 	connections *connections
 	// poller starts it when the first real socket needs it.
 	poller func() *poller
-	budget *budget
+	// background is for the work that no window waits for.
+	budget, background *budget
 }
 
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
-	d := &server{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), connections: newConnections(config.Window, cmp.Or(config.Sockets, NewSockets()))}
+	d := &server{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), background: newBackgroundBudget(), connections: newConnections(config.Window, cmp.Or(config.Sockets, NewSockets()))}
 	d.poller = sync.OnceValue(func() *poller { return startPoller(ctx) })
 	var protocols []string
 	for _, route := range config.Routes {

@@ -1,0 +1,65 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// dearestByteCost is the most that a byte of JSON takes to decode, as in a run of subnormal numbers.
+	dearestByteCost = 3 * time.Microsecond
+	// questionCost is for answering a hand-over's question: wire.MaxAsked reads of the store, and a merge of one committee.
+	questionCost = 5 * time.Millisecond
+	// mostWaiting is how many of a collector's frames may wait for the background budget. Its links are then read no further.
+	mostWaiting = 8
+)
+
+// A handling says how the work of a kind of frame is paid for. The zero handling is for binary
+// frames that are served at once: the listener has charged for their bytes, and charges for the answer's.
+type handling struct {
+	// serve, if set, decodes and serves the frame within the background budget.
+	serve func(l *link, c caller, body []byte) (reply []byte, _ *wire.Refusal)
+	// cost is the most that serve takes, apart from decoding.
+	cost time.Duration
+}
+
+// frameKinds has every kind of frame that a collector may send. Any other is refused unread.
+var frameKinds = map[wire.Kind]handling{
+	wire.KindReport:       {},
+	wire.KindCopy:         {},
+	wire.KindWarmupReport: {},
+	wire.KindFetch:        {},
+	wire.KindPing:         {},
+	wire.KindSparePing:    {},
+	wire.KindHandover:     {serve: (*link).handOver, cost: questionCost},
+	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost},
+}
+
+// budgeted is a connection whose work is bounded. See the listener's frames.
+type budgeted interface {
+	Background(most time.Duration, work func()) bool
+}
+
+// inBackground serves a frame when the processor has time for it, while the link goes on to the
+// collector's reports. A frame whose turn does not come is dropped, as if it were lost with its link.
+func (l *link) inBackground(c caller, h handling, body []byte) {
+	c.meter.waiting <- struct{}{}
+	go func() {
+		defer func() { <-c.meter.waiting }()
+		var reply []byte
+		var refusal *wire.Refusal
+		work := func() { reply, refusal = h.serve(l, c, body) }
+		if conn, ok := l.conn.(budgeted); ok {
+			conn.Background(h.cost+time.Duration(len(body))*dearestByteCost, work)
+		} else {
+			work()
+		}
+		if refusal != nil {
+			l.refuse(l.answered(refusal))
+			l.conn.Close()
+		} else if reply != nil {
+			l.send(reply)
+		}
+	}()
+}
