@@ -3,6 +3,7 @@ package aggregator
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -100,7 +101,8 @@ func number(b bool) float64 {
 }
 
 func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 2})
+	// With a timeout, the answer is buffered, so a caller that does not read it holds neither of the two places.
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 2, Timeout: 10 * time.Second})
 }
 
 func (m *metrics) report(code int) { m.reports.WithLabelValues(strconv.Itoa(code)).Inc() }
