@@ -12,3 +12,7 @@ Found by the project's own audit and notes. It has three parts.
 A minority may have one, but liars could claim the same, and so blind any line.
 
 The cure is a copy of every healthy line's baselines in the log, renewed as they drift. That is an estimated 100 MB at full size. It was not built.
+
+**A fault that is slow to find.** Ten times as many rare errors took 60 windows to alert, and a move takes about 45. With no active fault nothing is handed over, and the heirs learn the new rate.
+It showed on 2 of 8 lines that moved in a run on real processes, one of which had alerted for three windows. It is **open**: `TestKnownIssueAFaultThatIsSlowerToFindThanAMoveIsLearntAsNormal`.
+Handing over the baselines of every line that moves would cure it. That was not tried.
