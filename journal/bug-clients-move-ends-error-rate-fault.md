@@ -11,3 +11,7 @@ Found by a second tester of the clients and connectors.
 **Test.** `TestARiseOfRareErrorsOutlivesAMove`, `TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt`.
 
 **Cost.** One optional field, `rate`, in a hand-over.
+
+**Still open.** In a run on real processes, 12 faulty lines moved. Nine went on alerting, and one was blind. One had never been found.
+One had alerted only briefly as the move began, was then blind, and read as healthy some 40 windows after the move. Its cause was not found.
+`TestKnownIssueARiseOfRareErrorsCanBeLearntBeforeItAlerts` shows a rise that is never found. That run polled the change in place of `--wait`, which had once passed the script's 200 s.

@@ -31,12 +31,12 @@ Both with seed 1. "Before" is the code with spells and heavy tails, but without 
 | Lines still alarming after a repair | 13 | 2 | 0 |
 | Faults' windows that are clear, at ten samples a window | 95.6% | 96.6% | 97.8% |
 | The same, at one | 90.7% | 91.9% | 92.6% |
-| `drills --all`: faults found in time | 17,960 | 17,913 | 17,916 |
-| Later windows that held | 415,679 | 427,699 | 428,454 |
-| Overdue windows after a repair | 4,135 | 2,519 | 2,530 |
+| `drills --all`: faults found in time | 17,960 | 17,913 | 17,936 |
+| Later windows that held | 415,679 | 427,699 | 428,428 |
+| Overdue windows after a repair | 4,135 | 2,519 | 2,524 |
 | Healthy windows at 1e-7 | 15 | 0 | 0 |
 
-The drills find 0.2% fewer faults in time than 4fb5333 did. Outages in a new collector's first minute are now blind, and light loss in a ratio must outlast congestion. Both ended false alerts.
+The drills find 0.1% fewer faults in time than 4fb5333 did. Outages in a new collector's first minute are now blind, and light loss in a ratio must outlast congestion. Both ended false alerts.
 `night --lines 200000 --seed 6021` has one false alert in 200 windows, before and after.
 
 ## What went wrong on the way

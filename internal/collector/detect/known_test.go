@@ -110,3 +110,14 @@ func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 	}
 	knownbug.Shows(t, alerts > 0, "%d of 5,000 verdicts alert on bursts that all the lines have", alerts)
 }
+
+// The usual rate goes on being learnt until there is a sign of the fault.
+func TestKnownIssueARiseOfRareErrorsCanBeLearntBeforeItAlerts(t *testing.T) {
+	b, times := erring(t)
+	b.alertsOf(400, times(6))
+	healthy := 0
+	for _, p := range b.next(times(6))[:erringFaults] {
+		healthy += int(oneIf(p > alertAt))
+	}
+	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at six times their errors", healthy, erringFaults)
+}
