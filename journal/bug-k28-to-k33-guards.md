@@ -4,7 +4,7 @@
 
 | entry | verdict |
 | --- | --- |
-| K28: a cut-off aggregator serves a revoked token | It cannot hear of the revocation. It serves nothing that needs an operator's token, and reads end after 10 minutes. `alone` is not the default. Whether `status`, `vouch` and `?stale=true` are still exceptions was not checked. |
+| K28: a cut-off aggregator serves a revoked token | It cannot hear of the revocation. Reads end after 10 minutes. `alone` is not the default. Committees and backups are refused at once, also with `?stale=true`. `status` and `vouch` stay open with no limit, since a cluster without a majority is revived through them. |
 | K29: a stolen folder signs tokens and shows committees | Outside the model, in which collectors are taken over and aggregators are not. `rekey` and a rotation end both. |
 | K30: `renew` leaves the old certificate valid | A stolen collector's key makes one of the assumed liars, and `revoke` ends it. An aggregator's is outside the model. |
 | K31: the feed is not encrypted | By default it listens only on loopback. |
