@@ -42,11 +42,11 @@ overdue by a quarter. It tells a replica from another measurement by its values 
 
 ## When it stays unlike
 
-At first an unlike series was dropped with a warning, so a fault in it read as healthy. Making such lines blind would be honest, but would blind a whole fleet whose feed has two directions.
-A series that has been unlike for eight polls, beside the first, now gets a metric of its own with the same settings. A renumbered series never runs beside its old self, so it still starts no warm-up.
-`TestAFaultInASecondSeriesAlerts` had 0 of 10 windows alert before, and has at least 9 now.
+An unlike series is dropped with a warning, so a fault in it reads as healthy (`TestKnownIssueAFaultInASecondSeriesIsMissed`).
+If the tested series stops for good and an unlike one goes on, the metric stays without data until `--metric-label` tells them apart
+(`TestKnownIssueALineStaysBlindIfItsTestedSeriesStopsAndAnUnlikeOneGoesOn`).
 
-Which series is first depends on the feed's order. Collectors whose pollers send in different orders should still name the label.
+Testing such a series as `NAME (series 2)` was tried and undone: see [why](bug-clients-second-series-learns-its-fault.md).
 
 ## What remote write answers
 

@@ -76,12 +76,6 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	}
 	line := c.lineTable.index[name]
 	own, worked := c.detector.Baselines(line), c.detector.Worked(line)
-	paired, lost, cold := pairSiblings(expected.Baselines, own)
-	if cold && (d.stage == unsure || d.stage == learning) {
-		d.stage = unsure // It asks again.
-		return
-	}
-	expected.Baselines, expected.Complete = paired, expected.Complete && (!lost || d.vouches())
 	if !expected.Complete && (len(expected.Baselines)+len(expected.Worked) == 0 || d.vouches()) {
 		d.askAt += askAgainIfUnknown
 		return

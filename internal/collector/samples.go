@@ -59,12 +59,11 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 			return result
 		}
 	}
-	line := int(s.Slot.Line)
-	metric, result := c.sources.route(c.detector, detect.MetricID(s.Slot.Metric), line, reserve{series: s.Source, time: t, value: s.Value})
-	if result != taken {
-		return result
+	line, metric := int(s.Slot.Line), detect.MetricID(s.Slot.Metric)
+	if m := &c.sources.byMetric[metric]; m.other(line, s.Source) {
+		return m.hold(line, reserve{series: s.Source, time: t, value: s.Value})
 	}
-	result = detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
+	result := detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
 	if result == taken || result == delayed {
 		c.sources.byMetric[metric].hear(line, s.Source, s.Value, uptime)
 	}

@@ -16,7 +16,6 @@ import (
 // overdue, that sample and its series take over, so no verdict lapses. But where
 // unlike series have run side by side, the metric is contested, and only a
 // series that reads like the one in use is held. Contests outlive a restart.
-// A series that stays unlike goes on to the metric's sibling, under the same rules.
 type sources struct {
 	lines    int
 	byMetric []metricSources
@@ -26,8 +25,6 @@ type metricSources struct {
 	name  string
 	inUse []source  // by line
 	held  []reserve // by line, and nil until a second series comes
-	// sibling is the metric that takes unlike series, once there is one.
-	sibling *detect.MetricID
 }
 
 // A source is the series in use. It is heard once for each write, however many of its samples that has.
@@ -48,7 +45,6 @@ type reserve struct {
 	series uint32
 	time   time.Time // zero if none is held
 	value  float64
-	like   bool
 }
 
 const (
@@ -83,37 +79,9 @@ func (all *sources) name(metric detect.MetricID, name string) *metricSources {
 	return m
 }
 
-// route returns the metric, or the sibling of it, under which a sample is tested. The outcome is taken unless there is none.
-func (all *sources) route(d *detect.Detector, metric detect.MetricID, line int, sample reserve) (detect.MetricID, outcome) {
-	for id := &metric; id != nil; id = all.byMetric[*id].sibling {
-		if s := &all.byMetric[*id].inUse[line]; s.Series == sample.series && s.heard != 0 {
-			return *id, taken
-		}
-	}
-	for all.byMetric[metric].inUse[line].heard != 0 {
-		m := &all.byMetric[metric]
-		if result := m.hold(line, sample); result == standby || m.inUse[line].Strife < maxStrife {
-			return 0, result
-		}
-		var ok bool
-		if metric, ok = all.sibling(d, metric); !ok {
-			return 0, ambiguous
-		}
-	}
-	return metric, taken
-}
-
-// sibling returns a metric's sibling, which it registers if need be and if it can.
-func (all *sources) sibling(d *detect.Detector, metric detect.MetricID) (detect.MetricID, bool) {
-	if m := &all.byMetric[metric]; m.sibling == nil {
-		id, name, ok := d.Sibling(m.name)
-		if !ok {
-			return 0, false
-		}
-		m.sibling = &id
-		all.name(id, name)
-	}
-	return *all.byMetric[metric].sibling, true
+// other reports whether a metric is fed by another series than this one.
+func (m *metricSources) other(line int, series uint32) bool {
+	return m.inUse[line].Series != series && m.inUse[line].heard != 0
 }
 
 // hold takes a sample of a series that is not in use.
@@ -123,7 +91,7 @@ func (m *metricSources) hold(line int, sample reserve) outcome {
 	if m.held == nil {
 		m.held = make([]reserve, len(m.inUse))
 	}
-	if sample.like = like; like || !s.contested() && !m.held[line].like {
+	if like || !s.contested() {
 		m.held[line] = sample
 	}
 	if like {
@@ -204,7 +172,7 @@ func (all *sources) move(from []string, to lineTable) {
 		if before.inUse == nil {
 			continue
 		}
-		after := metricSources{name: before.name, inUse: make([]source, all.lines), sibling: before.sibling}
+		after := metricSources{name: before.name, inUse: make([]source, all.lines)}
 		for i, name := range from {
 			if line, stays := to.index[name]; stays {
 				after.inUse[line] = before.inUse[i]
@@ -214,15 +182,14 @@ func (all *sources) move(from []string, to lineTable) {
 	}
 }
 
-// contests lists the sources of metrics that are contested or have siblings, by metric and line.
+// contests lists the sources of contested metrics, by metric and line.
 type contests map[string]map[string]source
 
 func (all *sources) contests(lines []string) contests {
 	found := contests{}
 	for _, m := range all.byMetric {
-		isSibling := detect.Family(m.name) != m.name
 		for line, s := range m.inUse {
-			if s.contested() || s.heard != 0 && (isSibling || m.sibling != nil && all.byMetric[*m.sibling].inUse[line].heard != 0) {
+			if s.contested() {
 				if found[m.name] == nil {
 					found[m.name] = map[string]source{}
 				}
@@ -237,17 +204,11 @@ func (all *sources) contests(lines []string) contests {
 func (all *sources) restore(saved contests, d *detect.Detector) {
 	all.lines = len(d.Lines())
 	for name, byLine := range saved {
-		metric, tested := d.Metric(detect.Family(name))
-		if tested {
-			all.name(metric, detect.Family(name))
-		}
-		for tested && all.byMetric[metric].name != name {
-			metric, tested = all.sibling(d, metric)
-		}
+		metric, tested := d.Metric(name)
 		for line, lineName := range d.Lines() {
 			if s, ok := byLine[lineName]; ok && tested {
 				s.heard = 1
-				all.byMetric[metric].inUse[line] = s
+				all.name(metric, name).inUse[line] = s
 			}
 		}
 	}

@@ -122,7 +122,6 @@ func (m MetricConfig) check() error {
 
 // of returns the settings for a metric, and whether the config names it exactly.
 func (c Config) of(name string) (MetricConfig, bool) {
-	name, _, _ = strings.Cut(name, siblingMark)
 	if m, ok := c.Metrics[name]; ok {
 		return m, true
 	}

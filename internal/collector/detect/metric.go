@@ -53,9 +53,8 @@ type metric struct {
 }
 
 func (d *Detector) newMetric(fullName string) *metric {
-	name, _, _ := strings.Cut(fullName, siblingMark)
-	config, named := d.config.of(name)
-	name = stemOf(name)
+	config, named := d.config.of(fullName)
+	name := stemOf(fullName)
 	m := &metric{name: fullName, named: named, role: roleOf(name, config)}
 	m.companion, m.setup = companionOf(fullName, name), strings.Contains(name, probeSetup)
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
