@@ -180,6 +180,7 @@ const WarmWindows = 40
 
 // Warm feeds and closes the healthy windows before first, as if the Detector had been running.
 func (s Source) Warm(d *detect.Detector, lines []uint32, first int64) {
+	d.Open(first-WarmWindows, 0) // A collector has opened the present window, to which all of these would be late.
 	for window := first - WarmWindows; window < first; window++ {
 		s.Feed(d, lines, window, nil)
 		d.Close(window)
