@@ -13,7 +13,7 @@ type Event struct {
 	// Seq counts from 1. It skips numbers only at a restore.
 	Seq uint64 `json:"seq"`
 	// Type is "opened", "grew", "escalated", "recovering", "relapsed", "flapping",
-	// "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced" or "unsilenced".
+	// "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced", "prolonged" or "unsilenced".
 	Type string    `json:"type"`
 	At   time.Time `json:"at"`
 	// Window caused it, unless a person, By, did.

@@ -6,7 +6,7 @@ Found by the tester of the core.
 
 **Cause.** A repeat was known by times that were nearly alike, and each attempt was dated by its arrival.
 
-**Fix.** A request's identity is its sender, the fields that it states, and its `Idempotency-Key` if it has one. Without a key, a repeat cannot be told from a wish for more time. So both get the one silence, which then lasts as long as either asked. Notes follow the same rule: without a key, only the author's last note can be repeated.
+**Fix.** A request's identity is its sender, the fields that it states, and its `Idempotency-Key` if it has one. Without a key, a repeat cannot be told from a wish for more time. So both get the one silence, which [a late one prolongs](bug-fix-prolonged-silence-has-no-event.md). Notes follow the same rule: without a key, only the author's last note can be repeated.
 
 **Test.** `TestASilenceIsKnownByWhatWasStated` and `TestOnlyARepeatOfANoteIsDropped`.
 

@@ -26,8 +26,13 @@ type revocation struct {
 }
 
 // counts tells this cluster's entries from others'. One that names no cluster is another's if it is older than this one.
-func (r revocation) counts(head *state.Head) bool {
-	return r.Cluster != "" || head.Current == nil || r.AtMS >= head.Schedule.End(head.First-2).Add(-time.Minute).UnixMilli()
+// The state knows its age by the clock that stamped the entry. Without a state, the authority's age must do.
+func (f *revocationFile) counts(r revocation, head *state.Head) bool {
+	founded := f.founded
+	if head.Current != nil {
+		founded = head.Schedule.End(head.First - 2)
+	}
+	return r.Cluster != "" || r.AtMS >= founded.Add(-time.Minute).UnixMilli()
 }
 
 // revocations are by role and name, as in state.Head.Revoked.
@@ -36,6 +41,7 @@ type revocations map[string]revocation
 // revocationFile is an aggregator's copy of the revocations, outside its data. It only grows.
 type revocationFile struct {
 	path, cluster string
+	founded       time.Time
 	// held includes what could not be written yet. It is replaced, never modified.
 	held atomic.Pointer[revocations]
 
@@ -53,7 +59,7 @@ func openRevocations(home *folder.Aggregator) (*revocationFile, error) {
 		return nil, fmt.Errorf("reading %s: %w; copy it from another aggregator's folder, or remove it", home.RevokedPath, err)
 	}
 	maps.DeleteFunc(stored, func(_ string, r revocation) bool { return r.Cluster != "" && r.Cluster != home.ID })
-	f := &revocationFile{path: home.RevokedPath, cluster: home.ID}
+	f := &revocationFile{path: home.RevokedPath, cluster: home.ID, founded: home.Credentials.Founded()}
 	f.held.Store(&stored)
 	return f, nil
 }
@@ -62,7 +68,7 @@ func (f *revocationFile) all() revocations { return *f.held.Load() }
 
 func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {
 	r, found := f.all()[state.RevocationKey(who)]
-	return found && r.counts(head)
+	return found && f.counts(r, head)
 }
 
 // add returns once the entries are on the disk.
@@ -98,7 +104,7 @@ func (f *revocationFile) addCommitted(head *state.Head) error {
 
 func (f *revocationFile) missingFrom(head *state.Head) (missing []*state.Revoke) {
 	for key, r := range f.all() {
-		if _, committed := head.Revoked[key]; !committed && r.counts(head) {
+		if _, committed := head.Revoked[key]; !committed && f.counts(r, head) {
 			role, name, _ := strings.Cut(key, "/")
 			missing = append(missing, &state.Revoke{Role: identity.Role(role), Name: name, Mark: r.Mark})
 		}

@@ -215,3 +215,14 @@ func TestStatusNamesAnAggregatorThatMissedARekey(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldLeftoverFileKeepsNoEmptyDiskFromItsPeers(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		c.Aggregators[0].PowerOff()
+		c.Aggregators[0].Disk = simcluster.NewDisk()
+		old := time.Now().Add(-time.Hour).UnixMilli()
+		must.Do(os.WriteFile(revokedPath(c, 0), fmt.Appendf(nil, `{"aggregator/1": {"at_ms": %d}, "aggregator/2": {"at_ms": %d}}`, old, old), 0o600))
+		c.Aggregators[0].Start()
+		c.Await("the cluster to be whole", c.Whole)
+	})
+}

@@ -10,3 +10,5 @@ func Routes() map[string]string {
 }
 
 var Respond = respond
+
+func ThroughCursor(ids []uint64) []uint64 { return servedOf(ids).ids(new(call)) }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -81,11 +82,16 @@ func TestCollectorsThatMoveInAListAreEachOnOnePage(t *testing.T) {
 	})
 	same(t, "suspects", got, []string{"collector-0", "collector-1", "collector-3", "collector-2"})
 
-	for _, cursor := range []string{"3", base64.RawURLEncoding.EncodeToString([]byte(`{"p": "AP////8H"}`))} { // The second claims 2^31 ids.
+	for _, cursor := range []string{"3", base64.RawURLEncoding.EncodeToString([]byte(`{"s": [{"p": "AP////8H"}]}`))} { // The second claims 2^31 ids.
 		newCaller(t, c, 0, identity.Operator).get(http.StatusBadRequest, "/v1/suspects?cursor="+cursor)
 	}
 
 	c.Commit(&state.Quarantine{Collectors: []uint32{0, 1, 2}})
 	got = paged(t, c, "/v1/quarantine?limit=2", func(q client.Quarantined) string { return q.Collector }, func(int) { c.Commit(&state.Release{Collectors: []uint32{0}}) })
 	same(t, "quarantined", got, []string{"collector-0", "collector-1", "collector-2"})
+}
+
+func TestIncidentsFromBothSidesOfARestoreArePaged(t *testing.T) {
+	ids := []uint64{1, 2, 3 << 30, 3<<30 + 1, 1 << 40}
+	same(t, "ids", api.ThroughCursor(ids), ids)
 }

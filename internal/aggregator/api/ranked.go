@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -19,35 +18,47 @@ const (
 	maxCursor = 12 << 10
 	// maxServed bounds what a few bytes of a cursor can claim.
 	maxServed = 1 << 20
+	blockSpan = 1 << 20
 )
 
-// served is a set of ids: a base, and lineset's packing of how far each lies above it.
+// served is a set of ids. It has a block for each stretch of them, since a restore skips billions.
 type served struct {
-	Base   uint64 `json:"b,omitempty"`
-	Packed []byte `json:"p,omitempty"`
+	Blocks []idBlock `json:"s,omitempty"`
 }
 
-func (s served) ids(c *call) []uint64 {
-	if s.Packed == nil {
-		return nil
-	}
-	var above []uint32
-	_, size, _, err := lineset.FindPacked(s.Packed, 0)
-	if err == nil && size <= maxServed {
-		above, _, err = lineset.DecodePacked(nil, s.Packed, math.MaxInt32)
-	}
-	if err != nil || size > maxServed {
-		c.reject("the cursor is damaged")
-	}
-	return convert(above, func(n uint32) uint64 { return s.Base + uint64(n) })
+// An idBlock is a base, and lineset's packing of how far each id lies above it.
+type idBlock struct {
+	Base   uint64 `json:"b"`
+	Packed []byte `json:"p"`
 }
 
-func servedOf(ids []uint64) served {
-	if len(ids) == 0 {
-		return served{}
+func (s served) ids(c *call) (ids []uint64) {
+	for _, block := range s.Blocks {
+		var above []uint32
+		_, size, _, err := lineset.FindPacked(block.Packed, 0)
+		fits := len(ids)+size <= maxServed
+		if err == nil && fits {
+			above, _, err = lineset.DecodePacked(nil, block.Packed, blockSpan)
+		}
+		if err != nil || !fits {
+			c.reject("the cursor is damaged")
+			return nil
+		}
+		ids = append(ids, convert(above, func(n uint32) uint64 { return block.Base + uint64(n) })...)
 	}
+	return ids
+}
+
+func servedOf(ids []uint64) (s served) {
 	slices.Sort(ids)
-	return served{ids[0], lineset.AppendPacked(nil, convert(slices.Compact(ids), func(id uint64) uint32 { return uint32(id - ids[0]) }))}
+	for ids = slices.Compact(ids); len(ids) > 0; {
+		base := ids[0]
+		n, _ := slices.BinarySearch(ids, base+blockSpan)
+		n = max(n, 1) // A forged base may overflow.
+		s.Blocks = append(s.Blocks, idBlock{base, lineset.AppendPacked(nil, convert(ids[:n], func(id uint64) uint32 { return uint32(id - base) }))})
+		ids = ids[n:]
+	}
+	return s
 }
 
 func among(ids []uint64, id uint64) bool {

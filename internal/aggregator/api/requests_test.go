@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -105,4 +106,17 @@ func TestATimeThatJSONCannotHoldIsRefused(t *testing.T) {
 	answer := httptest.NewRecorder()
 	api.Respond(answer, time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC))
 	same(t, "an answer that cannot be encoded", answer.Code, http.StatusInternalServerError)
+}
+
+func TestKnownIssueANoteThatIsSentAgainAfterAnotherIsDoubled(t *testing.T) {
+	c := withIncidents(t)
+	operator := c.Client(identity.Operator).Pin(c.Replicas[0].Address)
+	c.Replicas[0].Set(apitest.Forgetful)
+	for _, text := range []string{"ticket", "crew"} {
+		_, err := operator.AddNote(t.Context(), 1, text)
+		fails(t, "a note whose answer is lost", err, client.ErrUncertain)
+	}
+	c.Replicas[0].Set(apitest.Healthy)
+	notes := must.Get(operator.AddNote(t.Context(), 1, "ticket")).Notes
+	knownbug.Shows(t, len(notes) != 2, "two notes became %d", len(notes))
 }

@@ -23,6 +23,7 @@ const (
 	EventAcknowledged EventType = "acknowledged"
 	EventNoted        EventType = "noted"
 	EventSilenced     EventType = "silenced"
+	EventProlonged    EventType = "prolonged" // a silence was asked for again
 	EventUnsilenced   EventType = "unsilenced"
 )
 

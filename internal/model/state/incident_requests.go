@@ -93,7 +93,7 @@ func (a *AddNote) repeats(n incident.Note) bool {
 // AddSilence starts or schedules a silence, whose ID it ignores. Its result is the stored silence, as JSON.
 //
 // With a key, it is made once. Without one, the same request gets the same silence until that is over.
-// Nothing tells such a repeat from a wish for more time, so the silence then lasts as long as either asked.
+// Nothing tells such a repeat from a wish for more time, so one that would end over a leeway later prolongs it.
 type AddSilence struct {
 	Silence incident.Silence `json:"silence"`
 	// StatedFrom and StatedUntil are zero where the request left the time to its arrival.
@@ -122,9 +122,9 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 	case earlier.ID != 0 && a.Key != "":
 		return json.Marshal(earlier)
 	case earlier.ID != 0 && earlier.Lifted == nil && !earlier.Over(s.Created.At):
-		if s.Until.After(earlier.Until) {
+		if s.Until.Sub(earlier.Until) > leeway(s) {
 			earlier.Until = s.Until
-			if err := c.save(tableSilences.key(id), earlier); err != nil {
+			if err := c.saveSilence(&earlier, incident.EventProlonged, s.Created); err != nil {
 				return nil, err
 			}
 		}
@@ -141,6 +141,9 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 	}
 	return json.Marshal(s)
 }
+
+// leeway allows for the time between two attempts, but never cuts a silence short by over a twentieth.
+func leeway(s incident.Silence) time.Duration { return min(retrySpan, s.Until.Sub(s.From)/20) }
 
 func checkSilence(s incident.Silence) (err error) {
 	switch {

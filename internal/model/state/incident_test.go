@@ -119,7 +119,7 @@ func TestANoteOrASilenceSentAgainIsAddedOnce(t *testing.T) {
 			{silence("bob", time.Minute, time.Hour), 1},
 			{silence("ada", time.Minute, 2*time.Hour), 1},
 			{silence("eve", 0, time.Minute), 1},
-			{silence("eve", 50*time.Second, time.Minute), 0}, // This prolongs it.
+			{silence("eve", 50*time.Second, time.Minute), 1}, // This prolongs it.
 			{&state.LiftSilence{ID: 1, Stamp: incident.Stamp{By: "ada", At: began.Add(time.Minute)}}, 1},
 			{silence("ada", 2*time.Minute, time.Hour), 1},
 		} {

@@ -80,10 +80,9 @@ func (a *addUnlikeSilence) apply(c *change) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	leeway := min(retrySpan, s.Until.Sub(s.From)/20)
 	for _, other := range all {
 		alike := other.Created.By == s.Created.By && other.Place == s.Place && other.Reason == s.Reason &&
-			s.From.Sub(other.From).Abs() <= leeway && s.Until.Sub(other.Until).Abs() <= leeway
+			s.From.Sub(other.From).Abs() <= leeway(s) && s.Until.Sub(other.Until).Abs() <= leeway(s)
 		if alike && (other.Lifted == nil || !c.guarded && !other.Lifted.At.Before(s.Created.At)) {
 			return json.Marshal(other)
 		}

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -20,9 +21,10 @@ const (
 
 // Credentials are what a node proves itself with, and whom it trusts.
 type Credentials struct {
-	id    Identity
-	roots *x509.CertPool
-	dir   string // empty if they are held only in memory
+	id      Identity
+	roots   *x509.CertPool
+	founded time.Time
+	dir     string // empty if they are held only in memory
 
 	mu       sync.Mutex
 	current  *tls.Certificate
@@ -34,6 +36,11 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	c := &Credentials{roots: x509.NewCertPool()}
 	if !c.roots.AppendCertsFromPEM(ca) {
 		return nil, errors.New(CAFile + " holds no certificate")
+	}
+	if block, _ := pem.Decode(ca); block != nil {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			c.founded = authority.NotBefore.Add(backdating)
+		}
 	}
 	cert, err := tls.X509KeyPair(pair.Cert, pair.Key)
 	if err != nil {
@@ -70,6 +77,9 @@ func Load(dir string) (*Credentials, error) {
 
 // Identity returns whom the credentials belong to.
 func (c *Credentials) Identity() Identity { return c.id }
+
+// Founded returns when the cluster's authority was made, by the clock of the machine that made it.
+func (c *Credentials) Founded() time.Time { return c.founded }
 
 // Expires returns when the certificate stops being valid.
 func (c *Credentials) Expires() time.Time { return c.certificate().Leaf.NotAfter }
