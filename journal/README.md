@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options with their numbers, and why one won. An entry describes its own day.
 For how Quorvet works now, read [the manual](../README.md#documentation).
 
+Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix and its test. They are not listed here.
+
 | subject | entries |
 | --- | --- |
 | From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [an outage's backlog](outage-backlog.md) |
