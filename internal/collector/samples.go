@@ -60,12 +60,13 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 		}
 	}
 	line, metric := int(s.Slot.Line), detect.MetricID(s.Slot.Metric)
+	sample := seriesSample{series: s.Source, time: t, value: s.Value}
 	if m := &c.sources.byMetric[metric]; m.other(line, s.Source) {
-		return m.hold(line, reserve{series: s.Source, time: t, value: s.Value})
+		return m.hold(line, sample, uptime)
 	}
 	result := detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
 	if result == taken || result == delayed {
-		c.sources.byMetric[metric].hear(line, s.Source, s.Value, uptime)
+		c.sources.byMetric[metric].hear(line, sample, uptime)
 	}
 	return result
 }

@@ -33,18 +33,31 @@ type source struct {
 	Value  float64 `json:"value"` // when it was last heard
 	Step   float32 `json:"step"`  // the usual change from one hearing to the next
 	Gap    float32 `json:"gap"`   // the longest of the recent seconds between them; 0 until it is heard twice
-	// Strife rises with each gap in which an unlike series came, and falls if only a like one did.
+	// Strife rises with each gap in which an unlike series ran beside it, and falls if only a like one did.
 	Strife int8 `json:"strife"`
 
-	unlike bool          // an unlike series has come since it was last heard
-	heard  time.Duration // when, by the collector's uptime; 0 for never
+	rises    int8          // hearings in a row without a fall, up to memory
+	shortest float32       // the shortest of the recent gaps
+	stamp    int64         // the time of Value, in Unix milliseconds
+	heard    time.Duration // when it was last heard, by the collector's uptime; 0 for never
 }
 
-// A reserve is a held sample.
-type reserve struct {
+// A seriesSample is a sample of a series.
+type seriesSample struct {
 	series uint32
-	time   time.Time // zero if none is held
+	time   time.Time
 	value  float64
+}
+
+// A reserve is what other series have sent since the one in use was last heard.
+type reserve struct {
+	seriesSample // the held sample; its time is zero if there is none
+
+	first    uint32        // the series that was held first
+	since    time.Duration // when
+	repeated bool          // that series has come again, in another write
+
+	firstUnlike, lastUnlike time.Duration // 0 if no unlike series came
 }
 
 const (
@@ -56,6 +69,10 @@ const (
 	overdueGaps = 1.25
 	// A value is like the series in use if it is within so many of its steps.
 	likeSteps = 4
+	// A counter is allowed for the time between two samples, up to so long.
+	maxLag = time.Minute
+	// A sample that is so many gaps from those of the series in use came in place of a poll.
+	apartGaps = 0.75
 	// Gap and Step follow about so many hearings.
 	memory                     = 8
 	contestedStrife, maxStrife = 2, 8
@@ -66,6 +83,16 @@ func (s *source) overdue(uptime time.Duration) bool {
 }
 
 func (s *source) contested() bool { return s.Strife >= contestedStrife }
+
+// like reports whether a sample could be of this series. One that only rises,
+// as a counter does, has moved on by a step for each poll between their times.
+func (s *source) like(sample seriesSample) bool {
+	change, polls := finite(sample.value)-s.Value, 1.0
+	if lag := sample.time.Sub(time.UnixMilli(s.stamp)); s.rises == memory && change > 0 == (lag > 0) {
+		polls = max(1, min(lag.Abs(), maxLag).Seconds()/float64(s.Gap))
+	}
+	return math.Abs(change) <= likeSteps*polls*float64(s.Step)
+}
 
 // name registers a metric.
 func (all *sources) name(metric detect.MetricID, name string) *metricSources {
@@ -85,40 +112,55 @@ func (m *metricSources) other(line int, series uint32) bool {
 }
 
 // hold takes a sample of a series that is not in use.
-func (m *metricSources) hold(line int, sample reserve) outcome {
-	s := &m.inUse[line]
-	like := math.Abs(finite(sample.value)-s.Value) <= likeSteps*float64(s.Step)
+func (m *metricSources) hold(line int, sample seriesSample, uptime time.Duration) outcome {
 	if m.held == nil {
 		m.held = make([]reserve, len(m.inUse))
 	}
+	s, r := &m.inUse[line], &m.held[line]
+	like := s.like(sample)
 	if like || !s.contested() {
-		m.held[line] = sample
+		if r.time.IsZero() {
+			r.first, r.since = sample.series, uptime
+		}
+		r.seriesSample = sample
+		r.repeated = r.repeated || sample.series == r.first && uptime-r.since >= oneWrite
 	}
 	if like {
 		return standby
 	}
-	s.unlike = true
+	r.firstUnlike, r.lastUnlike = cmp.Or(r.firstUnlike, uptime), uptime
 	return ambiguous
 }
 
 // hear notes a sample that the test has taken.
-func (m *metricSources) hear(line int, series uint32, value float64, uptime time.Duration) {
+func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration) {
 	s := &m.inUse[line]
 	if s.heard != 0 && uptime-s.heard < oneWrite {
 		return
 	}
-	if m.held != nil {
-		m.vote(line)
+	value := finite(sample.value)
+	if s.heard != 0 {
+		s.follow(float32((uptime - s.heard).Seconds()), value-s.Value)
 	}
-	value = finite(value)
-	switch gap, step := float32((uptime - s.heard).Seconds()), float32(math.Abs(value-s.Value)); {
-	case s.heard == 0:
-	case s.Gap == 0:
+	if m.held != nil {
+		s.vote(m.held[line], uptime)
+		m.held[line] = reserve{}
+	}
+	s.Series, s.Value, s.stamp, s.heard = sample.series, value, sample.time.UnixMilli(), uptime
+}
+
+// follow learns from the seconds and the change between two hearings.
+func (s *source) follow(gap float32, change float64) {
+	if step := float32(math.Abs(change)); s.Gap == 0 {
 		s.Gap, s.Step = gap, step
-	default:
+	} else {
 		s.Gap, s.Step = max(gap, s.Gap+(gap-s.Gap)/memory), s.Step+(step-s.Step)/memory
 	}
-	s.Series, s.Value, s.heard, s.unlike = series, value, uptime, false
+	shortest := cmp.Or(s.shortest, gap)
+	s.shortest = min(gap, shortest+(gap-shortest)/memory)
+	if s.rises = min(s.rises+1, memory); change < 0 {
+		s.rises = 0
+	}
 }
 
 func finite(value float64) float64 {
@@ -128,22 +170,25 @@ func finite(value float64) float64 {
 	return value
 }
 
-// vote is for when the series in use is heard again, which shows that any other ran beside it.
-func (m *metricSources) vote(line int) {
-	if s := &m.inUse[line]; s.unlike {
+// vote is for when the series in use is heard again. An unlike series that only
+// came in place of its polls, as under a tag for the result, did not run beside it.
+func (s *source) vote(r reserve, uptime time.Duration) {
+	if r.firstUnlike == 0 {
+		if !r.time.IsZero() {
+			s.Strife = max(s.Strife-1, 0)
+		}
+	} else if min(r.firstUnlike-s.heard, uptime-r.lastUnlike).Seconds() < apartGaps*float64(s.shortest) {
 		s.Strife = min(s.Strife+1, maxStrife)
-	} else if !m.held[line].time.IsZero() {
-		s.Strife = max(s.Strife-1, 0)
 	}
-	m.held[line] = reserve{}
 }
 
 // replace puts held series in place of overdue ones, and gives their samples to the test.
+// A series whose gap is not yet known may just be slow, so another must first come twice without it.
 func (all *sources) replace(d *detect.Detector, uptime time.Duration) {
 	for metric, m := range all.byMetric {
 		for line, held := range m.held {
-			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) {
-				s.Series, s.heard, s.unlike, m.held[line] = held.series, uptime, false, reserve{}
+			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
+				s.Series, s.heard, m.held[line] = held.series, uptime, reserve{}
 				d.Observe(line, detect.MetricID(metric), held.time, held.value)
 			}
 		}
