@@ -73,3 +73,19 @@ func TestAStandbyThatDiffersForAWhileChangesNothingAndStillTakesOver(t *testing.
 		}
 	})
 }
+
+func TestSecondSeriesTakeNoPlacesFromOtherMetrics(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for poll := range 700 {
+			for metric := range 16 {
+				b.write("dsl,line=L0,way=down m%d=28\ndsl,line=L0,way=up m%d=8", metric, metric)
+			}
+			if poll >= 100 {
+				b.write("ifOperStatus,line=L0 value=%d", 1+poll/600)
+			}
+			time.Sleep(time.Second)
+		}
+		b.wantLast([]uint32{0}, nil)
+	})
+}
