@@ -10,4 +10,4 @@ Found by the tester of the fixes.
 
 **Test.** `TestANoteOrASilenceSentAgainIsAddedOnce`.
 
-**Cost.** A new type of event.
+**Cost.** A new type of event. The tester's script counts only `silenced`, so it passes as a copy that counts `prolonged` too.
