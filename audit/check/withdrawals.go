@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
@@ -12,7 +13,8 @@ import (
 type happening struct {
 	Seq, Window, Incident int64
 	Silence               int64
-	Type                  string
+	Type, Text            string
+	At                    time.Time
 }
 
 // checkWithdrawals wants an acknowledgement to end when its incident escalates or comes
@@ -40,9 +42,9 @@ func (c *checker) checkWithdrawals() {
 				reported[h.Seq] = true
 				c.fail(Withdrawn, 0, "incident %d %s, at event %d", incident, wrong, h.Seq)
 			}
-			if h, found := unfounded(history, page.Items); found && !reported[h.Seq] {
+			if h, found := c.unfounded(history, page.Items); found && !reported[h.Seq] {
 				reported[h.Seq] = true
-				c.fail(Withdrawn, 0, "incident %d loses an acknowledgement to silence %d, which was never made, at event %d", incident, h.Silence, h.Seq)
+				c.fail(Withdrawn, 0, "incident %d loses an acknowledgement to silence %d, which was never made or is still in force, at event %d", incident, h.Silence, h.Seq)
 			}
 			if h, stale := c.staleAcknowledgement(history); stale && !reported[h.Seq] {
 				reported[h.Seq] = true
@@ -52,13 +54,28 @@ func (c *checker) checkWithdrawals() {
 	}
 }
 
-// unfounded finds a withdrawal that names a silence which no earlier event has made.
-func unfounded(history, all []happening) (_ happening, found bool) {
+// silenceLasts is the length of the recorder's silences, which cover every line.
+const silenceLasts = 24 * time.Hour
+
+// unfounded finds a withdrawal that names a silence which no earlier event has made, or one of the recorder's that is in force.
+// The record has neither the end nor the place of any other silence, and an incident can spread beyond the place.
+func (c *checker) unfounded(history, all []happening) (_ happening, found bool) {
 	for _, h := range history {
-		made := func(other happening) bool {
-			return other.Type == "silenced" && other.Silence == h.Silence && other.Seq < h.Seq
+		if h.Type != "unacknowledged" || h.Silence == 0 {
+			continue
 		}
-		if h.Type == "unacknowledged" && h.Silence != 0 && !slices.ContainsFunc(all, made) {
+		earlier := func(what string) int {
+			return slices.IndexFunc(all, func(other happening) bool {
+				return other.Type == what && other.Silence == h.Silence && other.Seq < h.Seq
+			})
+		}
+		made := earlier("silenced")
+		if made < 0 {
+			return h, true
+		}
+		key, age := record.Key{Kind: record.Silence, Subject: all[made].Text}, h.At.Sub(all[made].At)
+		recorded := slices.ContainsFunc(c.Changes, func(a record.Change) bool { return a.Key == key })
+		if recorded && earlier("unsilenced") < 0 && age >= 0 && age < silenceLasts {
 			return h, true
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/audit/record"
 )
 
 func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
@@ -45,5 +47,32 @@ func TestOnlyASilenceThatWasMadeEndsAnAcknowledgement(t *testing.T) {
 		events(fmt.Sprintf(`{"seq":1,"incident":1,"window":1,"type":"opened"},{"seq":2,"incident":1,"type":"acknowledged"},
 			{"seq":3,"silence":7,"type":"silenced"},{"seq":4,"incident":1,"silence":%d,"type":"unacknowledged"}`, silence))(r)
 		expect(t, r, broken...)
+	}
+}
+
+func TestASilenceThatIsStillInForceEndsNoAcknowledgement(t *testing.T) {
+	const lift, note = `"silence":7,"type":"unsilenced"`, `"incident":1,"type":"noted"`
+	for name, c := range map[string]struct {
+		before, after, at string
+		found             bool
+	}{
+		"in force":       {note, note, "2026-01-01T01:00:00Z", true},
+		"lifted later":   {note, lift, "2026-01-01T01:00:00Z", true},
+		"another lifted": {`"silence":8,"type":"unsilenced"`, note, "2026-01-01T01:00:00Z", true},
+		"lifted":         {lift, note, "2026-01-01T01:00:00Z", false},
+		"expired":        {note, note, "2026-01-02T00:00:00Z", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil)
+			r.Changes = append(r.Changes, record.Change{Key: record.Key{Kind: record.Silence, Subject: "work"}})
+			events(fmt.Sprintf(`{"seq":1,"incident":1,"window":1,"type":"opened"},{"seq":2,"incident":1,"type":"acknowledged"},
+				{"seq":3,"silence":7,"type":"silenced","text":"work","at":"2026-01-01T00:00:00Z"},{"seq":4,%s},
+				{"seq":5,"incident":1,"silence":7,"type":"unacknowledged","at":%q},{"seq":6,%s}`, c.before, c.at, c.after))(r)
+			if c.found {
+				expect(t, r, Withdrawn)
+			} else {
+				expect(t, r)
+			}
+		})
 	}
 }
