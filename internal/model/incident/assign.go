@@ -96,6 +96,10 @@ func (t *Tracker) continues(c *cluster, host *tracked) bool {
 
 // wouldHide reports whether a cluster would page by itself, but not as part of an incident that has paged for other lines.
 func (t *Tracker) wouldHide(host *tracked, c *cluster) bool {
+	if t.justFlapped(host) { // Clear faults may be the first of many, and split cannot tell them from those that came back.
+		news := len(c.lines) >= t.policy.PageLines || c.kind == Fault && t.clear(c.lines[0])
+		return news && !returning(c, host, func(*trace) bool { return true })
+	}
 	if len(c.lines) < t.policy.PageLines || host.Severity != Critical || !host.State.Live() || t.justPaged(host) {
 		return false
 	}

@@ -15,7 +15,8 @@ type history struct {
 	blind     planes  // counts published windows only
 	undecided planes  // likewise; empty until a line is undecided
 	deferred  past
-	issued    int // the line ids that existed at the last published window
+	windows   [Memory]int64 // the window of each bit of a past; a restore leaves a gap
+	issued    int           // the line ids that existed at the last published window
 
 	recalled     planes // the alerts, from recall until restore
 	dark, wanted lineset.Bitmap
@@ -90,6 +91,8 @@ func (h *history) cover(ids int) {
 // window says nothing about those, since it is the cluster that could not see.
 func (h *history) see(w Window, ids int) (published bool) {
 	h.cover(ids)
+	copy(h.windows[1:], h.windows[:])
+	h.windows[0] = w.Window
 	if h.deferred <<= 1; w.Status != wire.Published {
 		h.deferred |= 1
 		return false

@@ -25,7 +25,7 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 		return
 	}
 	g := t.grouping(kind, strays)
-	clusters, rest := g.clusters(fresh, t.seeds(kind))
+	clusters, rest := g.clusters(fresh, t.seeds(kind, fresh))
 	if kind == Blind {
 		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut), released)...)
 	}
@@ -56,9 +56,12 @@ func (t *Tracker) openOn(c *cluster) *tracked {
 
 func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
 
-// seeds returns the young incidents that new trouble of a kind can widen or merge.
-func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
+// seeds returns the young incidents that some lines, newly in trouble of a kind, can widen or merge.
+func (t *Tracker) seeds(kind Kind, lines []*trace) (seeds []*tracked) {
 	for _, c := range t.cases {
+		if t.justFlapped(c) && !slices.ContainsFunc(lines, func(line *trace) bool { return c.had(line.line) }) {
+			continue
+		}
 		if t.young(c) && (c.Kind == Fault || c.Kind == kind) && len(c.released) == 0 && !t.mostlyOver(c) {
 			seeds = append(seeds, c)
 		}

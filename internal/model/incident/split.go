@@ -16,8 +16,19 @@ func (t *Tracker) pagedIn(c *tracked) int64 {
 	if c.Escalated.IsZero() {
 		return c.Since
 	}
-	return max(c.Since, t.schedule.At(c.Escalated)-1)
+	return max(c.Since, t.escalatedIn(c))
 }
+
+// justFlapped reports whether a critical incident is young only by a relapse from Recovering, which pages nobody.
+// Its own lines may still be coming back, but it stands for no others.
+func (t *Tracker) justFlapped(c *tracked) bool {
+	if c.Severity != Critical || !t.young(c) || c.Relapsed <= c.Window || t.window-c.Window < young {
+		return false
+	}
+	return c.Escalated.IsZero() || t.window-t.escalatedIn(c) >= young
+}
+
+func (t *Tracker) escalatedIn(c *tracked) int64 { return t.schedule.At(c.Escalated) - 1 }
 
 // split gives incidents of their own to the clear faults that joined others of late, where together they would page.
 func (t *Tracker) split() {
@@ -29,7 +40,7 @@ func (t *Tracker) split() {
 	for _, line := range lines {
 		owners[line.owner()] = true
 	}
-	seeds := slices.DeleteFunc(t.seeds(Fault), func(c *tracked) bool { return owners[c.seat] })
+	seeds := slices.DeleteFunc(t.seeds(Fault, lines), func(c *tracked) bool { return owners[c.seat] })
 	clusters, _ := t.grouping(Fault, 0).clusters(lines, seeds)
 	clusters = slices.DeleteFunc(clusters, func(c *cluster) bool { return len(c.lines) < t.policy.PageLines })
 	// Many at once, just after a summary has paged, are the storm that it paged for.
@@ -62,8 +73,8 @@ func (t *Tracker) unpaged() (lines []*trace) {
 	}
 	for i := 0; some && i < len(t.history.traces); i++ {
 		line := &t.history.traces[i]
-		if age := line.onset(); line.strength() != 0 && int64(age) < within[line.owner()] && t.clear(line) &&
-			t.history.wellBefore(line) && t.habits.times(line.line, t.window-onsetTakes, t.window-int64(age)) == 0 {
+		if age := t.window - t.history.onsetIn(line); line.strength() != 0 && age < within[line.owner()] && t.clear(line) &&
+			t.history.wellBefore(line) && t.habits.times(line.line, t.window-onsetTakes, t.window-age) == 0 {
 			lines = append(lines, line)
 		}
 	}
@@ -98,6 +109,9 @@ func (t *Tracker) concentrated(lines []*trace) []*trace {
 // onset returns how many windows ago the line's first alert within Memory was.
 func (t *trace) onset() int { return bits.Len32(uint32(t.alerts)) - 1 }
 
+// onsetIn returns the window of the line's onset, or the newest if it has none.
+func (h *history) onsetIn(line *trace) int64 { return h.windows[max(0, line.onset())] }
+
 // wellBefore reports whether a line was seen to be well before its onset. Otherwise its fault may be an old one that was out of sight.
 func (h *history) wellBefore(line *trace) bool {
 	since := line.onset() + 1
@@ -114,7 +128,7 @@ func (h *history) wellBefore(line *trace) bool {
 func (t *Tracker) followsPage(c *cluster) bool {
 	soon := 0
 	for _, line := range c.lines {
-		if owner := t.seats[line.owner()]; owner.Severity == Critical && t.window-int64(line.onset())-t.pagedIn(owner) < young {
+		if owner := t.seats[line.owner()]; owner.Severity == Critical && t.history.onsetIn(line)-t.pagedIn(owner) < young {
 			soon++
 		}
 	}

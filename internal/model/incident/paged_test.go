@@ -1,0 +1,68 @@
+package incident_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+func TestAYoungIncidentOutlivesTheWindowsThatARestoreLoses(t *testing.T) {
+	for _, age := range []int{1, 10, 25, 70} {
+		for _, gap := range []int64{50, 130, 5000} {
+			s, dead := newScene(t, 10*node), seen{clear: span(0, port)}
+			s.play(40, seen{})
+			s.play(age, dead)
+			before := s.titles()
+			s.window += gap
+			if s.play(40, dead); len(before) != 1 || !slices.Equal(s.titles(), before) {
+				t.Errorf("%d windows old, %d lost: %q became %q", age, gap, before, s.titles())
+			}
+		}
+	}
+}
+
+// flap plays an old outage that recovers and comes back, which must page nobody.
+func (s *scene) flap(lines []uint32, poll int) {
+	s.t.Helper()
+	s.play(150, seen{clear: lines})
+	s.play(8, seen{})
+	if s.pagesFor(lines, poll, func() seen { return seen{} }) || len(s.saved) != 1 || s.saved[0].Flaps != 1 {
+		s.t.Fatalf("polled every %d windows, a flap gave %q", poll, s.titles())
+	}
+}
+
+func TestAFlapHidesNoNewOutage(t *testing.T) {
+	for _, size := range []int{port, node} {
+		for _, poll := range []int{1, 6} {
+			s, old := newSmallCarrier(t), seen{clear: span(0, 3*size)}
+			if size == port {
+				old.clear = span(0, node/2)
+			}
+			s.flap(old.clear, poll)
+			s.play(10, old)
+			if !s.pagesFor(span(len(old.clear), size), poll, func() seen { return old }) {
+				t.Errorf("%d lines, polled every %d windows, paged nobody: %q", size, poll, s.titles())
+			}
+		}
+	}
+}
+
+func TestTheLinesOfAFlapStayInTheirIncident(t *testing.T) {
+	for _, poll := range []int{1, 6} {
+		s, old := newSmallCarrier(t), seen{clear: span(0, 3*node)}
+		s.flap(old.clear, poll)
+		if s.play(70, old); len(s.saved) != 1 || s.saved[0].Lines != 3*node {
+			t.Errorf("polled every %d windows: %q", poll, s.titles())
+		}
+	}
+}
+
+func TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain(t *testing.T) {
+	s, lines := newSmallCarrier(t), span(0, 3*node)
+	s.play(150, seen{clear: lines})
+	s.play(8, seen{})
+	s.expect("fault recovering critical region region-0 0")
+	paged := s.pagesFor(lines, 30, func() seen { return seen{} })
+	knownbug.Shows(t, paged, "the incidents are %q", s.titles())
+}

@@ -1,0 +1,18 @@
+# After a flap, a new outage in the same place paged nobody
+
+**Found by** the tester of the fixes.
+
+**How it showed.** An old incident began to recover, and relapsed. A node that died in the next 5 minutes joined it with no page.
+
+**Cause.** A relapse from `recovering` sends no page, but it made the incident young, as if it had just paged.
+
+**Fix.** While a critical incident is young only by such a relapse (`justFlapped`), it refuses clear faults and large groups that it never had. It widens only in a window in which some of its own lines come back.
+
+**Test.** `TestAFlapHidesNoNewOutage`. `TestTheLinesOfAFlapStayInTheirIncident` guards the relapse itself.
+
+**Not chosen.** Counting from the last page in `split` too. By reading, that would split off the very lines that came back.
+
+**Cost.** In those 5 minutes, a new clear fault of one line gets an incident of its own.
+
+**Limits.** An outage that begins in the very window in which old lines come back can still join them.
+With polls 30 windows apart, a wide relapse pages under a new number, as it did before: `TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain`.
