@@ -19,8 +19,11 @@ func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
 	for id, n := range c.nodes {
 		n.rotItem(3 * id)
 	}
-	for _, n := range c.nodes {
-		if err := n.readAll(); !errors.Is(err, ErrDamaged) {
+	if err := c.nodes[1].readAll(); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("reading a corrupt block returned %v", err)
+	}
+	for _, n := range c.nodes { // The first one's repair may already have mended them. readAll fails the test on a wrong item.
+		if err := n.readAll(); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrRecovering) {
 			t.Fatalf("reading a corrupt block returned %v", err)
 		}
 	}

@@ -47,7 +47,7 @@ var (
 
 // stemOf returns a metric's name without any labels at its end.
 func stemOf(name string) string {
-	if parts := labelled.FindStringSubmatch(name); parts != nil && !qualifier.MatchString(parts[2]) && !errorName.MatchString(parts[2]) {
+	if parts := labelled.FindStringSubmatch(name); parts != nil && !qualifier.MatchString(parts[2]) && !errorName.MatchString(parts[2]) && !gaugeName.MatchString(parts[2]) {
 		return parts[1]
 	}
 	return name

@@ -21,7 +21,7 @@ func TestALabelAfterANameChangesNothing(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range []string{"link_status_changes", "link_up_seconds", "probe_success_total", "link_state_errors", "loss_of_signal"} {
+	for _, name := range []string{"link_status_changes", "link_up_seconds", "probe_success_total", "link_state_errors", "loss_of_signal", "link_status_snr", "link_status_attenuation"} {
 		if m := d.newMetric(name); m.role != noRole {
 			t.Errorf("%s has the role %d", name, m.role)
 		}

@@ -20,8 +20,11 @@ func (d *Detector) Worked(line int) (metrics []string) {
 func (d *Detector) InheritWorked(line int, metric string) {
 	d.beforeChange()
 	if id, tested := d.Metric(metric); tested && d.metrics[id].role != noRole {
-		d.metrics[id].grow(len(d.lines))
-		d.metrics[id].series[line].Reach = reached
+		m := d.metrics[id]
+		m.grow(len(d.lines))
+		if m.series[line].Reach = reached; m.latest == 0 && d.buffer.closed != unopened {
+			m.latest = d.buffer.closed * d.buffer.length // It has stopped as of now, not since the epoch.
+		}
 	}
 }
 
