@@ -13,3 +13,5 @@
 **What failed on the way.** The first test passed without the fix while it stopped the collector cleanly, probably because a collector resends as each link closes. It now cuts the network. Having the owner forward the copy was not built: one that is cut off takes reports for 3 s, and could forward none.
 
 **Cost.** Twice the reports' bytes on the network and in memory, and twice the checking and scoring of them. Evidence may take 48 MiB in place of 24. A storm's reports are spread over twice the time. Collectors of 4fb5333 send no copy until they are upgraded.
+
+[The manual](../docs/performance.md#the-present-build) has the measured cost, together with that of the other fixes.
