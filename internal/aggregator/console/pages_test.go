@@ -72,7 +72,7 @@ func TestAnIncidentIsHandledByKeyboard(t *testing.T) {
 	b.sees("splicing (ana)")
 	b.picture("silences")
 	b.press("\x1b1")
-	b.sees("silenced")
+	b.until(`[...document.querySelectorAll("tbody .tag")].some(t => t.textContent === "silenced")`) // The page of silences has that word too.
 	b.press("4")
 	b.activate("Lift")
 	b.sees("lifted")
