@@ -14,5 +14,10 @@
 
 **Cost.** In those 5 minutes, a new clear fault of one line gets an incident of its own.
 
-**Limits.** An outage that begins in the very window in which old lines come back can still join them.
-With polls 30 windows apart, a wide relapse pages under a new number, as it did before: `TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain`.
+**A second way in.** An outage that began in the very window in which old lines came back was grouped with them, and joined too.
+Now an incident that comes back without a page takes only its own lines of a group (`takeBack`), and the rest are grouped again. `TestAnOutageThatBeginsAsOldLinesComeBackPages` failed in 10 of its 12 cases before.
+
+**Limits.** With polls 30 windows apart, a wide relapse pages under a new number, as it did before: `TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain`.
+Its first window shows 3% of the old lines, scattered. So do modems that are switched off after a storm, and those must not revive it. Of the two errors, a second page for a real outage is the smaller.
+
+**Ruled out.** A port of weak, slowly polled faults was suspected to vanish in a summary. It pages in all 15 cases of `TestAWeakPortPagesBesideASummary`, before this fix too.

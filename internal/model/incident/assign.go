@@ -15,13 +15,34 @@ func (t *Tracker) house(c *cluster) bool {
 			return seed.Kind == Fault && (known || 20*seed.Lines <= len(c.lines) || c.site.tier > tierNode && seed.Scope.site() != c.site)
 		})
 	}
-	var host *tracked
-	if len(c.seeds) > 0 {
-		host = t.unite(c)
-	} else if host = t.host(c); host == nil {
+	hosts := c.seeds
+	if len(hosts) == 0 {
+		if hosts = []*tracked{t.host(c)}; hosts[0] == nil {
+			return false
+		}
+	}
+	switch {
+	case slices.ContainsFunc(hosts, func(host *tracked) bool { return t.takeBack(host, c) }):
+	case len(c.seeds) > 0:
+		t.join(t.unite(c), c)
+	default:
+		t.join(hosts[0], c)
+	}
+	return true
+}
+
+// takeBack gives an incident that comes back without a page only its own lines of a cluster.
+// The others must be grouped again, as they may be a new outage. It reports whether there were both.
+func (t *Tracker) takeBack(host *tracked, c *cluster) bool {
+	if c.kind != Fault || !t.justFlapped(host) && (host.State != Recovering || host.Severity != Critical) {
 		return false
 	}
-	t.join(host, c)
+	own := slices.DeleteFunc(slices.Clone(c.lines), func(line *trace) bool { return !host.had(line.line) })
+	if len(own) == 0 || len(own) == len(c.lines) {
+		return false
+	}
+	t.join(host, &cluster{site: c.site, kind: c.kind, lines: own})
+	t.regroup = true
 	return true
 }
 

@@ -66,3 +66,49 @@ func TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain(t *testing.T) {
 	paged := s.pagesFor(lines, 30, func() seen { return seen{} })
 	knownbug.Shows(t, paged, "the incidents are %q", s.titles())
 }
+
+func TestAnOutageThatBeginsAsOldLinesComeBackPages(t *testing.T) {
+	for _, sizes := range [][2]int{{node / 2, port}, {3 * node, port}, {3 * node, node}, {node, node}} {
+		for _, poll := range []int{1, 6, 30} {
+			s, old, dead := newSmallCarrier(t), span(0, sizes[0]), span((sizes[0]+port-1)/port*port, sizes[1])
+			s.play(150, seen{clear: old})
+			s.play(8, seen{})
+			polled, window := []uint32(nil), 0
+			paged := s.pagesFor(dead, poll, func() seen {
+				polled, window = append(polled, every(poll, window%poll, len(old)/poll)...), window+1
+				return seen{clear: polled}
+			})
+			if !paged || s.holder(0).ID != 1 && poll < 30 { // See the known issue above.
+				t.Errorf("%d old lines and %d new, polled every %d windows: %q", len(old), len(dead), poll, s.titles())
+			}
+		}
+	}
+}
+
+func TestAWeakPortPagesBesideASummary(t *testing.T) {
+	for _, poll := range []int{1, 6, 30} {
+		for _, c := range [][2]int{{40, 12}, {40, 20}, {40, port}, {400, 12}, {400, port}} {
+			age, size := c[0], c[1]
+			pages := func(s *scene, w seen) bool {
+				s.play(age, w)
+				for window := range 3*poll + 4 {
+					w.weak = nil
+					for n, line := range span(2*port, size) { // A weak verdict stands once the poll before backs it.
+						if since := window - n*poll/size; since == 0 || since >= poll {
+							w.weak = append(w.weak, line)
+						}
+					}
+					s.play(1, w)
+				}
+				holder := s.holder(2 * port)
+				return holder.Paging() && holder.Scope.Level == "port"
+			}
+			alone := newScene(t, 2*region)
+			s, broken := summarised(t)
+			broken.clear = append(broken.clear, every(node, node+7, 10)...) // Single lines crowd the list.
+			if !pages(alone, seen{}) || !pages(s, broken) {
+				t.Errorf("%d lines polled every %d windows, %d after the summary: %q, and alone %q", size, poll, age, s.titles(), alone.titles())
+			}
+		}
+	}
+}

@@ -36,6 +36,10 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 	if kind == Fault && t.policy.GatherFitful {
 		t.gather(slices.DeleteFunc(rest, func(trace *trace) bool { return !g.comesAndGoes(trace.alerts) }))
 	}
+	if t.regroup {
+		t.regroup = false
+		t.place(kind, nil)
+	}
 }
 
 func (t *Tracker) grouping(kind Kind, strays int) *grouping {

@@ -60,6 +60,7 @@ type Tracker struct {
 	epoch    *placement.Epoch
 	topology topology
 	rewired  bool // the epoch has changed since the scopes were last checked
+	regroup  bool // some lines of a cluster were left out of its incident
 	decisive float64
 	window   int64
 	now      time.Time // the window's end
