@@ -138,6 +138,9 @@ func (s *server) incidentEvidence(c *call, i *incident.Incident) (any, error) {
 }
 
 func (s *server) acknowledge(c *call, i *incident.Incident) (any, error) {
+	if i.MergedInto != 0 { // The survivor goes on paging, and is wider than what the caller saw.
+		return nil, refuse(http.StatusConflict, "incident %d is now part of incident %d: acknowledge that one", i.ID, i.MergedInto)
+	}
 	return s.annotate(c, &state.Acknowledge{Incident: i.ID, Stamp: c.stamp()})
 }
 

@@ -132,3 +132,16 @@ func TestExpiredEventsAreNotSkippedInSilence(t *testing.T) {
 	fails(t, "resuming", err, client.ErrGone)
 	same(t, "from the oldest kept", len(all(t, reader.Events(t.Context(), 0))), 0)
 }
+
+func TestAnAcknowledgementOfAMergedIncidentIsRefused(t *testing.T) {
+	c := start(t, apitest.Options{})
+	c.Decide([]uint32{0, 500}, nil)
+	c.Decide(append(apitest.Lines(0, 48), apitest.Lines(480, 528)...), nil)
+	c.Track()
+	operator := c.Client(identity.Operator)
+	same(t, "merged into", must.Get(operator.Incident(t.Context(), 2)).MergedInto, 1)
+	_, err := operator.Acknowledge(t.Context(), 2)
+	if fails(t, "its acknowledgement", err, client.ErrConflict); !strings.Contains(fmt.Sprint(err), "incident 1") {
+		t.Errorf("%v does not name the survivor", err)
+	}
+}
