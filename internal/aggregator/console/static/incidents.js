@@ -83,7 +83,7 @@ function heading(context, i, now) {
       h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), reason(i),
         h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
-      context.me.role === "operator" && h("div", { class: "actions" },
+      context.me.role === "operator" && i.state !== "merged" && h("div", { class: "actions" },
         i.acknowledged ? h("button", { disabled: true }, "Taken") : button("Acknowledge", acknowledge, { class: "primary" }),
         i.kind !== "outage" && h("a", { class: "button", href: address("silences", { ...i.place }) }, "Silence…"))),
     h("div", { class: "figures" },
