@@ -8,4 +8,4 @@
 
 **Fix.** The title is now "12 lines faulty and 144 without data". A line that has its verdicts back, and has not alerted, is in neither count. Both kinds still count toward `critical`, since a cut shows as either.
 
-**Tests.** `TestFaultyAndBlindLinesAreCountedApart`.
+**Tests.** `TestFaultyAndBlindLinesAreCountedApart`. In a browser: `TestFaultyAndBlindLinesAreShownApart`.

@@ -8,4 +8,4 @@
 
 **Fix.** The survivor gets the notes, and an event `absorbed` that names the other incident, who had acknowledged it, and its notes. The acknowledgement does not pass on, since the survivor is wider. A note that is added to the merged incident afterwards goes to both.
 
-**Tests.** `TestTheSurvivorOfAMergeHasTheOthersNotes`, `TestANoteThatComesJustAfterAMergeReachesTheSurvivor`.
+**Tests.** `TestTheSurvivorOfAMergeHasTheOthersNotes`, `TestANoteThatComesJustAfterAMergeReachesTheSurvivor`. In a browser: `TestTheSurvivorOfAMergeShowsTheOthersNotes`.

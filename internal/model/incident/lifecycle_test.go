@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -75,6 +76,14 @@ func TestAFaultThatBeganUnseenGetsItsOwnIncident(t *testing.T) {
 		s.play(40, seen{clear: append(span(port, port), 9000)})
 		s.expect("blind resolved critical network 0", "fault open critical port region-0/node-0/port-1 48", "fault open warning line line-9000 1")
 	}
+}
+
+// The tracker cannot tell them from modems that were switched off meanwhile.
+func TestKnownIssueALargeIncidentEndsWithItsLastFewLinesBlind(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(10, seen{clear: span(0, node)})
+	s.play(40, seen{blind: every(port, 0, 10)})
+	knownbug.Shows(t, len(s.saved) == 1 && !s.saved[0].State.Live(), "the incidents are %q", s.titles())
 }
 
 func TestAnOutageIsOneIncidentAndHidesNoCut(t *testing.T) {
