@@ -54,6 +54,28 @@ func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
 	})
 }
 
+func TestTwoWrongClocksOfFiveChangeNothing(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		for first, off := range []time.Duration{time.Hour, -time.Hour, 20 * time.Second, -20 * time.Second} { // Each aggregator has a turn, and so the leader.
+			wrong := c.Aggregators[first : first+2]
+			for _, a := range wrong {
+				a.SetClock(off)
+			}
+			time.Sleep(min(off.Abs(), 10*time.Minute) + time.Minute) // A jump that all clocks made would be believed by now.
+			expectAlert(t, c)
+			for _, a := range wrong {
+				a.PowerOff()
+				a.Start()
+			}
+			time.Sleep(40 * time.Second)
+			expectAlert(t, c)
+			setClocks(c, 0)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestDecisionsGoOnAfterAWrongTimeWasBelievedAndARestoreEndsIt(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
