@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,43 +14,81 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func TestKnownIssueARestoreOnAnOldFolderRunsBesideVotersThatWereNotStopped(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		var backup bytes.Buffer
-		must.Get(c.Operator().Backup(t.Context(), &backup, false))
-		own, saved := folder.AggregatorDir(c.Dir, 0), t.TempDir()
-		must.Do(os.CopyFS(saved, os.DirFS(own)))
-		change := func(action string, index int, address string) {
-			c.Await(action+" to be confirmed", func() bool { // Each step is safe to repeat.
-				return c.Operator(0).ChangeMembers(t.Context(), client.Membership{Action: action, Index: index, Address: address}) == nil
-			})
-			time.Sleep(5 * time.Second)
-		}
-		for range 3 {
-			added, home := c.NewAggregator(), must.Get(folder.LoadOperator(c.Dir))
-			member := folder.Member{Index: added.Index, Address: added.Address}
-			change("add", added.Index, added.Address)
-			must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
-			added.Start()
-			change("promote", added.Index, "")
-		}
-		change("remove", 2, "")
+// addAggregator adds a learner, and starts it.
+func addAggregator(t *testing.T, c *simcluster.Cluster) (index int) {
+	added, home := c.NewAggregator(), must.Get(folder.LoadOperator(c.Dir))
+	member := folder.Member{Index: added.Index, Address: added.Address}
+	changeMembers(t, c, client.Membership{Action: "add", Index: added.Index, Address: added.Address})
+	must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
+	added.Start()
+	return added.Index
+}
 
-		for _, a := range c.Aggregators[:3] {
-			a.PowerOff()
-			a.Disk = simcluster.NewDisk()
-		}
-		c.Network.Cut(simnet.Between(simcluster.Hosts(0, 1), simcluster.Hosts(3, 4, 5)))
-		must.Do(errors.Join(os.RemoveAll(own), os.CopyFS(own, os.DirFS(saved))))
-		must.Do(c.Aggregators[0].Restore(backup.Bytes()))
-		start(c.Aggregators[:2])
-		time.Sleep(time.Minute)
-		must.Get(c.Operator(3).Retention(t.Context()))
-		_, err := c.Operator(0).Retention(t.Context())
-		knownbug.Shows(t, err == nil, "beside the running majority, the restored aggregator answers: %v", err)
-	})
+func changeMembers(t *testing.T, c *simcluster.Cluster, step client.Membership) {
+	c.Await(step.Action+" to be confirmed", func() bool { return c.Operator(0).ChangeMembers(t.Context(), step) == nil })
+	time.Sleep(5 * time.Second)
+}
+
+// restoreOnOldFolders changes the voters from 0, 1 and 2 to 0, 1, 3, 4 and 5. It then restores an earlier
+// backup on aggregator 0, with some folders as old as that. Only the newer three still run.
+func restoreOnOldFolders(t *testing.T, c *simcluster.Cluster, old ...int) {
+	var backup bytes.Buffer
+	must.Get(c.Operator().Backup(t.Context(), &backup, false))
+	saved := t.TempDir()
+	must.Do(os.CopyFS(saved, os.DirFS(c.Dir)))
+	for range 3 {
+		changeMembers(t, c, client.Membership{Action: "promote", Index: addAggregator(t, c)})
+	}
+	changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+	wipe(c.Aggregators[:3])
+	for _, index := range old {
+		own := folder.AggregatorDir(c.Dir, index)
+		must.Do(errors.Join(os.RemoveAll(own), os.CopyFS(own, os.DirFS(folder.AggregatorDir(saved, index)))))
+	}
+	must.Do(c.Aggregators[0].Restore(backup.Bytes()))
+}
+
+func wipe(aggregators []*simcluster.Aggregator) {
+	for _, a := range aggregators {
+		a.PowerOff()
+		a.Disk = simcluster.NewDisk()
+	}
+}
+
+func TestARestoreOnAnOldFolderWaitsForVotersThatWereNotStopped(t *testing.T) {
+	for name, test := range map[string]struct {
+		old, cut []int
+	}{"another folder remembers them": {[]int{0}, []int{0, 1}}, "they call": {[]int{0, 1}, []int{1}}} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				restoreOnOldFolders(t, c, test.old...)
+				heal := c.Network.Cut(simnet.Between(simcluster.Hosts(test.cut...), simcluster.Hosts(3, 4, 5)))
+				start(c.Aggregators[:2])
+				time.Sleep(time.Minute)
+				if err := c.Operator(0).Vouch(t.Context(), c.Aggregators[0].Address); !errors.Is(err, client.ErrConflict) || !strings.Contains(err.Error(), "before the restore") {
+					t.Errorf("vouch gave %v", err)
+				}
+				time.Sleep(10 * time.Second)
+				must.Get(c.Operator(3).Retention(t.Context()))
+				if _, err := c.Operator(0).Retention(t.Context()); err == nil {
+					t.Fatal("the restored aggregator answers beside the running majority")
+				}
+				status, _ := c.Aggregators[0].Status()
+				if own, _ := status.Aggregator(0); !slices.Contains(own.WaitingFor, 3) {
+					t.Errorf("it waits for %v", own.WaitingFor)
+				}
+
+				wipe(c.Aggregators[3:])
+				heal()
+				start(c.Aggregators[3:])
+				c.Await("the restored cluster to serve", func() bool {
+					_, err := c.Operator(0).Retention(t.Context())
+					return err == nil
+				})
+			})
+		})
+	}
 }

@@ -23,10 +23,7 @@ func restoreBefore(t *testing.T, c *simcluster.Cluster, uninformed bool, change 
 	var backup bytes.Buffer
 	must.Get(c.Operator().Backup(t.Context(), &backup, false))
 	change()
-	for _, a := range c.Aggregators {
-		a.PowerOff()
-		a.Disk = simcluster.NewDisk()
-	}
+	wipe(c.Aggregators)
 	if uninformed {
 		must.Do(os.Remove(revokedPath(c, 1)))
 	}

@@ -55,6 +55,10 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if err != nil {
 		return err
 	}
+	origin := core.Origin{Stamp: core.Stamp{Lineage: image.header.Head.Lineage, Index: image.header.Head.Applied.Index}}
+	if options.Members != nil {
+		origin.Overruled = members.read().Stamp()
+	}
 	if options.Members, err = restoredMembers(image.header.Head, members.read(), options); err != nil {
 		return err
 	}
@@ -79,7 +83,7 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	}
 	s, err := openStore(f, restoringName, slog.New(slog.DiscardHandler))
 	if err == nil {
-		if err = s.fs.await(func() error { return s.refound(image, options, lineage) }); s.fs.failed.Err() == nil {
+		if err = s.fs.await(func() error { return s.refound(image, options, core.Head{Lineage: lineage, Origin: origin}) }); s.fs.failed.Err() == nil {
 			err = errors.Join(err, s.close())
 		}
 	}
@@ -92,7 +96,7 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	return f.rename(restoringName, storeName)
 }
 
-func (s *store) refound(image *imageReader, options RestoreOptions, lineage uint64) error {
+func (s *store) refound(image *imageReader, options RestoreOptions, head core.Head) error {
 	install, err := s.stage(image)
 	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
@@ -100,7 +104,7 @@ func (s *store) refound(image *imageReader, options RestoreOptions, lineage uint
 	if err := s.commit(install, false); err != nil {
 		return err
 	}
-	commands, err := s.restoreCommands(options, lineage)
+	commands, err := s.restoreCommands(options, head.Lineage)
 	if err != nil {
 		return err
 	}
@@ -110,8 +114,7 @@ func (s *store) refound(image *imageReader, options RestoreOptions, lineage uint
 			return fmt.Errorf("apply a command to the restored state: %w", t.outcome(err))
 		}
 	}
-	backup := image.header.Head
-	return s.bootstrap(t.batch, core.Head{Lineage: lineage, Origin: core.Origin{Lineage: backup.Lineage, Index: backup.Applied.Index}}, options.Members)
+	return s.bootstrap(t.batch, head, options.Members)
 }
 
 // randomBits are the low bits of a lineage.

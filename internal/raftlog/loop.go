@@ -83,16 +83,21 @@ func (r *replica) remind() {
 		r.log.Warn("another voter was restored from an older backup than this one: stop them all, keep the data of only the one that you want, and start them again")
 	case status.Phase == PhaseSuperseded:
 		r.log.Warn("the cluster has been restored from a backup: stop this replica, empty its data folder and start it again")
+	case r.node.Status().Outnumbered:
+		r.log.Warn(core.ErrOutnumbered.Error(), "members", indexes(status.WaitingFor))
 	case r.node.Status().Lacking:
 		r.log.Warn("too few voters are left with their data: restore a backup, which `quorvet backup --stale` can take from a survivor")
 	case !status.Serving && len(status.WaitingFor) > 0:
-		var members []int
-		for _, id := range status.WaitingFor {
-			members = append(members, core.Index(id))
-		}
 		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
-			"members", members)
+			"members", indexes(status.WaitingFor))
 	}
+}
+
+func indexes(ids []uint64) (members []int) {
+	for _, id := range ids {
+		members = append(members, core.Index(id))
+	}
+	return members
 }
 
 // flush publishes the node's status, and then starts the work that it asks for.

@@ -19,25 +19,18 @@ func restoredMembers(backup core.Head, record membersRecord, options RestoreOpti
 	}
 	members, last := present(backup.Membership.Members), backup.Membership.Members
 	switch {
-	case record.Lineage > backup.Lineage || record.Lineage == backup.Lineage && record.Membership.Index > backup.Membership.Index:
+	case core.Stamp{Lineage: backup.Lineage, Index: backup.Membership.Index}.Before(record.Stamp()):
 		last = record.Membership.Members
 	case highestID(options.Listed) > max(highestID(last), record.Listed):
 		last = options.Listed
 	}
 	for _, choice := range [][]Member{members, present(last)} {
-		if blocksMajority(choice, last) {
+		if (core.Membership{Members: last}).MajorityWithout(core.Membership{Members: choice}.Voters()) == nil {
 			return choice, nil
 		}
 	}
 	return nil, errors.New("most of the backup's voters have been removed since, and this folder does not say who took their places: " +
 		"copy the operator's cluster.json into it, and add --folder-members")
-}
-
-// blocksMajority says that the voters of another membership who are not among some members' voters are no majority of it.
-func blocksMajority(members, other []Member) bool {
-	voters, others := core.Membership{Members: members}.Voters(), core.Membership{Members: other}.Voters()
-	all := len(others)
-	return len(slices.DeleteFunc(others, func(id uint64) bool { return slices.Contains(voters, id) })) <= all/2
 }
 
 func highestID(members []Member) (highest uint64) {

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -70,4 +72,31 @@ func TestARestoreOfANewerBackupIsNotGivenUpForAnOlder(t *testing.T) {
 	}
 	c.startAll()
 	c.agree()
+}
+
+// A cluster of three has grown to five since the backup, and only its first two machines are left.
+func TestARestoreWithoutMostOfTheLastVotersTakesTheOperatorsOwnList(t *testing.T) {
+	c := startSmall(t, 3, true)
+	backup := c.backup()
+	c.grow(5)
+	c.cutPower(c.running()...)
+	first, second := c.nodes[1], c.nodes[2]
+	restore := func(members []Member) {
+		first.wipe()
+		second.wipe()
+		check(t, Restore(first.dir, bytes.NewReader(backup), RestoreOptions{Cluster: testCluster, Members: members, MembersPath: first.membersPath, FS: first.disk}))
+		first.start()
+		second.start()
+	}
+	restore(nil)
+	c.eventually("vouch is refused", func() bool {
+		err := first.raftLog.Load().Vouch()
+		if err == nil {
+			t.Fatal("two voters of five were vouched for")
+		}
+		return errors.Is(err, core.ErrOutnumbered)
+	})
+	c.cutPower(first, second)
+	restore(c.members[:2])
+	c.eventually("they serve", func() bool { return first.status().Serving && second.status().Serving })
 }

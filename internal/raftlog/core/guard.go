@@ -48,7 +48,8 @@ type guard struct {
 	supersededAt *int
 	contested    bool
 	// outlived says that this replica has been in a later lineage than its disk's.
-	outlived bool
+	outlived    bool
+	predecessor predecessor
 
 	// busy is the leader that last asked for the fence to wait, at the tick busyAt.
 	busy   uint64
@@ -109,10 +110,13 @@ func (g *guard) begin(s stage, raise uint64) {
 	}
 }
 
+// awaited lists the replicas that must be heard from, although they are not known to vote.
+func (g *guard) awaited() []uint64 { return append(g.unheard(), g.outnumberedBy(g.best())...) }
+
 // poll asks the voters again, even those that have answered: they may have
 // ceased to be suspect. The first round asks every contact too.
 func (g *guard) poll() {
-	targets := append(append(g.membership.Voters(), g.n.cfg.ID), g.unheard()...)
+	targets := append(append(g.membership.Voters(), g.n.cfg.ID), g.awaited()...)
 	if g.stage == listen {
 		targets = append(append(targets, g.membership.ids(false)...), g.contacts...)
 	}
@@ -153,6 +157,7 @@ func (g *guard) receive(m Message) {
 		return
 	}
 	g.expected = slices.DeleteFunc(g.expected, func(id uint64) bool { return id == m.From })
+	g.predecessor.hear(m, g.n.log.head.Lineage)
 	if !g.sameLineage(m) {
 		return
 	}
@@ -184,9 +189,10 @@ func (g *guard) sameLineage(m Message) bool {
 	switch neverRun := g.n.log.last().Term == BootstrapTerm; {
 	case g.n.log.empty():
 		head.Lineage, g.membership = m.Lineage, m.Answer.Membership
+		g.predecessor = predecessor{}
 		g.begin(listen, 0)
 		g.n.recall()
-	case neverRun && m.Answer.Last.Term == BootstrapTerm && m.Answer.Origin.before(head.Origin):
+	case neverRun && m.Answer.Last.Term == BootstrapTerm && m.Answer.Origin.Before(head.Origin.Stamp):
 		// Only the two machines' clocks say that the older backup was restored later, so an operator must choose.
 		g.supersededAt, g.contested = new(g.n.now), true
 	case neverRun && (head.Lineage == 0 || m.Answer.Last.Term == BootstrapTerm):

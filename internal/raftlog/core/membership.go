@@ -46,6 +46,15 @@ func (r Membership) ids(voter bool) []uint64 {
 
 func (r Membership) majority() int { return len(r.Voters())/2 + 1 }
 
+// MajorityWithout lists the voters that are not among some replicas, or none if those would be no majority.
+func (r Membership) MajorityWithout(ids []uint64) []uint64 {
+	rest := slices.DeleteFunc(r.Voters(), func(id uint64) bool { return slices.Contains(ids, id) })
+	if len(rest) < r.majority() {
+		return nil
+	}
+	return rest
+}
+
 // minority is the most disks that may be old or empty at one time.
 func (r Membership) minority() int { return len(r.Voters()) - r.majority() }
 

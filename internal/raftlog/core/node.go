@@ -327,6 +327,7 @@ func (n *Node) Status() Status {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
 		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.hopeless()
 		status.Contested = status.Superseded && n.guard.contested
+		status.Outnumbered = n.guard.outnumberedBy(n.guard.best()) != nil
 		return status
 	}
 	status.Barrier = n.barriers.done

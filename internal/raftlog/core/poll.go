@@ -31,6 +31,8 @@ type Answer struct {
 	// Membership is the latest that the replica knows to be committed.
 	Membership Membership `json:"roster"`
 	Origin     Origin     `json:"origin,omitzero"`
+	// Remembered is what a suspect replica keeps apart from its disk.
+	Remembered Remembered `json:"remembered,omitzero"`
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
 	Damaged bool `json:"damaged,omitempty"`
@@ -72,6 +74,9 @@ func (n *Node) answer(poll Message) {
 		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),
+	}
+	if n.guard != nil {
+		a.Remembered = n.cfg.Remembered
 	}
 	if n.guard != nil && n.guard.membership.Index > a.Membership.Index {
 		a.Membership = n.guard.membership

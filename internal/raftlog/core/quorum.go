@@ -45,7 +45,7 @@ func (g *guard) quorate() bool {
 	}
 	proved := t.answered-t.suspect >= majority
 	switch {
-	case !proved && t.last.Term > BootstrapTerm && g.n.now < callTicks:
+	case !proved && (t.last.Term > BootstrapTerm || g.justRestored(t.last)) && g.n.now < callTicks, g.outnumberedBy(t.last) != nil:
 		return false
 	case slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
 		return true
@@ -134,9 +134,10 @@ func (g *guard) waitingFor() []uint64 {
 	if len(voters) == 0 {
 		voters = slices.Clone(g.n.cfg.Seeds)
 	} else {
-		voters = append(voters, g.unheard()...)
+		voters = append(voters, g.awaited()...)
 	}
-	return g.silent(voters)
+	slices.Sort(voters)
+	return g.silent(slices.Compact(voters))
 }
 
 // silent keeps those of some replicas that have not answered this round, and yet may.
@@ -167,6 +168,9 @@ func (n *Node) Vouch() error {
 	}
 	if g.lacking() {
 		return errors.New("the voters that answer all have disks from before the members last changed: start the others, or restore a backup")
+	}
+	if g.outnumberedBy(g.best()) != nil {
+		return ErrOutnumbered
 	}
 	v := Voucher{n.cfg.ID: n.start}
 	for _, id := range g.present() {

@@ -38,14 +38,22 @@ type Head struct {
 	Membership Membership `json:"roster"`
 }
 
-// Origin is the backup that a lineage was restored from.
-type Origin struct {
+// Stamp names an entry of any lineage.
+type Stamp struct {
 	Lineage uint64 `json:"lineage"`
 	Index   uint64 `json:"index"`
 }
 
-func (o Origin) before(p Origin) bool {
-	return Point{Term: o.Lineage, Index: o.Index}.Before(Point{Term: p.Lineage, Index: p.Index})
+// Before says that s is of an earlier lineage than t, or earlier in the same.
+func (s Stamp) Before(t Stamp) bool {
+	return Point{Term: s.Lineage, Index: s.Index}.Before(Point{Term: t.Lineage, Index: t.Index})
+}
+
+// Origin is the backup that a lineage was restored from.
+type Origin struct {
+	Stamp
+	// Overruled is a later membership, in place of which an operator named the members.
+	Overruled Stamp `json:"overruled,omitzero"`
 }
 
 // Stored is what a disk held at the start.
@@ -142,6 +150,8 @@ type Status struct {
 	Superseded bool
 	// Contested says that this is by a restore of an older backup, and that neither has run.
 	Contested bool
+	// Outnumbered says that the log is a restored one, and that most voters of the last cluster could go on beside it.
+	Outnumbered bool
 	// Lacking says that all the voters that remain have answered, and that too few have their data to recover.
 	Lacking bool
 	// Current says that the node has applied all that was committed before it started.
