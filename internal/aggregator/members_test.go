@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -69,6 +70,32 @@ func TestARemovalMustNotNameAnothersAddress(t *testing.T) {
 		err := c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Address: c.Aggregators[2].Address})
 		if left := must.Get(c.Operator(1).Status(t.Context())).Aggregators; !errors.Is(err, client.ErrConflict) || len(left) != 3 {
 			t.Errorf("got %v, and %d are left", err, len(left))
+		}
+	})
+}
+
+// An aggregator that starts ends the leader's term, and so may cut into any request.
+func TestAChangeThatMeetsAnAggregatorsStartHasAKnownOutcome(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		for range 2 {
+			if err := c.Operator(0).ChangeMembers(t.Context(), client.Membership{Action: "promote", Index: addAggregator(t, c)}); err != nil {
+				t.Errorf("promoting a new aggregator: %v", err)
+			}
+		}
+		time.Sleep(5 * time.Second)
+		for _, a := range c.Aggregators {
+			a.SetSyncTime(5 * time.Millisecond)
+		}
+		for range 5 {
+			leader := c.Leader()
+			operator, restarted := c.Operator(leader), c.Aggregators[(leader+1)%5]
+			restarted.Stop()
+			restarted.Start()
+			for began := time.Now(); time.Since(began) < 3*time.Second; {
+				if err := operator.Retain(t.Context(), client.Retention{}); err != nil {
+					t.Errorf("during a start: %v", err)
+				}
+			}
 		}
 	})
 }

@@ -20,7 +20,7 @@ type submission struct {
 }
 
 type receipt struct {
-	// NotLeader says that nothing was proposed.
+	// NotLeader says that nothing was committed, or ever will be.
 	NotLeader bool
 	Outcome   []byte
 }

@@ -74,9 +74,9 @@ type Status struct {
 }
 
 var (
-	// ErrNotLeader says that nothing was proposed, because this replica does not lead.
+	// ErrNotLeader says that nothing was committed, or ever will be, because this replica does not lead.
 	ErrNotLeader = core.ErrNotLeader
-	// ErrOutcomeUnknown says that leadership ended first: the proposal may yet commit, or never.
+	// ErrOutcomeUnknown says that leadership ended first, and the next leader was not heard in time: the proposal may yet commit, or never.
 	ErrOutcomeUnknown = errors.New("leadership was lost before the outcome was known")
 	// ErrRecovering says that the replica has not caught up since it started.
 	ErrRecovering = errors.New("this replica is recovering")

@@ -184,13 +184,5 @@ func (r *replica) answerCalls(status core.Status) {
 		}
 		return b.number <= status.Barrier || b.ctx.Err() != nil
 	})
-	for id, p := range r.proposals {
-		if p.outcome == nil && (p.term != status.Term || status.Leader != r.raftLog.cfg.ID) {
-			p.outcome = &outcome{err: ErrOutcomeUnknown}
-		}
-		if p.outcome != nil {
-			p.reply <- *p.outcome
-			delete(r.proposals, id)
-		}
-	}
+	r.answerProposals(status)
 }

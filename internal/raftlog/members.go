@@ -38,7 +38,7 @@ func (l *Log) RemoveMember(ctx context.Context, id uint64) error {
 
 func (l *Log) change(ctx context.Context, propose func(*core.Node, uint64) error) error {
 	for {
-		_, err := l.replica.Load().propose(ctx, newProposalID(), propose)
+		_, err := l.replica.Load().propose(ctx, newProposalID(), true, propose)
 		if errors.Is(err, core.ErrNoChange) {
 			return nil
 		}

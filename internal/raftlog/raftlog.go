@@ -72,7 +72,7 @@ func (l *Log) lost(peer uint64, disconnected bool) {
 }
 
 // Propose adds a command of any size to the log, and returns its result once it
-// has been applied here. ErrNotLeader means that it was not added. After any
+// has been applied here. ErrNotLeader means that it never will be. After any
 // other error it may still take effect. The command must not be changed afterwards.
 //
 // Any further commands follow it in the log without a wait, and the result is the
@@ -84,7 +84,7 @@ func (l *Log) Propose(ctx context.Context, command []byte, further ...[]byte) ([
 		proposals, command = append(proposals, r.node.Prepare(0, command)), next
 	}
 	proposals = append(proposals, r.node.Prepare(id, command))
-	return r.propose(ctx, id, func(n *core.Node, _ uint64) error {
+	return r.propose(ctx, id, len(further) == 0, func(n *core.Node, _ uint64) error {
 		for _, p := range proposals {
 			if err := n.Propose(p); err != nil {
 				return err

@@ -45,8 +45,10 @@ type replica struct {
 	node      *core.Node
 	echo      *echo
 	proposals map[uint64]proposal
-	barriers  []barrier
-	salvage   *salvage
+	// appliedTerm is that of the last entry applied. Terms never fall along the log.
+	appliedTerm uint64
+	barriers    []barrier
+	salvage     *salvage
 	// meshMembers are those that the mesh was last given.
 	meshMembers []Member
 }

@@ -15,23 +15,40 @@ import (
 )
 
 func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
-	c := startWithHistory(t, 3)
-	for id, n := range c.nodes {
-		n.rotItem(3 * id)
-	}
-	if err := c.nodes[1].readAll(); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("reading a corrupt block returned %v", err)
-	}
-	for _, n := range c.nodes { // The first one's repair may already have mended them. readAll fails the test on a wrong item.
-		if err := n.readAll(); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrRecovering) {
-			t.Fatalf("reading a corrupt block returned %v", err)
+	meetDamage := func(n *node) {
+		if err := n.readAll(); !errors.Is(err, ErrDamaged) {
+			n.c.t.Fatalf("reading a corrupt block of member %d returned %v", n.id, err)
 		}
 	}
-	c.proposeMany(20)
-	for _, n := range c.nodes {
-		n.awaitRepair()
+	for name, find := range map[string]func(c *cluster){
+		"all find it before any is repaired": func(c *cluster) {
+			found := make(chan struct{})
+			for _, n := range c.nodes {
+				n.raftLog.Load().replica.Load().post(func() { <-found }) // No repair begins while the loops are held.
+			}
+			defer close(found)
+			for _, n := range c.nodes {
+				meetDamage(n)
+			}
+		},
+		"one gives up its disk before the others know": func(c *cluster) {
+			meetDamage(c.nodes[1])
+			c.eventually("the first has given up its disk", func() bool { return c.nodes[1].raftLog.Load().Rebuilds() > 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithHistory(t, 3)
+			for id, n := range c.nodes {
+				n.rotItem(3 * id)
+			}
+			find(c)
+			c.proposeMany(20)
+			for _, n := range c.nodes {
+				n.awaitRepair()
+			}
+			c.agree()
+		})
 	}
-	c.agree()
 }
 
 func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {

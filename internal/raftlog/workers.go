@@ -61,6 +61,7 @@ func (r *replica) install(w core.Write) error {
 		return err
 	}
 	r.head = *w.Install
+	r.post(r.installed)
 	return r.loadMachine()
 }
 

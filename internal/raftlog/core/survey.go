@@ -43,7 +43,7 @@ func (n *Node) tickSurvey() {
 
 func (n *Node) receiveSurvey(m Message) {
 	s := n.survey
-	if m.Answer.Nonce != s.nonce || m.Lineage != n.log.head.Lineage || m.Answer.Suspect {
+	if m.Answer.Nonce != s.nonce || m.Lineage != n.log.head.Lineage {
 		return
 	}
 	s.answers[m.From] = *m.Answer
@@ -56,7 +56,10 @@ func (n *Node) receiveSurvey(m Message) {
 // weighSurvey gives up the disk if a majority stands without it, one of them is
 // undamaged, and no damaged replica with a lower id should go first.
 func (n *Node) weighSurvey() {
-	membership, answers := n.log.head.Membership, n.survey.answers
+	membership, answers := n.log.head.Membership, maps.Clone(n.survey.answers)
+	allUp := len(answers) >= len(membership.Voters())-1
+	// One that is recovering gives no copy. It may have given up its disk before the others met their own damage.
+	maps.DeleteFunc(answers, func(_ uint64, a Answer) bool { return a.Suspect })
 	sound := slices.DeleteFunc(membership.Voters(), func(id uint64) bool {
 		a, ok := answers[id]
 		return !ok || a.Damaged
@@ -64,7 +67,7 @@ func (n *Node) weighSurvey() {
 	if n.handOverTo(slices.Clone(sound)) {
 		return // A damaged leader cannot give anyone a whole copy.
 	}
-	n.out.Salvage = len(sound) == 0 && len(answers) >= len(membership.Voters())-1
+	n.out.Salvage = len(sound) == 0 && allUp
 	first := !n.survey.overtaken && !slices.ContainsFunc(membership.Voters(), func(id uint64) bool { return id < n.cfg.ID && answers[id].Damaged })
 	if first && len(sound) > 0 && len(answers) >= membership.majority() {
 		n.out.Discard, n.survey.givenUp = true, true

@@ -132,7 +132,7 @@ type Output struct {
 	Discard bool
 	// Forked gives the reason for that: the node has gone on from an old disk, without members that it had never heard of.
 	Forked bool
-	// Salvage says that every voter is up and has a corrupt block, so that none can give a whole copy.
+	// Salvage says that every voter is up, and has a corrupt block or is recovering, so that none can give a whole copy.
 	Salvage bool
 }
 
