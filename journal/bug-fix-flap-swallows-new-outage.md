@@ -6,7 +6,7 @@
 
 **Cause.** A relapse from `recovering` sends no page, but it made the incident young, as if it had just paged.
 
-**Fix.** While a critical incident is young only by such a relapse (`justFlapped`), it refuses clear faults and large groups that it never had. It widens only in a window in which some of its own lines come back.
+**Fix.** While a critical incident is young only by such a relapse (`justFlapped`), it refuses clear faults and large groups that it never had. It takes its own lines back (`rejoin`), and neither widens nor merges.
 
 **Test.** `TestAFlapHidesNoNewOutage`. `TestTheLinesOfAFlapStayInTheirIncident` guards the relapse itself.
 
@@ -15,7 +15,12 @@
 **Cost.** In those 5 minutes, a new clear fault of one line gets an incident of its own.
 
 **A second way in.** An outage that began in the very window in which old lines came back was grouped with them, and joined too.
-Now an incident that comes back without a page takes only its own lines of a group (`takeBack`), and the rest are grouped again. `TestAnOutageThatBeginsAsOldLinesComeBackPages` failed in 10 of its 12 cases before.
+Now an incident that comes back without a page takes only its own lines of a group (`share`), and the rest are grouped again. `TestAnOutageThatBeginsAsOldLinesComeBackPages` failed in 10 of its 12 cases before.
+
+The tester of the clients showed the same with a recovering node that then died whole.
+
+**A third.** The same tester found that one old line, coming back late, made the flapping incident absorb a new one that had just paged. The pager got "resolved" for a dead port.
+The first fix had let it merge in any window in which one of its own lines came back. That exception is gone: `TestANewOutageNeverMergesIntoAFlap`.
 
 **Limits.** With polls 30 windows apart, a wide relapse pages under a new number, as it did before: `TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain`.
 Its first window shows 3% of the old lines, scattered. So do modems that are switched off after a storm, and those must not revive it. Of the two errors, a second page for a real outage is the smaller.

@@ -15,35 +15,28 @@ func (t *Tracker) house(c *cluster) bool {
 			return seed.Kind == Fault && (known || 20*seed.Lines <= len(c.lines) || c.site.tier > tierNode && seed.Scope.site() != c.site)
 		})
 	}
-	hosts := c.seeds
-	if len(hosts) == 0 {
-		if hosts = []*tracked{t.host(c)}; hosts[0] == nil {
-			return false
-		}
+	var host *tracked
+	if len(c.seeds) > 0 {
+		host = t.unite(c)
+	} else if host = t.host(c); host == nil {
+		return false
 	}
-	switch {
-	case slices.ContainsFunc(hosts, func(host *tracked) bool { return t.takeBack(host, c) }):
-	case len(c.seeds) > 0:
-		t.join(t.unite(c), c)
-	default:
-		t.join(hosts[0], c)
-	}
+	t.join(host, t.share(host, c))
 	return true
 }
 
-// takeBack gives an incident that comes back without a page only its own lines of a cluster.
-// The others must be grouped again, as they may be a new outage. It reports whether there were both.
-func (t *Tracker) takeBack(host *tracked, c *cluster) bool {
+// share returns the part of a cluster that its host takes. One that comes back without a page takes
+// only its own lines. The others must be grouped again, as they may be a new outage.
+func (t *Tracker) share(host *tracked, c *cluster) *cluster {
 	if c.kind != Fault || !t.justFlapped(host) && (host.State != Recovering || host.Severity != Critical) {
-		return false
+		return c
 	}
 	own := slices.DeleteFunc(slices.Clone(c.lines), func(line *trace) bool { return !host.had(line.line) })
 	if len(own) == 0 || len(own) == len(c.lines) {
-		return false
+		return c
 	}
-	t.join(host, &cluster{site: c.site, kind: c.kind, lines: own})
 	t.regroup = true
-	return true
+	return &cluster{site: c.site, kind: c.kind, lines: own}
 }
 
 func (t *Tracker) join(host *tracked, c *cluster) {

@@ -112,3 +112,41 @@ func TestAWeakPortPagesBesideASummary(t *testing.T) {
 		}
 	}
 }
+
+func TestANewOutageNeverMergesIntoAFlap(t *testing.T) {
+	for _, stragglers := range []int{1, port} {
+		s, old, dead := newSmallCarrier(t), span(0, node/2), span(node-port, port)
+		s.play(150, seen{clear: old})
+		s.play(8, seen{})
+		s.play(3, seen{clear: old[stragglers:]})
+		s.play(2, seen{clear: slices.Concat(old[stragglers:], dead)})
+		s.play(5, seen{clear: slices.Concat(old, dead)})
+		s.expect("fault open critical node region-0/node-0 480", "fault open critical port region-0/node-0/port-19 48")
+	}
+}
+
+func TestAnOutageAmongTheBlindLinesOfAFaultPages(t *testing.T) {
+	for _, repaired := range []bool{false, true} {
+		for _, well := range []int{0, 3} {
+			for _, poll := range []int{1, 6, 30} {
+				s, cut := newSmallCarrier(t), seen{clear: span(0, port)}
+				s.play(3, cut)
+				cut.blind = span(port, node-port)
+				s.play(70, cut)
+				s.expect("fault open critical node region-0/node-0 960")
+				if cut.blind = nil; repaired {
+					cut.clear = nil
+				}
+				s.play(well, cut)
+				dead, window := span(3*port, port), 0
+				if !s.pagesFor(dead, poll, func() seen { // A line is blind until it is polled.
+					window++
+					cut.blind = slices.DeleteFunc(slices.Clone(dead), func(line uint32) bool { return int(line-dead[0])%poll < window })
+					return cut
+				}) {
+					t.Errorf("repaired %v, well for %d windows, polled every %d: %q", repaired, well, poll, s.titles())
+				}
+			}
+		}
+	}
+}

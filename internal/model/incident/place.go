@@ -21,11 +21,11 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 			strays += trace.alerts.last(recent).count()
 		}
 	}
-	if len(fresh) == 0 {
+	if fresh = t.rejoin(kind, fresh); len(fresh) == 0 {
 		return
 	}
 	g := t.grouping(kind, strays)
-	clusters, rest := g.clusters(fresh, t.seeds(kind, fresh))
+	clusters, rest := g.clusters(fresh, t.seeds(kind))
 	if kind == Blind {
 		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut), released)...)
 	}
@@ -60,17 +60,30 @@ func (t *Tracker) openOn(c *cluster) *tracked {
 
 func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
 
-// seeds returns the young incidents that some lines, newly in trouble of a kind, can widen or merge.
-func (t *Tracker) seeds(kind Kind, lines []*trace) (seeds []*tracked) {
+// growing reports whether an incident is young, and is not being taken apart.
+func (t *Tracker) growing(c *tracked) bool {
+	return t.young(c) && len(c.released) == 0 && !t.mostlyOver(c)
+}
+
+// seeds returns the incidents that new trouble of a kind can widen or merge. One that has only flapped pages for no new lines.
+func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 	for _, c := range t.cases {
-		if t.justFlapped(c) && !slices.ContainsFunc(lines, func(line *trace) bool { return c.had(line.line) }) {
-			continue
-		}
-		if t.young(c) && (c.Kind == Fault || c.Kind == kind) && len(c.released) == 0 && !t.mostlyOver(c) {
+		if t.growing(c) && !t.justFlapped(c) && (c.Kind == Fault || c.Kind == kind) {
 			seeds = append(seeds, c)
 		}
 	}
 	return seeds
+}
+
+// rejoin gives each incident that has just flapped its own lines back, and returns the others.
+func (t *Tracker) rejoin(kind Kind, fresh []*trace) []*trace {
+	for _, c := range t.cases {
+		if t.growing(c) && t.justFlapped(c) && (c.Kind == Fault || c.Kind == kind) {
+			c.take(slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.had(line.line) }))
+			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
+		}
+	}
+	return fresh
 }
 
 // joinCut adds a line to the cut that has blinded its neighbours, if there is

@@ -40,7 +40,7 @@ func (t *Tracker) split() {
 	for _, line := range lines {
 		owners[line.owner()] = true
 	}
-	seeds := slices.DeleteFunc(t.seeds(Fault, lines), func(c *tracked) bool { return owners[c.seat] })
+	seeds := slices.DeleteFunc(t.seeds(Fault), func(c *tracked) bool { return owners[c.seat] })
 	clusters, _ := t.grouping(Fault, 0).clusters(lines, seeds)
 	clusters = slices.DeleteFunc(clusters, func(c *cluster) bool { return len(c.lines) < t.policy.PageLines })
 	// Many at once, just after a summary has paged, are the storm that it paged for.
@@ -74,7 +74,7 @@ func (t *Tracker) unpaged() (lines []*trace) {
 	for i := 0; some && i < len(t.history.traces); i++ {
 		line := &t.history.traces[i]
 		if age := t.window - t.history.onsetIn(line); line.strength() != 0 && age < within[line.owner()] && t.clear(line) &&
-			t.history.wellBefore(line) && t.habits.times(line.line, t.window-onsetTakes, t.window-age) == 0 {
+			t.history.wellBefore(line, t.seats[line.owner()].PeakOthers > 0) && t.habits.times(line.line, t.window-onsetTakes, t.window-age) == 0 {
 			lines = append(lines, line)
 		}
 	}
@@ -113,9 +113,13 @@ func (t *trace) onset() int { return bits.Len32(uint32(t.alerts)) - 1 }
 func (h *history) onsetIn(line *trace) int64 { return h.windows[max(0, line.onset())] }
 
 // wellBefore reports whether a line was seen to be well before its onset. Otherwise its fault may be an old one that was out of sight.
-func (h *history) wellBefore(line *trace) bool {
+// Blindness is enough if its incident took in lines that were only blind: it has not paged for a fault of theirs.
+func (h *history) wellBefore(line *trace, orBlind bool) bool {
 	since := line.onset() + 1
-	unseen := h.deferred>>since | line.blind>>(since-h.deferred.last(since).count())
+	unseen := h.deferred >> since
+	if !orBlind {
+		unseen |= line.blind >> (since - h.deferred.last(since).count())
+	}
 	for shift := 0; since+shift+recent <= Memory; shift++ {
 		if (unseen >> shift).last(recent) == 0 {
 			return true
