@@ -38,6 +38,8 @@ func TestSavedFormsReadAlike(t *testing.T) {
 		"gzip":              zipped.String(),
 		"UTF-16 with tabs":  utf16,
 		"BOM and CRLF":      "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"joined exports":    "\ufeffline,p\n007,0.5\n\ufeffline,p\nZürich 1,\n",
+		"joined and quoted": "\ufeff\"line\",\"p\"\n007,0.5\n\ufeff\"line\",\"p\"\nZürich 1,\n",
 		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
 		"title, semicolons": "sep=;\nLine\n\nLine ID;P\n007;0.5\n;\nZürich\u00a01;",
 		"reordered, padded": ` , P , extra, "LINE"` + "\n0, 0.5 ,x, \"007\"\n1,,y,Zürich 1,,\n",

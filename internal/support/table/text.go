@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -28,7 +29,8 @@ func openText(r io.Reader) (*bufio.Reader, error) {
 		}
 		r = unzipped
 	}
-	r = transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+	marks := runes.Predicate(func(r rune) bool { return r == '\ufeff' }) // Files that were joined have one each.
+	r = transform.NewReader(r, transform.Chain(unicode.BOMOverride(transform.Nop), runes.If(marks, runes.Remove(marks), nil)))
 	return bufio.NewReaderSize(&rowEnds{source: r}, bufferSize), nil
 }
 
