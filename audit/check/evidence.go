@@ -13,10 +13,10 @@ const (
 	// transit is the time allowed for a report to arrive. One sent later than this before the cutoff need not count.
 	// While collectors are kept from most aggregators, one may first have to find another.
 	transit, splitTransit = time.Second, 3 * time.Second
-	// relinking is how long collectors may take to agree on an owner, after one has failed or come back.
-	relinking = cutoff
 	// prompt is how soon after the close a report must be sent for the set to wait for it.
 	prompt = 50 * time.Millisecond
+	// nearlyClearP may be rounded to clearP on the wire.
+	nearlyClearP = 1.01 * clearP
 )
 
 // testimony is all that one line's collectors sent about it in one window.
@@ -29,8 +29,9 @@ type testimony struct {
 	// honestClear counts the honest that sent p <= 1e-12 in time for the cutoff,
 	// and prompt all that sent a verdict promptly.
 	honestClear, prompt int
-	// mayBeClear counts the seats that sent a p-value under the cut before the set was decided, or no prompt report.
-	mayBeClear int
+	// refuting counts those of the prompt that sent no p <= 1e-12 before the set was decided,
+	// and settling all that reported in time for the cutoff, and sent none before the window was final.
+	refuting, settling int
 	// couldBeClear counts the honest that sent p <= 1e-12 at any time, and all that sent no report.
 	couldBeClear int
 	// abstained counts the seats that said that they had no data, or may have been banned.
@@ -65,7 +66,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	}
 	for i := range lines {
 		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
-		swift, heard, abstained := false, false, !counts
+		swift, timely, abstained := false, false, !counts
 		for r, report := range reports {
 			value := said[r][i]
 			abstained = abstained || value > 1
@@ -79,14 +80,16 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
 			// A liar's flood in JSON is costly to read. It may be read last, so it need not be in time for the set.
 			if flood := member.Lies && member.JSON && 2*len(report.Lines) > len(lines); counts && report.Sent <= closed.Add(prompt) && !flood {
-				swift, heard = swift || value <= 1, true
+				swift = swift || value <= 1
 			}
+			timely = timely || counts && report.Sent <= inTime
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(swift)
 		t.abstained += one(abstained)
 		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
-		t.mayBeClear += one(!heard || early <= member.Cut)
+		t.refuting += one(swift && early > nearlyClearP)
+		t.settling += one(timely && later > nearlyClearP)
 		t.verdicts += one(early <= 1)
 		if early <= member.Cut {
 			t.p = append(t.p, early)
@@ -120,19 +123,19 @@ func spell(lines int, report record.Report) []float64 {
 type hearing struct {
 	*checker
 	window *window
-	// perLine is the size of the committees in its epoch, and lines that of its inventory.
-	perLine, lines   int
-	alerts, late     map[string]uint64
-	blind, undecided map[string]bool
-	// abandoned says that the window is beyond the time for which reports are kept,
-	// and undisturbed that nothing excuses a blind line.
-	abandoned, undisturbed bool
-	// lateAbandoned says the same of its late list, which admits that it is incomplete.
-	lateAbandoned bool
+	// perLine is the size of the committees in its epoch, need a majority of one, and lines the size of its inventory.
+	perLine, need, lines int
+	alerts, late         map[string]uint64
+	blind, undecided     map[string]bool
+	// setAstray and lateAstray say how the present committee's reports can have missed the set and the late list.
+	setAstray, lateAstray Excuse
+	// lacking says that some line may be in doubt for good, for want of a report.
+	lacking bool
 
 	falseAlerts, degraded int
-	// failed keeps it to one violation of each rule.
-	failed map[Rule]bool
+	// failed keeps it to one violation of each rule, and excused to one use of each excuse.
+	failed  map[Rule]bool
+	excused map[Excuse]bool
 }
 
 // checkEvidence holds a window's alerts and blind lines against the reports that were sent.
@@ -155,20 +158,23 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			untold = report.Collector
 		}
 	}
-	if h.abandoned {
+	if w.committed.Sub(c.Close(w.Number)) > c.horizon() {
 		c.result.Abandoned++
 	}
 	if untold != "" {
-		if c.result.OldEpoch++; h.undisturbed {
+		if c.result.OldEpoch++; c.undisturbed(w, w.committed) {
 			h.fail(NotBlinded, "%s had not been told of epoch %d", untold, w.Epoch)
 		}
 	}
 	for _, p := range e.panels {
 		honest := len(slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return d.Lies }))
+		owners := ownersOf(p, byCollector)
+		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
 		for i, t := range c.hear(w, p, byCollector) {
 			h.judge(p.lines[i], t, honest)
 		}
 	}
+	h.judgeIncomplete()
 	for line := range h.alerts {
 		h.fail(NotInvented, "%s alerts, and no collector was assigned it", line)
 	}
@@ -176,6 +182,16 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		h.fail(BlindNamed, "it counts %d degraded lines, and %d lacked a third of their verdicts", w.Degraded, h.degraded)
 	}
 	h.count(len(w.Alerts) + len(h.late))
+}
+
+// ownersOf returns a panel's owners, as its first reporter knew them.
+func ownersOf(p *panel, reports map[string][]record.Report) []int {
+	for _, member := range p.members {
+		if sent := reports[member.Collector]; len(sent) > 0 {
+			return sent[0].Owners
+		}
+	}
+	return nil
 }
 
 // count adds a window with so many alerts, late ones included, to the result.
@@ -186,12 +202,9 @@ func (h *hearing) count(alerts int) {
 }
 
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
-	closed := c.Close(w.Number)
-	horizon := max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
 	h := &hearing{
-		checker: c, window: w, perLine: e.perLine, alerts: map[string]uint64{}, late: map[string]uint64{}, blind: setOf(w.blind.Lines), failed: map[Rule]bool{},
-		abandoned:   w.committed.Sub(closed) > horizon,
-		undisturbed: c.timeline.working(closed.Add(-deadline), w.committed) && c.timeline.steady(closed.Add(-relinking), w.committed),
+		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
+		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{},
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E
@@ -200,7 +213,6 @@ func (c *checker) newHearing(w *window, e *epoch) *hearing {
 		h.undecided = setOf(w.undecided.Lines)
 	}
 	if w.late != nil {
-		h.lateAbandoned = !w.late.Complete && w.final.Sub(closed) > horizon
 		for _, alert := range w.late.Alerts {
 			h.late[alert.Line] = alert.E
 		}
@@ -238,7 +250,7 @@ func (h *hearing) judgeLists() {
 
 // judge takes one line, of whose collectors so many are honest.
 func (h *hearing) judge(line string, t testimony, honest int) {
-	need := h.perLine/2 + 1
+	need := h.need
 	e, alerts := h.alerts[line]
 	delete(h.alerts, line)
 	if alerts {
@@ -248,9 +260,9 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	if late {
 		h.judgeAlert(line, e, t.laterP, t.faulty)
 	}
-	if honest >= need && t.honestClear == honest && h.owes(line) {
-		if h.result.ClearFaults++; !alerts && !late && (h.window.late != nil || !h.blind[line]) {
-			h.fail(NotHidden, "%s is a clear fault and no alert (%s after %d ms, blind %v)", line, h.window.Status, h.window.LatencyMS, h.blind[line])
+	if honest >= need && t.honestClear == honest {
+		if h.result.ClearFaults++; !alerts && !late {
+			h.judgeLost(line)
 		}
 	}
 	if t.couldBeClear >= need && !alerts && !h.undecided[line] && h.undecided != nil && !h.window.blind.All {
@@ -264,27 +276,18 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	if t.unrefuted >= need && !alerts && !h.blind[line] {
 		h.fail(BlindNamed, "the seats without a verdict could have made %s a clear fault, and it reads as healthy", line)
 	}
-	// One prompt report may be slow on its way, since owners stop on the arrivals alone.
-	const slow = 1
-	inDoubt := h.undecided[line] && t.mayBeClear+slow >= need
-	// A line is also blind if seats that give no verdict could have made it a clear fault.
-	disputed := t.abstained > 0 && len(t.p)+h.perLine-t.prompt+slow >= need
-	if h.blind[line] && t.prompt-slow >= need && !inDoubt && !disputed && h.undisturbed {
-		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly (%d ms)", line, t.prompt, h.window.LatencyMS)
+	if h.blind[line] {
+		h.judgeBlind(line, t)
 	}
+	h.lacking = h.lacking || (h.undecided[line] || h.window.blind.All) && !late && (t.settling < need || h.lateAstray != "")
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
 	}
 }
 
-// owes reports whether a clear fault on a line must alert. It need not if an outage outlasted the reports.
-func (h *hearing) owes(line string) bool {
-	return !h.abandoned && (!h.lateAbandoned || !h.undecided[line])
-}
-
 // judgeAlert holds an alert's e-value against the p-values under the cut that had been sent.
 func (h *hearing) judgeAlert(line string, e uint64, p []float64, faulty bool) {
-	switch need := h.perLine/2 + 1; {
+	switch need := h.need; {
 	case len(p) < need:
 		h.fail(NotInvented, "%s alerts, and only %d collectors had sent a p-value under the cut", line, len(p))
 	case float64(e) > mostEvidence(p, need, h.perLine):

@@ -127,3 +127,59 @@ func TestWhatExcusesAClearFaultThatStaysUndecided(t *testing.T) {
 		"a shorter outage":                {faults: outage, after: final(200, "false")},
 	})
 }
+
+// simulated makes the record one of a simulated cluster, whose only committee has some owners.
+func simulated(lossless bool, owners ...int) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Setup = record.Setup{Simulated: true, Lossless: lossless}
+		reportsOf(func(report *record.Report) { report.Owners = owners }, "a", "b", "c")(r)
+	}
+}
+
+func both(first, second func(*record.Record)) func(*record.Record) {
+	return func(r *record.Record) { first(r); second(r) }
+}
+
+func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
+	calm := simulated(true, 1, 2)
+	liarAbstains := reportsOf(func(r *record.Report) { r.Lines, r.P, r.NoData = nil, nil, []uint32{2} }, "c")
+	tryExcuses(t, NotBlinded, func(t *told) { t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2 }, map[string]excuse{
+		"a liar's flood alone":             {after: calm},
+		"and a lost packet":                {after: simulated(false, 1, 2), holds: true},
+		"and a late honest report":         {after: both(calm, reportsOf(sentLate, "a")), holds: true},
+		"a liar without a verdict":         {after: both(calm, liarAbstains)},
+		"a weak fault":                     {after: both(calm, reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 2}, []float64{1e-12, 1e-9} }, "a"))},
+		"the failure of no owner":          {faults: []string{"1101 1130 kill down 0"}, after: calm},
+		"of one owner":                     {faults: []string{"1101 1130 kill down 1"}, after: calm},
+		"of each owner":                    {faults: []string{"1101 1130 kill down 1", "1090 1099 kill down 2"}, after: calm, holds: true},
+		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1), holds: true},
+		"an outage that is over":           {faults: []string{"1085 1090 kill down 1,2"}, after: calm},
+		"collectors kept away":             {faults: []string{"1100 1102 split split"}, after: calm, holds: true},
+		"but no longer":                    {faults: []string{"1090 1100 split split"}, after: calm},
+		"a majority with no collector":     {faults: []string{"1090 1130 site stranded 0,1/2"}, after: calm, holds: true},
+		"a minority that has no collector": {faults: []string{"1090 1130 site stranded 0/1,2"}, after: calm},
+	})
+}
+
+func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
+	incomplete := both(simulated(true, 1, 2), replace(`"complete":true`, `"complete":false`, record.AskLate))
+	withheld := reportsOf(func(r *record.Report) { r.Sent = r.Sent.Add(cutoff) }, "a")
+	failover := []string{"1101 1130 kill down 0"}
+	tryExcuses(t, NotHidden, func(t *told) { t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2 }, map[string]excuse{
+		"a failure alone":       {faults: failover, after: incomplete},
+		"a missing report only": {after: both(incomplete, withheld)},
+		"both":                  {faults: failover, after: both(incomplete, withheld), holds: true},
+	})
+}
+
+func TestASetBeyondTheHorizonMustAdmitTheFaultsThatItLost(t *testing.T) {
+	incomplete, outage := replace(`"complete":true`, `"complete":false`, record.AskLate), []string{"1100.5 1500 kill down 0,1"}
+	abandoned := func(t *told) {
+		inDoubt(t)
+		t.status, t.latency, t.seenAfter = "deferred", 400_000, 400*time.Second
+	}
+	tryExcuses(t, NotHidden, abandoned, map[string]excuse{
+		"it says so":  {faults: outage, after: incomplete, holds: true},
+		"it does not": {faults: outage},
+	})
+}

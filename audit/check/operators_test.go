@@ -97,3 +97,14 @@ func TestExplanationsMustHold(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARestoreThatHasHappenedLiftsTheRetention(t *testing.T) {
+	for readAt, want := range map[int64][]Rule{victim + 5: {NotUndone}, victim + 15: nil} {
+		r := tellOfVictim(t, nil, "1102 1110 restore undone")
+		r.Settings = []record.Setting{
+			{Change: attempt(record.Retain, "", victim, 200), Value: "500"},
+			{Change: attempt(record.Retain, "", readAt, 200), Value: "0", Read: true},
+		}
+		expect(t, r, want...)
+	}
+}

@@ -58,7 +58,7 @@ func (c *checker) checkOutages(w *window) {
 	const activeFor = 64
 	disputed := c.outOfOrder(c.Close(w.Number-activeFor), closed)
 	for _, line := range w.blind.Lines {
-		if h.undisturbed && !c.timeline.split(closed.Add(-settling), closed) && !h.undecided[line] && !disputed[line] {
+		if c.undisturbed(w, w.committed) && !c.timeline.split(closed.Add(-settling), closed) && !h.undecided[line] && !disputed[line] {
 			h.fail(NotBlinded, "%s is blind, though it answered", line)
 		}
 	}
@@ -82,6 +82,12 @@ func (h *hearing) judgeDead(line string, unreachable bool) {
 			h.fail(NotHidden, "%s is dead, and is only named blind", line)
 		}
 	}
+}
+
+// owes reports whether a dead line must alert. It need not if an outage outlasted the reports.
+func (h *hearing) owes(line string) bool {
+	w := h.window
+	return h.astray(w, nil, w.committed) != Horizon && (w.late.Complete || !h.undecided[line] || h.astray(w, nil, w.final) != Horizon)
 }
 
 // checkOutagePages wants Alertmanager to have an alert for each outage that lasts, if a majority is connected.

@@ -31,6 +31,8 @@ type Result struct {
 	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
 	Undecided, LateAlerts int
 	SumFDP                float64
+	// Excused counts the windows that needed each excuse.
+	Excused map[Excuse]int
 	// Faults counts them by name. LeaderInFlight counts those that took the
 	// leader between a window's close and its commit.
 	Faults         map[string]int
@@ -92,7 +94,7 @@ func (r *Result) Add(name string, other Result) {
 	r.Lost += other.Lost
 	r.Looks += other.Looks
 	r.Excluded += other.Excluded
-	r.Faults, r.Confirmed = sum(r.Faults, other.Faults), sum(r.Confirmed, other.Confirmed)
+	r.Faults, r.Confirmed, r.Excused = sum(r.Faults, other.Faults), sum(r.Confirmed, other.Confirmed), sum(r.Excused, other.Excused)
 }
 
 func sum[K comparable](a, b map[K]int) map[K]int {
@@ -121,6 +123,9 @@ func (r Result) Print(w io.Writer, most int) {
 		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
+	if len(r.Excused) > 0 {
+		fmt.Fprintf(w, "excused  %s\n", list(r.Excused))
+	}
 	printSpread(w, "latency", "windows", r.Latencies)
 	printSpread(w, "pages", "outages", r.PageDelays)
 	counts := map[Rule]int{}

@@ -29,7 +29,7 @@ func (c *checker) checkSettings() {
 			}
 		}
 		lifted := read.Kind == record.Retain && read.Value == "0" && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-			return f.Effect == record.Undone && newest.Began <= f.End && f.Start < read.Ended // A restore lifts the retention.
+			return f.Effect == record.Undone && newest.Began <= f.End && f.End < read.Ended // A restore lifts the retention.
 		})
 		if newest.Confirmed() && !lifted && !slices.ContainsFunc(attempts[read.Key], func(a record.Setting) bool {
 			return a.Value == read.Value && a.Ended >= newest.Began && a.Began < read.Ended

@@ -156,10 +156,48 @@ func (t timeline) calm(from, to record.Time) bool {
 
 // working reports whether, from one time to another, a majority was connected and no collector was kept from the aggregators.
 func (t timeline) working(from, to record.Time) bool {
-	return t.healthy(from, to) && !t.split(from, to)
+	return t.healthy(from, to) && !t.split(from, to) && !t.marooned(from, to)
 }
 
 func (t timeline) split(from, to record.Time) bool { return t.stood(record.Split, from, to) }
+
+// marooned reports whether, at some moment, most voters reached each other and no collector.
+func (t timeline) marooned(from, to record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Effect == record.Stranded && f.Start <= to && f.End >= from && t.holdsMost(maskOf(f.Nodes), f.Start)
+	})
+}
+
+// troubled reports whether, at some moment, a fault slowed a replica, or parted it from most voters or from a leader that kept them.
+func (t timeline) troubled(replica int, from, to record.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		if f.Start > to || f.End < from || !f.Disturbs() {
+			return false
+		}
+		if !f.Separates() {
+			return slices.Contains(f.Nodes, replica)
+		}
+		var parted uint
+		for peer := range t.Aggregators {
+			if f.Silences(replica, peer) || f.Silences(peer, replica) {
+				parted |= 1 << peer
+			}
+		}
+		return t.holdsMost(parted, f.Start) || f.Leader && slices.Contains(f.Others, replica) && !t.holdsMost(maskOf(f.Others), f.Start)
+	})
+}
+
+// holdsMost reports whether a set of replicas may have been a majority of the voters.
+func (t timeline) holdsMost(set uint, at record.Time) bool {
+	return slices.ContainsFunc(t.electorates(at), func(voters uint) bool { return majority(set, voters) })
+}
+
+func maskOf(replicas []int) (set uint) {
+	for _, replica := range replicas {
+		set |= 1 << replica
+	}
+	return set
+}
 
 // stood reports whether a fault with some effect stood at any moment from one time to another.
 func (t timeline) stood(effect record.Effect, from, to record.Time) bool {

@@ -44,7 +44,7 @@ func (c *checker) checkWithdrawals() {
 			}
 			if h, found := c.unfounded(history, page.Items); found && !reported[h.Seq] {
 				reported[h.Seq] = true
-				c.fail(Withdrawn, 0, "incident %d loses an acknowledgement to silence %d, which was never made or is still in force, at event %d", incident, h.Silence, h.Seq)
+				c.fail(Withdrawn, 0, "incident %d loses an acknowledgement to silence %d, which was never made, is still in force, or has ended one before, at event %d", incident, h.Silence, h.Seq)
 			}
 			if h, stale := c.staleAcknowledgement(history); stale && !reported[h.Seq] {
 				reported[h.Seq] = true
@@ -57,7 +57,7 @@ func (c *checker) checkWithdrawals() {
 // silenceLasts is the length of the recorder's silences, which cover every line.
 const silenceLasts = 24 * time.Hour
 
-// unfounded finds a withdrawal that names a silence which no earlier event has made, or one of the recorder's that is in force.
+// unfounded finds a withdrawal that names a silence which no earlier event has made, or one of the recorder's that is in force or has ended an acknowledgement already.
 // The record has neither the end nor the place of any other silence, and an incident can spread beyond the place.
 func (c *checker) unfounded(history, all []happening) (_ happening, found bool) {
 	for _, h := range history {
@@ -75,7 +75,10 @@ func (c *checker) unfounded(history, all []happening) (_ happening, found bool) 
 		}
 		key, age := record.Key{Kind: record.Silence, Subject: all[made].Text}, h.At.Sub(all[made].At)
 		recorded := slices.ContainsFunc(c.Changes, func(a record.Change) bool { return a.Key == key })
-		if recorded && earlier("unsilenced") < 0 && age >= 0 && age < silenceLasts {
+		spent := slices.ContainsFunc(history, func(other happening) bool {
+			return other.Type == h.Type && other.Silence == h.Silence && other.Seq < h.Seq
+		})
+		if recorded && (spent || earlier("unsilenced") < 0 && age >= 0 && age < silenceLasts) {
 			return h, true
 		}
 	}

@@ -76,3 +76,12 @@ func TestASilenceThatIsStillInForceEndsNoAcknowledgement(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSilenceEndsOnlyOneAcknowledgementOfAnIncident(t *testing.T) {
+	r := tellOfVictim(t, nil)
+	r.Changes = append(r.Changes, record.Change{Key: record.Key{Kind: record.Silence, Subject: "work"}})
+	events(`{"seq":1,"incident":1,"window":1,"type":"opened"},{"seq":2,"incident":1,"type":"acknowledged"},
+		{"seq":3,"silence":7,"type":"silenced","text":"work"},{"seq":4,"silence":7,"type":"unsilenced"},{"seq":5,"incident":1,"silence":7,"type":"unacknowledged"},
+		{"seq":6,"incident":1,"type":"acknowledged"},{"seq":7,"incident":1,"silence":7,"type":"unacknowledged"}`)(r)
+	expect(t, r, Withdrawn)
+}

@@ -52,6 +52,14 @@ type Header struct {
 	// Aggregators counts the replicas, of which the first Voters vote until a fault says otherwise.
 	Aggregators int `json:"aggregators"`
 	Voters      int `json:"voters"`
+	Setup
+}
+
+// Setup is what a recorder's caller knows of the machines and the network. The zero value suits real ones.
+type Setup struct {
+	// Simulated says that work takes no time, and Lossless that no packet is lost either.
+	Simulated bool `json:"simulated,omitempty"`
+	Lossless  bool `json:"lossless,omitempty"`
 }
 
 // Close returns when a window's reports are due.
@@ -95,6 +103,8 @@ type Report struct {
 	Lines     []uint32  `json:"lines,omitempty"`
 	P         []float64 `json:"p,omitempty"`
 	NoData    []uint32  `json:"no_data,omitempty"`
+	// Owners are the indexes of the aggregators to which its collector stays connected, if the recorder knew them.
+	Owners []int `json:"owners,omitempty"`
 	// First is when it was sent under an epoch that proved to be over, if this is the second time.
 	First Time `json:"first,omitempty"`
 	// Faulty is the truth, which was not sent. Only honest collectors note it.

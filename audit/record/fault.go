@@ -27,6 +27,8 @@ const (
 	// Cut separates two sets of aggregators. Mute keeps only the second from hearing the first.
 	Cut  Effect = "cut"
 	Mute Effect = "mute"
+	// Stranded is a Cut whose first side no collector reaches either.
+	Stranded Effect = "stranded"
 	// Split leaves each collector only some of the aggregators.
 	Split Effect = "split"
 	// Slow aggregators may be of no help to a majority: their disks take seconds to sync, or several have wrong clocks.
@@ -82,8 +84,8 @@ func (f Fault) Silences(from, to int) bool {
 	switch f.Effect {
 	case Down:
 		return slices.Contains(f.Nodes, from) || slices.Contains(f.Nodes, to)
-	case Cut, Mute:
-		return slices.Contains(f.Nodes, from) && slices.Contains(f.Others, to) || f.Effect == Cut && slices.Contains(f.Nodes, to) && slices.Contains(f.Others, from)
+	case Cut, Stranded, Mute:
+		return slices.Contains(f.Nodes, from) && slices.Contains(f.Others, to) || f.Effect != Mute && slices.Contains(f.Nodes, to) && slices.Contains(f.Others, from)
 	}
 	return false
 }
@@ -103,7 +105,9 @@ const Stopping = "stopping"
 func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged }
 
 // Separates reports whether the fault keeps any aggregators from working together.
-func (f Fault) Separates() bool { return f.Effect == Down || f.Effect == Cut || f.Effect == Mute }
+func (f Fault) Separates() bool { return f.Effect == Down || f.hasSides() }
+
+func (f Fault) hasSides() bool { return f.Effect == Cut || f.Effect == Stranded || f.Effect == Mute }
 
 func (f Fault) String() string {
 	end, nodes := "never", joinNodes(f.Nodes)
@@ -170,9 +174,9 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Mute, Split, Slow, Joins, Leaves, Undone, Unpaged, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, mute, split, slow, joins, leaves, undone, unpaged or none", f.Effect)
-	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, (f.Effect == Cut || f.Effect == Mute) && (f.Nodes == nil || f.Others == nil):
+	case !slices.Contains([]Effect{Down, Cut, Stranded, Mute, Split, Slow, Joins, Leaves, Undone, Unpaged, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, stranded, mute, split, slow, joins, leaves, undone, unpaged or none", f.Effect)
+	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.hasSides() && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}
 	return f, nil

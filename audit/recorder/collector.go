@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type collector struct {
 	script Script
 	uplink link
 	out    *record.Writer
+	// addresses are the aggregators', by index.
+	addresses []string
 	// stop ends its playing, and unlink its links.
 	stop, unlink context.CancelFunc
 	// noted holds the epochs whose duties are in the record.
@@ -143,7 +146,7 @@ func (c *collector) revise(assignment *wire.Assignment, horizon int64) {
 
 // compose makes a report, and records it as sent.
 func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, test func(l line, state condition) float64) record.Report {
-	sent := record.Report{Collector: c.name, Epoch: duty.Epoch, Window: window, First: first}
+	sent := record.Report{Collector: c.name, Epoch: duty.Epoch, Window: window, Owners: c.owners(duty), First: first}
 	for i, name := range duty.Lines {
 		position, l := uint32(i), lineNamed(name)
 		state := c.script.condition(window, l)
@@ -159,6 +162,18 @@ func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, te
 	sent.Sent = now()
 	c.out.Write(record.Event{Report: &sent})
 	return sent
+}
+
+// owners returns the indexes of a duty's owners, or nil if one goes by another address here.
+func (c *collector) owners(duty *wire.Duty) (indexes []int) {
+	for _, address := range duty.Aggregators[:min(len(duty.Aggregators), wire.Owners)] {
+		index := slices.Index(c.addresses, address)
+		if index < 0 {
+			return nil
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 func now() record.Time { return record.At(time.Now()) }

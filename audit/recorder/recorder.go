@@ -45,6 +45,8 @@ type Config struct {
 	Move         string        `enum:",rotate,evacuate,widen" default:"" placeholder:"HOW" help:"The recorder that reads also changes the committees, over and over: rotate, evacuate or widen. It needs private/. Give it to every recorder, since only one committee's liars then lie."`
 	// Dial, if set, gives the dialer of a collector, by its name, or of the other clients.
 	Dial func(host string) Dialer `kong:"-"`
+	// Setup goes into the record's header.
+	Setup record.Setup `kong:"-"`
 	// Attempts, if it has a receiver, is told the replica to which an operator is about to send a change.
 	Attempts chan<- int `kong:"-"`
 }
@@ -201,6 +203,7 @@ func (c Config) survey(ctx context.Context) (header record.Header, seats []seat,
 		return header, nil, fmt.Errorf("the cluster does not serve: %w", errors.Join(ended, err))
 	}
 	header = record.Header{Cluster: status.Cluster, WindowMS: status.WindowMS, LagMS: status.LagMS, PerLine: status.PerLine, Aggregators: len(access.Addresses)}
+	header.Setup = c.Setup
 	for _, aggregator := range status.Aggregators {
 		if aggregator.Voter {
 			header.Voters++

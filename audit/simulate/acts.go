@@ -38,7 +38,7 @@ func Works() (names []string) {
 // An act begins on a whole cluster, injects some faults, and undoes them.
 type act struct {
 	name string
-	// cards is how often it comes in a deck, and share the share of runs whose decks have it.
+	// cards is how often it comes in a deck, and share the share of runs whose decks have it. With none, it must be named.
 	cards int
 	share float64
 	play  func(*run)
@@ -62,6 +62,7 @@ var acts = []act{
 	{"restore", 1, 0.5, (*run).restore},
 	{"vouch", 1, 0.3, (*run).vouch},
 	{"outage", 1, 0.05, (*run).longOutage},
+	{"strand", 1, 0, (*run).strandSome},
 }
 
 // Acts returns the names of the acts.
@@ -78,7 +79,7 @@ func (r *run) deck() (deck []act) {
 		deck = append(deck, acts[slices.Index(Acts(), name)])
 	}
 	for _, a := range acts {
-		if r.random.Float64() < a.share && r.Acts == nil {
+		if a.share > 0 && r.random.Float64() < a.share && r.Acts == nil {
 			deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
 		}
 	}
@@ -150,6 +151,15 @@ func (r *run) loseMajority() {
 	r.undo(undos...)
 }
 
+// strandSome cuts off from two to all but one of the aggregators, as one site whose uplink has failed.
+func (r *run) strandSome() {
+	nodes := r.order()[:2+r.random.IntN(len(r.members)-2)]
+	r.aim()
+	undo := r.strand(nodes)
+	r.hold()
+	undo()
+}
+
 // chase fails the leader, and then its successor as soon as that is elected.
 func (r *run) chase() {
 	first := r.leader
@@ -176,7 +186,7 @@ func (r *run) ambush() {
 		if !slices.Contains(r.members, node) {
 			return
 		}
-		time.Sleep(r.between(0, 8*r.roundTrip))
+		time.Sleep(r.between(0, 8*r.network.RoundTrip))
 		undo := draw(r, (*run).delayClients, (*run).mute, (*run).mute, (*run).freeze)(r, []int{node})
 		time.Sleep(r.between(15*time.Second, time.Minute))
 		undo()
@@ -228,10 +238,10 @@ func (r *run) losePager() {
 	undo()
 }
 
-// longOutage takes the majority for longer than reports are kept.
+// longOutage takes the majority for longer than reports are kept. Not every way to lose it restarts a process.
 func (r *run) longOutage() {
 	r.aim()
-	undo := r.powerLoss(r.voters[:len(r.voters)/2+1])
+	undo := draw(r, (*run).powerLoss, (*run).freeze, (*run).isolateFromAll)(r, r.voters[:len(r.voters)/2+1])
 	time.Sleep(16 * time.Minute)
 	undo()
 }

@@ -158,6 +158,14 @@ func (r *run) isolateFromAll(nodes []int) func() {
 	})
 }
 
+// strand is isolateFromAll, but the nodes still reach each other. If they are a majority, it works with no collector.
+func (r *run) strand(nodes []int) func() {
+	touching := simnet.Touching(simcluster.Hosts(nodes...)...)
+	return r.partition("stranded", record.Stranded, nodes, without(r.members, nodes), func(f simnet.Flow) bool {
+		return touching(f) && f.Dialer != recorder.ClientsHost
+	})
+}
+
 // delayClients holds back what readers and operators send to the nodes.
 func (r *run) delayClients(nodes []int) func() {
 	return r.partition("delayed-clients", record.Slow, nodes, nil, func(f simnet.Flow) bool {

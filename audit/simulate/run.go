@@ -53,13 +53,13 @@ type Config struct {
 type run struct {
 	*simcluster.Cluster
 	Config
-	ctx    context.Context
-	random *rand.Rand
-	logger *slog.Logger
-	work   work
-	// roundTrip is the network's, and attempts has the replicas to which operators are about to send changes.
-	roundTrip time.Duration
-	attempts  chan int
+	ctx     context.Context
+	random  *rand.Rand
+	logger  *slog.Logger
+	work    work
+	network simnet.Conditions
+	// attempts has the replicas to which operators are about to send changes.
+	attempts chan int
 
 	// members are the aggregators in the cluster, and voters those of them that vote.
 	members, voters []int
@@ -90,7 +90,7 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		r.work = works[slices.Index(Works(), config.Work)]
 	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
-		r.Cluster, r.ctx, r.roundTrip, r.attempts = c, t.Context(), cluster.Network.RoundTrip, make(chan int)
+		r.Cluster, r.ctx, r.network, r.attempts = c, t.Context(), cluster.Network, make(chan int)
 		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name)
 		r.perform()
 		recorded, err := record.Load(r.recordDir())
@@ -138,6 +138,7 @@ func (r *run) startRecorder() (stop func()) {
 	config := r.work.config
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
 	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
+	config.Setup = record.Setup{Simulated: true, Lossless: r.network.Loss == 0}
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
 		config.Aggregators = append(config.Aggregators, a.Address)

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// An Excuse says how a report that was sent in time can have gone missing. docs/audit.md explains each.
+type Excuse string
+
+// The excuses. A Result counts their uses, so that one which is never needed can be deleted.
+const (
+	SlowReport   Excuse = "slow-report"
+	FailedOwners Excuse = "failed-owners"
+	KeptAway     Excuse = "kept-away"
+	Marooned     Excuse = "marooned"
+	Horizon      Excuse = "horizon"
+	Failover     Excuse = "failover"
+)
+
+// relinking is how long collectors may take to agree on an owner, after one has failed or come back.
+const relinking = cutoff
+
+// horizon is for how long reports are kept.
+func (c *checker) horizon() time.Duration {
+	return max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
+}
+
+// astray returns how all the reports for some owners can have missed a window's set or late list, which was fixed at a time.
+// It is empty if they cannot.
+func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
+	closed := c.Close(w.Number)
+	from := closed.Add(-relinking)
+	switch {
+	case fixed.Sub(closed) > c.horizon():
+		return Horizon
+	case c.timeline.marooned(from, fixed):
+		return Marooned
+	case c.timeline.split(closed, fixed):
+		return KeptAway
+	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.troubled(owner, from, fixed) }):
+		return FailedOwners
+	case !c.Simulated && !c.undisturbed(w, fixed): // The record does not show whose reports a busy machine held up meanwhile.
+		return Failover
+	}
+	return ""
+}
+
+// undisturbed reports whether collectors had a working cluster, in which nothing changed, from well before a window's close until a time.
+func (c *checker) undisturbed(w *window, until record.Time) bool {
+	closed := c.Close(w.Number)
+	return c.timeline.working(closed.Add(-deadline), until) && c.timeline.steady(closed.Add(-relinking), until)
+}
+
+// excuses reports whether there is an excuse, and counts it once for the window.
+func (h *hearing) excuses(e Excuse) bool {
+	if e != "" && !h.excused[e] {
+		h.excused[e] = true
+		h.result.Excused = sum(h.result.Excused, map[Excuse]int{e: 1})
+	}
+	return e != ""
+}
+
+// judgeBlind wants the reports that a blind line lacked to have been late, or to have an excuse.
+func (h *hearing) judgeBlind(line string, t testimony) {
+	// needless says that the line would not be blind if all prompt reports had come but so many.
+	needless := func(slow int) bool {
+		return t.refuting-slow >= h.need || t.prompt-slow >= h.need && !h.undecided[line] && t.abstained == 0
+	}
+	switch {
+	case !needless(0):
+	case !h.Lossless && !needless(1): // Owners stop on the arrivals alone.
+		h.excuses(SlowReport)
+	case !h.excuses(h.setAstray):
+		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly, and %d of them spoke against a clear fault (%d ms)", line, t.prompt, t.refuting, h.window.LatencyMS)
+	}
+}
+
+// judgeLost takes a clear fault whose honest reports were all sent in time, and that did not alert.
+// Only a cluster that could get none of them may lose one, and then it must say so.
+func (h *hearing) judgeLost(line string) {
+	w := h.window
+	excuse := h.setAstray
+	if h.undecided[line] {
+		excuse = h.lateAstray
+	}
+	switch {
+	case w.late == nil && h.blind[line]: // A restore took the list.
+	case excuse != Horizon && excuse != Marooned || !h.blind[line]:
+		h.fail(NotHidden, "%s is a clear fault and no alert (%s after %d ms, blind %v)", line, w.Status, w.LatencyMS, h.blind[line])
+	case w.late.Complete:
+		h.fail(NotHidden, "%s is a clear fault whose reports were lost, and the late list says that it is complete", line)
+	default:
+		h.excuses(excuse)
+	}
+}
+
+// judgeIncomplete wants a late list that is incomplete to have lacked a report that matters.
+func (h *hearing) judgeIncomplete() {
+	w := h.window
+	if w.late != nil && !w.late.Complete && !h.lacking && !h.excuses(h.astray(w, nil, w.final)) {
+		h.fail(NotHidden, "its late list is incomplete, though every undecided line had the reports to settle it")
+	}
+}
