@@ -120,6 +120,8 @@ func TestAScriptsOwnChangesAndAnOldConnectionRefuseNothing(t *testing.T) {
 // The operator's word was about the disks that were running then.
 func TestAVouchHeldInTheNetworkIsRefused(t *testing.T) {
 	eachHTTP(t, func(t *testing.T, c *simcluster.Cluster, s *script) {
+		old := c.Aggregators[1].Disk.Copy()
+		must.Do(c.Operator().Retain(t.Context(), client.Retention{Windows: 500}))
 		for _, a := range c.Aggregators {
 			a.PowerOff()
 		}
@@ -128,10 +130,15 @@ func TestAVouchHeldInTheNetworkIsRefused(t *testing.T) {
 		must.Get(operator.Status(t.Context()))
 		code := s.sendLate(true, "/v1/vouch", "{}", func() {
 			c.Aggregators[1].PowerOff()
+			c.Aggregators[1].Disk = old
 			c.Aggregators[1].Start()
 		})
 		if code != http.StatusServiceUnavailable {
 			t.Errorf("it got %d", code)
+		}
+		time.Sleep(30 * time.Second)
+		if code := s.send(http.MethodGet, "/v1/retention", ""); code != http.StatusServiceUnavailable {
+			t.Errorf("after the refusal, a read got %d", code)
 		}
 		must.Do(operator.Vouch(t.Context(), c.Aggregators[0].Address))
 	})
