@@ -170,7 +170,6 @@ func TestAFaultOutlivesAForcedMove(t *testing.T) {
 	since := d.collapse(lines...)
 	epoch := d.firstEpoch()
 	d.run("admin", "remove", epoch.Collectors[epoch.Committees[1].Members[0]].Name, "--accept-risks")
-	d.loseBaselines()
 	d.run("changes", "--force")
 	d.settle()
 	if all := d.committees(); len(all) != 1 || all[0].Index != 0 {

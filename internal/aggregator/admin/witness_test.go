@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,6 +89,24 @@ func TestAFaultDuringAnHeirsWarmUpInAWeakenedCommittee(t *testing.T) {
 	d.run("admin", "replace", "collector-4", "heir")
 	since := d.collapse("line-7")
 	d.collect("heir")
+	d.settle()
+	d.pass(50)
+	d.sound(since, "line-7")
+}
+
+// Its committee is then partly new, and only the old members have seen the line healthy.
+func TestALineComesBackFaultyDuringARotation(t *testing.T) {
+	d := newDrill(t, 450, 39, 13)
+	home, _, _ := d.firstEpoch().Position(7)
+	before := d.committees()[home].Members
+	d.silent.Store("line-7", true)
+	d.run("admin", "rotate")
+	d.until("more than a step's seats have changed", func(*client.Window) bool {
+		return len(slices.DeleteFunc(d.committees()[home].Members, func(m client.Member) bool { return slices.Contains(before, m) })) > 3
+	})
+	d.faults.Store("line-7", d.now())
+	d.silent.Clear()
+	since := d.until("it alerts", func(w *client.Window) bool { return alerts(w, "line-7") }).Number
 	d.settle()
 	d.pass(50)
 	d.sound(since, "line-7")
