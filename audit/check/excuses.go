@@ -38,7 +38,7 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 		return Horizon
 	case c.timeline.marooned(from, fixed):
 		return Marooned
-	case c.timeline.split(closed, fixed):
+	case c.timeline.split(from, fixed):
 		return KeptAway
 	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.troubled(owner, from, fixed) }):
 		return FailedOwners

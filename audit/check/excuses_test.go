@@ -155,7 +155,7 @@ func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
 		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1), holds: true},
 		"an outage that is over":           {faults: []string{"1085 1090 kill down 1,2"}, after: calm},
 		"collectors kept away":             {faults: []string{"1100 1102 split split"}, after: calm, holds: true},
-		"but no longer":                    {faults: []string{"1090 1100 split split"}, after: calm},
+		"but not for a cutoff":             {faults: []string{"1080 1090 split split"}, after: calm},
 		"a majority with no collector":     {faults: []string{"1090 1130 site stranded 0,1/2"}, after: calm, holds: true},
 		"a minority that has no collector": {faults: []string{"1090 1130 site stranded 0/1,2"}, after: calm},
 	})

@@ -32,7 +32,7 @@ func TestAChangeThatWaitedInAPausedAggregatorUndoesNothing(t *testing.T) {
 	}
 	answers := bufio.NewReader(conn)
 	answer := func() int {
-		response := must.Get(http.ReadResponse(answers, nil))
+		response := must.Get(http.ReadResponse(answers, nil)) //nolint:bodyclose // The next line does.
 		defer response.Body.Close()
 		must.Get(io.Copy(io.Discard, response.Body))
 		return response.StatusCode
