@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -66,7 +68,7 @@ Example:
 	quorvet admin renew fleet --aggregator 0,1 --collector edge-7`
 }
 
-func (c renewCommand) Run() error {
+func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.ValidFor < day {
 		return errors.New("--valid-for must be at least 1d")
 	}
@@ -84,7 +86,7 @@ func (c renewCommand) Run() error {
 		members = append(members, member)
 	}
 	for _, name := range c.Collector {
-		if _, err := placement.NewCollector(name, ""); err != nil {
+		if err := c.checkCollector(ctx, name, logger); err != nil {
 			return err
 		}
 	}
@@ -106,6 +108,28 @@ func (c renewCommand) Run() error {
 	fmt.Printf("Renewed %d certificates, for %s. Copy key.pem and cert.pem to each node.\n",
 		len(members)+len(c.Collector), formatDuration(c.ValidFor))
 	return nil
+}
+
+// checkCollector refuses a mistyped name, which would get a certificate that nobody asked for, while the real one ran out.
+func (c renewCommand) checkCollector(ctx context.Context, name string, logger *slog.Logger) error {
+	if _, err := placement.NewCollector(name, ""); err != nil {
+		return err
+	}
+	dir := folder.CollectorDir(c.Dir, name)
+	if _, err := os.Stat(dir); err == nil {
+		return nil
+	}
+	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, logger)
+	if err == nil { // The trial is refused in these words only for a name that the cluster has.
+		_, err = cluster.Change(ctx, client.ChangeRequest{Enrol: []client.Enrolment{{Name: name}}, DryRun: true})
+	}
+	switch {
+	case err == nil:
+		return fmt.Errorf("there is no collector %q", name)
+	case strings.Contains(err.Error(), "is already enrolled"):
+		return nil
+	}
+	return fmt.Errorf("collector %q has no folder here, and the cluster did not confirm it; if the name is right, make the empty folder %s: %w", name, dir, err)
 }
 
 type tokenCommand struct {

@@ -19,21 +19,22 @@ import (
 type membership struct {
 	home    *folder.Operator
 	cluster *client.Client
-	// listed are the members that the folder had.
-	listed []folder.Member
+	// leftOut are those that the folder lists and the cluster lacks, as after a restore or an interrupted removal.
+	leftOut []folder.Member
 }
 
 // withMembership runs a change on the cluster's present members, then says who they are.
-func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(membership) error) error {
+func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(*membership) error) error {
 	home, cluster, err := flags.connectAtHome(logger)
 	if err != nil {
 		return err
 	}
-	r := membership{home, cluster, home.Aggregators}
+	r := &membership{home: home, cluster: cluster}
 	status, err := r.leaderStatus(ctx)
 	if err != nil {
 		return err
 	}
+	r.leftOut = slices.DeleteFunc(home.Aggregators, func(m folder.Member) bool { _, member := status.Aggregator(m.Index); return member })
 	home.Aggregators = nil
 	for _, a := range status.Aggregators {
 		home.Aggregators = append(home.Aggregators, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter})
@@ -46,11 +47,15 @@ func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger
 	return nil
 }
 
-// leaderStatus avoids the view of an aggregator that was removed or is cut off.
-func (r membership) leaderStatus(ctx context.Context) (client.Status, error) {
+// leaderStatus avoids the view of an aggregator that was removed, is cut off or is behind.
+func (r *membership) leaderStatus(ctx context.Context) (client.Status, error) {
 	failure := errors.New("no aggregator knows of a leader")
 	for _, address := range r.cluster.Addresses() {
-		status, err := r.cluster.Pin(address).Status(ctx)
+		var status client.Status
+		_, err := r.cluster.Pin(address).Retention(ctx) // Unlike the status, this is answered only once it has caught up.
+		if err == nil {
+			status, err = r.cluster.Pin(address).Status(ctx)
+		}
 		if self, _ := status.Aggregator(status.Self); err == nil && self.Serving && status.Leader != client.NoLeader {
 			return status, nil
 		}
@@ -59,7 +64,7 @@ func (r membership) leaderStatus(ctx context.Context) (client.Status, error) {
 	return client.Status{}, failure
 }
 
-func (r membership) member(index int) (folder.Member, error) {
+func (r *membership) member(index int) (folder.Member, error) {
 	member, ok := r.home.Member(index)
 	if !ok {
 		return member, fmt.Errorf("there is no aggregator %d", index)
@@ -68,20 +73,24 @@ func (r membership) member(index int) (folder.Member, error) {
 }
 
 // leaver also finds one that only the folder still lists, so that an interrupted removal can be repeated.
-func (r membership) leaver(index int) (folder.Member, error) {
+func (r *membership) leaver(index int) (folder.Member, error) {
 	member, err := r.member(index)
-	if at := slices.IndexFunc(r.listed, func(m folder.Member) bool { return m.Index == index }); err != nil && at >= 0 {
-		return r.listed[at], nil
+	if at := slices.IndexFunc(r.leftOut, func(m folder.Member) bool { return m.Index == index }); err != nil && at >= 0 {
+		return r.leftOut[at], nil
 	}
 	return member, err
 }
 
 // add may be repeated for an address that it has already added.
-func (r membership) add(ctx context.Context, address string) (folder.Member, error) {
+func (r *membership) add(ctx context.Context, address string) (folder.Member, error) {
 	members := r.home.Aggregators
 	at := slices.IndexFunc(members, func(m folder.Member) bool { return m.Address == address })
 	if at < 0 {
-		at, members = len(members), append(members, folder.Member{Index: r.home.NextIndex(), Address: address})
+		index := r.home.NextIndex()
+		for _, m := range r.leftOut {
+			index = max(index, m.Index+1)
+		}
+		at, members = len(members), append(members, folder.Member{Index: index, Address: address})
 	}
 	ask := func() error {
 		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address})
@@ -95,7 +104,10 @@ func (r membership) add(ctx context.Context, address string) (folder.Member, err
 	if err != nil {
 		return member, err
 	}
-	if err := errors.Join(r.home.SetAggregators(members), r.home.WriteAggregator(member)); err != nil {
+	if err := r.record(ctx, members); err != nil {
+		return member, err
+	}
+	if err := r.home.WriteAggregator(member); err != nil {
 		return member, err
 	}
 	fmt.Printf("Added aggregator %d. Start it at %s: quorvet aggregator %s\n", member.Index, address, folder.AggregatorDir(r.home.Dir, member.Index))
@@ -103,7 +115,7 @@ func (r membership) add(ctx context.Context, address string) (folder.Member, err
 }
 
 // await returns once an aggregator has caught up.
-func (r membership) await(ctx context.Context, member folder.Member) error {
+func (r *membership) await(ctx context.Context, member folder.Member) error {
 	fmt.Fprintf(os.Stderr, "Waiting for aggregator %d to start and catch up.\n", member.Index)
 	for {
 		status, _ := r.leaderStatus(ctx) // An outage is waited out as well.
@@ -116,31 +128,41 @@ func (r membership) await(ctx context.Context, member folder.Member) error {
 	}
 }
 
-func (r membership) promote(ctx context.Context, member folder.Member) error {
+func (r *membership) promote(ctx context.Context, member folder.Member) error {
 	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "promote", Index: member.Index}); err != nil {
 		return err
 	}
 	r.home.Aggregators[slices.Index(r.home.Aggregators, member)].Voter = true
-	return r.home.SetAggregators(r.home.Aggregators)
+	return r.record(ctx, r.home.Aggregators)
 }
 
-func (r membership) remove(ctx context.Context, member folder.Member) error {
+func (r *membership) remove(ctx context.Context, member folder.Member) error {
 	rest := slices.DeleteFunc(slices.Clone(r.home.Aggregators), func(m folder.Member) bool { return m.Index == member.Index })
 	if len(rest) == 0 {
 		return errors.New("the last aggregator cannot be removed")
 	}
-	// The one that leaves could not say how its own removal ended.
-	var err error
-	for _, other := range rest {
-		if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, client.Membership{Action: "remove", Index: member.Index}); !errors.Is(err, client.ErrUnavailable) {
-			break
+	if !slices.Contains(r.leftOut, member) {
+		r.leftOut = append(r.leftOut, member)
+	}
+	return r.record(ctx, rest)
+}
+
+// record writes the members into the folder. It first removes all that the folder would forget, so that no certificate stays valid unlisted.
+func (r *membership) record(ctx context.Context, members []folder.Member) error {
+	for ; len(r.leftOut) > 0; r.leftOut = r.leftOut[1:] {
+		var err error
+		index := r.leftOut[0].Index
+		for _, other := range members { // The one that leaves could not say how its own removal ended.
+			if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, client.Membership{Action: "remove", Index: index}); !errors.Is(err, client.ErrUnavailable) {
+				break
+			}
 		}
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets.\n", index)
 	}
-	if err != nil {
-		return err
-	}
-	fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets.\n", member.Index)
-	return r.home.SetAggregators(rest)
+	return r.home.SetAggregators(members)
 }
 
 type addAggregatorCommand struct {
@@ -157,7 +179,7 @@ Example:
 }
 
 func (c addAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
+	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
 		_, err := r.add(ctx, c.Address)
 		return err
 	})
@@ -175,7 +197,7 @@ func (promoteCommand) Help() string {
 }
 
 func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
+	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
 		member, err := r.member(c.Index)
 		if err == nil {
 			err = r.await(ctx, member)
@@ -199,7 +221,7 @@ func (removeAggregatorCommand) Help() string {
 }
 
 func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
+	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
 		member, err := r.leaver(c.Index)
 		if err != nil {
 			return err
@@ -224,7 +246,7 @@ Example:
 }
 
 func (c replaceAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r membership) error {
+	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
 		old, err := r.leaver(c.Index)
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 const (
 	// contactEvery is how often an aggregator makes sure that it has missed nothing.
 	contactEvery = 5 * time.Second
-	// stalledAfter is how many such attempts in a row fail before status warns.
+	// stalledAfter is how many such attempts in a row fail before status warns, and the aggregator is not ready.
 	stalledAfter = 2
 	// aloneFor is how long an administrator's word that the majority is down holds.
 	aloneFor = 24 * time.Hour
@@ -45,6 +45,9 @@ func (c *contact) keep(ctx context.Context, barrier func(context.Context) error)
 		_ = clock.Sleep(ctx, min(clock.UntilTick(contactEvery), contactEvery-time.Since(asked))) // The loop's condition sees its error.
 	}
 }
+
+// stalled says that the aggregator has long failed to catch up.
+func (c *contact) stalled() bool { return c.failures.Load() >= stalledAfter }
 
 // within reports whether no revocation older than limit can have been missed.
 func (c *contact) within(limit time.Duration) bool {

@@ -64,7 +64,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if h.Log.Leader != 0 && s.ready() {
 		h.Uptime = s.uptime.Extend(0)
 	}
-	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.failures.Load() >= stalledAfter
+	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.stalled()
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
 	}

@@ -91,6 +91,8 @@ func (s *Server) readersHandler() http.Handler {
 			http.Error(w, status.Phase, http.StatusServiceUnavailable)
 		case status.Leader == 0 || !s.ready():
 			http.Error(w, "waiting for a leader", http.StatusServiceUnavailable)
+		case s.contact.stalled():
+			http.Error(w, "not keeping up with the log", http.StatusServiceUnavailable)
 		default:
 			fmt.Fprintln(w, "ready")
 		}
@@ -128,6 +130,7 @@ func (s *Server) dialTLS(ctx context.Context, m raftlog.Member, protocol string)
 	conn := tls.Client(socket, s.Folder.Credentials.ClientTLS(protocol))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
+		s.explainHandshake(m, err)
 		return nil, err
 	}
 	if who, _ := identity.Peer(conn.ConnectionState()); who != peerIdentity(m.ID) {

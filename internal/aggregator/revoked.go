@@ -43,7 +43,7 @@ type swapAnswer struct {
 }
 
 func (s *Server) wireRevocations() {
-	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.watchKeys)
+	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.watchCredentials)
 }
 
 // Verify implements api.Verifier.
@@ -53,17 +53,6 @@ func (s *Server) Verify(token string) (identity.Identity, error) {
 		return identity.Identity{}, fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
 	}
 	return who, err
-}
-
-// watchKeys logs each spell in which the tokens' key file cannot be used.
-func (s *Server) watchKeys(ctx context.Context) {
-	for told := false; clock.Tick(ctx, pulse) == nil; {
-		_, err := s.Folder.Tokens.Check()
-		if err != nil && !told {
-			s.Logger.Error("copy token.key to this aggregator again", "error", err)
-		}
-		told = err != nil
-	}
 }
 
 func (s *Server) isRevoked(who identity.Identity) bool {

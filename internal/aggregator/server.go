@@ -70,6 +70,8 @@ type Server struct {
 	reasons   *reason.Asker
 	// readerWhys paces the questions to collectors that readers cause.
 	readerWhys *rate.Limiter
+	// outdated paces the complaints about peers' certificates.
+	outdated rate.Sometimes
 	// levels has the state.KnownCommandLevel that each member last told, by id.
 	levels sync.Map
 
@@ -109,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
+	s.outdated.Interval = complainEvery
 	var err error
 	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func (d guardedDesk) Submit(ctx context.Context, command state.Command) ([]byte,
 func TestAnEvacuationIsMadeWholeOrNotAtAll(t *testing.T) {
 	d := newDesk(t, 21, 7)
 	d.cluster = guardedDesk{d}
-	now := func() context.Context { return state.WithPosition(t.Context(), must.Get(d.store.Position())) }
+	now := func() context.Context { return state.WithPosition(t.Context(), d.store.Position()) }
 	evacuate := func(ctx context.Context) error {
 		_, err := d.Change(ctx, client.ChangeRequest{Evacuate: []int{0}, AcceptRisks: true}, state.Mark{})
 		return err

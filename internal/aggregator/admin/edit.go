@@ -8,10 +8,17 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/table"
 )
+
+// maxInventoryText bounds a file once it is unzipped, which can make it a thousand times larger. It allows 100 bytes for each of 20 million lines.
+const maxInventoryText = 2 << 30
 
 // edit writes a request into a draft, and returns the listed collectors that it skipped.
 func edit(draft *placement.Draft, current *placement.Epoch, request client.ChangeRequest) (skipped []string, err error) {
+	if table.Exceeds(request.Lines, maxInventoryText) || table.Exceeds(request.Collectors, maxInventoryText) {
+		return nil, fmt.Errorf("a file is over %d GiB once it is unzipped", maxInventoryText>>30)
+	}
 	if request.Lines != nil {
 		inventory, err := placement.ReadInventory(bytes.NewReader(request.Lines), current.Inventory)
 		if err != nil {

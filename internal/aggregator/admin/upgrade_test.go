@@ -4,21 +4,28 @@ package admin_test
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -69,26 +76,68 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("admin", "replace", d.committees()[0].Members[0].Name, "heir") // It stays staged.
 	d.run("apply", "--per-line", "7", "--accept-risks")
 	d.pass(30)
+	if f := d.recordFixture(nil, "/v1/incidents/1/events"); len(f.Incidents) == 0 {
+		t.Fatal("there is no incident")
+	}
+}
 
+// It takes eight minutes, since only an outage of over 90 windows and 5 minutes abandons any. The windows are long, or the log would be cut.
+func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
+	if *newFixture == "" {
+		t.Skip("give -fixture NAME when a stored format gains a version")
+	}
+	const window = 3500 * time.Millisecond
+	d := &drill{T: t, Cluster: must.Get(cluster.Create(cluster.Config{Binary: cmp.Or(*oldBuild, binary), Aggregators: 1, Cores: 2, Options: folder.Options{
+		Inventory: placement.SyntheticInventory(100), Collectors: placement.SyntheticCollectors(15), PerLine: 5, Window: window,
+	}}))}
+	t.Cleanup(d.Close)
+	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))
+	run := func() {
+		must.Do(d.StartAll())
+		time.Sleep(45 * time.Second)
+	}
+	home, backup := folder.AggregatorDir(d.Dir, 0), filepath.Join(t.TempDir(), "backup")
+	run()
+	d.run("admin", "revoke-token", "reader")
+	d.run("backup", backup)
+	d.Aggregator(0).Kill()
+	earlier := loggedCommands(filepath.Join(home, "data", "store"))
+	must.Do(os.RemoveAll(filepath.Join(home, "data")))
+	d.run("restore", backup, home)
+	run()
+	d.run("backup", backup)
+	d.Aggregator(0).Kill()
+	restored := state.NewStore(nil) // The restore applied its command itself, so no log has it.
+	must.Do(raftlog.Restore(t.TempDir(), bytes.NewReader(must.Get(os.ReadFile(backup))), raftlog.RestoreOptions{
+		Cluster: must.Get(folder.LoadCluster(d.Dir)).ID, Machine: restored, Commands: func(uint64) ([][]byte, error) { return nil, nil },
+	}))
+	time.Sleep(90 * window)
+	run()
+	d.recordFixture(append(earlier, must.Get(state.Encode(&state.Restore{Lineage: restored.Head().Lineage}))))
+}
+
+// recordFixture ends the drill. The fixture's log begins with some earlier commands, and it has the answers to some more paths.
+func (d *drill) recordFixture(earlier [][]byte, paths ...string) fixture {
+	t := d.T
 	status, dir := must.Get(d.operator.Status(t.Context())), t.TempDir()
 	f := fixture{Cluster: status.Cluster, Bodies: map[string]string{}}
 	for number := status.FirstWindow; number <= status.LastWindow; number += 5 {
 		for _, path := range []string{fmt.Sprint("/v1/windows/", number), fmt.Sprint("/v1/windows/", number, "/blind")} {
-			f.Bodies[path] = string(must.Get(d.operator.Raw(t.Context(), path)))
+			if body, err := d.operator.Raw(t.Context(), path); !errors.Is(err, client.ErrGone) {
+				f.Bodies[path] = string(must.Get(body, err))
+			}
 		}
 	}
-	for _, path := range []string{"/v1/silences?all=true", "/v1/quarantine", "/v1/retention", "/v1/incidents/1/events"} {
+	for _, path := range append(paths, "/v1/silences?all=true", "/v1/quarantine", "/v1/retention") {
 		f.Bodies[path] = string(must.Get(d.operator.Raw(t.Context(), path)))
 	}
 	var incidents client.Page[client.Incident]
 	must.Do(json.Unmarshal(must.Get(d.operator.Raw(t.Context(), "/v1/incidents")), &incidents))
-	if f.Incidents = incidents.Items; len(f.Incidents) == 0 {
-		t.Fatal("there is no incident")
-	}
+	f.Incidents = incidents.Items
 	d.run("backup", filepath.Join(dir, "backup"))
 	d.Aggregator(0).Kill()
 	must.Do(os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data"))))
-	f.Log = loggedCommands(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data", "store"))
+	f.Log = append(earlier, loggedCommands(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data", "store"))...)
 	must.Do(os.WriteFile(filepath.Join(dir, "answers.json"), must.Get(json.Marshal(f)), 0o600))
 
 	file := must.Get(os.OpenFile(filepath.Join("testdata", *newFixture+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
@@ -96,6 +145,7 @@ func TestRecordAFixture(t *testing.T) {
 	must.Do(archive.AddFS(os.DirFS(dir)))
 	must.Do(archive.Close())
 	must.Do(file.Close())
+	return f
 }
 
 // operate uses each of the operators' commands, and has an acknowledged incident escalate.

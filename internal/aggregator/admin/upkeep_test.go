@@ -119,6 +119,27 @@ func restoreAndExpire(t *testing.T, restored int) {
 	}
 }
 
+func TestAnAggregatorThatARestoreLeftOutIsRevokedBeforeItIsForgotten(t *testing.T) {
+	d := newDrill(t, 100, 5, 5)
+	file, fresh := filepath.Join(t.TempDir(), "backup"), must.Get(cluster.FreeAddresses(2))
+	d.run("backup", file)
+	d.run("admin", "add-aggregator", fresh[0])
+	must.Do(os.RemoveAll(folder.AggregatorDir(d.Dir, 3))) // It was moved to its machine.
+	for index := range 3 {
+		d.Aggregator(index).Kill()
+		must.Do(os.RemoveAll(filepath.Join(folder.AggregatorDir(d.Dir, index), "data")))
+	}
+	d.run("restore", file, folder.AggregatorDir(d.Dir, 0))
+	must.Do(errors.Join(d.Start(0), d.Start(1), d.Start(2)))
+	d.pass(5)
+	if out := d.run("admin", "add-aggregator", fresh[1]); !strings.Contains(out, "Added aggregator 4") {
+		t.Error("two machines have certificates for one index")
+	}
+	if err := d.operator.ChangeMembers(t.Context(), client.Membership{Action: "add", Index: 3, Address: fresh[0]}); !strings.Contains(fmt.Sprint(err), "was removed") {
+		t.Errorf("adding the one that was left out gave %v", err)
+	}
+}
+
 func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	d := newDrill(t, 100, 5, 5)
 	credentials := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, "collector-0"))).Credentials
@@ -130,6 +151,13 @@ func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	old := serial()
 	if d.run("admin", "renew", "--all"); serial() == old {
 		t.Error("the aggregator still presents its old certificate")
+	}
+
+	must.Do(os.RemoveAll(folder.CollectorDir(d.Dir, "collector-4"))) // It was moved to its machine.
+	d.run("admin", "renew", "--collector", "collector-4")
+	d.refused("there is no collector", "admin", "renew", "--collector", "colector-4")
+	if names := must.Get(must.Get(folder.LoadOperator(d.Dir)).CollectorNames()); len(names) != 5 {
+		t.Errorf("there are folders for %v", names)
 	}
 
 	token := filepath.Join(t.TempDir(), "ana.token")

@@ -46,6 +46,7 @@ type Cluster interface {
 	// Vouch declares that the voters which answer this node hold all that was committed.
 	Vouch() error
 	// SaveRevocations returns once most voters hold this replica's revocations where a restore finds them.
+	// It also takes in theirs, even if it fails.
 	SaveRevocations(ctx context.Context) error
 }
 

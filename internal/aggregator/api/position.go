@@ -25,12 +25,8 @@ func (c *call) heldUp() error {
 }
 
 // showPosition tells the sender a position that its answer is at least as new as.
-func (s *server) showPosition(c *call) error {
-	position, err := s.Store.Position()
-	if err == nil {
-		c.writer.Header().Set(client.PositionHeader, position.String())
-	}
-	return err
+func (s *server) showPosition(c *call) {
+	c.writer.Header().Set(client.PositionHeader, s.Store.Position().String())
 }
 
 func (s *server) position(c *call) (any, error) {

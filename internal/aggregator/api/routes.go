@@ -175,9 +175,7 @@ func (s *server) freshen(c *call) error {
 	if s.Store.Head().Current == nil {
 		return unavailable("the cluster is starting")
 	}
-	if err := s.showPosition(c); err != nil {
-		return err
-	}
+	s.showPosition(c)
 	return c.stillWanted()
 }
 

@@ -20,17 +20,11 @@ type sighting struct {
 	position state.Position
 }
 
-func sight(store *state.Store) *sighting {
-	s := &sighting{at: time.Now()}
-	if position, err := store.Position(); err == nil {
-		s.position = position
-	}
-	return s
-}
+func sight(store *state.Store) *sighting { return &sighting{time.Now(), store.Position()} }
 
 type sightingKey struct{}
 
-// Greet must be called for each connection before its TLS handshake is answered.
+// Greet must be called for each connection before its TLS handshake is answered, and never blocks.
 // It returns what adds that moment to the connection's context.
 func Greet(store *state.Store) func(context.Context) context.Context {
 	last := new(atomic.Pointer[sighting])

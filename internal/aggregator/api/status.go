@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	_ "embed"
 	"net/http"
 
@@ -50,6 +51,11 @@ func me(c *call) (any, error) {
 }
 
 func (s *server) vouch(c *call) (any, error) {
+	// Most voters have each revocation, and a vouch needs most voters. So either this brings the news, or the vouch is refused.
+	_ = s.Cluster.SaveRevocations(c.Context())
+	if err := cmp.Or(s.unrevoked(c), c.stillWanted()); err != nil {
+		return nil, err
+	}
 	if err := s.Cluster.Vouch(); err != nil {
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}

@@ -46,7 +46,9 @@ func tooBusy(err error) *wire.Refusal {
 }
 
 // Routes adds the collectors' HTTPS routes. Their server must use listener.WithConn.
-func (in *Server) Routes(mux *http.ServeMux) {
+func (in *Server) Routes(mux interface {
+	HandleFunc(string, func(http.ResponseWriter, *http.Request))
+}) {
 	mux.HandleFunc("GET /v1/assignment", in.route(in.getAssignment))
 	mux.HandleFunc("POST /v1/reports", in.route(func(w http.ResponseWriter, r *http.Request, c caller) *wire.Refusal {
 		return in.answered(in.postReport(w, r, c))

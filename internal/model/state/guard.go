@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -52,17 +53,15 @@ func ParsePosition(text string) (p Position, ok bool) {
 	return p, err == nil && p.String() == text
 }
 
-// Position returns how far this replica has come.
-func (s *Store) Position() (Position, error) {
-	p := Position{Window: s.Head().Last}
-	return view(s, func(r raftlog.Reader) (Position, error) {
-		var o order
-		err := load(r, keyOrder, &o)
-		if p.Command = o.Count; err == nil {
-			err = load(r, keyEventCount, &p.Event)
-		}
-		return p, err
-	})
+// Position returns how far this replica has come. It reads no disk.
+func (s *Store) Position() Position { return s.published.Load().position }
+
+// loadPosition follows the state, after each change of it.
+func (s *Store) loadPosition(r raftlog.Reader) error {
+	var o order
+	err := load(r, keyOrder, &o)
+	s.position = Position{Window: s.head.Last, Command: o.Count}
+	return errors.Join(err, load(r, keyEventCount, &s.position.Event))
 }
 
 // order numbers the operators' commands.

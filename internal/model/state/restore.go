@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"maps"
 	"math"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -32,6 +33,8 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 	}
 	h := c.head
 	h.Restored, h.Lineage, h.Retention = true, r.Lineage, 0
+	h.Removals = maps.Clone(h.Removals) // One that is still a member was refused, and the restore may now leave it out.
+	maps.DeleteFunc(h.Removals, func(id uint64, _ Mark) bool { return h.Address(id) != "" })
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
 	// restores too. It stays below 2^53, where readers of JSON lose digits.
 	h.Revision = max(h.Revision+1, r.Lineage>>11)

@@ -76,3 +76,13 @@ func TestLateListsGoOnAfterAnOlderBuildDroppedTheirPlace(t *testing.T) {
 		t.Errorf("the chain is %+v, and was %+v", got, want)
 	}
 }
+
+// The leader revokes whoever is marked and no member, so the request would take effect after all.
+func TestARestoreForgetsARemovalThatWasRefused(t *testing.T) {
+	r := newChain(t, 10)
+	r.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "a:1", Level: state.KnownCommandLevel}}},
+		&state.BeginMemberChange{Remove: 1}, &state.BeginMemberChange{Remove: 2}, &state.Restore{})
+	if marks := r.Restarted(t).Head().Removals; !reflect.DeepEqual(marks, map[uint64]state.Mark{2: {}}) {
+		t.Errorf("the marks are %v", marks)
+	}
+}

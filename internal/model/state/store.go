@@ -47,12 +47,14 @@ type Store struct {
 	published atomic.Pointer[publication]
 
 	// Only the log's calls touch these.
-	head  Head
-	blind blindBase
+	head     Head
+	blind    blindBase
+	position Position
 }
 
 type publication struct {
 	head     *Head
+	position Position
 	outdated chan struct{}
 }
 
@@ -104,7 +106,7 @@ func (s *Store) Load(r raftlog.Reader) error {
 	}
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
 	s.head, s.blind = head, blind
-	return err
+	return errors.Join(err, s.loadPosition(r))
 }
 
 // Apply implements raftlog.Machine.
@@ -115,15 +117,15 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	}
 	result, err := command.apply(&change{tx: tx, head: &s.head, blind: &s.blind})
 	if refusal, ok := errors.AsType[Refusal](err); ok {
-		return append([]byte{refused}, refusal...), nil
+		return append([]byte{refused}, refusal...), s.loadPosition(tx)
 	}
-	return append([]byte{applied}, result...), err
+	return append([]byte{applied}, result...), errors.Join(err, s.loadPosition(tx))
 }
 
 // Publish implements raftlog.Machine.
 func (s *Store) Publish() {
 	head := s.head
-	close(s.published.Swap(&publication{head: &head, outdated: make(chan struct{})}).outdated)
+	close(s.published.Swap(&publication{head: &head, position: s.position, outdated: make(chan struct{})}).outdated)
 }
 
 // Head returns the state as last published.

@@ -13,7 +13,9 @@ import (
 // A splitter turns the text under a header into rows of fields.
 type splitter struct {
 	position
-	csv     *csv.Reader
+	csv *csv.Reader
+	// record ends the text of a record that runs on over many lines, since the reader would hold it all.
+	record  *io.LimitedReader
 	columns []Column
 	header  header
 	fields  []string
@@ -28,16 +30,21 @@ func newSplitter(r io.Reader, columns []Column) (*splitter, error) {
 	if err != nil {
 		return nil, err
 	}
-	records := csv.NewReader(text)
+	record := &io.LimitedReader{R: text}
+	records := csv.NewReader(record)
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = head.delimiter, -1, true
 	records.TrimLeadingSpace = head.delimiter != '\t'
-	return &splitter{position{head.row}, records, columns, head, make([]string, len(columns))}, nil
+	return &splitter{position{head.row}, records, record, columns, head, make([]string, len(columns))}, nil
 }
 
 // next returns the next row's wanted fields, or io.EOF. The slice is reused.
 func (s *splitter) next() ([]string, error) {
 	for {
+		s.record.N = 2 * maxRowSize
 		record, err := s.csv.Read()
+		if s.record.N == 0 {
+			return nil, fmt.Errorf("after row %d: no row ends within %d bytes, as if a quote were left open", s.row, 2*maxRowSize)
+		}
 		if err != nil {
 			return nil, s.explain(err)
 		}

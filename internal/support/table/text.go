@@ -19,19 +19,33 @@ const (
 
 // openText returns r as uncompressed UTF-8 whose rows end in a line feed.
 func openText(r io.Reader) (*bufio.Reader, error) {
-	raw := bufio.NewReaderSize(r, bufferSize)
-	r = raw
-	// A read error is reported by the next read.
-	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
-		unzipped, err := gzip.NewReader(raw)
-		if err != nil {
-			return nil, err
-		}
-		r = unzipped
+	r, err := unzip(r)
+	if err != nil {
+		return nil, err
 	}
 	marks := runes.Predicate(func(r rune) bool { return r == '\ufeff' }) // Files that were joined have one each.
 	r = transform.NewReader(r, transform.Chain(unicode.BOMOverride(transform.Nop), runes.If(marks, runes.Remove(marks), nil)))
 	return bufio.NewReaderSize(&rowEnds{source: r}, bufferSize), nil
+}
+
+// unzip returns r's content, which may or may not be gzipped.
+func unzip(r io.Reader) (io.Reader, error) {
+	raw := bufio.NewReaderSize(r, bufferSize)
+	// A read error is reported by the next read.
+	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
+		return gzip.NewReader(raw)
+	}
+	return raw, nil
+}
+
+// Exceeds says that a file is longer than a limit, once it is unzipped. It holds none of it, and leaves any damage for a reader to report.
+func Exceeds(file []byte, limit int64) bool {
+	text, err := unzip(bytes.NewReader(file))
+	if err != nil {
+		return false
+	}
+	size, _ := io.CopyN(io.Discard, text, limit+1)
+	return size > limit
 }
 
 // rowEnds turns CR and CRLF into LF, and stops at a row too long to be a record.
