@@ -22,9 +22,6 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		return nil, nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}
 	options := raftlog.RestoreOptions{Cluster: home.ID, ID: uint64(home.Index) + 1, MembersPath: home.MembersPath, Machine: store, Commands: func(lineage uint64) ([][]byte, error) {
-		if !ownMembers && store.Head().Address(uint64(home.Index)+1) == "" {
-			return nil, fmt.Errorf("aggregator %d was not a member when the backup was made", home.Index)
-		}
 		commands := []state.Command{&state.Restore{Lineage: lineage}}
 		for _, revoke := range revoked.missingFrom(store.Head()) {
 			commands = append(commands, revoke)

@@ -92,3 +92,28 @@ func TestARestoreOnAnOldFolderWaitsForVotersThatWereNotStopped(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatIsNewerThanTheBackupCanRestoreIt(t *testing.T) {
+	for name, removed := range map[string][]int{"the cluster grew": nil, "most were replaced": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				var backup bytes.Buffer
+				must.Get(c.Operator().Backup(t.Context(), &backup, false))
+				for range 2 {
+					changeMembers(t, c, client.Membership{Action: "promote", Index: addAggregator(t, c)})
+				}
+				for _, index := range removed {
+					changeMembers(t, c, client.Membership{Action: "remove", Index: index})
+				}
+				wipe(c.Aggregators)
+				must.Do(c.Aggregators[4].Restore(backup.Bytes()))
+				start(c.Aggregators)
+				c.StartCollectors(simcluster.Faulty("line-0"))
+				c.Await("an alert", func() bool {
+					window, err := c.Operator(4).Latest(t.Context())
+					return err == nil && len(window.Alerts) == 1
+				})
+			})
+		})
+	}
+}

@@ -67,7 +67,7 @@ func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
 	if s.isRevoked(who) || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&theirs) != nil {
 		return
 	}
-	saved := s.revoked.add(theirs) == nil // keepRevocations tries again, and says why it fails.
+	saved := s.revoked.add(theirs, s.store.Head()) == nil // keepRevocations tries again, and says why it fails.
 	_ = json.NewEncoder(conn).Encode(swapAnswer{s.revoked.all(), saved})
 }
 
@@ -87,7 +87,7 @@ func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
 	if json.NewEncoder(conn).Encode(s.revoked.all()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
 		return false
 	}
-	_ = s.revoked.add(answer.Held) // As in serveSwap.
+	_ = s.revoked.add(answer.Held, s.store.Head()) // As in serveSwap.
 	return answer.Saved
 }
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
@@ -27,7 +29,10 @@ type revocation struct {
 
 // counts tells this cluster's entries from others'. One that names no cluster is another's if it is older than this one.
 // The state knows its age by the clock that stamped the entry. Without a state, the authority's age must do.
-func (f *revocationFile) counts(r revocation, head *state.Head) bool {
+func (f *revocationFile) counts(key string, r revocation, head *state.Head) bool {
+	if readmitted(key, r, head) {
+		return false
+	}
 	founded := f.founded
 	if head.Current != nil {
 		founded = head.Schedule.End(head.First - 2)
@@ -35,10 +40,17 @@ func (f *revocationFile) counts(r revocation, head *state.Head) bool {
 	return r.Cluster != "" || r.AtMS >= founded.Add(-time.Minute).UnixMilli()
 }
 
+// readmitted says that an entry is of an aggregator which 4fb5333 removed, and then made a member again by a restore.
+// That cluster has run with it since, and may need its vote. This build resumes no restore before it has removed such a one.
+func readmitted(key string, r revocation, head *state.Head) bool {
+	return r.Cluster == "" && head.Lineage != 0 && !head.Restored && r.AtMS < raftlog.LineageTime(head.Lineage).UnixMilli() &&
+		slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool { return state.RevocationKey(peerIdentity(a.ID)) == key })
+}
+
 // revocations are by role and name, as in state.Head.Revoked.
 type revocations map[string]revocation
 
-// revocationFile is an aggregator's copy of the revocations, outside its data. It only grows.
+// revocationFile is an aggregator's copy of the revocations, outside its data. It only grows, but for the readmitted.
 type revocationFile struct {
 	path, cluster string
 	founded       time.Time
@@ -67,21 +79,24 @@ func openRevocations(home *folder.Aggregator) (*revocationFile, error) {
 func (f *revocationFile) all() revocations { return *f.held.Load() }
 
 func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {
-	r, found := f.all()[state.RevocationKey(who)]
-	return found && f.counts(r, head)
+	key := state.RevocationKey(who)
+	r, found := f.all()[key]
+	return found && f.counts(key, r, head)
 }
 
-// add returns once the entries are on the disk.
-func (f *revocationFile) add(more revocations) error {
+// add returns once the entries are on the disk. It drops the readmitted, which an empty disk could not tell from the removed.
+func (f *revocationFile) add(more revocations, head *state.Head) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	all := revocations{}
 	maps.Copy(all, f.all())
 	for key, r := range more {
 		if held, found := all[key]; !found || held.Cluster == "" && (r.Cluster != "" || r.AtMS > held.AtMS) {
-			all[key], f.unsaved = r, true
+			all[key] = r
 		}
 	}
+	maps.DeleteFunc(all, func(key string, r revocation) bool { return readmitted(key, r, head) })
+	f.unsaved = f.unsaved || !maps.Equal(all, f.all())
 	if f.held.Store(&all); !f.unsaved {
 		return nil
 	}
@@ -99,12 +114,12 @@ func (f *revocationFile) addCommitted(head *state.Head) error {
 	for key, mark := range head.Revoked {
 		committed[key] = revocation{mark, f.cluster}
 	}
-	return f.add(committed)
+	return f.add(committed, head)
 }
 
 func (f *revocationFile) missingFrom(head *state.Head) (missing []*state.Revoke) {
 	for key, r := range f.all() {
-		if _, committed := head.Revoked[key]; !committed && f.counts(r, head) {
+		if _, committed := head.Revoked[key]; !committed && f.counts(key, r, head) {
 			role, name, _ := strings.Cut(key, "/")
 			missing = append(missing, &state.Revoke{Role: identity.Role(role), Name: name, Mark: r.Mark})
 		}

@@ -223,3 +223,26 @@ func TestAnOldLeftoverFileKeepsNoEmptyDiskFromItsPeers(t *testing.T) {
 		c.Await("the cluster to be whole", c.Whole)
 	})
 }
+
+// 4fb5333 made it a voter again, waited for it to start, and left its entry in the files.
+func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		entry := fmt.Appendf(nil, `{"aggregator/0": {"at_ms": %d}}`, time.Now().UnixMilli())
+		restoreBefore(t, c, false, func() { time.Sleep(time.Minute) })
+		start(c.Aggregators)
+		must.Do(firstAnswer(t, c))
+		for index, a := range c.Aggregators {
+			a.Stop()
+			must.Do(os.WriteFile(revokedPath(c, index), entry, 0o600))
+		}
+		for _, lost := range [][]*simcluster.Aggregator{nil, c.Aggregators[1:2]} {
+			wipe(lost)
+			start(c.Aggregators)
+			c.Await("the cluster to be whole", c.Whole)
+			time.Sleep(10 * time.Second)
+		}
+		if members := must.Get(c.Operator(2).Status(t.Context())).Aggregators; len(members) != 3 {
+			t.Errorf("the members are %+v", members)
+		}
+	})
+}

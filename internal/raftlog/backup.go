@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
@@ -65,9 +64,9 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 	if err := checkMembers(options.Members); err != nil {
 		return err
 	}
-	// A restored cluster starts from what its voters hold.
-	if slices.ContainsFunc(options.Members, func(m Member) bool { return m.ID == options.ID && !m.Voter }) {
-		return errors.New("this member does not vote: restore on a voter, and start this one with an empty data folder")
+	if !options.votesAmong(options.Members) { // A restored cluster starts from what its voters hold.
+		return fmt.Errorf("this member does not vote in the restored cluster: restore on one of %v, and start this one with an empty data folder; "+
+			"to name other voters, copy the operator's cluster.json here, and add --folder-members", indexes(core.Membership{Members: options.Members}.Voters()))
 	}
 	lineage := lineageAfter(max(image.header.Head.Lineage, members.read().Lineage), time.Now())
 	f, err := openFolder(options.FS, dir, options.Cluster)

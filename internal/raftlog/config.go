@@ -92,7 +92,7 @@ var (
 type RestoreOptions struct {
 	// Cluster must be the id of the cluster that the backup came from.
 	Cluster string
-	// ID, if set, names the member whose folder this is. A learner is refused.
+	// ID, if set, names the member whose folder this is. It must be a voter of the new cluster.
 	ID uint64
 	// Members are those of the new cluster. Nil keeps the backup's, or the last known if they have changed much.
 	Members []Member

@@ -42,3 +42,15 @@ func TestNoQuorumLacksTheEntryOfItsOwnMembership(t *testing.T) {
 		t.Error("disks that lack a committed entry were vouched for")
 	}
 }
+
+// Only a vouch can end that wait, and the command offers none unless a voter is named.
+func TestARemovedVoterIsNamedIfRecoveryNeedsIt(t *testing.T) {
+	s := newScripted(t)
+	s.cfg.Removed, s.now = func(id uint64) bool { return id == 5 }, callTicks
+	for range 4 {
+		s.answer(Answer{Start: 1, Term: 7, Last: peerLog, Suspect: true}, 2, 3, 4)
+	}
+	if got := s.Status().WaitingFor; len(got) != 1 || got[0] != 5 {
+		t.Errorf("it waits for %v", got)
+	}
+}

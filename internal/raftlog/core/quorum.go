@@ -132,20 +132,24 @@ func (g *guard) waitingFor() []uint64 {
 	}
 	voters := g.membership.Voters()
 	if len(voters) == 0 {
-		voters = slices.Clone(g.n.cfg.Seeds)
-	} else {
-		voters = append(voters, g.awaited()...)
+		return g.silent(slices.Clone(g.n.cfg.Seeds))
 	}
-	slices.Sort(voters)
-	return g.silent(slices.Compact(voters))
+	silent := g.silent(slices.Compact(slices.Sorted(slices.Values(slices.Concat(voters, g.awaited())))))
+	if len(silent) > 0 || g.justRestored(g.best()) || g.hopeless() {
+		return silent
+	}
+	// A log that has run needs even a voter that is known to be removed, until that is committed or an operator vouches.
+	return slices.DeleteFunc(voters, g.answered)
+}
+
+func (g *guard) answered(id uint64) bool {
+	_, ok := g.answers[id]
+	return ok
 }
 
 // silent keeps those of some replicas that have not answered this round, and yet may.
 func (g *guard) silent(ids []uint64) []uint64 {
-	return slices.DeleteFunc(ids, func(id uint64) bool {
-		_, answered := g.answers[id]
-		return answered || g.n.cfg.Removed(id)
-	})
+	return slices.DeleteFunc(ids, func(id uint64) bool { return g.answered(id) || g.n.cfg.Removed(id) })
 }
 
 // Vouch takes an operator's word that the voters which answer now hold, between
