@@ -13,3 +13,6 @@ They would salvage their stores only if every other voter answered, and the answ
 It had been loosened to accept any outcome of the second and third read, which left the order to chance. It again demands that each corrupt read is refused.
 
 **Cost.** None. A block that only the first voter could read is then only in its `damaged/` folder.
+
+On real processes, three voters with 2,500 windows each had another block flipped. With one read first, the old build was still damaged after 44 s.
+The new one was whole in 5 s, and in 4 s when all three were read at once. `verify --contents 0` then found no difference.

@@ -12,4 +12,6 @@
 
 **What failed on the way.** Giving up one disk first, and fetching from several peers, was considered. That disk may hold the only good copy of a block.
 
+[A later fix](bug-damaged-voters-after-one-gave-up.md) covers voters that find their damage one after another, and has the run on real processes.
+
 **Cost.** Free space for the copy, and one restart of the log. It cannot mend a window that is corrupt everywhere, or a cluster in which every voter has damage in its changing keys.

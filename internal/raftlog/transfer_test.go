@@ -258,7 +258,9 @@ func TestLineagesGrowWhateverTheClockSays(t *testing.T) {
 
 func TestRestoreRefusesABadBackupAndLeavesNoStore(t *testing.T) {
 	c := startCluster(t, 1, 0)
-	backup, n := c.backup(), c.addNode()
+	backup, n := c.backup(), c.nodes[1]
+	n.stop()
+	n.wipe()
 	bad := [][]byte{nil, []byte("line,collector,p\n"), backup[:len(backup)-1], backup[:len(backup)-41]}
 	for _, at := range []int{0, 30, len(backup) - 50, len(backup) - 1} {
 		bad = append(bad, bytes.Clone(backup))

@@ -32,7 +32,7 @@ type fixture struct {
 	// Bodies are by path.
 	Bodies    map[string]string
 	Incidents []client.Incident
-	// Log, if present, holds every command that led to the data.
+	// Log, if present, holds every command that led to the data: from nothing, or from the restored folder in replayed/.
 	Log [][]byte
 }
 

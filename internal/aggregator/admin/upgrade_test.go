@@ -4,7 +4,6 @@ package admin_test
 
 import (
 	"archive/zip"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -22,10 +21,8 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -76,7 +73,7 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("admin", "replace", d.committees()[0].Members[0].Name, "heir") // It stays staged.
 	d.run("apply", "--per-line", "7", "--accept-risks")
 	d.pass(30)
-	if f := d.recordFixture(nil, "/v1/incidents/1/events"); len(f.Incidents) == 0 {
+	if f := d.recordFixture(t.TempDir(), "/v1/incidents/1/events"); len(f.Incidents) == 0 {
 		t.Fatal("there is no incident")
 	}
 }
@@ -101,25 +98,20 @@ func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
 	d.run("admin", "revoke-token", "reader")
 	d.run("backup", backup)
 	d.Aggregator(0).Kill()
-	earlier := loggedCommands(filepath.Join(home, "data", "store"))
 	must.Do(os.RemoveAll(filepath.Join(home, "data")))
 	d.run("restore", backup, home)
+	dir := t.TempDir()
+	must.Do(os.CopyFS(filepath.Join(dir, "replayed"), os.DirFS(filepath.Join(home, "data"))))
 	run()
-	d.run("backup", backup)
 	d.Aggregator(0).Kill()
-	restored := state.NewStore(nil) // The restore applied its command itself, so no log has it.
-	must.Do(raftlog.Restore(t.TempDir(), bytes.NewReader(must.Get(os.ReadFile(backup))), raftlog.RestoreOptions{
-		Cluster: must.Get(folder.LoadCluster(d.Dir)).ID, Machine: restored, Commands: func(uint64) ([][]byte, error) { return nil, nil },
-	}))
 	time.Sleep(90 * window)
 	run()
-	d.recordFixture(append(earlier, must.Get(state.Encode(&state.Restore{Lineage: restored.Head().Lineage}))))
+	d.recordFixture(dir)
 }
 
-// recordFixture ends the drill. The fixture's log begins with some earlier commands, and it has the answers to some more paths.
-func (d *drill) recordFixture(earlier [][]byte, paths ...string) fixture {
-	t := d.T
-	status, dir := must.Get(d.operator.Status(t.Context())), t.TempDir()
+// recordFixture ends the drill. The fixture has what dir holds already, and the answers to some more paths.
+func (d *drill) recordFixture(dir string, paths ...string) fixture {
+	t, status := d.T, must.Get(d.operator.Status(d.Context()))
 	f := fixture{Cluster: status.Cluster, Bodies: map[string]string{}}
 	for number := status.FirstWindow; number <= status.LastWindow; number += 5 {
 		for _, path := range []string{fmt.Sprint("/v1/windows/", number), fmt.Sprint("/v1/windows/", number, "/blind")} {
@@ -137,7 +129,7 @@ func (d *drill) recordFixture(earlier [][]byte, paths ...string) fixture {
 	d.run("backup", filepath.Join(dir, "backup"))
 	d.Aggregator(0).Kill()
 	must.Do(os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data"))))
-	f.Log = append(earlier, loggedCommands(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data", "store"))...)
+	f.Log = loggedCommands(filepath.Join(folder.AggregatorDir(d.Dir, 0), "data", "store"))
 	must.Do(os.WriteFile(filepath.Join(dir, "answers.json"), must.Get(json.Marshal(f)), 0o600))
 
 	file := must.Get(os.OpenFile(filepath.Join("testdata", *newFixture+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
