@@ -32,6 +32,8 @@ type fixture struct {
 	// Bodies are by path.
 	Bodies    map[string]string
 	Incidents []client.Incident
+	// Retired are the lines that were retired with a fault, and keep it. Older builds dropped it.
+	Retired []string
 	// Log, if present, holds every command that led to the data: from nothing, or from the restored folder in replayed/.
 	Log [][]byte
 }
@@ -100,7 +102,7 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []s
 	}
 
 	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
-	checkFaults(t, store)
+	f.checkFaults(t, store)
 
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
@@ -161,8 +163,11 @@ func describeState(head *state.Head) string {
 }
 
 // checkFaults wants the line that stayed collapsed to be faulty, and no other but those that alerted lately by chance.
-func checkFaults(t *testing.T, store *state.Store) {
+func (f fixture) checkFaults(t *testing.T, store *state.Store) {
 	head, faulty := store.Head(), map[string]bool{"line-150": true}
+	for _, line := range f.Retired {
+		faulty[line] = true
+	}
 	for window := head.Last - state.RecoveryWindows + 1; window <= head.Last; window++ {
 		for _, alert := range must.Get(store.Record(window)).Alerts {
 			faulty[head.Current.Inventory.Name(alert.Line)] = true

@@ -73,7 +73,7 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("admin", "replace", d.committees()[0].Members[0].Name, "heir") // It stays staged.
 	d.run("apply", "--per-line", "7", "--accept-risks")
 	d.pass(30)
-	if f := d.recordFixture(t.TempDir(), "/v1/incidents/1/events"); len(f.Incidents) == 0 {
+	if f := d.recordFixture(t.TempDir(), []string{"line-1"}, "/v1/incidents/1/events"); len(f.Incidents) == 0 {
 		t.Fatal("there is no incident")
 	}
 }
@@ -106,13 +106,17 @@ func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
 	d.Aggregator(0).Kill()
 	time.Sleep(90 * window)
 	run()
-	d.recordFixture(dir)
+	d.recordFixture(dir, nil)
 }
 
 // recordFixture ends the drill. The fixture has what dir holds already, and the answers to some more paths.
-func (d *drill) recordFixture(dir string, paths ...string) fixture {
+// Some lines were retired with a fault.
+func (d *drill) recordFixture(dir string, retired []string, paths ...string) fixture {
 	t, status := d.T, must.Get(d.operator.Status(d.Context()))
 	f := fixture{Cluster: status.Cluster, Bodies: map[string]string{}}
+	if *oldBuild == "" {
+		f.Retired = retired
+	}
 	for number := status.FirstWindow; number <= status.LastWindow; number += 5 {
 		for _, path := range []string{fmt.Sprint("/v1/windows/", number), fmt.Sprint("/v1/windows/", number, "/blind")} {
 			if body, err := d.operator.Raw(t.Context(), path); !errors.Is(err, client.ErrGone) {
