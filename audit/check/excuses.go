@@ -15,6 +15,7 @@ const (
 	SlowReport   Excuse = "slow-report"
 	FailedOwners Excuse = "failed-owners"
 	KeptAway     Excuse = "kept-away"
+	NoMajority   Excuse = "no-majority"
 	Marooned     Excuse = "marooned"
 	Horizon      Excuse = "horizon"
 	Failover     Excuse = "failover"
@@ -42,6 +43,8 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 		return KeptAway
 	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.troubled(owner, from, fixed) }):
 		return FailedOwners
+	case !c.timeline.healthy(from, fixed):
+		return NoMajority
 	case !c.Simulated && !c.undisturbed(w, fixed): // The record does not show whose reports a busy machine held up meanwhile.
 		return Failover
 	}
