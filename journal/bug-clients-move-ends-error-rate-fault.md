@@ -12,6 +12,6 @@ Found by a second tester of the clients and connectors.
 
 **Cost.** One optional field, `rate`, in a hand-over.
 
-**Still open.** In a run on real processes, 12 faulty lines moved. Nine went on alerting, and one was blind. One had never been found.
-One had alerted only briefly as the move began, was then blind, and read as healthy some 40 windows after the move. Its cause was not found.
-`TestKnownIssueARiseOfRareErrorsCanBeLearntBeforeItAlerts` shows a rise that is never found. That run polled the change in place of `--wait`, which had once passed the script's 200 s.
+**A fault that had alerted only weakly** was still lost: 1 of 12 on real processes, and 2 of 40 in a simulated cluster, with the same story of alerts, blindness and then health.
+Its rate was handed over, but not the evidence against it. So the heir started from none, and went on learning the fault's errors, with half the memory of the old collector.
+A baseline now carries that evidence, an inherited rate has the whole memory, and a line is not calm while its rate is suspect. `TestARiseOfRareErrorsAlertsWheneverItsLineMoves` covers onsets before, in and after a move.

@@ -10,4 +10,4 @@ Found by the tester of the collector.
 
 **Test.** `TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault`.
 
-**Cost.** None. The successors still take their seats, since their probes are samples.
+**Cost.** None. Such successors now [wait for their pollers](bug-successors-seated-without-pollers.md) too.

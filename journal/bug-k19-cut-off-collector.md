@@ -10,4 +10,4 @@ Found by the project's own audit and notes.
 
 **Test.** `TestTheNetworkWorksOnlyIfAMajorityOfAggregatorsAnswer`.
 
-**Cost.** A collector that reaches that majority, has its link and its routes, and hears no line still blames the lines. It sees just what it would see if they were all dead, so no rule of its own can tell the two apart. The rest of its committee outvotes it. The majority counts non-voters too, since a collector is not told who votes.
+**Cost.** A collector that reaches that majority, has its link and its routes, and hears no line still blames the lines. It sees just what it would see if they were all dead, so no rule of its own can tell the two apart. The rest of its committee outvotes it.

@@ -1,18 +1,30 @@
-# A fault that never alerted is learnt as normal (K6)
+# A fault that never alerted was learnt as normal (K6)
 
-Found by the project's own audit and notes. It has three parts.
+Found by the project's own audit and notes.
 
-| the fault begins | state |
+**How it showed.** On real processes, all three collectors lost their disks, and two lines fell from 20 dB to 8 before they were learnt again. Both read healthy for good.
+A tenfold rise of rare errors, which takes longer to find than a move does, was lost in the same way on 2 of 8 lines that moved.
+
+**Cause.** Only faulty and blind lines' baselines were handed over. A line that was always at 8 dB and one that fell there before the first samples give the same samples.
+
+**Fix.** The log keeps a *reserve* of every healthy line's baselines, on which a majority of its committee agrees. Each new collector compares what it learns with that.
+
+| choice | why |
 | --- | --- |
-| On a slowly polled metric, just after a move | Fixed unless `--warm-up` is shortened: a step waits for 22 polls. `TestAMoveWaitsForAMetricThatIsPolledEveryTwentyMinutes` shows it. |
-| After a move, and a restore undoes the move | Fixed for 7 days after the move: the earlier collectors [keep the baselines](bug-ops-restore-ends-fault-of-added-line.md). Collectors that have none still learn the fault, as in the next row. |
-| While most of the committee is learning again, after losing its disks | **Open.** `TestKnownIssueAFaultThatBeginsWhileALineIsRelearntIsLearntAsNormal` shows it. |
+| The heir keeps its own baseline where the two are alike | Testing against the reserve from the start would make each move to collectors with other delays or noise a source of false alerts. |
+| While they differ it gives no verdict, and takes the reserve only if the others cannot judge the line | A wrong vote would help liars. A missing one does not. |
+| A delay's reserve counts only for a collector that has measured that level | Liars can blind a line by silence. A newcomer that is further away would then accuse it, and make their majority. |
+| A poll waits for every member | Liars who answered first could otherwise spoil the agreement, and erase the reserve. |
+| It is stored by name | A line that is added again has a new id. |
+| An old reserve counts as a gap does | It carries the range over which the line has drifted, and a level that it has improved from. |
 
-**Why the last is open.** A line that was always at 8 dB and one that fell there before the first samples give the same samples. Only a copy of the lost baseline can tell them apart.
-A minority may have one, but liars could claim the same, and so blind any line.
+**Test.** `TestAFaultThatBeginsWhileALineIsRelearntAlerts`, `TestADelayThatRisesWhileALineIsRelearntAlerts`, `TestARiseOfRareErrorsAlertsWheneverItsLineMoves` and `TestLiarsCannotChooseAReserve`.
+`TestSuccessorsThatAreFurtherFromTheLinesRaiseNoAlert`, `TestSuccessorsWhosePollersReadOtherLevelsKeepTheirOwn` and `TestAnAcceptedLevelOutlivesTheLossOfEveryBaseline` hold the other side.
+On real processes, the two lines alerted 8 and 9 windows after their falls.
 
-The cure is a copy of every healthy line's baselines in the log, renewed as they drift. That is an estimated 100 MB at full size. It was not built.
+**What failed on the way.** At first only verdicts above the cut were withheld. A weak one passed, and the line read healthy for two windows just before it alerted.
 
-**A fault that is slow to find.** Ten times as many rare errors took 60 windows to alert, and a move takes about 45. With no active fault nothing is handed over, and the heirs learn the new rate.
-It showed on 2 of 8 lines that moved in a run on real processes, one of which had alerted for three windows. It is **open**: `TestKnownIssueAFaultThatIsSlowerToFindThanAMoveIsLearntAsNormal`.
-Handing over the baselines of every line that moves would cure it. That was not tried.
+**Cost.** A new kind of command, 880. About 0.6 KB of store and backup for a line with three metrics, before compression: an estimated 1.2 GB at full size.
+Each aggregator asks up to 8 committees a window about 64 lines, and commits what has changed. Full size was not measured.
+
+**What is left.** A line has no reserve until a round has reached it, after it was first learnt or accepted. A delay that rose before any new collector measured the line cannot be told from a longer way to it.

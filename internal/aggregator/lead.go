@@ -168,7 +168,7 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 func (s *Server) members(head *state.Head) []state.Aggregator {
 	var members []state.Aggregator
 	for _, m := range s.raftLog.Status().Members {
-		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.CommandLevel()}
+		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.CommandLevel(), NonVoter: !m.Voter}
 		if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
 			member.Level = head.Aggregators[i].Level
 		}

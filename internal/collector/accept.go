@@ -61,6 +61,10 @@ func (c *Collector) acceptLine(line int, faulty bool) {
 	delete(c.doubts, name)
 	delete(c.rechecks, name)
 	delete(c.pending, name)
+	if c.comparisons.departed(name) { // What it learnt during the change may not be the present level.
+		c.detector.Relearn(line)
+	}
+	delete(c.comparisons, name)
 	c.unsaved = true
 	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !c.detector.Accept(line)}
 	// Baselines that were inherited, or are being rechecked, do not show which metric the change was in.

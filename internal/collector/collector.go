@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -55,6 +57,8 @@ type Collector struct {
 	lineTable    lineTable
 	doubts       doubts
 	rechecks     rechecks
+	comparisons  comparisons
+	fed          map[string]bool // the metrics of which a line under comparison has had samples
 	pending      acceptances
 	absent       absences
 	running      time.Time // since when, by the cluster's time
@@ -66,6 +70,7 @@ type Collector struct {
 	generation   int32 // grows whenever the lines change
 	accepted     int64 // the serial of the last acceptance acted on
 	stats        stats
+	unfedWarning rate.Sometimes
 	saveFailures uint64
 	saveFailing  bool // the last save failed
 }
@@ -79,6 +84,9 @@ func New(config Config) (*Collector, error) {
 		assigned: make(chan struct{}, 1),
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
+
+		fed:          map[string]bool{},
+		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)

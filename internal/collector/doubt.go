@@ -19,6 +19,8 @@ import (
 // Where nobody can say what was expected, it waits for the line to improve
 // (improve.go), for an operator to accept it, or for the others to see it recover.
 //
+// A fault that the cluster has not found shows only against the line's reserve (reserve.go).
+//
 // A line that is not in doubt keeps its own baselines, whatever the cluster says. After a start it is rechecked (recheck.go).
 
 // A stage is how far a collector can judge a line in doubt.
@@ -63,10 +65,12 @@ type doubt struct {
 	askAt     int64           // the first window in which to ask for its baselines
 	inherited bool            // some baseline came from its committee
 	complete  bool            // and it needs no other
+	earlier   bool            // they are its reserve, which does not say where the fault is
 	expected  []wire.Baseline // those that are on trial
 
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
+	blamed     []string          // the metrics that its fault is said to be in
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
 	unreached  int               // windows for which it has never answered
@@ -85,7 +89,7 @@ func clearFault(value float64) bool {
 // withhold returns a window's p-values, by line table index, without those that
 // cannot be trusted. The caller holds the lock.
 func (c *Collector) withhold(window int64, found []float64) []float64 {
-	if len(c.doubts)+len(c.rechecks)+len(c.pending) == 0 {
+	if len(c.doubts)+len(c.rechecks)+len(c.pending)+len(c.comparisons) == 0 {
 		return found
 	}
 	values := slices.Clone(found)
@@ -104,6 +108,7 @@ func (c *Collector) withhold(window int64, found []float64) []float64 {
 		d.worse = outlier // Unless reconsider finds otherwise.
 	}
 	c.withholdUnchecked(found, values)
+	c.withholdDeparted(values)
 	c.withholdAccepted(values)
 	return values
 }
@@ -202,6 +207,9 @@ func (c *Collector) stillDeparted(line int, d *doubt) bool {
 	own := c.detector.Baselines(line)
 	return slices.ContainsFunc(d.expected, func(b wire.Baseline) bool {
 		level, ok := levelOf(own, b.Metric)
+		if d.earlier {
+			b.Now = level.Now
+		}
 		return ok && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
 	})
 }
@@ -218,9 +226,9 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 		c.recheckUnseen(line)
 	case clearFault(d.p) && len(levels)+len(d.baselines) == 0: // The fault is past a limit, and needs no baseline.
 		d.stage = witnessing
-	case d.relearning && judge.improved(d.baselines, levels, usual) && !c.detector.Learning(line, longestPoll):
+	case d.relearning && judge.improved(d, levels, usual) && !c.detector.Learning(line, longestPoll):
 		return true
-	case !d.relearning && judge.improved(d.baselines, levels, now):
+	case !d.relearning && judge.improved(d, levels, now):
 		d.relearning, d.worse = true, false
 		c.detector.Relearn(line)
 	case !d.relearning || len(levels) >= len(d.baselines) && !c.detector.Learning(line, longestPoll):
@@ -246,7 +254,7 @@ func (c *Collector) healthyLevels(metric string) (all []float64) {
 // withheld counts the lines that the collector cannot call healthy. The caller holds the lock.
 func (c *Collector) withheld() (lines int) {
 	for _, name := range c.lineTable.lines {
-		if !c.doubts[name].vouches() || c.rechecks.holds(name) {
+		if !c.doubts[name].vouches() || c.rechecks.holds(name) || c.comparisons.departed(name) {
 			lines++
 		}
 	}

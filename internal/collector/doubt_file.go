@@ -23,11 +23,13 @@ type savedDoubts struct {
 	// Accepted is the serial of the last acceptance that the baselines reflect.
 	Accepted int64 `json:"accepted"`
 	// Untried lists, in order, the lines that have no known fault.
-	Untried  []string                `json:"untried,omitempty"`
-	Doubted  map[string]*savedDoubt  `json:"doubted,omitempty"`
-	Rechecks map[string]savedRecheck `json:"rechecks,omitempty"`
-	Pending  acceptances             `json:"pending,omitempty"`
-	Absent   absences                `json:"absent,omitempty"`
+	Untried []string `json:"untried,omitempty"`
+	// Uncompared lists those that have yet to be compared with their reserves.
+	Uncompared []string                `json:"uncompared,omitempty"`
+	Doubted    map[string]*savedDoubt  `json:"doubted,omitempty"`
+	Rechecks   map[string]savedRecheck `json:"rechecks,omitempty"`
+	Pending    acceptances             `json:"pending,omitempty"`
+	Absent     absences                `json:"absent,omitempty"`
 }
 
 // A savedDoubt that is neither Witness nor Trying is unsure.
@@ -36,8 +38,10 @@ type savedDoubt struct {
 	Trying     bool              `json:"trying,omitempty"`
 	Inherited  bool              `json:"inherited,omitempty"`
 	Complete   bool              `json:"complete,omitempty"`
+	Earlier    bool              `json:"earlier,omitempty"`
 	Expected   []wire.Baseline   `json:"expected,omitempty"`
 	Levels     []detect.Baseline `json:"levels,omitempty"`
+	Blamed     []string          `json:"blamed,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
 }
 
@@ -65,10 +69,11 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.expected, d.baselines, d.relearning}
+			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning}
 		}
 	}
 	slices.Sort(s.Untried)
+	s.Uncompared = slices.Sorted(maps.Keys(c.comparisons))
 	return s
 }
 
@@ -93,8 +98,10 @@ func (s savedDoubts) about(baselines uint32, accepted *int64) *savedDoubts {
 func (c *Collector) restoreDoubts(s *savedDoubts) {
 	lines := c.detector.Lines()
 	c.doubts, c.rechecks, c.pending, c.absent = doubts{}, rechecks{}, acceptances{}, absences{}
+	c.comparisons = comparisons{}
 	if s == nil {
 		for _, name := range lines {
+			c.comparisons[name] = new(comparison)
 			c.doubts[name], c.accepted = &doubt{inherited: true}, unknownSerial
 		}
 		return
@@ -102,6 +109,9 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 	c.accepted = s.Accepted
 	maps.Copy(c.pending, s.Pending)
 	maps.Copy(c.absent, s.Absent)
+	for _, name := range s.Uncompared {
+		c.comparisons[name] = new(comparison)
+	}
 	for name, saved := range s.Rechecks {
 		r := &recheck{need: saved.Need, unseen: saved.Unseen, faulty: true}
 		for metric, last := range saved.Awaited {
@@ -119,12 +129,12 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 		}
 	}
 	for _, line := range c.detector.Lost() {
-		c.doubts[lines[line]] = new(doubt)
+		c.doubts[lines[line]], c.comparisons[lines[line]] = new(doubt), new(comparison)
 	}
 }
 
 func (s *savedDoubt) restored() *doubt {
-	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, expected: s.Expected, baselines: s.Levels, relearning: s.Relearning}
+	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning}
 	if s.Witness {
 		d.stage = witnessing
 	} else if s.Trying {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -210,5 +211,17 @@ func TestAnotherMetricsImprovementIsNoRepair(t *testing.T) {
 		b.feedLevels(60, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 30.5})
 		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3, `\?+`)
 		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 20.5}), 3, `\?+\.+`)
+	})
+}
+
+// The baselines are lost, and the fault's level is no worse than that of a healthy long line.
+func TestAnImprovementOfAnOrdinaryLevelEndsNoFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, long := newBenchOn(t, "", nil), levels{"snr_margin_db": 8.5, "rtt_ms": 30.5}
+		b.tell(troubleOf(l3, l3))
+		b.feedLevels(60, long, long)
+		if got := story(b.feedLevels(60, long, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3); strings.Contains(got, ".") {
+			t.Errorf("a line that had fallen to 8 dB, and gets a shorter route, reads %s", got)
+		}
 	})
 }

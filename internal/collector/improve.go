@@ -41,26 +41,29 @@ func departed(b wire.Baseline, bad detect.Direction) bool {
 	if b.Alerting {
 		return math.Abs(move) > min(b.Noise, share)
 	}
-	return math.Abs(move) > max(b.Noise, share) && (bad != detect.High || move > 0) && (bad != detect.Low || move < 0)
+	return max(move-b.Above, -move-b.Below) > max(b.Noise, share) && (bad != detect.High || move > 0) && (bad != detect.Low || move < 0)
 }
 
 func now(l detect.Baseline) float64   { return l.Now }
 func usual(l detect.Baseline) float64 { return l.Usual }
 
-// improved reports whether some metric has moved from its old baseline for the better, and none for the worse.
-// Nobody knows which metric the fault is in, so none may have stayed far worse than all other lines either.
-func (j *levelJudge) improved(before, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
-	for _, old := range before {
+// improved reports whether the metric of an unsure line's fault has moved from its old baseline for the better, and none for the worse.
+// None may have stayed far worse than all other lines either. If nobody has said which of several metrics that is, it must have been worse than on all of those.
+func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
+	for _, old := range d.baselines {
+		blamed := slices.Contains(d.blamed, old.Metric)
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
 		switch {
 		case !ok || !sameUnits(old, level):
 		case math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
-			if below, above := j.beyond(old); below && level.Bad != detect.High || above && level.Bad != detect.Low {
+			if below, above := j.beyond(old); blamed || below && level.Bad != detect.High || above && level.Bad != detect.Low {
 				return false
 			}
 		case j.better(level, from, to):
-			better = true
+			least, _, most := j.usual(old.Metric)
+			worst := to > from && from < least-old.Noise || to < from && from > most+old.Noise
+			better = better || blamed || len(d.blamed) == 0 && (len(d.baselines) == 1 || worst)
 		default:
 			return false
 		}

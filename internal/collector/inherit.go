@@ -61,7 +61,9 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 		c.takeDisputes(lines, message.Disputed)
 	}
 	for position, name := range lines {
-		if expected, ok := message.Answers[uint32(position)]; ok {
+		if expected, ok := message.Answers[uint32(position)]; ok && message.Reserve {
+			c.takeReserve(name, expected)
+		} else if ok {
 			c.inherit(name, expected)
 		}
 	}
@@ -77,14 +79,16 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 	line := c.lineTable.index[name]
 	own, worked := c.detector.Baselines(line), c.detector.Worked(line)
 	if !expected.Complete && (len(expected.Baselines)+len(expected.Worked) == 0 || d.vouches()) {
-		d.askAt += askAgainIfUnknown
+		if d.askAt += askAgainIfUnknown; len(expected.Blamed) > 0 && d.stage == unsure {
+			d.blamed, c.unsaved = expected.Blamed, true
+		}
 		return
 	}
 	wasUnsure := d.stage == unsure
 	if wasUnsure {
 		*d = doubt{stage: trying, heard: true, returned: d.returned}
 	}
-	d.askAt, d.complete = never, expected.Complete
+	d.askAt, d.complete, d.earlier = never, expected.Complete, expected.Earlier
 	var awaited []string
 	for _, b := range expected.Baselines {
 		// A collector that sees the fault by its own baseline keeps that. One that saw the line well needs no spare.
@@ -93,7 +97,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
 			continue
 		}
-		if wasUnsure {
+		if c.comparisons.drop(name, b); wasUnsure {
 			d.expected = append(d.expected, b)
 		}
 		if d.inherited = true; b.Alerting {
@@ -124,14 +128,14 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 func fromWire(b wire.Baseline) detect.Baseline {
 	return detect.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
+		Evidence: b.Evidence, Below: b.Below, Above: b.Above, Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
 	}
 }
 
 func toWire(b detect.Baseline) wire.Baseline {
 	return wire.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped,
+		Evidence: b.Evidence, Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped,
 	}
 }
 
@@ -152,11 +156,15 @@ func (c *Collector) offer(question wire.Handover, lines []string) *wire.Handover
 		}
 		// A line that is being learnt may have a fault that this collector has yet to take in. It will be asked again.
 		d := c.doubts[lines[position]]
-		return d != nil && d.stage == learning && !news.onlyBlind(c.lineTable.index[lines[position]])
+		return d != nil && d.stage == learning && !news.onlyBlind(c.lineTable.index[lines[position]]) || c.comparisons.departed(lines[position])
 	})
 	for _, position := range asked {
 		line := c.lineTable.index[lines[position]]
-		answer.Answers[position] = c.expected(line, last != nil && clearFault(last[line]))
+		if question.Reserve {
+			answer.Answers[position] = c.reserveOf(line)
+		} else {
+			answer.Answers[position] = c.expected(line, last != nil && clearFault(last[line]))
+		}
 	}
 	for len(asked) > 0 && len(answer.Frame()) > wire.MaxHandoverSize {
 		for _, position := range asked[len(asked)/2:] {

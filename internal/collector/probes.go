@@ -39,11 +39,12 @@ func (h *probeHost) Targets() (lines, addresses []string, changed bool) {
 	return r.lines, r.addresses(), true
 }
 
-// Reachable reports whether the machines of a majority of the aggregators answer, since fewer may be
+// Reachable reports whether the machines of a majority of the voters answer, since fewer may be
 // cut off with the collector. A refusal shows the network as well as a connection does.
 // In a storm the whole fleet asks, so it begins with a bare majority: the last one that answered.
 func (h *probeHost) Reachable(ctx context.Context) bool {
-	all := h.currentLineTable().assignment.Aggregators
+	a := h.currentLineTable().assignment
+	all := slices.DeleteFunc(slices.Clone(a.Aggregators), func(address string) bool { return slices.Contains(a.NonVoters, address) })
 	usual := func(address string) bool { return slices.Contains(h.answered, address) }
 	others := func(address string) bool { return !usual(address) }
 	order := append(slices.DeleteFunc(slices.Clone(all), others), slices.DeleteFunc(slices.Clone(all), usual)...)

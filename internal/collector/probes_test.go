@@ -78,3 +78,16 @@ func TestARepeatedCheckAsksABareMajorityAndDoesNotWait(t *testing.T) {
 		}
 	})
 }
+
+func TestTheCheckOfTheNetworkCountsOnlyVoters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for states, want := range map[string]bool{"USSUU": false, "UUSSS": true} {
+			m := &machines{states: states}
+			h := m.host()
+			h.lineTable.assignment.NonVoters = []string{"d", "e"}
+			if got, _, _ := m.ask(h); got != want {
+				t.Errorf("%s, of which the last two do not vote: reachable is %v", states, got)
+			}
+		}
+	})
+}

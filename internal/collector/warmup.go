@@ -3,6 +3,7 @@ package collector
 import (
 	"math"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -30,9 +31,18 @@ func (c *Collector) reportWarmup() {
 	values := last.values()
 	var unready fdr.Report
 	for position, name := range next.Lines {
-		switch line, d := c.lineTable.index[name], c.doubts[name]; {
+		line, d := c.lineTable.index[name], c.doubts[name]
+		unfed, comparing := c.lacks(name)
+		switch {
 		case d != nil && d.stage != learning && d.p > 0: // It is faulty and has samples. Waiting would not show it healthy.
-		case c.detector.Learning(line, longestPoll):
+		case unfed != "":
+			unready.NoData = append(unready.NoData, uint32(position))
+			if c.comparisons[name].windows > detect.WarmUp {
+				c.unfedWarning.Do(func() {
+					c.logger.Warn("a change waits for a metric that other collectors test: start its poller here, or ignore it in the config", "metric", unfed, "line", name)
+				})
+			}
+		case comparing || c.detector.Learning(line, longestPoll):
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
 		case math.IsNaN(values[line]):
 			unready.NoData = append(unready.NoData, uint32(position))

@@ -59,6 +59,9 @@ func (c *Collector) rewind(window int64) {
 			d.askAt = min(d.askAt, window)
 		}
 	}
+	for _, k := range c.comparisons {
+		k.askAt = min(k.askAt, window)
+	}
 	// Serials follow the time. Only a restore sets it back this far, and that undoes the acceptance.
 	if now := c.now(); c.accepted > now.Add(clock.MostSetBack).UnixMilli() {
 		c.accepted = now.UnixMilli()
@@ -122,6 +125,7 @@ func (c *Collector) learn(window int64) {
 	c.acceptPolled()
 	c.reconsider(window)
 	c.recheck()
+	c.compare(window)
 	c.reportWarmup()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

@@ -1089,6 +1089,8 @@ components:
             window_ms: {type: integer, format: int64}
             lag_ms: {type: integer, format: int64}
             senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
+            non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
+            reserves: {type: boolean, description: "The cluster keeps healthy lines' baselines, for collectors that report in frames."}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}
             next: {$ref: '#/components/schemas/Duty'}

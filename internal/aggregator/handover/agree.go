@@ -95,6 +95,7 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
+	m.Evidence = fdr.Ascending(offered, func(b wire.Baseline) float64 { return b.Evidence })[len(offered)-majority]
 	rate, _ := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Rate })
 	alerting, stopped, rated, readings := 0, 0, 0, map[string]int{}
 	for _, b := range offered {
@@ -115,5 +116,5 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	}
 	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
 	// Only its rate may show a fault in rare errors.
-	return m, agreed && spread <= near && (rated >= majority || !m.Alerting)
+	return m, agreed && spread <= near && (rated >= majority || !m.Alerting && m.Evidence == 0)
 }

@@ -92,3 +92,29 @@ func TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt(t *testing.T) {
 		}
 	}
 }
+
+// A reserve is close to what honest members say, or is what it was. Liars cannot erase it, nor have its metric not waited for.
+func TestLiarsCannotChooseAReserve(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		majority := rapid.IntRange(2, 11).Draw(t, "majority")
+		liars := rapid.IntRange(1, majority-1).Draw(t, "liars")
+		honest := rapid.IntRange(majority-liars, 2*majority-1-liars).Draw(t, "honest")
+		truth := wire.Baseline{Metric: "snr", Usual: 30, Noise: 0.3, Below: 1}
+		answers := slices.Repeat([]wire.Expected{{Complete: true, Baselines: []wire.Baseline{truth}}}, honest)
+		lies := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) wire.Baseline {
+			return wire.Baseline{
+				Metric: rapid.SampledFrom([]string{"snr", "other"}).Draw(t, "metric"), Usual: rapid.SampledFrom([]float64{3, 30, 60}).Draw(t, "usual"),
+				Noise: rapid.SampledFrom([]float64{0, 0.3, 1e30}).Draw(t, "noise"), Below: rapid.SampledFrom([]float64{0, 1e30}).Draw(t, "below"),
+				Unknown: rapid.Bool().Draw(t, "unknown"), Stopped: rapid.Bool().Draw(t, "stopped"), Alerting: rapid.Bool().Draw(t, "alerting"),
+			}
+		}), 0, 3)
+		shared := lies.Draw(t, "shared lie")
+		for range liars {
+			answers = append(answers, wire.Expected{Complete: true, Baselines: rapid.OneOf(rapid.Just(shared), lies).Draw(t, "lie")})
+		}
+		got := agreeOnReserve(answers, majority, len(answers) == 2*majority-1, []wire.Baseline{truth}).Baselines
+		if len(got) != 1 || got[0].Usual != 30 || got[0].Noise != 0.3 || got[0].Below != 1 || got[0].Stopped || got[0].Alerting {
+			t.Fatalf("%d honest members and %d liars gave %+v", honest, liars, got)
+		}
+	})
+}

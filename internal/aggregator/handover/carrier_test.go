@@ -166,6 +166,16 @@ func (c *carrier) stopAll() {
 	}
 }
 
+// forget stops the collectors, and has the cluster drop all that it knows of the lines, which are about to get other levels.
+func (c *carrier) forget(lines int) {
+	c.stopAll()
+	var all client.Acceptance
+	for id := range lines {
+		all.Lines = append(all.Lines, fmt.Sprint("line-", id))
+	}
+	must.Do(c.operator.Accept(c.t.Context(), all))
+}
+
 // next reads the next window: its alerts and its blind lines.
 func (c *carrier) next() (alerts, blind []string) {
 	c.window++
@@ -201,19 +211,25 @@ func (c *carrier) expect(windows int, alerting, blind, well []string) {
 	}
 }
 
-// change carries a change through within a number of windows, in each of which every fault must alert.
-func (c *carrier) change(request client.ChangeRequest, most int) {
-	c.t.Helper()
+// begin asks for a change, starts the collectors that it enrols, and returns the number of steps planned.
+func (c *carrier) begin(request client.ChangeRequest) int {
 	request.AcceptRisks = true // These fleets are too small to be safe.
 	plan := must.Get(c.operator.Change(c.t.Context(), request))
 	must.Do(must.Get(folder.LoadOperator(c.Dir)).WriteCollectors(plan.Enrolled))
 	for _, name := range plan.Enrolled {
 		c.start(name)
 	}
+	return plan.Steps
+}
+
+// change carries a change through within a number of windows, in each of which every fault must alert.
+func (c *carrier) change(request client.ChangeRequest, most int) {
+	c.t.Helper()
+	steps := c.begin(request)
 	for took := 0; ; took += 5 {
 		progress := must.Get(c.operator.Progress(c.t.Context()))
 		if progress.Done {
-			c.t.Logf("%d steps were planned, and they took %d windows", plan.Steps, took)
+			c.t.Logf("%d steps were planned, and they took %d windows", steps, took)
 			return
 		} else if took > most {
 			c.t.Fatalf("after %d windows: %+v", took, progress)

@@ -8,6 +8,8 @@
 //  2. It takes what a majority agree on (agree.go), and commits that to the log.
 //  3. A collector that is new to such a line asks any aggregator, and is answered from the log.
 //
+// Healthy lines' baselines take the same steps when there is time, and are kept as a reserve (reserve.go).
+//
 // Nothing but step 2's commit needs to last. If an aggregator fails, the lines
 // are still owed, and another asks.
 package handover
@@ -37,7 +39,8 @@ const earlyEvery = 4
 type urgency int
 
 const (
-	afterEarly urgency = iota
+	forReserve urgency = iota
+	afterEarly
 	forLasting
 	inTurn
 )
@@ -68,6 +71,8 @@ type Exchange struct {
 	polls map[int]*poll // by committee
 	// early has the lines whose last answer here was early, and the window of its question. Only Run uses it.
 	early map[uint32]int64
+	// rounds says, by committee, how far the renewal of its reserves has come. Only Run uses it.
+	rounds map[int]*round
 }
 
 // A poll is a question to a committee, and its answers so far.
@@ -83,7 +88,7 @@ type poll struct {
 
 // New returns an Exchange that asks nothing until it runs.
 func New(config Config) *Exchange {
-	return &Exchange{Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}}
+	return &Exchange{Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}, rounds: map[int]*round{}}
 }
 
 // Run closes and opens polls after each window, until ctx ends.
@@ -93,11 +98,11 @@ func (x *Exchange) Run(ctx context.Context) {
 		if err != nil || x.Yield(ctx) != nil {
 			return
 		}
-		for _, command := range x.close(head) {
+		for _, command := range x.settle(head) {
 			// Whatever is lost here is still owed, and is asked for again.
 			limited, cancel := context.WithTimeout(ctx, wire.Deadline)
 			if _, err := x.Submit(limited, command); err != nil {
-				x.Logger.Debug("baselines were not kept", "lines", len(command.Lines), "error", err)
+				x.Logger.Debug("baselines were not kept", "error", err)
 			}
 			cancel()
 		}
@@ -105,6 +110,7 @@ func (x *Exchange) Run(ctx context.Context) {
 		if head.Current != nil {
 			x.open(head, last)
 			x.openUrgent(head)
+			x.openReserves(head)
 		}
 		last = head.Last
 	}
@@ -179,22 +185,31 @@ func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why 
 		return false
 	}
 	x.polls[committee] = &poll{
-		question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: positions},
+		question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: positions, Reserve: why == forReserve},
 		head:     head, closes: time.Now().Add(answerWindows*head.Schedule.Window + answerTime), urgency: why,
 		answers: make([]map[uint32]wire.Expected, len(head.Current.Committees[committee].Members)),
 	}
 	return true
 }
 
-// close ends the polls that are answered or out of time, and returns what they settled.
+// settle ends the polls that are over, and returns the commands that keep their results.
+func (x *Exchange) settle(head *state.Head) (commands []state.Command) {
+	for _, command := range x.close(head) {
+		commands = append(commands, command)
+	}
+	if command := x.closeReserves(head); len(command.Lines) > 0 {
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+// close ends the polls about faulty and blind lines that are answered or out of time, and returns what they settled.
 func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 	for c, p := range x.snapshot() {
-		if p.head.Revision == head.Revision && time.Now().Before(p.closes) && !p.answered(head, c) {
+		if p.urgency == forReserve || p.open(head) && !p.answered(head, c) {
 			continue
 		}
-		x.mu.Lock()
-		delete(x.polls, c)
-		x.mu.Unlock()
+		x.end(c)
 		for _, position := range p.question.Asked {
 			expected, settled := p.result(head, c, position)
 			line := p.head.Current.Committees[c].Lines[position]
@@ -228,9 +243,20 @@ func (x *Exchange) snapshot() map[int]*poll {
 	return polls
 }
 
+func (x *Exchange) end(committee int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	delete(x.polls, committee)
+}
+
+// open reports whether more answers may come.
+func (p *poll) open(head *state.Head) bool {
+	return p.head.Revision == head.Revision && time.Now().Before(p.closes) && bits.OnesCount64(p.heard) < len(p.answers)
+}
+
 // answered reports whether more answers would add nothing.
 func (p *poll) answered(head *state.Head, committee int) bool {
-	return bits.OnesCount64(p.heard) == len(p.answers) || !slices.ContainsFunc(p.question.Asked, func(position uint32) bool {
+	return !slices.ContainsFunc(p.question.Asked, func(position uint32) bool {
 		expected, _ := p.result(head, committee, position)
 		return !expected.Complete
 	})
@@ -242,8 +268,14 @@ func (p *poll) result(head *state.Head, committee int, position uint32) (_ wire.
 	if p.heard == 0 || p.head.Revision != head.Revision {
 		return wire.Expected{}, false
 	}
-	var complete []wire.Expected
-	silent, excluded := 0, head.Excluded(head.Current, committee)
+	complete, silent := p.said(head, committee, position)
+	majority := head.Current.Merger.Need()
+	return agree(complete, majority), len(complete) >= majority || len(complete)+silent < majority
+}
+
+// said returns the complete answers about one line, and how many members gave no answer.
+func (p *poll) said(head *state.Head, committee int, position uint32) (complete []wire.Expected, silent int) {
+	excluded := head.Excluded(head.Current, committee)
 	for seat, answers := range p.answers {
 		switch answer, answered := answers[position]; {
 		case excluded>>seat&1 == 1:
@@ -253,8 +285,7 @@ func (p *poll) result(head *state.Head, committee int, position uint32) (_ wire.
 			complete = append(complete, answer)
 		}
 	}
-	majority := head.Current.Merger.Need()
-	return agree(complete, majority), len(complete) >= majority || len(complete)+silent < majority
+	return complete, silent
 }
 
 // Question implements ingest.Handovers.
@@ -299,7 +330,7 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	if head.Next != nil && head.Next.Number == question.Epoch {
 		active = head.Next
 	}
-	c, _, seated := active.Seat(collector)
+	c, seat, seated := active.Seat(collector)
 	if !seated || active.Number != question.Epoch {
 		return nil
 	}
@@ -309,17 +340,35 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	for i, position := range asked {
 		lines[i] = own[position]
 	}
+	reply := question.Reply()
+	if question.Reserve {
+		members := checksum(active.Committees[c].Members)
+		for i, position := range asked {
+			if reserve, ok := x.reserve(head, active, lines[i]); ok {
+				reserve.Own = reserve.Members == members && reserve.Seats>>seat&1 == 1
+				reply.Answers[position] = reserve.Expected
+			}
+		}
+		return reply
+	}
 	found, err := x.Store.Expected(head, lines)
 	if err != nil {
 		x.Logger.Warn("cannot read baselines", "error", err)
 	}
-	reply := question.Reply()
 	if question.Disputes {
 		reply.Disputed, reply.Disputes = x.disputed(head, active, c)
 	}
 	for i, position := range asked {
-		switch expected, ok := found[lines[i]]; {
-		case err == nil && !expected.Complete && len(expected.Baselines) == 0 && needsNone(head, lines[i]):
+		expected, ok := found[lines[i]]
+		unknown := err == nil && !expected.Complete && len(expected.Baselines) == 0
+		if unknown && head.Faults.Has(lines[i]) && !needsNone(head, lines[i]) {
+			if earlier := x.earlier(head, active, lines[i]); earlier.Earlier && (ok || orphaned(head, lines[i])) || len(earlier.Blamed) > 0 {
+				reply.Answers[position] = earlier
+				continue
+			}
+		}
+		switch {
+		case unknown && needsNone(head, lines[i]):
 			reply.Answers[position] = wire.Expected{Complete: true, Worked: expected.Worked}
 		case ok:
 			// The line may be alerting for a later fault, on a metric that an early answer lacks.
@@ -334,5 +383,8 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 // needsNone reports whether a line with no baselines in the log may be learnt afresh: it was
 // well when it was last seen, and nobody is left to hand it over. Waiting for it to improve would never end.
 func needsNone(head *state.Head, line uint32) bool {
-	return head.Faults.Mended(line) && head.Faults.Blind(line) && head.Next == nil
+	return head.Faults.Mended(line) && orphaned(head, line)
 }
+
+// orphaned reports whether a line's own collectors cannot judge it, and no others are coming.
+func orphaned(head *state.Head, line uint32) bool { return head.Faults.Blind(line) && head.Next == nil }

@@ -249,8 +249,7 @@ func onTrial(t *testing.T, test func(*trial)) {
 			onCarrier(t, simcluster.Config{Lines: trialLines, Collectors: 6}, oneMetric, 1, 0, func(c *carrier) {
 				r := &trial{carrier: c, random: rand.New(rand.NewPCG(seedOr(0), seed)), stories: make([]string, trialLines), check: func(int) {}}
 				c.set(telemetry.Healthy, c.faulty...)
-				c.stopAll()
-				must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: c.faulty}))
+				c.forget(trialLines)
 				c.model, c.config, c.data = r.poll, detect.Config{}, map[string]string{}
 				for _, name := range r.running() {
 					r.startOn(name, c.t.TempDir())

@@ -48,10 +48,12 @@ func TestASecondFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
 	})
 }
 
-// Neither fault lasts long enough to be handed over.
+// Neither fault lasts long enough to be handed over, and the acceptance has dropped their reserves.
 func TestOnlyALineThatKeptAlertingStaysBlindWithoutItsBaselines(t *testing.T) {
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 1, 1, func(c *carrier) {
 		once, twice := "line-1", "line-2"
+		must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: []string{once, twice}}))
+		c.skip(1)
 		c.set(telemetry.Collapse, once, twice)
 		c.expect(1, []string{once, twice}, c.off, nil)
 		c.set(telemetry.Healthy, once, twice)

@@ -13,9 +13,14 @@ import (
 func (c caller) assignment() *wire.Assignment {
 	h := c.head
 	a := &wire.Assignment{
-		Duty: *c.duty(h.Current), Revision: h.Revision,
+		Duty: *c.duty(h.Current), Revision: h.Revision, Reserves: true,
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
 		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
+	}
+	for _, member := range h.Aggregators {
+		if member.NonVoter {
+			a.NonVoters = append(a.NonVoters, member.Address)
+		}
 	}
 	if h.Next != nil {
 		a.Next = c.duty(h.Next)

@@ -292,3 +292,16 @@ func TestARetiredCollectorCanReportLateUntilItsLastWindowIsFinal(t *testing.T) {
 		t.Errorf("once the window is final, it got %d %s", code, answer)
 	}
 }
+
+func TestAnAssignmentNamesTheAggregatorsThatDoNotVote(t *testing.T) {
+	r := newRig(t)
+	before := r.replica.Head()
+	members := slices.Clone(before.Aggregators)
+	members[4].NonVoter = true
+	r.replica.Must(t, &state.SetAggregators{Aggregators: members})
+	var got wire.Assignment
+	_, answer := r.request(r.me, http.MethodGet, "/v1/assignment", "")
+	if err := json.Unmarshal([]byte(answer), &got); err != nil || !slices.Equal(got.NonVoters, []string{members[4].Address}) || got.Revision == before.Revision {
+		t.Fatalf("revision %d has the non-voters %v", got.Revision, got.NonVoters)
+	}
+}

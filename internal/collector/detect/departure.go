@@ -156,7 +156,7 @@ func (t *sideTest) test(side int) float64 {
 		return 1
 	}
 	rated := 1.0
-	if t.m.quantity == impulses && !t.m.config.Tolerance.Stated {
+	if t.m.testsRate() {
 		rated = s.Baseline.Rate.test(t.m, s, t.values)
 	}
 	if !t.teaches && c.idle() && rated == 1 && t.harmless() {

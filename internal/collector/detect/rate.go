@@ -33,6 +33,8 @@ type errorRate struct {
 	Vouched        bool // another collector found it steady
 }
 
+func (m *metric) testsRate() bool { return m.quantity == impulses && !m.config.Tolerance.Stated }
+
 func (r *errorRate) known() bool {
 	return r.Seconds >= steadyFor && r.Errors >= max(steadyErrors, steadyRate*r.Seconds)
 }
@@ -43,6 +45,9 @@ func (r *errorRate) even() bool { return r.Spread <= steadySpread*r.Errors }
 func (r *errorRate) steady(m *metric) bool {
 	return r.held() || (m.even || r.Vouched) && r.known() && r.even()
 }
+
+// suspect reports whether the errors show a sign of a fault.
+func (r *errorRate) suspect() bool { return r.Fault >= signEvidence }
 
 // held reports whether the rate has alerted, and has not been found back.
 func (r *errorRate) held() bool { return r.Expected > 0 }
@@ -57,7 +62,7 @@ func (r *errorRate) perSecond(m *metric) float64 {
 
 // inheritedRate is one that another collector found steady.
 func inheritedRate(perSecond float64, alerting bool) errorRate {
-	seconds := float32(anchorMemory.Seconds() / 2)
+	seconds := float32(anchorMemory.Seconds())
 	errors := float32(min(perSecond, math.MaxUint32)) * seconds
 	r := errorRate{Errors: errors, Seconds: seconds, Spread: errors, Vouched: true}
 	if alerting {

@@ -46,7 +46,7 @@ func (d *Detector) Calm(line int) bool {
 		troubled := slices.ContainsFunc(s.Counts[:], func(c count) bool {
 			return m.counted() && !c.idle() && c.Clean < calmAfter || c.Clean == 0 && max(c.Steady, c.Bursty) >= episodeEvidence
 		})
-		if troubled || s.suspect() || s.away(m) {
+		if troubled || s.suspect() || s.away(m) || s.Baseline.Rate.suspect() {
 			return false
 		}
 	}

@@ -187,7 +187,7 @@ func (s *series) become(counter bool) {
 
 // inherit takes a baseline that was learnt elsewhere. It may be stale, unless the series was alerting.
 func (s *series) inherit(m *metric, b baseline, alerting bool) {
-	b.Least, b.Most, b.Stood = b.Anchor, b.Anchor, float32(anchorMemory.Seconds())
+	b.Stood = float32(anchorMemory.Seconds())
 	s.Baseline, s.Departed, s.Inherited = b, alerting, true
 	for _, side := range m.sides {
 		c := &s.Counts[side]

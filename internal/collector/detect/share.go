@@ -21,6 +21,10 @@ type Baseline struct {
 	Step, Strays float64
 	// Rate is the healthy number of errors a second, if they come one by one, or else 0.
 	Rate float64
+	// Evidence is the logarithm of the evidence that they have become more frequent, once that is a sign of a fault.
+	Evidence float64
+	// Below and Above are how far from Usual it has been while it was healthy.
+	Below, Above float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
 	// Stopped says that it has had no sample for longer than its verdict stands.
@@ -72,7 +76,8 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 		if b := &s.Baseline; b.Age >= WarmUp {
 			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
-			level.Rate = b.Rate.perSecond(m)
+			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
+			level.Below, level.Above = s.reach(m, level.Usual)
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -121,6 +126,14 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 // inheritedAge makes an inherited baseline a young one, which is given some room and adapts quickly.
 const inheritedAge = 2 * WarmUp
 
+func baselineFrom(l Baseline) baseline {
+	b := baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}
+	if b.Least, b.Most = l.Usual-l.Below, l.Usual+l.Above; l.Step > 0 {
+		b.Step, b.Steps = min(l.Step, MaxValue), trustedSteps
+	}
+	return b
+}
+
 // Inherit replaces the baseline of one of a line's metrics with another collector's,
 // and needs no warm-up. If it was alerting, it goes on until the line is back near Usual.
 // It takes none of a metric that the config ignores, or gives another kind.
@@ -136,13 +149,14 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	if !s.Reader.adopt(m, l.Reading) {
 		return false
 	}
+	own := s.Baseline.Rate
 	s.forget()
-	b := baseline{Level: l.Usual, Anchor: l.Usual, Last: l.Now, Noise: l.Noise, Wander: min(l.Wander, MaxValue), Age: inheritedAge}
-	if l.Step > 0 {
-		b.Step, b.Steps = min(l.Step, MaxValue), trustedSteps
-	}
-	if l.Rate > 0 && m.quantity == impulses && !m.config.Tolerance.Stated {
+	b := baselineFrom(l)
+	if l.Rate > 0 && m.testsRate() {
 		b.Rate = inheritedRate(l.Rate, l.Alerting)
+		b.Rate.Fault = max(b.Rate.Fault, own.Fault, float32(min(l.Evidence, mostEvidence)))
+	} else if own.Vouched { // The others may have learnt unlike parts of a fault.
+		b.Rate = own
 	}
 	s.inherit(m, b, l.Alerting)
 	for _, side := range m.sides {

@@ -63,6 +63,7 @@ func (a *Accept) applyWith(c *change, after func([]Acceptance) []Acceptance) ([]
 	h.Accepted = after(h.Accepted)
 	h.Revision++
 	c.markFaults(a.Lines, (*word).accept)
+	c.dropReserves(a.Lines)
 	return c.saveSetup()
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -18,8 +19,19 @@ type StageWithFaults struct{ Stage }
 func (*StageWithFaults) Kind() Kind { return 865 }
 
 func (s *StageWithFaults) apply(c *change) ([]byte, error) {
+	var distrusted []uint32 // by the epoch that this one replaces
+	if c.head.Current != nil {
+		distrusted = c.head.evacuating()
+	}
 	if _, err := s.Stage.apply(c); err != nil {
 		return nil, err
+	}
+	if c.head.Current != nil {
+		slices.Sort(distrusted)
+		lines := slices.DeleteFunc(c.head.evacuating(), func(line uint32) bool { _, done := slices.BinarySearch(distrusted, line); return done })
+		if err := c.distrust(lines); err != nil {
+			return nil, err
+		}
 	}
 	return nil, c.carryFaults()
 }

@@ -96,7 +96,8 @@ type Aggregator struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
 	// Level is the KnownCommandLevel of its build, when last heard.
-	Level int `json:"level"`
+	Level    int  `json:"level"`
+	NonVoter bool `json:"non_voter,omitempty"`
 }
 
 // Mark records an operator's act.

@@ -39,6 +39,10 @@ type Assignment struct {
 	LagMS    int64 `json:"lag_ms"`
 	// Senders is about how many collectors report to each aggregator.
 	Senders int `json:"senders,omitempty"`
+	// NonVoters lists those of the aggregators that have no vote.
+	NonVoters []string `json:"non_voters,omitempty"`
+	// Reserves says that the cluster keeps healthy lines' baselines, which a Handover can ask for.
+	Reserves bool `json:"reserves,omitempty"`
 	// Decided is the last window whose set and late list are final. Frames leave it to Status.
 	Decided int64 `json:"decided"`
 	// Revision grows whenever any assignment may have changed.

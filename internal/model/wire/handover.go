@@ -17,7 +17,7 @@ const (
 )
 
 // A Handover asks what is expected of some lines, or answers. An aggregator asks a
-// committee about its faulty and blind lines. A collector that is new to such a line asks an aggregator.
+// committee about its lines. A collector that is new to a line asks an aggregator.
 type Handover struct {
 	// Revision and Epoch name the assignment, and the duty in it, that the positions refer to.
 	Revision uint64 `json:"revision"`
@@ -28,6 +28,8 @@ type Handover struct {
 	Asked []uint32 `json:"asked,omitempty"`
 	// Answers is keyed by position. It may leave out lines that were asked about.
 	Answers map[uint32]Expected `json:"answers,omitempty"`
+	// Reserve says that the question, or its answer, is about the reserve: the baselines that the cluster keeps of healthy lines.
+	Reserve bool `json:"reserve,omitempty"`
 	// Disputes asks an aggregator which lines were contested in the last window. Its answer has their positions in Disputed, ascending.
 	Disputes bool     `json:"disputes,omitempty"`
 	Disputed []uint32 `json:"disputed,omitempty"`
@@ -48,6 +50,12 @@ type Expected struct {
 	Early bool `json:"early,omitempty"`
 	// Well says that the line's fault was one run of alerts, and that the last window saw it well. Only an aggregator's answer has it.
 	Well bool `json:"well,omitempty"`
+	// Own says that the asker measured these levels itself, before it lost them. Only a reserve has it.
+	Own bool `json:"own,omitempty"`
+	// Blamed names the metrics that were alerting when their baselines were dropped in an evacuation.
+	Blamed []string `json:"blamed,omitempty"`
+	// Earlier says that these are the line's reserve, from before its fault. They do not say which metric that is in.
+	Earlier bool `json:"earlier,omitempty"`
 }
 
 // Baseline is one metric's healthy level, in the metric's units, and how much it varies.
@@ -62,12 +70,19 @@ type Baseline struct {
 	Strays float64 `json:"strays,omitempty"`
 	// Rate is the healthy number of errors a second, if they come one by one.
 	Rate float64 `json:"rate,omitempty"`
+	// Evidence is the logarithm of the evidence so far that they have become more frequent.
+	Evidence float64 `json:"evidence,omitempty"`
+	// Below and Above are how far from Usual the line has been while it was healthy. Only a reserve has them.
+	Below float64 `json:"below,omitempty"`
+	Above float64 `json:"above,omitempty"`
+	// Unknown says that the line has this metric, but that no level is known for it. Only a reserve has such entries.
+	Unknown bool `json:"unknown,omitempty"`
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`
 	Now      float64 `json:"now"`
 	// Spare says that another metric shows the line's fault. This one may come to show a second.
 	Spare bool `json:"spare,omitempty"`
-	// Stopped says that the metric has no samples now.
+	// Stopped says that the metric has no samples now or, in a reserve, too few to wait for.
 	Stopped bool `json:"stopped,omitempty"`
 	// Reading says how the samples were read, and so what the units are: "gauge", "counter" or "cached". It is empty if unknown.
 	Reading string `json:"reading,omitempty"`
@@ -75,12 +90,13 @@ type Baseline struct {
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate) >= 0 && b.Strays <= 1 && max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate) <= math.MaxFloat32
+	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate, b.Evidence, b.Below, b.Above) >= 0 && b.Strays <= 1 &&
+		max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate, b.Evidence, b.Below, b.Above) <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.
 func (h Handover) Reply() *Handover {
-	return &Handover{Revision: h.Revision, Epoch: h.Epoch, Window: h.Window, Answers: map[uint32]Expected{}}
+	return &Handover{Revision: h.Revision, Epoch: h.Epoch, Window: h.Window, Reserve: h.Reserve, Answers: map[uint32]Expected{}}
 }
 
 // Frame returns h as a whole frame. Its baselines must be valid.

@@ -1,0 +1,328 @@
+package handover_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// levels gives a line's metrics in one window.
+type levels func(line string, window int64) map[string]float64
+
+// polled returns a model that polls once a window. Values that are not whole numbers get some noise.
+func (c *carrier) polled(of levels) func(*detect.Detector, []string, int64, *rand.Rand) {
+	return func(d *detect.Detector, lines []string, window int64, random *rand.Rand) {
+		c.probe(d, lines, window, random)
+		for position, line := range lines {
+			for name, value := range of(line, window) {
+				if value != math.Trunc(value) {
+					value += 0.05 * random.NormFloat64()
+				}
+				metric, _ := d.Metric(name)
+				d.Observe(position, metric, c.Schedule.Start(window), value)
+			}
+		}
+	}
+}
+
+// onPolled runs collectors with no config, until the cluster has the lines' reserves.
+func onPolled(t *testing.T, config simcluster.Config, of levels, test func(*carrier)) {
+	onCarrier(t, config, oneMetric, 1, 0, func(c *carrier) {
+		c.forget(config.Lines)
+		c.faulty, c.config, c.model = nil, detect.Config{}, c.polled(of)
+		c.probed.Store(true)
+		c.restart(c.CollectorNames()...)
+		c.skip(50)
+		test(c)
+	})
+}
+
+// restart starts some collectors again with no baselines.
+func (c *carrier) restart(names ...string) {
+	for _, name := range names {
+		c.stops[name]()
+		c.start(name)
+	}
+}
+
+// stories reads so many windows. Each line gets a letter for each: A alerts, ? is blind, and a dot reads as healthy.
+func (c *carrier) stories(windows int, lines ...string) map[string]string {
+	all := map[string]string{}
+	for range windows {
+		alerts, blind := c.next()
+		for _, line := range lines {
+			switch {
+			case slices.Contains(alerts, line):
+				all[line] += "A"
+			case slices.Contains(blind, line):
+				all[line] += "?"
+			default:
+				all[line] += "."
+			}
+		}
+	}
+	return all
+}
+
+func (c *carrier) wantStories(windows int, patterns map[string]string) {
+	c.t.Helper()
+	var lines []string
+	for line := range patterns {
+		lines = append(lines, line)
+	}
+	for line, story := range c.stories(windows, lines...) {
+		if !regexp.MustCompile("^(" + patterns[line] + ")$").MatchString(story) {
+			c.t.Errorf("%s reads %s, not %s", line, story, patterns[line])
+		}
+	}
+}
+
+func (c *carrier) replacing(names []string) (request client.ChangeRequest) {
+	for _, name := range names {
+		request.Enrol = append(request.Enrol, client.Enrolment{Name: name + "-next", Replaces: name})
+	}
+	return request
+}
+
+// signals has the lines whose signal is not the usual 20.5 dB.
+type signals struct{ sync.Map }
+
+func (s *signals) levels(line string, _ int64) map[string]float64 {
+	snr, _ := s.LoadOrStore(line, 20.5)
+	return map[string]float64{"snr_margin_db": snr.(float64), "rtt_ms": 10.5}
+}
+
+var three = simcluster.Config{Lines: 20, Collectors: 3}
+
+func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
+	for _, wiped := range []int{2, 3} {
+		t.Run(fmt.Sprint(wiped), func(t *testing.T) {
+			var snr signals
+			onPolled(t, three, snr.levels, func(c *carrier) {
+				want := map[string]string{"line-19": `\.+`}
+				c.restart(c.CollectorNames()[:wiped]...)
+				for id := range 16 { // One falls in each window of the warm-up.
+					line := fmt.Sprint("line-", id)
+					snr.Store(line, 8.5)
+					want[line] = `\.{0,2}\?{0,14}A+`
+					c.skip(1)
+				}
+				c.wantStories(80, want)
+				snr.Clear()
+				for line := range want {
+					want[line] = `.{3}\.+`
+				}
+				c.wantStories(40, want)
+			})
+		})
+	}
+}
+
+func TestADelayThatRisesWhileALineIsRelearntAlerts(t *testing.T) {
+	var risen atomic.Bool
+	onPolled(t, three, func(line string, _ int64) map[string]float64 {
+		return map[string]float64{"rtt_ms": map[bool]float64{false: 10.5, true: 200.5}[line == "line-3" && risen.Load()]}
+	}, func(c *carrier) {
+		c.stopAll()
+		risen.Store(true)
+		c.restart(c.CollectorNames()...)
+		c.skip(1)
+		c.wantStories(60, map[string]string{"line-3": `\.{0,2}\?{0,14}A+`, "line-4": `\.+`})
+	})
+}
+
+// The forced change gives the old collectors no time to excuse the new ones' delays.
+func TestSuccessorsThatAreFurtherFromTheLinesRaiseNoAlert(t *testing.T) {
+	onPolled(t, three, new(signals).levels, func(c *carrier) {
+		c.model = c.polled(func(string, int64) map[string]float64 {
+			return map[string]float64{"snr_margin_db": 20.5, "rtt_ms": 90.5}
+		})
+		request := c.replacing(c.members(0))
+		request.Force = true
+		c.begin(request)
+		c.wantStories(80, map[string]string{"line-3": `[.?]{20}\.+`})
+	})
+}
+
+func TestSuccessorsWhosePollersReadOtherLevelsKeepTheirOwn(t *testing.T) {
+	onPolled(t, three, new(signals).levels, func(c *carrier) {
+		c.model = c.polled(func(string, int64) map[string]float64 {
+			return map[string]float64{"snr_margin_db": 10.5, "rtt_ms": 10.5}
+		})
+		c.begin(c.replacing(c.members(0)))
+		c.wantStories(220, map[string]string{"line-3": `\.+`})
+		if progress := must.Get(c.operator.Progress(c.t.Context())); !progress.Done {
+			c.t.Errorf("the change is not done: %+v", progress)
+		}
+	})
+}
+
+func TestAnAcceptedLevelOutlivesTheLossOfEveryBaseline(t *testing.T) {
+	var snr signals
+	onPolled(t, three, snr.levels, func(c *carrier) {
+		snr.Store("line-3", 8.5)
+		c.wantStories(10, map[string]string{"line-3": `\.{0,3}A+`})
+		must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: []string{"line-3"}}))
+		c.skip(3)
+		c.restart(c.CollectorNames()...)
+		c.wantStories(60, map[string]string{"line-3": `[.?]{20}\.+`})
+	})
+}
+
+// Neither fault lasts long enough to be handed over, and both have relapsed.
+func TestAFaultWhoseBaselinesAreLostIsJudgedByItsReserve(t *testing.T) {
+	var snr signals
+	var shorter atomic.Bool
+	onPolled(t, three, func(line string, window int64) map[string]float64 {
+		all := snr.levels(line, window)
+		if shorter.Load() && line == "line-1" {
+			all["rtt_ms"] = 5.5
+		}
+		return all
+	}, func(c *carrier) {
+		snr.Store("line-9", 8.5) // A healthy line has the faults' level.
+		c.skip(10)
+		must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: []string{"line-9"}}))
+		c.skip(40)
+		for _, level := range []float64{8.5, 20.5, 8.5} {
+			snr.Store("line-1", level)
+			snr.Store("line-2", level)
+			c.skip(2)
+		}
+		snr.Delete("line-2")
+		c.restart(c.CollectorNames()...)
+		c.skip(1)
+		c.wantStories(60, map[string]string{"line-1": `\?{0,14}A+`, "line-2": `\?+\.+`})
+		shorter.Store(true)
+		c.wantStories(60, map[string]string{"line-1": `A+`, "line-2": `\.+`})
+	})
+}
+
+// rareErrors gives each line an error in about 6 windows, and some lines twelve times as many from their onsets.
+func rareErrors(onsets *sync.Map) levels {
+	var mu sync.Mutex
+	totals, first := map[string][]float64{}, int64(0)
+	return func(line string, window int64) map[string]float64 {
+		mu.Lock()
+		defer mu.Unlock()
+		if first == 0 {
+			first = window - 10
+		}
+		for w := first + int64(len(totals[line])); w <= window; w++ {
+			var id uint64
+			must.Get(fmt.Sscanf(line, "line-%d", &id))
+			random, mean, total := rand.New(rand.NewPCG(id, uint64(w-first))), 1.0/6, 0.0
+			if onset, ok := onsets.Load(line); ok && w >= onset.(int64) {
+				mean *= 12
+			}
+			if w > first {
+				total = totals[line][w-first-1]
+			}
+			for at := random.ExpFloat64(); at < mean; at += random.ExpFloat64() {
+				total++
+			}
+			totals[line] = append(totals[line], total)
+		}
+		return map[string]float64{"crc_errors_total": totals[line][window-first]}
+	}
+}
+
+// Such a fault takes about 20 windows to find. The onsets lie before the move, in it and after it.
+func TestARiseOfRareErrorsAlertsWheneverItsLineMoves(t *testing.T) {
+	var onsets sync.Map
+	onPolled(t, simcluster.Config{Lines: 120, Collectors: 6}, rareErrors(&onsets), func(c *carrier) {
+		c.skip(400)
+		var faulty, healthy []string
+		for id := range 120 {
+			if line := fmt.Sprint("line-", id); id < 40 {
+				faulty = append(faulty, line)
+				onsets.Store(line, c.window+2+4*int64(id))
+			} else {
+				healthy = append(healthy, line)
+			}
+		}
+		all := slices.Concat(faulty, healthy)
+		before := c.stories(80, all...)
+		c.begin(client.ChangeRequest{Remove: c.members(1)[:1]})
+		after := c.stories(300, all...)
+		lost := regexp.MustCompile(`A{20}.*\.|\.[A?]{0,100}$|[^A]{20}$`)
+		for _, line := range all {
+			story := before[line] + "|" + after[line]
+			if slices.Contains(faulty, line) && lost.MatchString(story) || slices.Contains(healthy, line) && regexp.MustCompile(`[A?]{10}`).MatchString(story) {
+				c.t.Errorf("%s reads %s", line, story)
+			}
+		}
+	})
+}
+
+func TestSuccessorsThatOnlyProbeWaitForTheirPollers(t *testing.T) {
+	var snr signals
+	var started atomic.Bool
+	onPolled(t, three, snr.levels, func(c *carrier) {
+		c.model = c.polled(func(line string, window int64) map[string]float64 {
+			if started.Load() {
+				return snr.levels(line, window)
+			}
+			return nil
+		})
+		c.begin(c.replacing(c.members(0)))
+		c.skip(250)
+		snr.Store("line-7", 8.5)
+		c.wantStories(10, map[string]string{"line-7": `\.{0,3}A+`})
+		started.Store(true)
+		c.wantStories(200, map[string]string{"line-7": `A+`, "line-8": `\.+`})
+		if progress := must.Get(c.operator.Progress(c.t.Context())); !progress.Done {
+			c.t.Errorf("the change is not done: %+v", progress)
+		}
+	})
+}
+
+// Healthy lines have the fault's level, and the faulty line has the longest delay of all.
+func TestAfterAnEvacuationOnlyTheAlertingMetricCanEndAFault(t *testing.T) {
+	var snr signals
+	var shorter atomic.Bool
+	for id := 10; id < 20; id++ {
+		snr.Store(fmt.Sprint("line-", id), 8.5)
+	}
+	onPolled(t, three, func(line string, window int64) map[string]float64 {
+		all := snr.levels(line, window)
+		if line == "line-1" && !shorter.Load() {
+			all["rtt_ms"] = 30.5
+		}
+		return all
+	}, func(c *carrier) {
+		snr.Store("line-1", 8.5)
+		snr.Store("line-2", 8.5)
+		c.skip(15)
+		c.begin(client.ChangeRequest{Evacuate: []int{0}, Trust: true, Enrol: []client.Enrolment{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
+		c.skip(70)
+		shorter.Store(true)
+		snr.Delete("line-2")
+		c.wantStories(60, map[string]string{"line-1": `\?+`, "line-2": `\?{0,30}\.+`})
+	})
+}
+
+func TestALineThatHadImprovedMayGoBackAfterAMove(t *testing.T) {
+	var snr signals
+	onPolled(t, three, snr.levels, func(c *carrier) {
+		c.skip(200)
+		snr.Store("line-1", 30.5)
+		snr.Store("line-2", 30.5)
+		c.skip(10)
+		c.begin(c.replacing(c.members(0)))
+		c.skip(150)
+		snr.Store("line-1", 20.5)
+		snr.Store("line-2", 8.5)
+		c.wantStories(30, map[string]string{"line-1": `\.+`, "line-2": `\.{0,3}A+`})
+	})
+}

@@ -1,0 +1,222 @@
+package collector
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A fault that the cluster has not found would become the baseline of a collector that is new to the line.
+// So the cluster keeps a reserve of every healthy line's baselines, and the collector compares what it learns with that.
+//
+// It keeps its own baselines where they are alike, since those fit its own measurements best. While a metric is worse than
+// its reserve allows, the line is not called healthy. If the others go on seeing it well, the reserve was out of date.
+// If they cannot judge it, or find it faulty, the reserve becomes the baseline, as if this collector had only been down.
+//
+// A delay or a loss depends on where it is measured from. Its reserve counts only if this collector had measured it so, or it fitted here at first.
+
+// departedFor is after how many windows a reserve replaces a baseline, unless others see the line well.
+const departedFor = 4
+
+// comparisons holds those that are not over, by line name. The collector's lock guards it.
+type comparisons map[string]*comparison
+
+type comparison struct {
+	answered bool
+	windows  int   // for which it has gone on
+	askAt    int64 // the first window in which to ask for the reserve
+	metrics  []*compared
+}
+
+type compared struct {
+	wire.Baseline
+	sampled bool // its samples are coming
+	fitted  bool // it was like the reserve here
+	adopted bool // the reserve has become its baseline
+	away    bool // it is worse than the reserve allows
+	// Since then, excused counts the windows in which others saw the line well, and unexcused those in a row in which they did not.
+	excused, unexcused int
+}
+
+// move begins one for each of a table's lines that was not kept, and ends those of lines that have left.
+func (all comparisons) move(to lineTable, kept []bool) {
+	maps.DeleteFunc(all, func(name string, _ *comparison) bool {
+		_, stays := to.index[name]
+		return !stays || !to.assignment.Reserves
+	})
+	for line, name := range to.lines {
+		if !kept[line] && to.assignment.Reserves {
+			all[name] = new(comparison)
+		}
+	}
+}
+
+// departed reports whether one of a line's metrics is worse than its reserve allows.
+func (all comparisons) departed(name string) bool {
+	return all[name] != nil && slices.ContainsFunc(all[name].metrics, func(m *compared) bool { return m.away })
+}
+
+// drop ends the comparison of a metric that has got a later baseline, unless only the reserve has its rate of errors.
+func (all comparisons) drop(name string, later wire.Baseline) {
+	if k := all[name]; k != nil {
+		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return m.Metric == later.Metric && (later.Rate > 0 || m.Rate == 0) })
+	}
+}
+
+// takeReserve needs the lock. A second answer only says which metrics are still worth waiting for.
+func (c *Collector) takeReserve(name string, reserve wire.Expected) {
+	k := c.comparisons[name]
+	if k == nil {
+		return
+	}
+	for _, m := range k.metrics {
+		m.Stopped = !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Metric == m.Metric && !b.Stopped })
+	}
+	for _, b := range reserve.Baselines {
+		if !k.answered && !c.detector.Ignores(b.Metric) {
+			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own})
+		}
+	}
+	k.answered, k.askAt = true, k.askAt+askAgainIfUnknown
+}
+
+// withholdDeparted blanks the verdicts of lines that are worse than their reserves, unless they are clear faults. The caller holds the lock.
+func (c *Collector) withholdDeparted(values []float64) {
+	for name := range c.comparisons {
+		if line := c.lineTable.index[name]; c.comparisons.departed(name) && !clearFault(values[line]) {
+			values[line] = math.NaN()
+		}
+	}
+}
+
+// compare takes the window before this one into each comparison, and asks for the reserves that are missing. The caller holds the lock.
+func (c *Collector) compare(window int64) {
+	if len(c.comparisons) == 0 {
+		return
+	}
+	news := c.news()
+	for name, k := range c.comparisons {
+		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return c.compareMetric(window, name, m, news) })
+		if k.windows++; k.answered && len(k.metrics) == 0 {
+			delete(c.comparisons, name)
+		}
+	}
+	c.askForReserves(window)
+}
+
+// compareMetric reports whether a metric's comparison is over.
+func (c *Collector) compareMetric(window int64, name string, m *compared, news *faultNotice) (over bool) {
+	line, d, reserve := c.lineTable.index[name], c.doubts[name], fromWire(m.Baseline)
+	st := c.detector.Compare(line, reserve)
+	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
+		c.fed[m.Metric] = true
+	}
+	switch {
+	case m.Unknown:
+		return st.Sampled
+	case !st.Comparable:
+		return st.Warm
+	case st.Local && !m.fitted:
+		return true
+	case !st.Away:
+		if m.excused, m.unexcused = 0, 0; st.Warm && !m.adopted && !st.Learnt {
+			c.detector.Remember(line, reserve)
+		}
+		return st.Warm
+	case m.adopted: // Its test has yet to find the fault, or to follow a harmless change.
+		return st.Alerting || st.Learnt
+	case news.stale || news.window < window-c.newsWindows() || d != nil && (d.stage == unsure || d.stage == trying):
+	case news.recovered(line):
+		m.excused, m.unexcused = m.excused+1, 0
+		return m.excused > trialWindows
+	case m.unexcused < departedFor:
+		m.unexcused++
+	default:
+		reserve.Alerting, reserve.Now = st.Alerting, st.Now
+		if m.adopted, c.unsaved = c.detector.Inherit(line, reserve), true; m.adopted && d != nil {
+			d.inherited, d.complete, d.disputes = true, true, 0
+		}
+		return !m.adopted
+	}
+	return false
+}
+
+// askForReserves asks about those that are missing, and again about coming lines that wait for a metric.
+func (c *Collector) askForReserves(window int64) {
+	for _, duty := range c.lineTable.assignment.Duties() {
+		var asked []uint32
+		for position, name := range duty.Lines {
+			if k := c.comparisons[name]; k != nil && k.askAt <= window && (!k.answered || duty != &c.lineTable.assignment.Duty && k.awaited() != nil) {
+				asked = append(asked, uint32(position))
+			}
+		}
+		if len(asked) == 0 {
+			continue
+		}
+		at := func(position uint32) *comparison { return c.comparisons[duty.Lines[position]] }
+		slices.SortStableFunc(asked, func(a, b uint32) int { return cmp.Compare(at(a).askAt, at(b).askAt) })
+		asked = asked[:min(len(asked), wire.MaxAsked)]
+		for _, position := range asked {
+			at(position).askAt = window + askAgain
+		}
+		c.ask(wire.Handover{Revision: c.lineTable.assignment.Revision, Epoch: duty.Epoch, Asked: asked, Reserve: true})
+	}
+}
+
+// awaited returns a metric that the line's collectors test, and of which this one has had no sample.
+func (k *comparison) awaited() *compared {
+	for _, m := range k.metrics {
+		if !m.Stopped && !m.sampled {
+			return m
+		}
+	}
+	return nil
+}
+
+// lacks says what a line still needs before this collector can take it over: a metric that
+// nothing feeds here, or else more time. The caller holds the lock.
+func (c *Collector) lacks(name string) (unfed string, time bool) {
+	k := c.comparisons[name]
+	if k == nil {
+		return "", false
+	}
+	m := k.awaited()
+	if m != nil && !c.fed[m.Metric] {
+		return m.Metric, false
+	}
+	return "", !k.answered || m != nil || c.comparisons.departed(name)
+}
+
+// reserveOf returns what the cluster should keep of a line. It is complete only if the line is well, by baselines that can be trusted.
+func (c *Collector) reserveOf(line int) wire.Expected {
+	name, levels := c.lineTable.lines[line], c.detector.Baselines(line)
+	k, alerting := c.comparisons[name], slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
+	if alerting || c.doubts[name] != nil || c.pending[name] != nil || k != nil && !k.answered || c.detector.Learning(line, longestPoll) {
+		return wire.Expected{}
+	}
+	byMetric := map[string]wire.Baseline{}
+	for poll := range c.detector.Polls(line) {
+		b := wire.Baseline{Metric: poll.Metric, Unknown: true}
+		if level, ok := levelOf(levels, poll.Metric); ok {
+			b = toWire(level)
+			b.Below, b.Above = level.Below, level.Above
+		}
+		b.Stopped = poll.Interval > longestPoll*c.config.Window || c.now().Sub(poll.Last) > 4*max(poll.Interval, c.config.Window)+time.Minute
+		if byMetric[poll.Metric] = b; !b.Valid() {
+			return wire.Expected{}
+		}
+	}
+	if k != nil { // What it has not compared yet is passed on as it came.
+		for _, m := range k.metrics {
+			b := m.Baseline
+			b.Stopped = b.Stopped || !m.sampled
+			byMetric[m.Metric] = b
+		}
+	}
+	return wire.Expected{Complete: true, Worked: c.detector.Worked(line), Baselines: slices.Collect(maps.Values(byMetric))}
+}
