@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"errors"
+	"iter"
 	"net"
 	"slices"
 	"syscall"
@@ -37,6 +38,21 @@ func (h *probeHost) Targets() (lines, addresses []string, changed bool) {
 	}
 	h.told = r.assignment
 	return r.lines, r.addresses(), true
+}
+
+func (h *probeHost) Well(lines iter.Seq[string]) (well int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	news := h.news()
+	if news.window < h.lineTable.assignment.Schedule().LastClosed(h.now())-h.newsWindows() {
+		return 0
+	}
+	for name := range lines {
+		if line, has := h.lineTable.index[name]; has && news.recovered(line) {
+			well++
+		}
+	}
+	return well
 }
 
 // Reachable reports whether the machines of a majority of the voters answer, since fewer may be

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -88,6 +89,23 @@ func TestTheCheckOfTheNetworkCountsOnlyVoters(t *testing.T) {
 			if got, _, _ := m.ask(h); got != want {
 				t.Errorf("%s, of which the last two do not vote: reachable is %v", states, got)
 			}
+		}
+	})
+}
+
+func TestOnlyFreshNewsShowsAProbedLineWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, lines := newBenchOn(t, "", nil), slices.Values([]string{"L1", "L2", "L3", "L4", "gone"})
+		b.tell(troubleOf([]uint32{1}, []uint32{2}))
+		host := &probeHost{Collector: b.Collector}
+		if got := host.Well(lines); got != 2 {
+			t.Errorf("%d lines are well", got)
+		}
+		b.mu.Lock()
+		b.faults = func() (wire.ActiveFaults, int64) { return troubleOf(nil, nil), 0 }
+		b.mu.Unlock()
+		if got := host.Well(lines); got != 0 {
+			t.Errorf("by old news, %d lines are well", got)
 		}
 	})
 }

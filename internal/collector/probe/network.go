@@ -15,6 +15,10 @@ const checkPatience = 900 * time.Millisecond
 // watchEvery spaces out the looks at its link while nothing answers.
 const watchEvery = 100 * time.Millisecond
 
+// A collector that hears no line has lost its path once others have seen nine tenths of them well for outvotedFor, and for
+// outvotedProbes of its probes. Most of a committee holds an honest member, which would have found a real outage by then.
+const outvotedFor, outvotedProbes = 2 * time.Minute, 20
+
 // network is what a prober knows of the collector's own network.
 type network struct {
 	worked         time.Time // when it was last seen to
@@ -22,6 +26,8 @@ type network struct {
 	down           bool
 	answered       netip.AddrPort // the last address that answered
 	heard, watched time.Time      // when an answer last came, and the link was last looked at
+	outvoted       time.Time      // since when no line has answered while the cluster saw them well, or zero
+	pathLost       bool           // that has lasted, so its losses say nothing until a line answers
 	check          chan bool      // gives the result of a check that is under way
 }
 
@@ -83,13 +89,33 @@ func (p *Prober) check(ctx context.Context, f flight) {
 func (p *Prober) hearCheck(now time.Time) {
 	select {
 	case works := <-p.network.check:
-		if p.network.check = nil; works {
+		if p.network.check = nil; works && !p.lostItsPath(now) {
 			p.networkWorked(now)
 			return
 		}
 		p.networkFailed(now)
 	default:
 	}
+}
+
+// lostItsPath is asked while no line answers, and the rest of the network does.
+func (p *Prober) lostItsPath(now time.Time) bool {
+	n := &p.network
+	lines := func(yield func(string) bool) {
+		for i := 0; i < len(p.targets) && yield(p.targets[i].success.Line); i++ {
+		}
+	}
+	switch {
+	case n.pathLost:
+	case 10*p.host.Well(lines) <= 9*len(p.targets):
+		n.outvoted = time.Time{}
+	case n.outvoted.IsZero():
+		n.outvoted = now
+	case now.Sub(n.outvoted) >= max(outvotedFor, outvotedProbes*p.Every):
+		n.pathLost, n.down = true, true
+		p.Logger.Warn("no line answers here, but other collectors see them well: its lines have no data until its path to them is mended")
+	}
+	return n.pathLost
 }
 
 // interfaces gives a transport its linked method.

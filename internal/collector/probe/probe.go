@@ -7,11 +7,13 @@
 // A probe that gets no answer, or has no route, is the line's fault only if the
 // collector's own network worked meanwhile. An answer from any line shows that. If there is
 // none, the Reachable check decides between an outage of every line and no data.
+// If the cluster goes on seeing those lines well, the outage is of the collector's path to them.
 package probe
 
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -65,6 +67,8 @@ type Host interface {
 	// Reachable reports whether the collector is joined to the main part of the network.
 	// Calls never overlap, and ctx has a deadline.
 	Reachable(ctx context.Context) bool
+	// Well counts those of some lines that the cluster has just seen well.
+	Well(lines iter.Seq[string]) int
 }
 
 // A transport sends numbered probes. It never blocks.
@@ -205,6 +209,7 @@ func (p *Prober) answered(a answer, now time.Time) {
 		return
 	}
 	p.networkWorked(now)
+	p.network.outvoted, p.network.pathLost = time.Time{}, false
 	p.network.answered, p.network.heard = p.flights[i].target.address, now
 	p.flights[i].answered, p.flights[i].took = !a.refused, a.took
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -22,6 +23,7 @@ type recorder struct {
 	sync.Mutex
 	lines, addresses []string
 	changed, cutOff  bool
+	well             int // lines, by the cluster
 	got              counts
 }
 
@@ -57,6 +59,12 @@ func (r *recorder) Reachable(context.Context) bool {
 	r.Lock()
 	defer r.Unlock()
 	return !r.cutOff
+}
+
+func (r *recorder) Well(iter.Seq[string]) int {
+	r.Lock()
+	defer r.Unlock()
+	return r.well
 }
 
 func (r *recorder) change(do func()) {
@@ -255,4 +263,26 @@ func TestAProbeHasASecondHoweverOftenTheyAreSent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACollectorThatIsOutvotedOnAllItsLinesStopsBlamingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, cut := newWorld(t, 20), true
+		w.change(func() { w.well, w.dead = 20, func(netip.AddrPort) bool { return cut } })
+		w.watch(outvotedFor + 5*time.Second)
+		w.change(func() { w.well = 0 }) // Liars then blind them, and would make a majority with this collector.
+		if got := w.watch(time.Hour); len(got.lost) > 0 {
+			t.Errorf("%d healthy lines lose their probes", len(got.lost))
+		}
+		w.change(func() { cut = false })
+		if got := w.watch(10 * time.Second); len(got.answered) != 20 {
+			t.Errorf("with its path back, %d lines answer", len(got.answered))
+		}
+		w.change(func() { cut, w.well = true, 20 })
+		w.watch(outvotedFor - 5*time.Second) // The others are slow to find a real outage.
+		w.change(func() { w.well = 18 })
+		if got := w.watch(10 * time.Minute); sum(got.lost) < 20*590 {
+			t.Errorf("in an outage of all its lines, %d probes are lost", sum(got.lost))
+		}
+	})
 }
