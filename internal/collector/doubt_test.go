@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 var l3 = []uint32{3}
@@ -106,16 +108,43 @@ func TestOnlyASightingOfHealthByOthersEndsADoubt(t *testing.T) {
 }
 
 func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
+	for name, leave := range map[string]func(disk){
+		"as it was saved": func(disk) {},
+		"as an older release leaves the folder": func(d disk) {
+			must.Do(d.write(doubtsFile, []byte(`{"version":1}`)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				a := assignment(0, names(0, 20))
+				b := newBench(t, data, a)
+				b.poll(warmUp)
+				b.stop()
+				leave(disk(data))
+				b = newBench(t, data, a)
+				b.tell(troubleOf(l3, l3))
+				b.poll(warmUp)
+				b.wantLast(nil, nil)
+			})
+		})
+	}
+}
+
+// Without its doubts, a collector cannot know that it has seen the line well. What the cluster keeps must show that.
+func TestAKnownLineIsWellAgainWithoutTheDoubts(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		a := assignment(0, names(0, 20))
-		b := newBench(t, data, a)
+		b := newBench(t, data, assignment(0, names(0, 20)))
 		b.poll(warmUp)
+		kept := b.offered(3)
 		b.stop()
-		b = newBench(t, data, a)
+		must.Do(os.Remove(disk(data).path(doubtsFile)))
+		b = newBench(t, data, assignment(0, names(0, 20)))
 		b.tell(troubleOf(l3, l3))
-		b.poll(warmUp)
-		b.wantLast(nil, nil)
+		b.answering(kept)
+		b.poll((trialWindows + 5) * window)
+		wantStory(t, b.sent(), 3, `\?+\.+`)
 	})
 }
 

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
-	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -52,21 +50,12 @@ func (c *crashes) toggle(line string) {
 	c.set(map[int]telemetry.FaultKind{0: telemetry.Collapse}[kind], line)
 }
 
-// These match the stories that docs/placement.md allows a wipe to spoil.
-var (
-	// The line collapsed during the warm-up, and that level was learnt. It may be handed over as normal.
-	learnt = regexp.MustCompile(fmt.Sprintf(`\|([cdl+]?[A?.]){0,%d}c([?|]*\.){10}`, detect.WarmUp))
-	// It had just alerted by chance, and has not been seen well since. Nobody can tell that from a fault.
-	strayed = regexp.MustCompile(`\.A{1,3}\|[^.]*$`)
-)
-
 // hidden reports whether a line must not read as healthy now: its fault alerted before a crash, or has had ten windows to.
-// After a wipe that limit is for dead lines only, since faults during the warm-up can pass for healthy bursts.
+// After a wipe that limit is not for partial loss, which can pass for healthy bursts during the warm-up.
 func (c *crashes) hidden(line string) bool {
 	story := c.sinceOnset(line)
-	needsBaseline := c.wipes && strings.HasPrefix(story, "c")
-	return strings.Contains(story, "A|") && !strings.Contains(story[strings.LastIndex(story, "|"):], "A") && (!needsBaseline || !learnt.MatchString(c.stories[line])) ||
-		strings.HasSuffix(story, "..........") && (!c.wipes || story[0] == 'd')
+	return strings.Contains(story, "A|") && !strings.Contains(story[strings.LastIndex(story, "|"):], "A") ||
+		strings.HasSuffix(story, "..........") && (!c.wipes || story[0] != 'l')
 }
 
 func (c *crashes) read(windows int) {
@@ -115,8 +104,8 @@ type plan struct {
 	disk func(c *crashes, copies []string) string
 	// Crashes are at least apart windows apart, and no line changes in the quiet ones before each.
 	apart, quiet int
-	// wipes says that the disks are empty, and blinds that the crashes may lose all that is known of a fault.
-	wipes, blinds bool
+	// wipes says that the disks are empty.
+	wipes bool
 }
 
 func TestCrashesHideNoFaultAndBlindNoLineForGood(t *testing.T) {
@@ -125,14 +114,16 @@ func TestCrashesHideNoFaultAndBlindNoLineForGood(t *testing.T) {
 		"current disks": {disk: func(_ *crashes, copies []string) string { return copies[len(copies)-1] }, apart: 5},
 		"old disks":     {disk: func(c *crashes, copies []string) string { return copies[c.random.IntN(len(copies))] }, apart: 5},
 		"empty disks":   {disk: empty, apart: 60, quiet: 12, wipes: true},
-		"empty disks, before faults are handed over": {disk: empty, apart: 5, wipes: true, blinds: true},
+		"empty disks, before faults are handed over": {disk: empty, apart: 5, wipes: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			onCarrier(t, simcluster.Config{Lines: 60, Collectors: 5, PerLine: 5}, oneMetric, 1, 0, func(carrier *carrier) {
-				c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(seedOr(crashSeed), 0)), copies: map[string][]string{}, stories: map[string]string{}}
-				c.play(p)
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				onCarrier(t, simcluster.Config{Lines: 60, Collectors: 5, PerLine: 5}, oneMetric, 1, 0, func(carrier *carrier) {
+					c := &crashes{carrier: carrier, wipes: p.wipes, random: rand.New(rand.NewPCG(seedOr(crashSeed), seed)), copies: map[string][]string{}, stories: map[string]string{}}
+					c.play(p)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -164,7 +155,7 @@ func (c *crashes) play(p plan) {
 	}
 	c.read(120)
 	for line, story := range c.stories {
-		if !p.blinds && !strings.Contains(story[len(story)-5:], ".") && (!p.wipes || !strayed.MatchString(story)) {
+		if !strings.Contains(story[len(story)-5:], ".") {
 			c.t.Errorf("%s is not seen well again: %s", line, story)
 		}
 	}
