@@ -97,7 +97,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
 			continue
 		}
-		if c.comparisons.drop(name, b); wasUnsure {
+		if c.comparisons.supersede(name, b); wasUnsure {
 			d.expected = append(d.expected, b)
 		}
 		if d.inherited = true; b.Alerting {

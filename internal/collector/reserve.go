@@ -31,6 +31,7 @@ type comparison struct {
 	windows  int   // for which it has gone on
 	askAt    int64 // the first window in which to ask for the reserve
 	metrics  []*compared
+	later    []wire.Baseline // those that were handed over for a fault
 }
 
 type compared struct {
@@ -61,11 +62,17 @@ func (all comparisons) departed(name string) bool {
 	return all[name] != nil && slices.ContainsFunc(all[name].metrics, func(m *compared) bool { return m.away })
 }
 
-// drop ends the comparison of a metric that has got a later baseline, unless only the reserve has its rate of errors.
-func (all comparisons) drop(name string, later wire.Baseline) {
+// supersede notes that a metric has got a later baseline than its reserve.
+func (all comparisons) supersede(name string, later wire.Baseline) {
 	if k := all[name]; k != nil {
-		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return m.Metric == later.Metric && (later.Rate > 0 || m.Rate == 0) })
+		k.later = append(k.later, later)
+		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return k.superseded(m.Baseline) })
 	}
+}
+
+// superseded is false if only the reserve has the metric's rate of errors.
+func (k *comparison) superseded(reserve wire.Baseline) bool {
+	return slices.ContainsFunc(k.later, func(b wire.Baseline) bool { return b.Metric == reserve.Metric && (b.Rate > 0 || reserve.Rate == 0) })
 }
 
 // takeReserve needs the lock. A second answer only says which metrics are still worth waiting for.
@@ -78,7 +85,7 @@ func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 		m.Stopped = !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Metric == m.Metric && !b.Stopped })
 	}
 	for _, b := range reserve.Baselines {
-		if !k.answered && !c.detector.Ignores(b.Metric) {
+		if !k.answered && !k.superseded(b) && !c.detector.Ignores(b.Metric) {
 			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own})
 		}
 	}
@@ -115,6 +122,9 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	st := c.detector.Compare(line, reserve)
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
 		c.fed[m.Metric] = true
+	}
+	if m.away && m.excused == 0 {
+		c.detector.Disown(line, m.Metric)
 	}
 	switch {
 	case m.Unknown:

@@ -359,25 +359,32 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 		reply.Disputed, reply.Disputes = x.disputed(head, active, c)
 	}
 	for i, position := range asked {
-		expected, ok := found[lines[i]]
-		unknown := err == nil && !expected.Complete && len(expected.Baselines) == 0
-		if unknown && head.Faults.Has(lines[i]) && !needsNone(head, lines[i]) {
-			if earlier := x.earlier(head, active, lines[i]); earlier.Earlier && (ok || orphaned(head, lines[i])) || len(earlier.Blamed) > 0 {
-				reply.Answers[position] = earlier
-				continue
+		if expected, ok := found[lines[i]]; err == nil {
+			if expected, ok = x.tell(head, active, lines[i], expected, ok); ok {
+				reply.Answers[position] = expected
 			}
-		}
-		switch {
-		case unknown && needsNone(head, lines[i]):
-			reply.Answers[position] = wire.Expected{Complete: true, Worked: expected.Worked}
-		case ok:
-			// The line may be alerting for a later fault, on a metric that an early answer lacks.
-			expected.Complete = expected.Complete && (!expected.Early || !head.Faults.Has(lines[i]) || head.Faults.Mended(lines[i]))
-			expected.Well = head.Faults.Mended(lines[i]) && !head.Faults.Blind(lines[i])
-			reply.Answers[position] = expected
 		}
 	}
 	return reply
+}
+
+// tell returns what a collector is told of a faulty or blind line, if anything. kept says that the log holds what is expected.
+func (x *Exchange) tell(head *state.Head, active *state.ActiveEpoch, line uint32, expected wire.Expected, kept bool) (_ wire.Expected, ok bool) {
+	faulty, mended := head.Faults.Has(line), head.Faults.Mended(line)
+	unknown := !expected.Complete && len(expected.Baselines) == 0
+	if unknown && needsNone(head, line) {
+		return wire.Expected{Complete: true, Worked: expected.Worked}, true
+	}
+	// The line may be alerting for a later fault, on a metric that an early answer lacks.
+	lacking := expected.Complete && expected.Early && faulty && !mended
+	expected.Complete, expected.Well = expected.Complete && !lacking, mended && !head.Faults.Blind(line)
+	if lacking || unknown && faulty {
+		reserve, _ := x.reserve(head, active, line)
+		if kept || orphaned(head, line) || len(reserve.Blamed) > 0 {
+			expected = withReserve(expected, reserve.Expected)
+		}
+	}
+	return expected, kept || expected.Earlier || len(expected.Blamed) > 0
 }
 
 // needsNone reports whether a line with no baselines in the log may be learnt afresh: it was

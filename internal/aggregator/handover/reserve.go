@@ -20,8 +20,6 @@ const (
 	reservePolls, reserveLines = 8, 64
 	// A round takes at least reserveRound windows, or hastyRound while its collectors cannot vouch for most of its lines.
 	reserveRound, hastyRound = 32, 4
-	// staleShare is the share of a level by which it may drift before it is stored again, however small the noise.
-	staleShare = 0.02
 )
 
 // A round is how far one aggregator has come with a committee.
@@ -168,23 +166,25 @@ func count(baselines []wire.Baseline, is func(wire.Baseline) bool) (n int) {
 func measuresAlike(answer, reserve wire.Expected) bool {
 	return answer.Complete && !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool {
 		return !b.Unknown && !slices.ContainsFunc(answer.Baselines, func(own wire.Baseline) bool {
-			return own.Metric == b.Metric && math.Abs(own.Usual-b.Usual) <= 2*max(b.Noise, staleShare*math.Abs(b.Usual))
+			return own.Metric == b.Metric && math.Abs(own.Usual-b.Usual) <= near(b)
 		})
 	})
 }
+
+// near returns how far two levels of a metric may be apart and still count as one.
+func near(b wire.Baseline) float64 { return 2 * max(b.Noise, levelShare*math.Abs(b.Usual)) }
 
 func checksum(members []uint32) uint32 {
 	encoded, _ := binary.Append(nil, binary.BigEndian, members) // It fails only on other types.
 	return crc32.ChecksumIEEE(encoded)
 }
 
-// sameReserve reports whether one is near enough to another to spare a commit.
+// sameReserve reports whether one is near enough to another to spare a commit. A level may move within its range.
 func sameReserve(kept, fresh wire.Expected) bool {
 	return kept.Complete == fresh.Complete && slices.Equal(kept.Worked, fresh.Worked) && slices.EqualFunc(kept.Baselines, fresh.Baselines, func(a, b wire.Baseline) bool {
-		near := max(min(a.Noise, b.Noise), staleShare*math.Abs(a.Usual))
 		return a.Metric == b.Metric && a.Reading == b.Reading && a.Unknown == b.Unknown && a.Stopped == b.Stopped &&
 			math.Abs(a.Rate-b.Rate) <= rateShare*a.Rate && max(a.Noise, b.Noise) <= 2*min(a.Noise, b.Noise) &&
-			max(math.Abs(a.Usual-b.Usual), math.Abs(a.Below-b.Below), math.Abs(a.Above-b.Above)) <= near
+			max(math.Abs(a.Usual-a.Below-b.Usual+b.Below), math.Abs(a.Usual+a.Above-b.Usual-b.Above)) <= near(a)
 	})
 }
 
@@ -197,15 +197,21 @@ func (x *Exchange) reserve(head *state.Head, active *state.ActiveEpoch, line uin
 	return found, err == nil
 }
 
-// earlier returns a faulty line's reserve, in place of the baselines that nobody is left to hand over. After an evacuation it has no baselines.
-func (x *Exchange) earlier(head *state.Head, active *state.ActiveEpoch, line uint32) wire.Expected {
-	reserve, _ := x.reserve(head, active, line)
-	reserve.Earlier = len(reserve.Baselines) > 0
+// withReserve adds a faulty line's reserve to the little that its committee could hand over. After an evacuation the reserve has no baselines.
+func withReserve(expected, reserve wire.Expected) wire.Expected {
+	if expected.Blamed = reserve.Blamed; len(reserve.Baselines) == 0 {
+		return expected
+	}
+	expected.Earlier, expected.Complete = true, reserve.Complete
+	expected.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(expected.Worked, reserve.Worked))))
 	for _, b := range reserve.Baselines {
-		if b.Unknown && !b.Stopped { // The fault may be past this metric's limit.
-			reserve.Failing = append(reserve.Failing, b.Metric)
+		switch {
+		case slices.ContainsFunc(expected.Baselines, func(later wire.Baseline) bool { return later.Metric == b.Metric }):
+		case !b.Unknown:
+			expected.Baselines = append(expected.Baselines, b)
+		case !b.Stopped && !slices.Contains(expected.Failing, b.Metric): // The fault may be past this metric's limit.
+			expected.Failing = append(expected.Failing, b.Metric)
 		}
 	}
-	reserve.Baselines = slices.DeleteFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Unknown })
-	return reserve.Expected
+	return expected
 }

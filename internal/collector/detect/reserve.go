@@ -7,6 +7,9 @@ import (
 
 // These compare what a collector is learning of a line with a baseline that others learnt earlier.
 
+// driftShare is the share of its level by which a series may always have drifted, if nothing else bounds that.
+const driftShare = 0.1
+
 // A Standing says how a series compares with such a baseline.
 type Standing struct {
 	// Sampled says that its samples are coming, and Warm that its own baseline is warm.
@@ -42,9 +45,13 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
 	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = b.Fractional, b.Varied, l.Usual
 	y := other.lastReference(m)
+	drift := y.roam
+	if y.tolerance[low] <= clip*y.wander { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
+		drift = max(drift, mostDrift*2*wanderMargin*y.wander, driftShare*math.Abs(l.Usual))
+	}
 	beyond := func(level float64, side int) bool {
 		reach := [2]float64{high: l.Above, low: l.Below}[side]
-		return signs[side]*(level-l.Usual) > reach+max(y.bound, y.harm[side]+y.least)
+		return signs[side]*(level-l.Usual) > reach+max(y.bound, y.harm[side]+y.least, drift)
 	}
 	worse := func(level float64) bool {
 		return slices.ContainsFunc(m.sides, func(side int) bool { return beyond(level, side) })
@@ -60,6 +67,15 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 }
 
 func (m *metric) local() bool { return m.quantity == delay || m.role != noRole }
+
+// Disown keeps a series' present excursion from teaching what healthy lines do.
+func (d *Detector) Disown(line int, metric string) {
+	d.beforeChange()
+	s := &d.metrics[d.ids[metric]].series[line]
+	for side := range s.Sides {
+		s.Sides[side].Pending.Spoilt = true
+	}
+}
 
 // Remember gives a warm baseline what only a longer life could teach it: how far the line
 // has drifted while it was healthy, where a slow decay or an improvement began, and the healthy rate of its errors.
