@@ -123,7 +123,7 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
 		c.fed[m.Metric] = true
 	}
-	if m.away && m.excused == 0 {
+	if m.away {
 		c.detector.Disown(line, m.Metric)
 	}
 	switch {
