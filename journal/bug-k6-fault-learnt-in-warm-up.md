@@ -23,6 +23,12 @@ A tenfold rise of rare errors, which takes longer to find than a move does, was 
 On real processes, the two lines alerted 8 and 9 windows after their falls.
 
 **What failed on the way.** At first only verdicts above the cut were withheld. A weak one passed, and the line read healthy for two windows just before it alerted.
+The crash test, on more seeds and without its excuses for wipes, found four more:
+
+- A reserve was renewed only after a drift of 2%, and a tolerance within the noise allowed for no drift at all. Healthy lines then alerted for good. Now the range is renewed, and such a series may drift by a tenth.
+- A reserve that came second replaced a later hand-over.
+- An early hand-over kept a line from its reserve, so it stayed blind after its repair.
+- Faults in the warm-up taught the tails that healthy lines collapse, which hid later faults on other lines. A series that is worse than its reserve now teaches nothing.
 
 **Cost.** A new kind of command, 880. About 0.6 KB of store and backup for a line with three metrics, before compression: an estimated 1.2 GB at full size.
 Each aggregator asks up to 8 committees a window about 64 lines, and commits what has changed. Full size was not measured.
