@@ -126,7 +126,8 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 	return nil
 }
 
-// liftAckSilences lifts the silences that no acknowledged incident needs.
+// liftAckSilences lifts the silences that no acknowledged incident needs. Alertmanager drops
+// an end that it comes to under a silence, so the ends that they covered are due again.
 func (r *receiver) liftAckSilences(ctx context.Context, b bulletin) error {
 	silences, err := r.ackSilences(ctx)
 	for _, h := range silences {
@@ -137,6 +138,13 @@ func (r *receiver) liftAckSilences(ctx context.Context, b bulletin) error {
 			return err
 		}
 		err = errors.Join(err, r.call(ctx, Request{Method: http.MethodDelete, Path: "silence/" + h.ID}, nil))
+		for _, a := range b.ended {
+			if r.told[a.Labels] && h.covers(a) {
+				if delete(r.told, a.Labels); err == nil {
+					r.due = retry
+				}
+			}
+		}
 	}
 	return err
 }

@@ -49,7 +49,7 @@ type labels struct {
 	Severity incident.Severity `json:"severity"`
 	Incident string            `json:"incident,omitempty"`
 	Region   string            `json:"region,omitempty"`
-	Page     string            `json:"page,omitempty"` // 2 and up, after acknowledgements have ended
+	Page     string            `json:"page,omitempty"` // 2 and up, or a window, after acknowledgements have ended
 }
 
 // outageLabels name no incident, so that the aggregators that raise an outage

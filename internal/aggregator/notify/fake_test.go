@@ -53,6 +53,7 @@ type manager struct {
 	pages       []string
 	posted      int      // alerts
 	ends        []string // every end that it was sent
+	heard       []string // those that came while no silence was in force
 	started     time.Time
 	delay       time.Duration // of each answer
 }
@@ -135,6 +136,9 @@ func (m *manager) take(body io.Reader) int {
 		}
 		if m.alerts[a.name()] = a; !a.firing() {
 			m.ends = append(m.ends, a.name())
+			if !slices.ContainsFunc(m.silences, func(h ackSilence) bool { return h.EndsAt.After(time.Now()) }) {
+				m.heard = append(m.heard, a.name())
+			}
 		}
 		m.posted++
 	}

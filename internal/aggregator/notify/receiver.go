@@ -42,7 +42,7 @@ type receiver struct {
 	caughtUp   bool               // it has taken every bulletin since it was last told of old ends
 	silencing  chan struct{}      // is closed once the last making of silences is over
 	jobs       sync.WaitGroup
-	due        time.Duration // from its last bulletin until a delayed resolve is due, or 0
+	due        time.Duration // from its last bulletin until an end or a silence is due, or 0
 	cannotLift bool          // it refuses to lift silences, so no page could follow one
 	troubles   troubles
 }

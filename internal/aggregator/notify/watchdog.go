@@ -3,6 +3,8 @@ package notify
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
@@ -63,11 +65,23 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 		case a.Labels.Name == "" && raised != "":
 			d.offer(bulletin{})
 		case a.Labels.Name != "" && (a.Labels.Name != raised || time.Since(sent) >= resend):
-			sent = time.Now()
+			if sent = time.Now(); a.Labels.Name == outageName {
+				a.Labels.Page = n.pageAfter(last)
+			}
 			d.offer(bulletin{now: n.Now(), firing: []alert{a}})
 		}
 		raised = a.Labels.Name
 	}
+}
+
+// pageAfter returns the label that sets a stall apart from an outage that was acknowledged just before it, or "".
+// Alertmanager has notified that one's labels, and would not do so again when its silence runs out.
+func (n *Notifier) pageAfter(last int64) string {
+	before, _ := n.Store.Current(n.Schedule.End(last).Add(-outageSilenceLength)) // If it cannot be read, the plain alert goes out.
+	if slices.ContainsFunc(before, func(i incident.Incident) bool { return i.Kind == incident.Outage && i.Acknowledged != nil }) {
+		return strconv.FormatInt(last, 10)
+	}
+	return ""
 }
 
 // stall follows the last window whose changes to the incidents are committed.
