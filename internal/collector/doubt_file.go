@@ -61,7 +61,9 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		if r.faulty {
 			s.Rechecks[name] = savedRecheck{r.need, r.unseen, map[string]time.Time{}}
 			for metric, count := range r.awaited {
-				s.Rechecks[name].Awaited[metric] = count.last
+				if count.until.IsZero() {
+					s.Rechecks[name].Awaited[metric] = count.last
+				}
 			}
 		}
 	}

@@ -22,24 +22,38 @@ func (c *Collector) askForBaselines(window int64, news *faultNotice) {
 	if window < c.askAt {
 		return
 	}
+	asked := c.askAbout(window, false, func(name string) *int64 {
+		if d := c.doubts[name]; d != nil && (d.stage != learning || news.blind.Has(uint32(c.lineTable.index[name]))) {
+			return &d.askAt
+		}
+		return nil
+	})
+	if asked {
+		c.askAt = window + askAgain
+	}
+}
+
+// askAbout asks about the lines that are due, those that have waited longest first, and makes them due again later.
+// due gives the first window in which to ask about a line, or nil if it needs no answer. The caller holds the lock.
+func (c *Collector) askAbout(window int64, reserve bool, due func(name string) *int64) (sent bool) {
 	for _, duty := range c.lineTable.assignment.Duties() {
 		var asked []uint32
 		for position, name := range duty.Lines {
-			if d := c.doubts[name]; d != nil && d.askAt <= window && (d.stage != learning || news.blind.Has(uint32(c.lineTable.index[name]))) {
+			if at := due(name); at != nil && *at <= window {
 				asked = append(asked, uint32(position))
 			}
 		}
 		if len(asked) == 0 {
 			continue
 		}
-		doubtAt := func(position uint32) *doubt { return c.doubts[duty.Lines[position]] }
-		slices.SortStableFunc(asked, func(a, b uint32) int { return cmp.Compare(doubtAt(a).askAt, doubtAt(b).askAt) })
-		asked, c.askAt = asked[:min(len(asked), wire.MaxAsked)], window+askAgain
+		slices.SortStableFunc(asked, func(a, b uint32) int { return cmp.Compare(*due(duty.Lines[a]), *due(duty.Lines[b])) })
+		asked, sent = asked[:min(len(asked), wire.MaxAsked)], true
 		for _, position := range asked {
-			doubtAt(position).askAt = c.askAt
+			*due(duty.Lines[position]) = window + askAgain
 		}
-		c.ask(wire.Handover{Revision: c.lineTable.assignment.Revision, Epoch: duty.Epoch, Asked: asked})
+		c.ask(wire.Handover{Revision: c.lineTable.assignment.Revision, Epoch: duty.Epoch, Asked: asked, Reserve: reserve})
 	}
+	return sent
 }
 
 // onHandover answers an aggregator's question, or takes its answer.
@@ -64,6 +78,7 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 		if expected, ok := message.Answers[uint32(position)]; ok && message.Reserve {
 			c.takeReserve(name, expected)
 		} else if ok {
+			c.holdStopped(name, expected)
 			c.inherit(name, expected)
 		}
 	}

@@ -1,10 +1,13 @@
 package collector
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A collector starts from what it saved last, and may have missed a fault's onset since. So has one that inherits a line.
@@ -35,11 +38,15 @@ type recheck struct {
 	unseen  bool
 	faulty  bool                  // the cluster has said so
 	awaited map[string]*pollCount // by metric
+	askAt   int64                 // the first window in which to ask which metric the fault is in
 }
 
 type pollCount struct {
 	last  time.Time
 	polls int
+	// until is set for a metric that had stopped at the last save. It may have come back since, and shown the fault.
+	// It is awaited for so long, or until the cluster says that the fault is in it.
+	until time.Time
 }
 
 // await makes a recheck wait for a metric's samples after some time.
@@ -63,14 +70,18 @@ func (c *Collector) startRechecks() {
 		for poll := range c.detector.Polls(line) {
 			// The time may have been set back, and a poll may have come a little early.
 			missed := min((now.Sub(poll.Last).Abs()+poll.Interval/8)/poll.Interval, calmPolls)
-			if stopped := latest.Sub(poll.Last) > 2*max(poll.Interval, c.config.Window); missed == 0 || stopped {
+			if missed == 0 {
 				continue
 			}
 			if c.rechecks[name] == nil {
 				c.rechecks[name] = &recheck{need: c.config.Window}
 			}
 			r := c.rechecks[name]
-			if r.await(poll.Metric, poll.Last); poll.Counted {
+			interval := max(poll.Interval, c.config.Window)
+			stopped := latest.Sub(poll.Last) > 2*interval && r.awaited[poll.Metric] == nil
+			if r.await(poll.Metric, poll.Last); stopped {
+				r.awaited[poll.Metric].until = now.Add(levelPolls*interval + 2*askAgain*c.config.Window)
+			} else if poll.Counted {
 				r.need = max(r.need, min(calmPerMissed*missed, calmPolls)*poll.Interval)
 			}
 		}
@@ -104,7 +115,7 @@ func (c *Collector) withholdUnchecked(found, values []float64) {
 }
 
 // recheck takes the last window into each recheck, and ends those that have seen enough. The caller holds the lock.
-func (c *Collector) recheck() {
+func (c *Collector) recheck(window int64) {
 	if len(c.rechecks) == 0 {
 		return
 	}
@@ -112,6 +123,12 @@ func (c *Collector) recheck() {
 	for name, r := range c.rechecks {
 		c.advance(c.lineTable.index[name], r, news)
 	}
+	c.askAbout(window, false, func(name string) *int64 {
+		if c.rechecks.awaitsStopped(name) {
+			return &c.rechecks[name].askAt
+		}
+		return nil
+	})
 }
 
 // advance takes the last window into a recheck, once, and reports whether that ends it.
@@ -127,12 +144,13 @@ func (c *Collector) advance(line int, r *recheck, news *faultNotice) (ended bool
 	}
 	slowest := c.config.Window
 	for poll := range c.detector.Polls(line) {
-		r.take(poll)
+		r.take(poll, c.config.Window)
 		slowest = max(slowest, poll.Interval)
 	}
 	if !news.stale {
 		r.faulty = news.faulty.Has(uint32(line))
 	}
+	maps.DeleteFunc(r.awaited, func(_ string, count *pollCount) bool { return !count.until.IsZero() && c.now().After(count.until) })
 	if len(r.awaited) > 0 {
 		r.watched = 0
 	}
@@ -144,13 +162,34 @@ func (c *Collector) advance(line int, r *recheck, news *faultNotice) (ended bool
 }
 
 // take notes how one metric has been polled.
-func (r *recheck) take(poll detect.Poll) {
+func (r *recheck) take(poll detect.Poll, window time.Duration) {
 	if r.unseen && poll.Counted {
 		r.need = max(r.need, calmPolls*poll.Interval)
 	}
 	if count := r.awaited[poll.Metric]; count != nil && !poll.Last.Equal(count.last) && (poll.Last.After(count.last) || !r.unseen) {
+		if poll.Counted && !count.until.IsZero() {
+			r.need, r.calm = max(r.need, min(calmPolls*poll.Interval, saveWindows*calmPerMissed*window)), 0
+		}
 		if count.last, count.polls = poll.Last, count.polls+1; count.polls == levelPolls || !r.unseen {
 			delete(r.awaited, poll.Metric)
+		}
+	}
+}
+
+// awaitsStopped reports whether a faulty line is waiting for a metric that may never come.
+func (r rechecks) awaitsStopped(name string) bool {
+	return r.holds(name) && slices.ContainsFunc(slices.Collect(maps.Values(r[name].awaited)), func(count *pollCount) bool { return !count.until.IsZero() })
+}
+
+// holdStopped takes the cluster's word that a line's fault is in such a metric. The caller holds the lock.
+func (c *Collector) holdStopped(name string, expected wire.Expected) {
+	if !c.rechecks.awaitsStopped(name) || expected.Earlier || expected.Well {
+		return
+	}
+	for metric, count := range c.rechecks[name].awaited {
+		alerting := slices.ContainsFunc(expected.Baselines, func(b wire.Baseline) bool { return b.Metric == metric && b.Alerting })
+		if alerting || slices.Contains(expected.Failing, metric) {
+			count.until, c.unsaved = time.Time{}, true
 		}
 	}
 }

@@ -239,3 +239,33 @@ func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
 		wantStory(t, b.feedLevels(1, both, levels{"temperature": 40.5, "ifOperStatus": 2}), 3, `A`)
 	})
 }
+
+// The link's poller was down at the last save. It may have come back, and found the fault, before the crash.
+func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		failing []string
+		want    string
+	}{
+		"the fault is in it":     {[]string{"ifOperStatus"}, `\?+`},
+		"nobody says that it is": {nil, `\?{80,100}\.+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b, fast, both := newBenchOn(t, data, nil), levels{"probe_success": 1}, levels{"probe_success": 1, "ifOperStatus": 1}
+				for range 4 {
+					b.feedLevels(1, both, both)
+					b.feedLevels(19, fast, fast)
+				}
+				b.feedLevels(60, fast, fast)
+				b.stop()
+				time.Sleep(5 * window)
+				b = newBenchOn(t, data, nil)
+				b.tell(troubleOf(l3, nil))
+				b.answering(wire.Expected{Complete: true, Failing: c.failing})
+				wantStory(t, b.feedLevels(200, fast, fast), 3, c.want)
+				wantStory(t, b.feedLevels(1, both, levels{"probe_success": 1, "ifOperStatus": 2}), 3, `A`)
+			})
+		})
+	}
+}

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -113,7 +112,13 @@ func (c *Collector) compare(window int64) {
 			delete(c.comparisons, name)
 		}
 	}
-	c.askForReserves(window)
+	// A change that waits for a metric must hear if the others have stopped it too.
+	c.askAbout(window, true, func(name string) *int64 {
+		if k := c.comparisons[name]; k != nil && (!k.answered || c.lineTable.assignment.Next != nil && k.awaited() != nil) {
+			return &k.askAt
+		}
+		return nil
+	})
 }
 
 // compareMetric reports whether a metric's comparison is over.
@@ -154,28 +159,6 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 		return !m.adopted
 	}
 	return false
-}
-
-// askForReserves asks about those that are missing, and again about coming lines that wait for a metric.
-func (c *Collector) askForReserves(window int64) {
-	for _, duty := range c.lineTable.assignment.Duties() {
-		var asked []uint32
-		for position, name := range duty.Lines {
-			if k := c.comparisons[name]; k != nil && k.askAt <= window && (!k.answered || duty != &c.lineTable.assignment.Duty && k.awaited() != nil) {
-				asked = append(asked, uint32(position))
-			}
-		}
-		if len(asked) == 0 {
-			continue
-		}
-		at := func(position uint32) *comparison { return c.comparisons[duty.Lines[position]] }
-		slices.SortStableFunc(asked, func(a, b uint32) int { return cmp.Compare(at(a).askAt, at(b).askAt) })
-		asked = asked[:min(len(asked), wire.MaxAsked)]
-		for _, position := range asked {
-			at(position).askAt = window + askAgain
-		}
-		c.ask(wire.Handover{Revision: c.lineTable.assignment.Revision, Epoch: duty.Epoch, Asked: asked, Reserve: true})
-	}
 }
 
 // awaited returns a metric that the line's collectors test, and of which this one has had no sample.

@@ -124,7 +124,7 @@ func (c *Collector) learn(window int64) {
 	c.uplink.SetPolling(c.detector.Interval())
 	c.acceptPolled()
 	c.reconsider(window)
-	c.recheck()
+	c.recheck(window)
 	c.compare(window)
 	c.reportWarmup()
 	c.mu.Unlock()
