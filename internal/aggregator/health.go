@@ -74,7 +74,7 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 // keepTime feeds the clock and the uptime, and notes each member's level. Only voters' clocks
 // count, and only the leader needs the levels, so a large cluster does not ask all pairs.
 func (s *Server) keepTime(ctx context.Context) {
-	for {
+	for following := time.Now(); ; {
 		status := s.raftLog.Status()
 		voters := 0
 		for _, m := range status.Members {
@@ -82,7 +82,11 @@ func (s *Server) keepTime(ctx context.Context) {
 				voters++
 			}
 		}
-		if status.Leader == s.id {
+		// A restored log cannot show which of two clocks is slow, and by that one the windows since the backup would be decided again.
+		// So its leader waits until the earlier has passed what the later showed when the last cluster was sure to have stopped.
+		if status.Leader != s.id {
+			following = time.Now()
+		} else if !s.store.Head().Restored || time.Since(following) > s.clock.Tied()+pulse {
 			s.clock.BreakTie()
 		}
 		for _, m := range status.Members {
@@ -183,7 +187,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	if apart := s.clock.Tied().Round(time.Second); apart != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Only two voters tell the time, and their clocks differ by %v. "+
-			"The cluster may be following the wrong one: set it, or start another voter.", apart))
+			"The cluster may be following the wrong one, and after a restore it first waits that long: set that clock, or start another voter.", apart))
 	}
 	return status
 }
