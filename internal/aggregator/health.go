@@ -82,11 +82,12 @@ func (s *Server) keepTime(ctx context.Context) {
 				voters++
 			}
 		}
-		// A restored log cannot show which of two clocks is slow, and by that one the windows since the backup would be decided again.
-		// So its leader waits until the earlier has passed what the later showed when the last cluster was sure to have stopped.
-		if status.Leader != s.id {
+		switch {
+		case status.Leader != s.id:
 			following = time.Now()
-		} else if !s.store.Head().Restored || time.Since(following) > s.clock.Tied()+pulse {
+		case s.store.Head().Restored: // The last cluster had stopped before this one could have a leader.
+			s.clock.BreakTieAfter(time.Since(following))
+		default:
 			s.clock.BreakTie()
 		}
 		for _, m := range status.Members {
@@ -187,7 +188,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	if apart := s.clock.Tied().Round(time.Second); apart != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Only two voters tell the time, and their clocks differ by %v. "+
-			"The cluster may be following the wrong one, and after a restore it first waits that long: set that clock, or start another voter.", apart))
+			"The cluster may be following the wrong one, or waiting that long after a restore: set that clock, or start another voter.", apart))
 	}
 	return status
 }

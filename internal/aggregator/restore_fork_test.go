@@ -120,25 +120,26 @@ func TestAVoterThatIsNewerThanTheBackupCanRestoreIt(t *testing.T) {
 }
 
 func TestARestoredClusterDecidesNothingAgainByTheSlowerOfTwoClocks(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		var read int64
-		restoreBefore(t, c, false, func() {
-			changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
-			time.Sleep(3 * time.Minute)
-			read = must.Get(c.Operator(0).Latest(t.Context())).Number
+	for name, slow := range map[string]time.Duration{"it shows a time since the backup": 80 * time.Second, "the backup proves it wrong": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				var read int64
+				time.Sleep(time.Minute)
+				restoreBefore(t, c, false, func() {
+					changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+					time.Sleep(2 * time.Minute)
+					read = must.Get(c.Operator(0).Latest(t.Context())).Number
+				})
+				c.Aggregators[0].SetClock(-slow)
+				start(c.Aggregators[:2])
+				c.Await("a new window", func() bool {
+					window, err := c.Operator(1).Latest(t.Context())
+					return err == nil && window.Number > read
+				})
+				if _, err := c.Operator(1).Raw(t.Context(), fmt.Sprint("/v1/windows/", read)); !errors.Is(err, client.ErrGone) {
+					t.Errorf("a window that was read before the restore gave %v", err)
+				}
+			})
 		})
-		c.Aggregators[0].SetClock(-2 * time.Minute)
-		start(c.Aggregators[:2])
-		time.Sleep(90 * time.Second)
-		if warnings := must.Get(c.Operator(1).Status(t.Context())).Warnings; !strings.Contains(strings.Join(warnings, " "), "clocks differ") {
-			t.Errorf("status warns of %q", warnings)
-		}
-		c.Await("a new window", func() bool {
-			window, err := c.Operator(1).Latest(t.Context())
-			return err == nil && window.Number > read
-		})
-		if _, err := c.Operator(1).Raw(t.Context(), fmt.Sprint("/v1/windows/", read)); !errors.Is(err, client.ErrGone) {
-			t.Errorf("a window that was read before the restore gave %v", err)
-		}
-	})
+	}
 }

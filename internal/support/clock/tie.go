@@ -1,6 +1,9 @@
 package clock
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // tie is a majority of only two clocks, which differ. A cluster that knows the time keeps it.
 // One that does not must choose, or decide nothing until a third voter runs.
@@ -29,7 +32,11 @@ func (c *Clock) Tied() time.Duration {
 // BreakTie sets an unknown time from the earlier of two clocks, unless the log shows that one to be wrong.
 // A time that is too early can be corrected, while one that is too late decides windows before
 // their reports exist. Only the leader calls it, so that the others borrow one choice.
-func (c *Clock) BreakTie() {
+func (c *Clock) BreakTie() { c.BreakTieAfter(math.MaxInt64) }
+
+// BreakTieAfter is BreakTie for a log that lacks windows which were decided up to some time ago, as after a restore.
+// It takes the earlier clock only once that has passed what the later showed then, or those would be decided again.
+func (c *Clock) BreakTieAfter(ago time.Duration) {
 	c.wake()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -42,6 +49,9 @@ func (c *Clock) BreakTie() {
 		if time.Unix(0, choice).Add(time.Since(c.origin) + tolerance).Before(passed) {
 			choice = c.tie.later
 		}
+	}
+	if ago < time.Duration(c.tie.later-choice) {
+		return
 	}
 	c.start(choice, time.Since(c.tie.since))
 }
