@@ -4,4 +4,7 @@ A second tester of the clients found it. Blackbox's durations became a numbered 
 
 The fix and the cost are those of [the second series that learnt its fault](bug-clients-second-series-learns-its-fault.md): numbered series are undone.
 
-The script of the case now passes. Each line still alerted for one window, with no incident. It has no test of its own.
+Each line then still alerted for one window. A lost probe of the collector's own has no duration, so the exporter's durations took over.
+The exporter's `probe_success` was still a standby, so its zeros voided nothing. Now a zero of any series voids the duration of the same instant (`Detector.NoteZero`).
+
+**Test.** `TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes`.

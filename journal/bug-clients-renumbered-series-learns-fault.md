@@ -4,4 +4,4 @@ A second tester of the clients found it. The renumbered series got a metric of i
 The cause, the fix and the cost are those of [the second series that learnt its fault](bug-clients-second-series-learns-its-fault.md).
 
 `TestAFaultUnderAChangedLabelBesideASecondSeriesIsNotHealthy` had 10 of 10 windows read healthy, and now passes.
-It accepts a blind line, which is what 4fb5333 gave. The line should alert, and that is still open. The tester's script passes, with the line blind.
+Since [series are named by their labels](bug-k39-second-series-untested.md), it asks for an alert in every window. At 4fb5333 the line was blind.

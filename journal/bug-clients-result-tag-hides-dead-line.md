@@ -9,4 +9,8 @@ Letting the count fall with time was not chosen: a slower second measurement cou
 
 **Test.** `TestLoneFailuresUnderAnotherTagDoNotHideADeadLine` had 10 of 10 windows blind before the fix. The tester's script showed the bug before, and passes now.
 
-**Cost.** None was measured. By reading, a long run in which every other probe fails still looks like two series side by side.
+**Cost.** None was measured.
+
+**A line that had long been flapping** still looked like two series side by side, and its lone failures were never tested. This was found by reading.
+Series that differ only in `result`, `rcode` or `status_code` are now one, unless a poll has both. Under any other tag, a series runs beside another only if that left out no poll meanwhile.
+That goes by the samples' stamps, so batching changes nothing. `TestALineThatFlapsUnderChangingTagsAlertsWhenItDies` shows it. Under an unknown tag, lone failures are still not tested.

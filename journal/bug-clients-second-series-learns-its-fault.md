@@ -7,6 +7,6 @@ The same tester traced other wrong answers to this rule, with standby pollers, c
 
 **Fix.** The rule is undone, and series are chosen as at 4fb5333. No release stored such a metric.
 
-**Test.** `TestTheRepairOfASecondSeriesDoesNotAlert` had 20 of 20 windows alert, and now has none. The tester's script still fails, since the fault is missed: see `TestKnownIssueAFaultInASecondSeriesIsMissed`.
+**Test.** `TestTheRepairOfASecondSeriesDoesNotAlert` had 20 of 20 windows alert, and now has none.
 
-**Cost.** A fault in a second series is missed, as at 4fb5333, unless `--metric-label` names it. See [feed-series.md](feed-series.md).
+**Cost.** A fault in a second series was missed again, until [series were named by their labels](bug-k39-second-series-untested.md).

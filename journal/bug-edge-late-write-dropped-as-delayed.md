@@ -6,8 +6,11 @@ Found by the tester of the collector.
 
 **Cause.** A series skipped all that was not newer than its last sample, which was also how it ignored a write sent twice.
 
-**Fix.** A series remembers which of its last 64 seconds had samples. Samples of other seconds are tested on a copy of it, and add one test to the line's verdict (`detect/stragglers.go`). They can raise an alert, but end none.
+**Fix.** Such samples are tested on a copy of the series, and add one test to the line's verdict (`detect/stragglers.go`). They can raise an alert, but end none.
 
-**Test.** `TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst`.
+**Test.** `TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst`, `TestALateSampleIsTestedOnceThoughAnotherOfItsSecondWas`.
 
-**Cost.** About 32 bytes a series. With several polls a second, a straggler is passed over if another sample of its second was tested. A counter's stragglers are covered by its later totals.
+**On the way.** A set of the last 64 seconds told them from samples that were sent again, so a second sample in one second was passed over.
+A series now keeps the exact times, but only for windows with a sign of trouble. A calm sample that is sent again is tested again, which does no harm.
+
+**Cost.** About 56 bytes a series, and 8 for each sample of a troubled series' last minute. A counter's stragglers are covered by its later totals.

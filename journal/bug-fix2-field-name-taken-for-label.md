@@ -6,7 +6,7 @@ Found by a second tester of the fixes.
 
 **Cause.** The fix for labelled names took any word after `link_status` for a label.
 
-**Fix.** A word that names a measurement is no label. A measurement that the collector does not know by name still is one.
+**Fix.** A word that names a measurement is no label. [Nor is an unknown word](bug-unknown-word-taken-for-label.md), since a later fix.
 
 **Test.** `TestALabelAfterANameChangesNothing`.
 

@@ -10,4 +10,4 @@ Found by the tester of limits and bad input.
 
 **Test.** `TestAPointThatAsksForTooMuchWorkSpoilsOnlyItself`, `TestRemoteWriteIsChargedForTheLabelsThatItRefersTo`.
 
-**Cost.** Larger points are refused with 400. The bound is for each write: whoever may write can still keep the feed busy with many.
+**Cost.** Larger points are refused with 400. [Senders were bounded later](bug-one-sender-holds-the-feed.md).

@@ -42,11 +42,8 @@ overdue by a quarter. It tells a replica from another measurement by its values 
 
 ## When it stays unlike
 
-An unlike series is dropped with a warning, so a fault in it reads as healthy (`TestKnownIssueAFaultInASecondSeriesIsMissed`).
-If the tested series stops for good and an unlike one goes on, the metric stays without data until `--metric-label` tells them apart
-(`TestKnownIssueALineStaysBlindIfItsTestedSeriesStopsAndAnUnlikeOneGoesOn`).
-
-Testing such a series as `NAME (series 2)` was tried and undone: see [why](bug-clients-second-series-learns-its-fault.md).
+It is tested too, under a name made of its labels: see [the bug](bug-k39-second-series-untested.md).
+Testing it as `NAME (series 2)` was tried first, and [undone](bug-clients-second-series-learns-its-fault.md).
 
 ## What remote write answers
 

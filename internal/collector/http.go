@@ -37,7 +37,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	}))
 
 	mux := http.NewServeMux()
-	mux.Handle("/", requireToken(feeds.Token, guarded))
+	mux.Handle("/", requireToken(feeds.Token, admitting(guarded)))
 	feed.RegisterProbes(mux)
 	mux.Handle("GET /metrics", c.metricsHandler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -105,8 +105,11 @@ func requireToken(token string, next http.Handler) http.Handler {
 
 // Serve serves Handler until ctx ends, and closes the listener.
 func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feeds) error {
+	var open connections
 	server := &http.Server{
 		Handler:           c.Handler(feeds),
+		ConnContext:       open.add,
+		ConnState:         open.follow,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      time.Minute,

@@ -2,12 +2,14 @@ package collector
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // stats describes the reports so far, and the last of them.
@@ -54,7 +56,13 @@ func (c *Collector) metricsHandler() http.Handler {
 	if expiring, ok := c.config.Uplink.Credentials.(interface{ Expires() time.Time }); ok {
 		gauge("certificate_expiry_timestamp_seconds", "When the collector's certificate expires.", func() float64 { return float64(expiring.Expires().Unix()) })
 	}
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	var gathering sync.Mutex // Anyone may ask, so all of them together get one core at most.
+	inTurn := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		gathering.Lock()
+		defer gathering.Unlock()
+		return registry.Gather()
+	})
+	return promhttp.HandlerFor(inTurn, promhttp.HandlerOpts{DisableCompression: true})
 }
 
 func (c *Collector) locked(read func() float64) func() float64 {

@@ -35,7 +35,7 @@ var outcomes = [outcomeCount]struct{ name, why string }{
 	unassigned: {"unassigned", "their line is not one of this collector's: poll those that /lines or /targets lists"},
 	unnamed:    {"unnamed", "no label says which line or metric they belong to: see --line-label and --metric-label"},
 	standby:    {"standby", "a series with other labels and like values already feeds their line and metric: theirs takes over if it stops"},
-	ambiguous:  {"ambiguous", "a series with other labels and other values already feeds their line and metric: theirs is tested too if it stays unlike, but it is better to add the label that differs to --metric-label"},
+	ambiguous:  {"ambiguous", "a series with other labels and other values already feeds their line and metric: theirs is tested too if it goes on, unless it is only another poller's or the metric has too many"},
 	malformed:  {"malformed", "they could not be read"},
 	ignored:    {"ignored", "they are not readings, or the config ignores their metric"},
 	excess:     {"too_many_metrics", "the collector already tests as many metrics as it will: name those that matter in --config, and ignore the rest"},

@@ -54,29 +54,44 @@ var detectorOutcomes = [...]outcome{
 }
 
 func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {
-	if s.Slot.Generation != c.generation {
-		if result := c.locate(s.Series); result != taken {
+	if generation := c.generation + c.detector.Selections(); s.Slot.Generation != generation {
+		if result := c.locate(s.Series, generation); result != taken {
 			return result
 		}
 	}
-	line, metric := int(s.Slot.Line), detect.MetricID(s.Slot.Metric)
-	sample := seriesSample{series: s.Source, time: t, value: s.Value}
-	if m := &c.sources.byMetric[metric]; m.other(line, s.Source) {
-		return m.hold(line, sample, uptime)
+	line, metric, sample := int(s.Slot.Line), detect.MetricID(s.Slot.Metric), seriesSample{s.Series, t, s.Value}
+	var inUse bool
+	if s.Slot.Stray {
+		metric, inUse = c.placeStray(sample, line, metric, uptime)
+	} else {
+		inUse = c.sources.of(metric).inUse[line].sends(sample)
+	}
+	if s.Value == 0 && (!inUse || c.detector.Ranked(metric)) {
+		c.detector.NoteZero(line, metric, t)
+	}
+	if !inUse {
+		result, apart := c.sources.of(metric).hold(line, metric, sample, uptime)
+		if apart {
+			metric, inUse = c.split(s.Series, line, metric)
+		}
+		if !inUse {
+			return result
+		}
 	}
 	result := detectorOutcomes[c.detector.Observe(line, metric, t, s.Value)]
 	if result == taken || result == delayed {
-		c.sources.byMetric[metric].hear(line, sample, uptime)
+		c.sources.of(metric).hear(line, sample, uptime)
 	}
 	return result
 }
 
 // locate fills in a series' slot, or says why it has none.
-func (c *Collector) locate(s *feed.Series) outcome {
+func (c *Collector) locate(s *feed.Series, generation int32) outcome {
 	line, ok := c.lineTable.index[s.Line]
 	if !ok {
 		return unassigned
 	}
+	c.detector.NoteLabels(s.Metric, int(s.OfLabels))
 	if c.detector.Ignores(s.Metric) {
 		return ignored
 	}
@@ -84,8 +99,8 @@ func (c *Collector) locate(s *feed.Series) outcome {
 	if !ok {
 		return excess
 	}
-	c.sources.name(metric, s.Metric)
-	s.Slot = feed.Slot{Generation: c.generation, Line: int32(line), Metric: int32(metric)}
+	metric, stray := c.route(s, line, metric)
+	s.Slot = feed.Slot{Generation: generation, Line: int32(line), Metric: int32(metric), Stray: stray}
 	return taken
 }
 

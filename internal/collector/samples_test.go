@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // link writes the state of a line's link as of so long ago, and wants it confirmed.
@@ -130,12 +130,30 @@ func TestStampsStayEvenlySpacedWhenTheMachinesClockIsStepped(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALateSampleIsPassedOverIfAnotherOfItsSecondWasTested(t *testing.T) {
+func TestALateSampleIsTestedOnceThoughAnotherOfItsSecondWas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
 		b.linksUp(10)
-		b.link(1, 2, 15*time.Second-500*time.Millisecond)
-		got := b.linksUp(2)
-		knownbug.Shows(t, got == "..", "a link that was down between two polls a second apart reads %s", got)
+		const ago = 15*time.Second - 500*time.Millisecond
+		b.link(1, 2, ago)
+		wantLetters(t, b.linksUp(2), `A\.`)
+		b.link(1, 2, ago+2*window)
+		wantLetters(t, b.linksUp(2), `\.\.`)
+	})
+}
+
+func TestAnyWordThatCameFromALabelLeavesALinkALink(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		for _, state := range []int{1, 2, 2} {
+			b := newBench(t, data, assignment(0, names(0, 1)))
+			b.handler = b.Handler(Feeds{Naming: feed.Naming{Line: []string{"line"}, Metric: []string{feed.NameLabel, "ifName"}}})
+			for range 5 {
+				b.write("ifOperStatus,line=L0,ifName=fibre value=%d", state)
+				time.Sleep(window)
+			}
+			b.stop()
+			wantStory(t, b.sent(), 0, map[int]string{1: `\.+`, 2: `A+`}[state])
+		}
 	})
 }

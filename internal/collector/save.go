@@ -122,7 +122,7 @@ func (c *Collector) save() error {
 		saveErr := write(io.MultiWriter(w, sum))
 		saved := c.savedDoubts(sum.Sum32())
 		var memoErr, doubtsErr, fileErr error
-		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Contests: c.sources.contests(c.lineTable.lines)})
+		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Contests: c.sources.contests(c.detector)})
 		doubts, doubtsErr = json.Marshal(saved)
 		saved.Before = c.onDisk
 		file, fileErr = json.Marshal(saved)

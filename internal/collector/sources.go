@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // sources keeps each metric of a line to one series at a time. Another series
@@ -16,13 +17,13 @@ import (
 // overdue, that sample and its series take over, so no verdict lapses. But where
 // unlike series have run side by side, the metric is contested, and only a
 // series that reads like the one in use is held. Contests outlive a restart.
+// Most soon end, since the rival is then tested too: see siblings.go.
 type sources struct {
 	lines    int
-	byMetric []metricSources
+	byMetric []*metricSources
 }
 
 type metricSources struct {
-	name  string
 	inUse []source  // by line
 	held  []reserve // by line, and nil until a second series comes
 }
@@ -35,18 +36,23 @@ type source struct {
 	Gap    float32 `json:"gap"`   // the longest of the recent seconds between them; 0 until it is heard twice
 	// Strife rises with each gap in which an unlike series ran beside it, and falls if only a like one did.
 	Strife int8 `json:"strife"`
+	feed.Traits
 
-	rises    int8          // hearings in a row without a fall, up to memory
-	shortest float32       // the shortest of the recent gaps
-	stamp    int64         // the time of Value, in Unix milliseconds
-	heard    time.Duration // when it was last heard, by the collector's uptime; 0 for never
+	longest float32       // Gap, if outages counted
+	rises   int8          // hearings in a row without a fall, up to memory
+	stamp   int64         // the time of Value, in Unix milliseconds
+	newest  int64         // and that of its newest sample
+	pace    float32       // the shortest of the recent times between its samples, in milliseconds
+	missed  bool          // it has left out a poll since the last vote
+	crowded bool          // a series that differs only in its result has come in the same poll
+	heard   time.Duration // when it was last heard, by the collector's uptime; 0 for never
 }
 
 // A seriesSample is a sample of a series.
 type seriesSample struct {
-	series uint32
-	time   time.Time
-	value  float64
+	*feed.Series
+	time  time.Time
+	value float64
 }
 
 // A reserve is what other series have sent since the one in use was last heard.
@@ -57,7 +63,10 @@ type reserve struct {
 	since    time.Duration // when
 	repeated bool          // that series has come again, in another write
 
-	firstUnlike, lastUnlike time.Duration // 0 if no unlike series came
+	like bool // the held sample reads like the series in use
+
+	rival    bool // a series came that is unlike it, of another part, or a stray
+	together bool // and was of the same poll
 }
 
 const (
@@ -67,15 +76,19 @@ const (
 	oneWrite = 50 * time.Millisecond
 	// A series is overdue after so many gaps, which is before its verdict lapses.
 	overdueGaps = 1.25
+	// One hearing makes Gap at most so many times as long.
+	mostSlowing = 4
 	// A value is like the series in use if it is within so many of its steps.
 	likeSteps = 4
 	// A counter is allowed for the time between two samples, up to so long.
 	maxLag = time.Minute
-	// A sample that is so many gaps from those of the series in use came in place of a poll.
-	apartGaps = 0.75
+	// A series has left out a poll if so many times its pace pass between two samples.
+	missedPaces = 1.5
+	// A series that has read like another twinAfter times in a row is its twin.
+	twinAfter = 24
 	// Gap and Step follow about so many hearings.
-	memory                     = 8
-	contestedStrife, maxStrife = 2, 8
+	memory                                  = 8
+	contestedStrife, splitStrife, maxStrife = 2, 3, 8
 )
 
 func (s *source) overdue(uptime time.Duration) bool {
@@ -94,47 +107,80 @@ func (s *source) like(sample seriesSample) bool {
 	return math.Abs(change) <= likeSteps*polls*float64(s.Step)
 }
 
-// name registers a metric.
-func (all *sources) name(metric detect.MetricID, name string) *metricSources {
+// of returns a metric's sources.
+func (all *sources) of(metric detect.MetricID) *metricSources {
 	for int(metric) >= len(all.byMetric) {
-		all.byMetric = append(all.byMetric, metricSources{})
+		all.byMetric = append(all.byMetric, new(metricSources))
 	}
-	m := &all.byMetric[metric]
+	m := all.byMetric[metric]
 	if m.inUse == nil {
-		m.name, m.inUse = name, make([]source, all.lines)
+		m.inUse = make([]source, all.lines)
 	}
 	return m
 }
 
-// other reports whether a metric is fed by another series than this one.
-func (m *metricSources) other(line int, series uint32) bool {
-	return m.inUse[line].Series != series && m.inUse[line].heard != 0
+func (s *source) samePoll(sample seriesSample) bool {
+	return sample.time.Sub(time.UnixMilli(s.newest)).Abs() < oneWrite
 }
 
-// hold takes a sample of a series that is not in use.
-func (m *metricSources) hold(line int, sample seriesSample, uptime time.Duration) outcome {
+// sends reports whether a sample is of the series in use. A tag for the poll's result makes no other series, unless one poll has several.
+func (s *source) sends(sample seriesSample) bool {
+	if s.heard == 0 || s.Series == sample.Source {
+		return true
+	}
+	if s.Probe != sample.Probe || s.Probe == 0 {
+		return false
+	}
+	s.crowded = s.crowded || s.samePoll(sample)
+	return !s.crowded
+}
+
+// hold takes a sample of a series that is not in use. It reports whether that has proved to measure something else.
+func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, uptime time.Duration) (_ outcome, apart bool) {
 	if m.held == nil {
 		m.held = make([]reserve, len(m.inUse))
 	}
 	s, r := &m.inUse[line], &m.held[line]
 	like := s.like(sample)
-	if like || !s.contested() {
+	if like || !s.contested() && (!r.like || r.Source == sample.Source) {
 		if r.time.IsZero() {
-			r.first, r.since = sample.series, uptime
+			r.first, r.since = sample.Source, uptime
 		}
-		r.seriesSample = sample
-		r.repeated = r.repeated || sample.series == r.first && uptime-r.since >= oneWrite
+		r.seriesSample, r.like = sample, like
+		r.repeated = r.repeated || sample.Source == r.first && uptime-r.since >= oneWrite
+	}
+	s.compare(sample, id, like)
+	result := ambiguous
+	if like {
+		if result = standby; sample.Part == s.Part && !sample.Slot.Stray {
+			return result, false
+		}
+	}
+	r.rival, r.together = true, r.together || s.samePoll(sample)
+	proved := s.Strife >= splitStrife && sample.Past.Heard == splitStrife || sample.Part != s.Part && s.samePoll(sample) && sample.Past.Heard > 1
+	running := s.newest != 0 && !s.overdue(uptime) // What was saved does not show that.
+	return result, proved && running && sample.Labels != s.Labels
+}
+
+// compare notes in another series' past how its sample compares.
+func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
+	past := &sample.Past
+	if past.Heard = min(past.Heard+1, splitStrife); past.Likes == twinAfter {
+		return
+	}
+	if !like || past.Twin != int32(id) {
+		past.Likes, past.Twin = 0, int32(id)
 	}
 	if like {
-		return standby
+		past.Likes++
+		past.Offset += (finite(sample.value) - s.Value - past.Offset) / float64(past.Likes)
 	}
-	r.firstUnlike, r.lastUnlike = cmp.Or(r.firstUnlike, uptime), uptime
-	return ambiguous
 }
 
 // hear notes a sample that the test has taken.
 func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration) {
 	s := &m.inUse[line]
+	s.notePoll(sample.time.UnixMilli(), m.held != nil && (m.held[line].rival || m.held[line].like))
 	if s.heard != 0 && uptime-s.heard < oneWrite {
 		return
 	}
@@ -143,10 +189,22 @@ func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration
 		s.follow(float32((uptime - s.heard).Seconds()), value-s.Value)
 	}
 	if m.held != nil {
-		s.vote(m.held[line], uptime)
+		s.vote(m.held[line])
 		m.held[line] = reserve{}
 	}
-	s.Series, s.Value, s.stamp, s.heard = sample.series, value, sample.time.UnixMilli(), uptime
+	s.Series, s.Traits, s.Value, s.stamp, s.heard = sample.Source, sample.Traits, value, sample.time.UnixMilli(), uptime
+}
+
+// notePoll learns the series' pace. A gap in which another series came may be no slower pace, but polls that the other has stood in for.
+func (s *source) notePoll(stamp int64, rivalled bool) {
+	if gap := float32(stamp - s.newest); s.newest != 0 && gap > 0 {
+		pace := cmp.Or(s.pace, gap)
+		if s.missed = s.missed || gap > missedPaces*pace; !rivalled {
+			pace += (gap - pace) / memory
+		}
+		s.pace = min(gap, pace)
+	}
+	s.newest = stamp
 }
 
 // follow learns from the seconds and the change between two hearings.
@@ -154,10 +212,10 @@ func (s *source) follow(gap float32, change float64) {
 	if step := float32(math.Abs(change)); s.Gap == 0 {
 		s.Gap, s.Step = gap, step
 	} else {
-		s.Gap, s.Step = max(gap, s.Gap+(gap-s.Gap)/memory), s.Step+(step-s.Step)/memory
+		habit := min(gap, max(s.longest, s.Gap), mostSlowing*s.Gap) // One long gap may be an outage, and so may two.
+		s.Gap, s.Step = max(habit, s.Gap+(habit-s.Gap)/memory), s.Step+(step-s.Step)/memory
 	}
-	shortest := cmp.Or(s.shortest, gap)
-	s.shortest = min(gap, shortest+(gap-shortest)/memory)
+	s.longest = max(gap, s.longest+(gap-s.longest)/memory)
 	if s.rises = min(s.rises+1, memory); change < 0 {
 		s.rises = 0
 	}
@@ -170,26 +228,25 @@ func finite(value float64) float64 {
 	return value
 }
 
-// vote is for when the series in use is heard again. An unlike series that only
-// came in place of its polls, as under a tag for the result, did not run beside it.
-func (s *source) vote(r reserve, uptime time.Duration) {
-	if r.firstUnlike == 0 {
-		if !r.time.IsZero() {
-			s.Strife = max(s.Strife-1, 0)
-		}
-	} else if min(r.firstUnlike-s.heard, uptime-r.lastUnlike).Seconds() < apartGaps*float64(s.shortest) {
+// vote is for when the series in use is heard again. A rival that only came in place of its polls did not run beside it.
+func (s *source) vote(r reserve) {
+	if r.rival && (r.together || !s.missed) {
 		s.Strife = min(s.Strife+1, maxStrife)
+	} else if !r.rival && !r.time.IsZero() {
+		s.Strife = max(s.Strife-1, 0)
 	}
+	s.missed = false
 }
 
-// replace puts held series in place of overdue ones, and gives their samples to the test.
+// replace puts held series in place of overdue ones, if take accepts their samples.
 // A series whose gap is not yet known may just be slow, so another must first come twice without it.
-func (all *sources) replace(d *detect.Detector, uptime time.Duration) {
+func (all *sources) replace(uptime time.Duration, take func(line int, metric detect.MetricID, held seriesSample) bool) {
 	for metric, m := range all.byMetric {
 		for line, held := range m.held {
 			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
-				s.Series, s.heard, m.held[line] = held.series, uptime, reserve{}
-				d.Observe(line, detect.MetricID(metric), held.time, held.value)
+				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held.seriesSample) {
+					s.Series, s.Traits, s.heard = held.Source, held.Traits, uptime
+				}
 			}
 		}
 	}
@@ -217,7 +274,7 @@ func (all *sources) move(from []string, to lineTable) {
 		if before.inUse == nil {
 			continue
 		}
-		after := metricSources{name: before.name, inUse: make([]source, all.lines)}
+		after := &metricSources{inUse: make([]source, all.lines)}
 		for i, name := range from {
 			if line, stays := to.index[name]; stays {
 				after.inUse[line] = before.inUse[i]
@@ -227,18 +284,21 @@ func (all *sources) move(from []string, to lineTable) {
 	}
 }
 
-// contests lists the sources of contested metrics, by metric and line.
+// contests lists the sources of contested metrics and of siblings, by the metric's key and by line.
 type contests map[string]map[string]source
 
-func (all *sources) contests(lines []string) contests {
+func (all *sources) contests(d *detect.Detector) contests {
 	found := contests{}
-	for _, m := range all.byMetric {
-		for line, s := range m.inUse {
-			if s.contested() {
-				if found[m.name] == nil {
-					found[m.name] = map[string]source{}
+	for id, key := range d.Keys() {
+		if int(id) >= len(all.byMetric) {
+			break
+		}
+		for line, s := range all.byMetric[id].inUse {
+			if s.contested() || s.heard != 0 && d.Selected(line, id) {
+				if found[key] == nil {
+					found[key] = map[string]source{}
 				}
-				found[m.name][lines[line]] = s
+				found[key][d.Lines()[line]] = s
 			}
 		}
 	}
@@ -248,12 +308,11 @@ func (all *sources) contests(lines []string) contests {
 // restore is for a detector that has just been loaded.
 func (all *sources) restore(saved contests, d *detect.Detector) {
 	all.lines = len(d.Lines())
-	for name, byLine := range saved {
-		metric, tested := d.Metric(name)
-		for line, lineName := range d.Lines() {
-			if s, ok := byLine[lineName]; ok && tested {
+	for id, key := range d.Keys() {
+		for line, name := range d.Lines() {
+			if s, ok := saved[key][name]; ok {
 				s.heard = 1
-				all.name(metric, name).inUse[line] = s
+				all.of(id).inUse[line] = s
 			}
 		}
 	}

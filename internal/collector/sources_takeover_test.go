@@ -89,3 +89,17 @@ func TestSecondSeriesTakeNoPlacesFromOtherMetrics(t *testing.T) {
 		b.wantLast([]uint32{0}, nil)
 	})
 }
+
+func TestAReplicaTakesOverAsSoonAfterAnOutageOfBothPollers(t *testing.T) {
+	first, standby := poller{"ha=a", 30, 0}, poller{"ha=b", 30, 0}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 3)))
+		b.play(400, first, standby)
+		for range 2 {
+			b.play(2, first)
+			b.play(800)
+			b.play(5, first, standby)
+		}
+		b.want(0, 0, standby)
+	})
+}

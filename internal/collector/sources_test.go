@@ -58,6 +58,14 @@ func (b *bench) play(polls int, pollers ...poller) (alerting, blind int) {
 	return alerting, blind
 }
 
+// want plays a hundred polls of a second, and checks in how many of their ten windows some line alerted or was blind.
+func (b *bench) want(alerting, blind int, pollers ...poller) {
+	b.t.Helper()
+	if a, n := b.play(100, pollers...); a != alerting || n != blind {
+		b.t.Errorf("with %v, %d of 10 windows alerted and %d were blind, want %d and %d", pollers, a, n, alerting, blind)
+	}
+}
+
 func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
 	up, down := poller{"way=up,if=1", 8, 3}, poller{"way=down,if=1", 28, 3}
 	for name, c := range map[string]struct {
@@ -110,23 +118,34 @@ func TestAnotherMeasurementNeverTakesOver(t *testing.T) {
 }
 
 // The fault makes the second series read like the first.
-func TestKnownIssueAFaultInASecondSeriesIsMissed(t *testing.T) {
+func TestAFaultInASecondSeriesAlerts(t *testing.T) {
 	up, down, fallen := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}, poller{"way=down", 8, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.play(600, up, down)
-		alerting, blind := b.play(100, up, fallen)
-		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind", alerting, blind)
+		b.want(10, 0, up, fallen)
 	})
 }
 
-func TestKnownIssueALineStaysBlindIfItsTestedSeriesStopsAndAnUnlikeOneGoesOn(t *testing.T) {
+func TestALineKeepsItsVerdictsIfItsFirstSeriesStopsAndAnUnlikeOneGoesOn(t *testing.T) {
 	up, down := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.play(600, up, down)
-		b.play(300, down)
-		_, blind := b.play(100, down)
+		b.want(0, 0, down)
+		b.want(0, 0, down)
+		b.want(10, 0, poller{"way=down", 8, 0})
+	})
+}
+
+// Nothing says which of the two was right.
+func TestKnownIssueALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T) {
+	first, standby := poller{"ha=a", 8, 0}, poller{"ha=b", 28, 0}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 20)))
+		b.play(600, first, standby)
+		b.play(300, standby)
+		_, blind := b.play(100, standby)
 		knownbug.Shows(t, blind >= 9, "%d of 10 windows were blind", blind)
 	})
 }
@@ -164,8 +183,6 @@ func TestAFaultUnderAChangedLabelBesideASecondSeriesIsNotHealthy(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.play(600, poller{"way=down,if=1", 30, 0}, poller{"way=up,if=1", 18, 0})
 		b.play(300, after...)
-		if alerting, blind := b.play(100, after...); alerting+blind < 9 {
-			t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
-		}
+		b.want(10, 0, after...)
 	})
 }

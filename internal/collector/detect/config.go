@@ -121,7 +121,7 @@ func (m MetricConfig) check() error {
 }
 
 // of returns the settings for a metric, and whether the config names it exactly.
-func (c Config) of(name string) (MetricConfig, bool) {
+func (c Config) of(name, stem string) (MetricConfig, bool) {
 	if m, ok := c.Metrics[name]; ok {
 		return m, true
 	}
@@ -134,7 +134,7 @@ func (c Config) of(name string) (MetricConfig, bool) {
 	if best != "" {
 		return c.Metrics[best], false
 	}
-	if clockName.MatchString(stemOf(name)) && !strings.Contains(strings.ToLower(name), "since") {
+	if clockName.MatchString(stem) && !strings.Contains(strings.ToLower(name), "since") {
 		return MetricConfig{Ignore: true}, false
 	}
 	return c.Others, false

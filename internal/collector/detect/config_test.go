@@ -23,7 +23,7 @@ accept_after: 72h`))
 	for name, want := range map[string]MetricConfig{
 		"dsl_snr": {Bad: Low}, "dsl_rate": {Kind: Gauge}, "dsl_crc_total": {Kind: Counter, Bad: High}, "uptime": {Ignore: true},
 	} {
-		if got, _ := c.of(name); got != want {
+		if got, _ := c.of(name, name); got != want {
 			t.Errorf("%s: got %+v, want %+v", name, got, want)
 		}
 	}

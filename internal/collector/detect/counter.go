@@ -20,14 +20,16 @@ const (
 
 // A reader turns a series' samples into the values to test: a gauge's own, or a counter's rates.
 type reader struct {
-	LastTime      int64   // of the last sample, in Unix nanoseconds; 0 before the first
-	Tested, Zeros seconds // those that had a sample, and a sample of 0
-	LastValue     float64
-	FirstValue    float64 // the least of its warm-up
-	Interval      float32 // usual time between samples, in nanoseconds
-	Spacing       float32 // the same, in the last window alone
-	Batch         float32 // nanoseconds that its recent late writes have spanned
-	Unconfirmed   bool    // only one gap has shown Interval
+	LastTime     int64   // of the last sample, in Unix nanoseconds; 0 before the first
+	Zeros        seconds // those that had a sample of 0
+	Troubled     []int64 // see stragglers.go
+	TroubledFrom int64   // the time from which that list is whole
+	LastValue    float64
+	FirstValue   float64 // the least of its warm-up
+	Interval     float32 // usual time between samples, in nanoseconds
+	Spacing      float32 // the same, in the last window alone
+	Batch        float32 // nanoseconds that its recent late writes have spanned
+	Unconfirmed  bool    // only one gap has shown Interval
 
 	Rises, Falls uint8 // a restart is neither
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves

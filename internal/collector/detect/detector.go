@@ -16,6 +16,7 @@
 //   - rate.go tests the rate of errors that come one by one.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
+//     A metric may have several series on one line: see siblings.go.
 //
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
 // forecast.go takes most of the work away from the moment of a close.
@@ -23,6 +24,7 @@ package detect
 
 import (
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -41,14 +43,18 @@ type MetricID int
 
 // A Detector tests a set of lines. It is not safe for concurrent use.
 type Detector struct {
-	config  Config
-	lines   []string
-	metrics []*metric
-	ids     map[string]MetricID
-	places  places
-	lost    []int // see Lost
-	buffer  buffer
-	scratch scratch
+	config   Config
+	lines    []string
+	metrics  []*metric
+	ids      map[string]MetricID
+	ofLabels map[string]int // see NoteLabels
+	places   places
+	lost     []int // see Lost
+	buffer   buffer
+	scratch  scratch
+
+	selections int32 // see Selections
+	zeros      map[zero]bool
 
 	verdicts verdicts
 	forecast forecast
@@ -57,7 +63,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.
@@ -97,7 +103,7 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 	if id, ok := d.ids[name]; ok {
 		return id, true
 	}
-	config, named := d.config.of(name)
+	config, named := d.config.of(name, d.stem(name))
 	if config.Ignore || !named && d.places.full() {
 		return 0, false
 	}
@@ -106,13 +112,13 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 
 // register adds a metric, or replaces the one of its name.
 func (d *Detector) register(m *metric) MetricID {
-	id, known := d.ids[m.name]
+	id, known := d.ids[m.key()]
 	if known {
 		d.metrics[id] = m
 		return id
 	}
 	id = MetricID(len(d.metrics))
-	d.metrics, d.ids[m.name] = append(d.metrics, m), id
+	d.metrics, d.ids[m.key()] = append(d.metrics, m), id
 	if !m.named {
 		d.places.taken, d.places.kept = d.places.taken+1, d.places.kept+1
 	}
@@ -121,7 +127,7 @@ func (d *Detector) register(m *metric) MetricID {
 
 // Ignores reports whether the config ignores a metric.
 func (d *Detector) Ignores(name string) bool {
-	config, _ := d.config.of(name)
+	config, _ := d.config.of(name, d.stem(name))
 	return config.Ignore
 }
 
@@ -150,6 +156,7 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 		d.buffer.recycle(b)
 	}
 	d.countPlaces()
+	d.expireZeros()
 	v := &d.verdicts
 	v.resize(len(d.lines))
 	for line := range d.lines {
@@ -210,13 +217,13 @@ func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
 func (d *Detector) Clone() *Detector {
 	d.Learn()
 	clone := New(d.config, time.Duration(d.buffer.length))
-	clone.buffer.behind = d.buffer.behind
+	clone.buffer.behind, clone.ofLabels = d.buffer.behind, maps.Clone(d.ofLabels)
 	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)
 		twin.series = slices.Clone(m.series)
 		clone.metrics = append(clone.metrics, twin)
-		clone.ids[m.name] = MetricID(id)
+		clone.ids[m.key()] = MetricID(id)
 	}
 	return clone
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -177,7 +178,7 @@ func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
 	if err := loaded.Load(saved(t, b.Detector)); err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(loaded.metrics[0].series, b.metrics[0].series) {
+	if !reflect.DeepEqual(loaded.metrics[0].series, b.metrics[0].series) {
 		t.Error("the loaded baselines differ from those saved")
 	}
 }

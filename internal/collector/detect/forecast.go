@@ -9,6 +9,8 @@ type forecast struct {
 	batch *batch // nil if there is no forecast
 	seen  []int  // by metric, how many of the batch's samples it covers
 	stale []bool // by line
+	// voided lists the lines of the zeros that have come since.
+	voided []int
 }
 
 // Forecast does ahead of time what Seal would, so that Seal has only the lines
@@ -53,6 +55,12 @@ func (f *forecast) markStale(b *batch, lines int) (found bool) {
 	for line := range f.stale {
 		f.stale[line] = found
 	}
+	for _, line := range f.voided {
+		if line < lines {
+			f.stale[line], found = true, true
+		}
+	}
+	f.voided = f.voided[:0]
 	f.seen = append(f.seen, make([]int, len(b.samples)-len(f.seen))...)
 	for id, samples := range b.samples {
 		for _, s := range samples[f.seen[id]:] {

@@ -33,7 +33,8 @@ var signs = [...]float64{high: 1, low: -1}
 // A metric holds one series for each line, and the noise that they have in common.
 type metric struct {
 	name      string
-	named     bool   // exactly, by the config
+	rank      int    // see siblings.go
+	named     bool   // exactly, by the config, or else it has a rank: it takes no place
 	companion string // the metric whose 0 voids a sample of this one, if any
 	config    MetricConfig
 	role      role
@@ -53,8 +54,8 @@ type metric struct {
 }
 
 func (d *Detector) newMetric(fullName string) *metric {
-	config, named := d.config.of(fullName)
-	name := stemOf(fullName)
+	name := d.stem(fullName)
+	config, named := d.config.of(fullName, name)
 	m := &metric{name: fullName, named: named, role: roleOf(name, config)}
 	m.companion, m.setup = companionOf(fullName, name), strings.Contains(name, probeSetup)
 	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// lossEndings are the words after "packet loss" that leave it a share of probes.
+const lossEndings = `(?:_?(?:percent(?:age)?|pct|ratio|rate|fraction|avg|average|mean|median|min|max|value))*`
+
 // This file holds what a metric's name says when its config does not.
 var (
 	// counterName and rateName decide the kind only of a series that has hardly moved.
@@ -27,7 +30,7 @@ var (
 	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|cqi|sync_rate`)
 
 	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^up$|(^|_)(ping|probe|icmp)_up$`)
-	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)
+	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss` + lossEndings + `$|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)
 	ratioName   = regexp.MustCompile(`(?i)ratio|fraction|rate$`)
 	statusName  = regexp.MustCompile(`(?i)(status|state)$`)
 	linkName    = regexp.MustCompile(`(?i)(oper|link)_?(up|status|state)$|(network|interface|port)_(up|carrier)$`)
@@ -38,20 +41,50 @@ var (
 
 	// labelled finds the labels that --metric-label puts after a well-known ending. They say nothing of what is measured.
 	labelled = regexp.MustCompile(`(?i)^(.*(?:oper_?(?:status|state)|link_?(?:up|status|state)|(?:network|interface|port)_(?:up|carrier)|` +
-		`(?:probe|ping|icmp)_(?:success|up)|duration_seconds|(?:packet|ping|probe)_?loss|loss_(?:percent|pct|ratio|rate|fraction)|` +
+		`(?:probe|ping|icmp)_(?:success|up)|duration_seconds|(?:(?:packet|ping|probe)_?loss|loss_(?:percent|pct|ratio|rate|fraction))` + lossEndings + `|` +
 		`_(?:dbm?|dbmv|ms|total|count)|errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|last_?change))(?:_(.+))?$`)
 	// qualifier is of the words that go on with a name, and so are no label.
 	qualifier = regexp.MustCompile(`(?i)(^|_)(total|count|sum|bucket|rate|ratio|fraction|percent|pct|per|seconds|ms|time|duration|age|since|last|` +
-		`changes?|flaps?|events?|transitions?|code|info|margin|threshold|limit|speed|bytes|[kmg]?bps)($|_)`)
+		`changes?|flaps?|events?|transitions?|code|info|margin|threshold|limit|speed|bytes|[kmg]?bps|sent|transmitted|received|samples|probes|packets)($|_)`)
+	// labelLike is of the words that can only be labels: a direction, a side, or something with a number, such as a port.
+	labelLike = regexp.MustCompile(`(?i)^(_(up|down|upstream|downstream|us|ds|in|out|inbound|outbound|ingress|egress|rx|tx|near|far|local|remote|` +
+		`wan|lan|uplink|downlink|primary|secondary|backup|[a-z-]*[0-9]([0-9a-z/.:-]*[0-9])?))+$`)
 )
 
-// stemOf returns a metric's name without any labels at its end.
-func stemOf(name string) string {
-	if parts := labelled.FindStringSubmatch(name); parts != nil && !qualifier.MatchString(parts[2]) && !errorName.MatchString(parts[2]) && !gaugeName.MatchString(parts[2]) {
-		return parts[1]
+// stemOf returns a metric's name without any labels at its end. The name's last bytes, so many, are known to come from labels.
+// Otherwise an unknown word is part of the name, and may change what is measured.
+func stemOf(name string, ofLabels int) string {
+	parts := labelled.FindStringSubmatch(name)
+	if parts == nil || qualifier.MatchString(parts[2]) || errorName.MatchString(parts[2]) || gaugeName.MatchString(parts[2]) {
+		return name
 	}
-	return name
+	if rest := name[len(parts[1]):max(len(parts[1]), len(name)-ofLabels)]; rest != "" && !labelLike.MatchString(rest) {
+		return name
+	}
+	return parts[1]
 }
+
+// NoteLabels says that so many bytes at the end of a metric's name come from labels.
+func (d *Detector) NoteLabels(name string, bytes int) {
+	if bytes <= d.ofLabels[name] || len(d.ofLabels) >= mostLabelled && !d.knows(name) || stemOf(name, bytes) == d.stem(name) {
+		return
+	}
+	d.ofLabels[name] = bytes
+	for id, old := range d.ranks(name) { // It was saved by a release that did not know, or was inherited.
+		d.beforeChange()
+		m := d.newRanked(name, old.rank)
+		m.series, m.tails = old.series, old.tails
+		m.advance()
+		d.metrics[id] = m
+	}
+}
+
+// mostLabelled bounds the names that NoteLabels remembers before they are tested.
+const mostLabelled = 1024
+
+func (d *Detector) knows(name string) bool { _, known := d.ids[name]; return known }
+
+func (d *Detector) stem(name string) string { return stemOf(name, d.ofLabels[name]) }
 
 // A role is what a metric with a well-known name measures. A role brings its own limit.
 type role uint8

@@ -46,3 +46,20 @@ func TestTheTimeOfAnEventIsNotTestedUnlessTheConfigAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnknownWordAfterANameIsNoLabel(t *testing.T) {
+	for _, name := range []string{"packet_loss_sent", "packet_loss_window", "ping_loss_sent_eth0", "link_status_quality", "probe_success_5m", "link_up_lanes"} {
+		b := newBench(t, 20, Config{})
+		b.metric = name
+		b.alertsOf(WarmUp+1, constant(20))
+		b.sighted(30, constant(20))
+	}
+	d := New(Config{}, testWindow)
+	for name, want := range map[string]role{
+		"packetLossRate": lossRatio, "packet_loss_avg": lossPercent, "packet_loss_percent_max_eth0": lossPercent, "packet_loss_ratio_up": lossRatio, "packet_loss_upstream": lossPercent,
+	} {
+		if got := d.newMetric(name).role; got != want {
+			t.Errorf("%s has the role %d, want %d", name, got, want)
+		}
+	}
+}

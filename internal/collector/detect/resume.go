@@ -26,7 +26,7 @@ func (d *Detector) Polls(line int) iter.Seq[Poll] {
 		for m, s := range d.seriesOf(line) {
 			r := &s.Reader
 			interval := time.Duration(cmp.Or(int64(r.Interval), d.buffer.length))
-			if r.LastTime != 0 && !yield(Poll{m.name, time.Unix(0, r.LastTime), interval, m.counted(), s.Baseline.Age >= WarmUp}) {
+			if r.LastTime != 0 && !yield(Poll{s.name(m), time.Unix(0, r.LastTime), interval, m.counted(), s.Baseline.Age >= WarmUp}) {
 				return
 			}
 		}
@@ -56,8 +56,8 @@ func (d *Detector) Calm(line int) bool {
 // Unreached reports whether a line has a probe or a link that has failed in every sample.
 func (d *Detector) Unreached(line int) bool {
 	d.Learn()
-	for _, s := range d.seriesOf(line) {
-		if s.Reach == unreached {
+	for m, s := range d.seriesOf(line) {
+		if s.Reach == unreached && m.rank == 0 {
 			return true
 		}
 	}

@@ -37,8 +37,10 @@ type heading struct {
 }
 
 type savedMetric struct {
-	Name  string
-	Tails [2]tails
+	Name     string
+	Tails    [2]tails
+	Rank     int
+	OfLabels int // see NoteLabels
 }
 
 // Save writes the lines, their baselines and the tails, but no waiting samples.
@@ -77,7 +79,7 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 		return err
 	}
 	for _, m := range metrics {
-		if err := encoder.Encode(&savedMetric{m.name, m.tails}); err != nil {
+		if err := encoder.Encode(&savedMetric{m.name, m.tails, m.rank, d.ofLabels[m.name]}); err != nil {
 			return err
 		}
 		for batch := range slices.Chunk(m.series, saveBatch) {
@@ -103,7 +105,7 @@ func (d *Detector) Load(data []byte) error {
 	d.beforeChange()
 	d.lines, d.buffer = h.Lines, newBuffer(h.Window)
 	for id, m := range d.metrics {
-		d.metrics[id] = d.newMetric(m.name)
+		d.metrics[id] = d.newRanked(m.name, m.rank)
 	}
 	had := sampled(metrics, len(d.lines))
 	for _, m := range metrics {
@@ -184,7 +186,10 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	if err := decoder.Decode(&saved); err != nil {
 		return nil, err
 	}
-	m := d.newMetric(saved.Name)
+	if saved.OfLabels > 0 {
+		d.ofLabels[saved.Name] = saved.OfLabels
+	}
+	m := d.newRanked(saved.Name, saved.Rank)
 	m.tails = saved.Tails
 	m.series, err = decodeSeries[series](decoder, count)
 	return m, err

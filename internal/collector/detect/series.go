@@ -34,6 +34,7 @@ func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) <
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.
 type series struct {
+	Selector string // see siblings.go
 	Reader   reader
 	Baseline baseline
 	Counts   [checks]count
@@ -74,7 +75,8 @@ func noReading(v float64) bool {
 // test tests samples that are newer than the series' last, and learns from them.
 func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
 	r := &s.Reader
-	unwatched := s.unwatched || r.LastTime != 0 && s.Until < at.start
+	lapsed := r.LastTime != 0 && s.Until < at.start
+	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
@@ -94,8 +96,8 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
 	trains := buffers.findTrains(m, r, previous, samples, at)
-	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. The line is not blind for that.
-		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped {
+	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
+		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped || lapsed {
 			s.P = 0
 		}
 		return

@@ -74,7 +74,7 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		if b := &s.Baseline; b.Age >= WarmUp {
-			level := Baseline{Metric: m.name, Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
+			level := Baseline{Metric: s.name(m), Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
 			level.Below, level.Above = s.reach(m, level.Usual)
@@ -118,7 +118,7 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.name, Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.series[line].name(m), Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }
@@ -139,13 +139,10 @@ func baselineFrom(l Baseline) baseline {
 // It takes none of a metric that the config ignores, or gives another kind.
 func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	d.beforeChange()
-	id, tested := d.Metric(l.Metric)
-	if !tested || len(d.metrics[id].sides) == 0 || !(math.Abs(l.Usual) <= MaxValue && l.Noise >= 0 && l.Noise <= MaxValue) {
+	m, s := d.find(line, l.Metric)
+	if m == nil || len(m.sides) == 0 || !(math.Abs(l.Usual) <= MaxValue && l.Noise >= 0 && l.Noise <= MaxValue) {
 		return false
 	}
-	m := d.metrics[id]
-	m.grow(len(d.lines))
-	s := &m.series[line]
 	if !s.Reader.adopt(m, l.Reading) {
 		return false
 	}
@@ -228,7 +225,7 @@ func (s *series) away(m *metric) bool {
 func (d *Detector) AcceptNext(line int, metric string, after time.Time) (tested, changed bool) {
 	d.beforeChange()
 	for m, s := range d.seriesOf(line) {
-		if m.name != metric || s.Baseline.Age < WarmUp {
+		if s.name(m) != metric || s.Baseline.Age < WarmUp {
 			continue
 		}
 		if s.Reader.LastTime == after.UnixNano() || s.Skipped > 0 {

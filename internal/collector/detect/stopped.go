@@ -52,7 +52,7 @@ func (v *verdict) unproven() bool { return v.shown < v.awaited || v.erred && v.s
 
 // warnOfStop names, once for each stop, such a metric that no line has had for WarmUp windows while others went on.
 func (d *Detector) warnOfStop(m *metric, warnings []string) []string {
-	stopped := m.liveness != showsNothing && d.idle(m) && d.places.latest-m.latest <= int64(retiredAfter)
+	stopped := m.rank == 0 && m.liveness != showsNothing && d.idle(m) && d.places.latest-m.latest <= int64(retiredAfter)
 	if stopped && !m.warnedOfStop {
 		warnings = append(warnings, m.name+" is no longer sent, so lines that have no other probe are blind for up to a day: if that is meant, ignore it in the config")
 	}

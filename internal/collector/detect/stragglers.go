@@ -9,9 +9,15 @@ import (
 // Stragglers are tested on a copy of the series, and add a test to the line's verdict in the window that they come in.
 // So they can raise an alert. Being old news, they end none and teach nothing.
 // A counter's add nothing, since its later totals include them.
+//
+// A sample that is sent again must not raise its alert twice. So a series keeps the times of its samples in windows that showed
+// any sign of trouble. To test the others again does no harm.
+
+// mostTroubled bounds those times.
+const mostTroubled = 4096
 
 // seconds is a set of the 64 seconds up to a series' last sample, whose own is the lowest bit.
-// That covers MaxDelay, so those that had samples tell a straggler from a sample that is sent again.
+// That covers MaxDelay.
 type seconds uint64
 
 func secondsBetween(earlier, later int64) uint64 {
@@ -30,6 +36,9 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		r.LastTime = 0
 	}
+	if r.TroubledFrom == 0 || r.LastTime == 0 { // Baselines from before version 4 do not say what they have tested.
+		r.TroubledFrom, r.Troubled = r.LastTime+1, nil
+	}
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++
@@ -40,32 +49,58 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if samples = samples[old:]; len(samples) == 0 {
 		return
 	}
-	tested, zeros, last := r.Tested, r.Zeros, r.LastTime
+	zeros, last := r.Zeros, r.LastTime
 	for _, one := range samples {
 		passed := secondsBetween(last, at.timeOf(one))
-		tested, zeros, last = tested<<passed|1, zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
+		zeros, last = zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
 	}
 	s.test(m, samples, at, buffers)
-	r.Tested, r.Zeros, s.Retired = tested, zeros, false
+	if r.Zeros, s.Retired = zeros, false; !at.trial {
+		r.noteTroubled(s, samples, at)
+	}
+}
+
+// noteTroubled takes samples that a series has just tested. Copies of a reader share its list, so that is never changed in place.
+func (r *reader) noteTroubled(s *series, samples []sample, at moment) {
+	expired, _ := slices.BinarySearch(r.Troubled, at.start-int64(MaxDelay))
+	if r.Troubled = r.Troubled[expired:]; len(r.Troubled) == 0 {
+		r.Troubled = nil
+	}
+	if calm := (s.P == 0 || s.P >= 1) && s.Counts[high].idle() && s.Counts[low].idle() && s.Counts[limit].idle(); calm || r.Counter {
+		return
+	}
+	times := append(make([]int64, 0, len(r.Troubled)+len(samples)), r.Troubled...)
+	for _, one := range samples {
+		times = append(times, at.timeOf(one))
+	}
+	slices.Sort(times)
+	if extra := len(times) - mostTroubled; extra > 0 {
+		r.TroubledFrom, times = times[extra], times[extra:]
+	}
+	r.Troubled = times
 }
 
 // testStragglers takes samples that are no newer than the series' last.
 func (s *series) testStragglers(m *metric, old []sample, at moment, buffers *scratch) {
-	r, before := &s.Reader, s.Reader.Tested
-	if r.Counter || before == 0 { // Baselines from before version 4 do not say what they have tested.
+	r := &s.Reader
+	if r.Counter {
 		return
 	}
 	stragglers := slices.DeleteFunc(slices.Clone(old), func(one sample) bool {
-		second := seconds(1) << secondsBetween(at.timeOf(one), r.LastTime)
-		r.Tested, r.Zeros = r.Tested|second, r.Zeros|second*seconds(oneIf(one.value == 0))
-		return second&^before == 0
+		t := at.timeOf(one)
+		r.Zeros |= seconds(oneIf(one.value == 0)) << secondsBetween(t, r.LastTime)
+		_, tested := slices.BinarySearch(r.Troubled, t)
+		return tested || t < r.TroubledFrom || t == r.LastTime
 	})
 	if len(stragglers) == 0 {
 		return
 	}
-	trial := *s
-	trial.Reader.LastTime, at.trial = at.timeOf(stragglers[0])-int64(r.Interval)-1, true
-	if trial.test(m, stragglers, at, buffers); trial.P > 0 && !trial.Reader.Counter {
+	trial, aside := *s, at
+	trial.Reader.LastTime, aside.trial = at.timeOf(stragglers[0])-int64(r.Interval)-1, true
+	if trial.test(m, stragglers, aside, buffers); trial.P > 0 && !trial.Reader.Counter {
 		s.late = &lateVerdict{at.start + at.length, float64(trial.P), trial.Value, trial.Expected}
+	}
+	if !at.trial {
+		r.noteTroubled(&trial, stragglers, at)
 	}
 }

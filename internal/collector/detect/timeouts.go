@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,36 @@ const (
 	samePoll      = 50 * time.Millisecond
 )
 
+// A zero is a companion's sample of 0, from any series. Its time is in the buffer's units.
+type zero struct {
+	line, metric string
+	time         int64
+}
+
+// mostZeros bounds their memory.
+const mostZeros = 1 << 20
+
+// NoteZero takes a sample of 0 from a series that is not its metric's first. It still voids what goes with it.
+func (d *Detector) NoteZero(line int, id MetricID, t time.Time) {
+	m := d.metrics[id]
+	if !m.setup && m.role != success || len(d.zeros) >= mostZeros || d.buffer.early(t.UnixNano()/d.buffer.length) && d.buffer.closed != unopened {
+		return
+	}
+	if d.zeros == nil {
+		d.zeros = map[zero]bool{}
+	}
+	d.zeros[zero{d.lines[line], m.name, t.UnixNano() >> d.buffer.shift}] = true
+	if f := &d.forecast; f.batch != nil {
+		f.voided = append(f.voided, line)
+	}
+}
+
+// expireZeros drops those whose polls can no longer be tested.
+func (d *Detector) expireZeros() {
+	oldest := (d.buffer.closed*d.buffer.length - int64(MaxDelay)) >> d.buffer.shift
+	maps.DeleteFunc(d.zeros, func(z zero, _ bool) bool { return z.time < oldest })
+}
+
 // measured returns a metric's samples in a batch, less those that are void and those that wait. No series may have taken the batch yet.
 func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 	name := d.metrics[id].companion
@@ -51,7 +82,7 @@ func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 	at, companions := d.moment(b), d.metrics[other].series
 	fate := func(s sample) (void, waits bool) {
 		t := at.timeOf(s)
-		if zeros[sample{line: s.line, offset: s.offset}] {
+		if zeros[sample{line: s.line, offset: s.offset}] || len(d.zeros) > 0 && d.zeros[zero{d.lines[s.line], name, t >> at.shift}] {
 			return true, false
 		}
 		if int(s.line) >= len(companions) || s.offset <= newest[s.line] && t >= b.start {

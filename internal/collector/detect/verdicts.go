@@ -57,6 +57,9 @@ func (v *verdicts) reset(line int) {
 func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
+	if m.rank > 0 && s.Reach == unreached { // It is an unused port, which says nothing of the line.
+		return
+	}
 	to.noteLiveness(m, s, current, end)
 	if s.late != nil && s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
@@ -71,7 +74,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 			to.flat, to.signal = to.flat || flat, to.signal || !flat
 		}
 		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld
-		to.waking = to.waking || s.Reach == justReached && !s.Told
+		to.waking = to.waking || s.Reach == justReached && !s.Told && m.rank == 0
 	}
 	if !current || s.P == 0 {
 		to.unknown = to.unknown || s.HeldSince != 0

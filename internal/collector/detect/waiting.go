@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Samples that wait for their windows to close have been confirmed to their sender, so the last save holds them too.
@@ -27,7 +28,7 @@ func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
 	for _, window := range slices.Sorted(maps.Keys(d.buffer.open)) {
 		for id, samples := range d.buffer.open[window].samples {
 			for part := range slices.Chunk(samples, samplesPerValue) {
-				saved = savedSamples{window, d.metrics[id].name, saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
+				saved = savedSamples{window, d.metrics[id].key(), saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
 				for _, s := range part {
 					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.line), append(saved.Offsets, s.offset), append(saved.Values, s.value)
 				}
@@ -60,7 +61,11 @@ func decodeWaiting(decoder *gob.Decoder, lines int) (all []savedSamples, _ error
 func (d *Detector) restoreWaiting(all []savedSamples) {
 	b := &d.buffer
 	for _, saved := range all {
-		if id, tested := d.Metric(saved.Metric); tested {
+		id, tested := d.ids[saved.Metric]
+		if !tested && !strings.Contains(saved.Metric, "\x00") {
+			id, tested = d.Metric(saved.Metric)
+		}
+		if tested {
 			b.latest = b.batchOf(saved.Window)
 			for i, line := range saved.Lines {
 				b.put(id, sample{line, saved.Offsets[i], saved.Values[i]})

@@ -10,7 +10,7 @@ func (d *Detector) Worked(line int) (metrics []string) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		if m.role != noRole && s.Reach >= justReached && !s.Retired {
-			metrics = append(metrics, m.name)
+			metrics = append(metrics, s.name(m))
 		}
 	}
 	return metrics
@@ -19,10 +19,8 @@ func (d *Detector) Worked(line int) (metrics []string) {
 // InheritWorked takes other collectors' word that a line's probe or link has been up.
 func (d *Detector) InheritWorked(line int, metric string) {
 	d.beforeChange()
-	if id, tested := d.Metric(metric); tested && d.metrics[id].role != noRole {
-		m := d.metrics[id]
-		m.grow(len(d.lines))
-		if m.series[line].Reach = reached; m.latest == 0 && d.buffer.closed != unopened {
+	if m, s := d.find(line, metric); m != nil && m.role != noRole {
+		if s.Reach = reached; m.latest == 0 && d.buffer.closed != unopened {
 			m.latest = d.buffer.closed * d.buffer.length // It has stopped as of now, not since the epoch.
 		}
 	}
@@ -33,7 +31,7 @@ func (d *Detector) Failing(line int) (metrics []string) {
 	d.Learn()
 	for m, s := range d.seriesOf(line) {
 		if m.limited() && s.HeldSince != 0 && (!s.Departed || !s.Counts[limit].idle()) {
-			metrics = append(metrics, m.name)
+			metrics = append(metrics, s.name(m))
 		}
 	}
 	return metrics
@@ -43,11 +41,9 @@ func (d *Detector) Failing(line int) (metrics []string) {
 // healthy until that metric has been tested here. It reports whether the metric is tested at all.
 func (d *Detector) Hold(line int, metric string, now time.Time) bool {
 	d.beforeChange()
-	id, tested := d.Metric(metric)
-	if tested {
-		d.metrics[id].grow(len(d.lines))
-		s := &d.metrics[id].series[line]
+	_, s := d.find(line, metric)
+	if s != nil {
 		s.HeldSince = cmp.Or(s.HeldSince, now.UnixNano())
 	}
-	return tested
+	return s != nil
 }

@@ -58,7 +58,7 @@ func (b *batch) drop(p Problem, n int, describe func() string) {
 func (b *batch) finish() (Receipt, error) {
 	b.deliver()
 	dropped, receipt := b.dropped, b.receipt
-	b.dropped, b.receipt, b.spent = [len(dropped)]tally{}, Receipt{}, 0
+	b.dropped, b.receipt, b.spent, b.sorted = [len(dropped)]tally{}, Receipt{}, 0, 0
 	for p, t := range dropped {
 		if t.n > 0 {
 			b.sink.Drop(Problem(p), t.n, t.first)

@@ -9,6 +9,8 @@ const (
 	writeBudget = 1 << 30
 	// labelCost is the charge for a label, besides its bytes.
 	labelCost = 32
+	// newLabelCost is added for each label of a new series, whose traits must be found.
+	newLabelCost = 512
 	// rereadCost is the charge for a byte that is read in search of a closing quote, and may be read again.
 	rereadCost = 16
 	// maxFields bounds the memory that one point can take.
@@ -29,7 +31,7 @@ func (ls labels) cost() (cost int) {
 
 // charge takes the cost of so many series from what is left to the write, unless it is too much.
 func (b *batch) charge(series, each int) error {
-	if each > MaxBody/max(1, series) || series*each > writeBudget-b.spent {
+	if each > MaxBody/max(1, series) || series*each > writeBudget-b.spent-newLabelCost*b.sorted {
 		return errOverBudget
 	}
 	b.spent += series * each

@@ -4,6 +4,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -105,6 +106,20 @@ func (ls labels) join(names []string, separator byte) (dst []byte, found int) {
 		dst = append(dst, value...)
 	}
 	return dst, found
+}
+
+// afterName returns how many bytes the named labels add after the last that is the series' own name.
+func (ls labels) afterName(names []string) (bytes int32) {
+	for _, name := range slices.Backward(names) {
+		switch value := ls.get(name); {
+		case len(value) == 0:
+		case name == NameLabel || name == MeasurementLabel || name == FieldLabel:
+			return bytes
+		default:
+			bytes += int32(1 + len(value))
+		}
+	}
+	return 0
 }
 
 // maxLabels bounds the work that one series can ask for.

@@ -11,14 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
-)
-
-const (
-	// concurrentWrites bounds the memory that bodies can take.
-	concurrentWrites = 8
-	// patience is how long a write waits for its turn before it is told to retry.
-	patience = 2 * time.Second
 )
 
 // Remote write's content type, and the messages of its two versions.
@@ -40,7 +32,7 @@ var errNotReady = &refusal{http.StatusServiceUnavailable, "the collector has no 
 
 type receiver struct {
 	sink       Sink
-	turns      chan struct{}
+	turns      turns
 	workspaces sync.Pool
 
 	parsing sync.Mutex // Bodies are read side by side, and parsed in turn.
@@ -49,7 +41,7 @@ type receiver struct {
 
 // Register adds the endpoints of Influx 1, Influx 2 and Prometheus remote write to mux.
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
-	rc := &receiver{sink: sink, turns: make(chan struct{}, concurrentWrites)}
+	rc := &receiver{sink: sink, turns: turns{senders: map[netip.Addr]*sender{}}}
 	rc.workspaces.New = func() any { return new(workspace) }
 	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming}}
 
@@ -96,12 +88,12 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 	if !rc.sink.Ready() {
 		return Receipt{}, errNotReady
 	}
-	select {
-	case rc.turns <- struct{}{}:
-		defer func() { <-rc.turns }()
-	case <-time.After(patience):
+	from := SenderOf(r.RemoteAddr)
+	sender := rc.turns.take(from)
+	if sender == nil {
 		return Receipt{}, &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
 	}
+	defer rc.turns.end(from)
 	w := rc.workspaces.Get().(*workspace)
 	defer rc.workspaces.Put(w)
 
@@ -109,10 +101,11 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 	if err != nil {
 		return Receipt{}, rc.refuseWhole(err)
 	}
+	sender.parsing.Lock()
+	defer sender.parsing.Unlock()
 	rc.parsing.Lock()
 	defer rc.parsing.Unlock()
-	from, err := netip.ParseAddrPort(r.RemoteAddr)
-	rc.batch.local = err == nil && from.Addr().IsLoopback()
+	rc.batch.local = from.IsLoopback()
 	parse(body, &rc.batch)
 	receipt, err := rc.batch.finish()
 	if !rc.sink.Ready() {

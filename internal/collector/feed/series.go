@@ -13,8 +13,12 @@ type Series struct {
 	// Source fingerprints the labels, and is the same in every run. Two series
 	// of one line and metric differ in it.
 	Source uint32
-	// Slot is for the sink to remember where it puts the samples.
+	// OfLabels is how many bytes at the end of Metric come from labels that are no name.
+	OfLabels int32
+	Traits
+	// Slot and Past are for the sink: where it puts the samples, and how they have compared with another series'.
 	Slot Slot
+	Past Past
 
 	key     uint64
 	next    *Series // what followed it last time, and most likely will again
@@ -22,7 +26,19 @@ type Series struct {
 }
 
 // A Slot is a place among a sink's lines and metrics, as they were in one generation.
-type Slot struct{ Generation, Line, Metric int32 }
+type Slot struct {
+	Generation, Line, Metric int32
+	Stray                    bool // the metric is only a first guess
+}
+
+// A Past is what a sink remembers of a series that it does not test.
+type Past struct {
+	Heard uint8 // samples, up to a few
+	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
+	Likes  uint8
+	Twin   int32
+	Offset float64
+}
 
 // dropped says why a series' samples are passed over.
 type dropped struct {
@@ -33,8 +49,8 @@ type dropped struct {
 // A catalogue starts afresh once it takes catalogueBytes, so that labels which
 // change with every write cannot fill the memory. It holds some 300,000 series.
 const (
-	catalogueBytes = 32 << 20
-	entryBytes     = 100
+	catalogueBytes = 64 << 20
+	entryBytes     = 150
 )
 
 // A catalogue holds the series seen so far.
@@ -43,6 +59,7 @@ type catalogue struct {
 	byKey  map[uint64]*Series
 	names  map[string]string // one copy of each
 	bytes  int
+	sorted int // labels of the series that are new in this write
 	last   *Series
 }
 
@@ -65,7 +82,7 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 		return s
 	}
 	if c.byKey == nil || c.bytes > catalogueBytes {
-		*c = catalogue{naming: c.naming, byKey: map[uint64]*Series{}, names: map[string]string{}, last: new(Series)}
+		*c = catalogue{naming: c.naming, sorted: c.sorted, byKey: map[uint64]*Series{}, names: map[string]string{}, last: new(Series)}
 	}
 	s := &Series{key: key, Source: uint32(ls.fingerprint() >> 32)}
 	if s.refusal = c.name(s, ls); s.refusal != nil {
@@ -88,7 +105,9 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	line, lineParts := ls.join(c.naming.Line, '/')
 	metric, metricParts := ls.join(c.naming.Metric, '_')
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
-		s.Line, s.Metric = c.keep(line), c.keep(metric)
+		s.Line, s.Metric, s.Traits = c.keep(line), c.keep(metric), ls.traits(c.naming)
+		s.OfLabels = ls.afterName(c.naming.Metric)
+		c.bytes, c.sorted = c.bytes+len(s.Labels), c.sorted+len(ls)
 		return nil
 	}
 	wanted := c.naming.Line

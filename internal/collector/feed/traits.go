@@ -1,0 +1,97 @@
+package feed
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Traits say how a series differs from others of its line and metric.
+type Traits struct {
+	// Labels are those that may say what is measured, as sorted pairs such as "port=7,way=up". Collectors store and exchange them.
+	Labels string `json:"labels,omitempty"`
+	// Part fingerprints those that are known to, such as a direction.
+	Part uint32 `json:"part,omitempty"`
+	// Probe fingerprints every label but those that give a poll's result.
+	Probe uint32 `json:"probe,omitempty"`
+}
+
+// isPoller reports whether a label, in lower case, names who measures.
+func isPoller(label string) bool {
+	switch label {
+	case "ha", "host", "hostname", "pod", "agent", "monitor", "collector":
+		return true
+	}
+	return slices.ContainsFunc([]string{"replica", "poller", "scraper", "prometheus", "telegraf", "standby"}, func(word string) bool { return strings.Contains(label, word) })
+}
+
+// isPart reports whether a label, in lower case, names a direction or a part of a line.
+func isPart(label string) bool {
+	switch label {
+	case "way", "dir", "direction", "lane", "channel", "band", "phase", "port", "interface", "ifname", "if_name", "ifindex", "if_index", "ifdescr":
+		return true
+	}
+	return false
+}
+
+// isTotal reports whether a name is of series that count each result, and so run side by side.
+func isTotal(name []byte) bool {
+	switch string(name[bytes.LastIndexByte(name, '_')+1:]) {
+	case "total", "count", "sum", "bucket", "counter":
+		return true
+	}
+	return false
+}
+
+// IsResult reports whether a label is one in which Telegraf's probes say how a poll went.
+func IsResult(label string) bool {
+	return label == "result" || label == "rcode" || label == "status_code"
+}
+
+// traits leaves out the labels that name the series' line and metric.
+func (ls labels) traits(naming Naming) Traits {
+	var pairs []string
+	var parts, steady labels
+	total := isTotal(ls.get(NameLabel))
+	for _, l := range ls {
+		name := string(l.name)
+		if !IsResult(name) || total {
+			steady = append(steady, l)
+		}
+		if len(l.value) == 0 || slices.Contains(naming.Line, name) || slices.Contains(naming.Metric, name) || ls.repeats(name, naming) {
+			continue
+		}
+		name = plain(l.name)
+		lower := strings.ToLower(name)
+		if !isPoller(lower) {
+			pairs = append(pairs, name+"="+plain(l.value))
+		}
+		if isPart(lower) {
+			parts = append(parts, l)
+		}
+	}
+	slices.Sort(pairs)
+	return Traits{Labels: strings.Join(pairs, ","), Part: uint32(parts.fingerprint() >> 32), Probe: uint32(steady.fingerprint() >> 32)}
+}
+
+// repeats reports whether a label of an Influx point says only what others do.
+func (ls labels) repeats(name string, naming Naming) bool {
+	if slices.Contains(naming.Metric, NameLabel) {
+		return name == MeasurementLabel || name == FieldLabel
+	}
+	return name == NameLabel && ls.get(FieldLabel) != nil
+}
+
+// longestPlain is the most bytes of a label's name or value that are kept as they are.
+const longestPlain = 40
+
+// plain returns text, or its hash if it is long or would spoil a list of pairs.
+func plain(text []byte) string {
+	if len(text) > longestPlain || bytes.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' || strings.ContainsRune(",={}", r) }) {
+		return fmt.Sprintf("#%08x", uint32(xxhash.Sum64(text)))
+	}
+	return string(text)
+}

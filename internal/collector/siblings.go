@@ -1,0 +1,164 @@
+package collector
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+// A series that keeps running beside the one in use, and measures something else, becomes its sibling and is tested too.
+// It measures something else if a label such as a direction says so, or if its values differ and so does a label that is not a poller's.
+//
+// From then on each series of that line and metric goes to the sibling whose selector it matches. One that matches none is a stray.
+// A stray may be a sibling under a changed label, so it contends for one as any other series does.
+
+// pairsOf reads labels or a selector.
+func pairsOf(text string) map[string]string {
+	pairs := map[string]string{}
+	for pair := range strings.SplitSeq(strings.Trim(text, "{}"), ",") {
+		if name, value, ok := strings.Cut(pair, "="); ok {
+			pairs[name] = value
+		}
+	}
+	return pairs
+}
+
+// selectorOf returns the selector that labels give for some names, which are sorted. A label that is absent is empty.
+func selectorOf(labels string, names []string) string {
+	values, pairs := pairsOf(labels), make([]string, len(names))
+	for i, name := range names {
+		pairs[i] = name + "=" + values[name]
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
+}
+
+func matches(labels, selector string) bool {
+	return selector != "" && selector == selectorOf(labels, slices.Sorted(maps.Keys(pairsOf(selector))))
+}
+
+// selecting returns the names of the labels in the siblings' selectors, and any others, in order.
+func selecting(siblings []detect.Sibling, others ...string) []string {
+	for _, s := range siblings {
+		others = slices.AppendSeq(others, maps.Keys(pairsOf(s.Selector)))
+	}
+	slices.Sort(others)
+	return slices.Compact(others)
+}
+
+// differing names the labels in which two series differ. A poll's result counts only if nothing else does.
+func differing(a, b string) []string {
+	first, second := pairsOf(a), pairsOf(b)
+	names := slices.AppendSeq(slices.Collect(maps.Keys(first)), maps.Keys(second))
+	names = slices.DeleteFunc(names, func(name string) bool { return first[name] == second[name] })
+	if steady := slices.DeleteFunc(slices.Clone(names), feed.IsResult); len(steady) > 0 {
+		return steady
+	}
+	return names
+}
+
+// route returns the sibling whose selector a series matches, or else the metric itself and whether the series is a stray.
+func (c *Collector) route(s *feed.Series, line int, metric detect.MetricID) (_ detect.MetricID, stray bool) {
+	siblings, matched := c.detector.Siblings(line, metric), false
+	for _, sibling := range slices.Backward(siblings) {
+		inUse := &c.sources.of(sibling.ID).inUse[line]
+		if sibling.Selector != "" && !matches(inUse.Labels, sibling.Selector) { // It was inherited.
+			*inUse = source{}
+		}
+		switch {
+		case !matches(s.Labels, sibling.Selector):
+		case !matched:
+			metric, matched = sibling.ID, true
+		case inUse.Series == s.Source: // An inherited sibling has taken its place.
+			c.detector.Clear(line, sibling.ID)
+			*inUse = source{}
+		}
+	}
+	return metric, siblings != nil && !matched
+}
+
+// placeStray returns the sibling that a stray is most likely to stand for. One with no selector is its own, if nothing else feeds that.
+func (c *Collector) placeStray(sample seriesSample, line int, metric detect.MetricID, uptime time.Duration) (_ detect.MetricID, inUse bool) {
+	siblings, best := c.detector.Siblings(line, metric), 0
+	for _, sibling := range siblings {
+		s := &c.sources.of(sibling.ID).inUse[line]
+		if sibling.Selector == "" && (s.heard == 0 || s.Series == sample.Source) {
+			c.reselect(line, sibling.ID, selectorOf(sample.Labels, selecting(siblings)))
+			return sibling.ID, true
+		}
+		score := 0
+		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, s.heard != 0 && s.like(sample), s.overdue(uptime)} {
+			if score *= 2; sign {
+				score++
+			}
+		}
+		if score > best {
+			metric, best = sibling.ID, score
+		}
+	}
+	return metric, false
+}
+
+// takeOver tests the held sample of a series that replaces an overdue one.
+func (c *Collector) takeOver(line int, metric detect.MetricID, held seriesSample) bool {
+	if siblings := c.detector.Siblings(line, metric); siblings != nil {
+		selector := selectorOf(held.Labels, selecting(siblings))
+		if slices.ContainsFunc(siblings, func(s detect.Sibling) bool { return s.Selector == selector && s.ID != metric }) {
+			return false // It was held for two siblings, and has become the other.
+		}
+		c.reselect(line, metric, selector)
+	}
+	c.detector.Observe(line, metric, held.time, held.value)
+	return true
+}
+
+// split makes a series the sibling of the one in use, unless there is no room.
+func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) (_ detect.MetricID, done bool) {
+	inUse := &c.sources.of(metric).inUse[line]
+	siblings := c.detector.Siblings(line, metric)
+	names := selecting(siblings, differing(inUse.Labels, rival.Labels)...)
+	added, done := c.detector.AddSibling(line, metric, selectorOf(rival.Labels, names))
+	if !done {
+		return metric, false
+	}
+	inUse.Strife, c.sources.of(metric).held[line] = 0, reserve{}
+	c.sources.of(added).inUse[line] = source{}
+	for _, sibling := range c.detector.Siblings(line, metric) {
+		if s := &c.sources.of(sibling.ID).inUse[line]; s.heard != 0 {
+			c.reselect(line, sibling.ID, selectorOf(s.Labels, names))
+		}
+	}
+	if past := rival.Past; past.Likes >= twinAfter {
+		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset)
+	}
+	return added, true
+}
+
+// reselect gives a sibling another selector, and so another name wherever the collector waits for its samples.
+func (c *Collector) reselect(line int, sibling detect.MetricID, selector string) {
+	from, to := c.detector.Select(line, sibling, selector)
+	name := c.lineTable.lines[line]
+	if r := c.rechecks[name]; r != nil {
+		rename(r.awaited, from, to)
+	}
+	if pending := c.pending[name]; pending != nil {
+		rename(pending.Metrics, from, to)
+	}
+	if d := c.doubts[name]; d != nil {
+		for i := range d.expected {
+			if d.expected[i].Metric == from {
+				d.expected[i].Metric = to
+			}
+		}
+	}
+}
+
+func rename[V any](byName map[string]V, from, to string) {
+	if value, ok := byName[from]; ok {
+		delete(byName, from)
+		byName[to] = value
+	}
+}
