@@ -19,6 +19,7 @@ An earlier fix numbered such series, and [was undone](bug-clients-second-series-
 **Test.** `TestAFaultInASecondSeriesAlerts`, `TestALineKeepsItsVerdictsIfItsFirstSeriesStopsAndAnUnlikeOneGoesOn`, and `siblings_test.go`.
 
 **On the way.** A third link that went down read like an unused one, and passed for its standby. So on a line with siblings, a series that matches none is a rival whatever its values.
+An unused link once copied the state of a twin that had just come up, and alerted. So a copy has worked only if its own values did.
 
 **Cost.** Each further series takes the memory and time of a metric. Speed was not measured.
 A standby whose label is not known for a poller's is tested once it differs, so its failure alerts.

@@ -85,6 +85,9 @@ func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 	}
 	for _, b := range reserve.Baselines {
 		if !k.answered && !k.superseded(b) && !c.detector.Ignores(b.Metric) {
+			if !b.Stopped {
+				c.detector.Expect(c.lineTable.index[name], b.Metric)
+			}
 			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own})
 		}
 	}

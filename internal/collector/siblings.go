@@ -65,8 +65,8 @@ func (c *Collector) route(s *feed.Series, line int, metric detect.MetricID) (_ d
 	siblings, matched := c.detector.Siblings(line, metric), false
 	for _, sibling := range slices.Backward(siblings) {
 		inUse := &c.sources.of(sibling.ID).inUse[line]
-		if sibling.Selector != "" && !matches(inUse.Labels, sibling.Selector) { // It was inherited.
-			*inUse = source{}
+		if sibling.Selector != "" && inUse.heard != 0 && !matches(inUse.Labels, sibling.Selector) { // It was inherited.
+			c.sources.of(sibling.ID).forget(line)
 		}
 		switch {
 		case !matches(s.Labels, sibling.Selector):
@@ -74,7 +74,7 @@ func (c *Collector) route(s *feed.Series, line int, metric detect.MetricID) (_ d
 			metric, matched = sibling.ID, true
 		case inUse.Series == s.Source: // An inherited sibling has taken its place.
 			c.detector.Clear(line, sibling.ID)
-			*inUse = source{}
+			c.sources.of(sibling.ID).forget(line)
 		}
 	}
 	return metric, siblings != nil && !matched
@@ -125,14 +125,14 @@ func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) 
 		return metric, false
 	}
 	inUse.Strife, c.sources.of(metric).held[line] = 0, reserve{}
-	c.sources.of(added).inUse[line] = source{}
+	c.sources.of(added).forget(line)
 	for _, sibling := range c.detector.Siblings(line, metric) {
 		if s := &c.sources.of(sibling.ID).inUse[line]; s.heard != 0 {
 			c.reselect(line, sibling.ID, selectorOf(s.Labels, names))
 		}
 	}
 	if past := rival.Past; past.Likes >= twinAfter {
-		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset)
+		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset, past.Least, past.Most)
 	}
 	return added, true
 }
@@ -146,6 +146,13 @@ func (c *Collector) reselect(line int, sibling detect.MetricID, selector string)
 	}
 	if pending := c.pending[name]; pending != nil {
 		rename(pending.Metrics, from, to)
+	}
+	if k := c.comparisons[name]; k != nil {
+		for _, m := range k.metrics {
+			if m.Metric == from {
+				m.Metric = to
+			}
+		}
 	}
 	if d := c.doubts[name]; d != nil {
 		for i := range d.expected {

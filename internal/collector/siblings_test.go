@@ -130,21 +130,29 @@ func TestAnHeirWithSiblingsTakesABaselineThatNamesNone(t *testing.T) {
 	})
 }
 
-func TestASecondLinkAlertsUnlessItHasNeverBeenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		poll := func(windows, second int) string {
-			from := len(b.sent())
-			for range windows {
-				b.write("ifOperStatus,line=L0,x=a value=1\nifOperStatus,line=L0,x=b value=%d\nifOperStatus,line=L0,x=unused value=2", second)
-				time.Sleep(window)
+func TestEachLinkAlertsUnlessItHasNeverBeenUp(t *testing.T) {
+	for _, order := range [][]string{{"a", "b", "unused"}, {"unused", "b", "a"}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 2)))
+			poll := func(windows int, states levels) string {
+				from := len(b.sent())
+				for range windows {
+					rows := "temperature,line=L0 value=40\n"
+					for _, link := range order {
+						rows += fmt.Sprintf("ifOperStatus,line=L0,x=%s value=%g\n", link, states[link])
+					}
+					b.write("%s", rows)
+					time.Sleep(window)
+				}
+				return story(b.sent()[from:], 0)
 			}
-			return story(b.sent()[from:], 0)
-		}
-		wantLetters(t, poll(40, 1), `\.+`)
-		wantLetters(t, poll(20, 2), `\.{0,3}A+`)
-		wantLetters(t, poll(10, 1), `A?\.+`)
-	})
+			wantLetters(t, poll(40, levels{"a": 2, "b": 2, "unused": 2}), `\?+`)
+			wantLetters(t, poll(40, levels{"a": 1, "b": 1, "unused": 2}), `\?{0,12}\.+`)
+			wantLetters(t, poll(20, levels{"a": 1, "b": 2, "unused": 2}), `\.{0,3}A+`)
+			wantLetters(t, poll(10, levels{"a": 1, "b": 1, "unused": 2}), `A?\.+`)
+			wantLetters(t, poll(10, levels{"a": 1, "b": 1, "unused": 1}), `\.+`)
+		})
+	}
 }
 
 func TestALineThatFlapsUnderChangingTagsAlertsWhenItDies(t *testing.T) {

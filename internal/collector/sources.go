@@ -119,6 +119,13 @@ func (all *sources) of(metric detect.MetricID) *metricSources {
 	return m
 }
 
+// forget lets the next series that comes feed a line.
+func (m *metricSources) forget(line int) {
+	if m.inUse[line] = (source{}); m.held != nil {
+		m.held[line] = reserve{}
+	}
+}
+
 func (s *source) samePoll(sample seriesSample) bool {
 	return sample.time.Sub(time.UnixMilli(s.newest)).Abs() < oneWrite
 }
@@ -165,6 +172,11 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 // compare notes in another series' past how its sample compares.
 func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
 	past := &sample.Past
+	if like && past.Likes == 0 {
+		past.Least, past.Most = sample.value, sample.value
+	} else if like {
+		past.Least, past.Most = min(past.Least, sample.value), max(past.Most, sample.value)
+	}
 	if past.Heard = min(past.Heard+1, splitStrife); past.Likes == twinAfter {
 		return
 	}

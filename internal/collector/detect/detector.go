@@ -127,6 +127,7 @@ func (d *Detector) register(m *metric) MetricID {
 
 // Ignores reports whether the config ignores a metric.
 func (d *Detector) Ignores(name string) bool {
+	name, _ = d.cutSelector(name)
 	config, _ := d.config.of(name, d.stem(name))
 	return config.Ignore
 }

@@ -59,12 +59,7 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	if old.Held {
 		s.HeldSince = cmp.Or(old.HeldSince, 1)
 	}
-	// A link's level is a running mean, which the window of a failure may have moved off its state.
-	if m.role != noRole && m.role.failure(level) < burstShare || m.role == linkState && (old.Held || math.Round(level) == 1) {
-		if s.Reach = reached; old.Held && m.role.failure(old.LastValue) >= burstShare {
-			s.Counts[limit].resume()
-		}
-	}
+	s.reachFrom(m, level)
 	if len(m.sides) == 0 {
 		return s
 	}
@@ -85,6 +80,32 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	return s
 }
 
+// reachFrom says whether a probe or a link has worked, and is failing, by the level that it had when it was tested as any other metric.
+func (s *series) reachFrom(m *metric, level float64) {
+	held := s.HeldSince != 0
+	// A link's level is a running mean, which the window of a failure may have moved off its state.
+	if m.role != noRole && m.role.failure(level) < burstShare || m.role == linkState && (held || math.Round(level) == 1) {
+		if s.Reach = reached; held && m.role.failure(s.Reader.LastValue) >= burstShare {
+			s.Counts[limit].resume()
+		}
+	}
+}
+
+// takeRole converts the series that were tested before their metric's name gave it a role.
+func (m *metric) takeRole() {
+	for i := range m.series {
+		s := &m.series[i]
+		if m.role == noRole || s.Reach != untried || s.Baseline.Age < seeds || s.Reader.Counter {
+			continue
+		}
+		if s.reachFrom(m, s.Baseline.Level); len(m.sides) == 0 { // Nothing would end a departure from its baseline.
+			held := s.HeldSince
+			s.forgetBaseline()
+			s.HeldSince = held
+		}
+	}
+}
+
 // decodeMetricV3 fills in what version 3 lacked. A series that had departed begins its fault at its next sample.
 func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, error) {
 	m, err := d.decodeMetric(decoder, count)
@@ -96,5 +117,6 @@ func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, err
 		b.Least, b.Most, b.Rejoined = b.Anchor, b.Anchor, 0
 		b.Stood = float32(b.Age) * max(float32(d.buffer.length), m.series[i].Reader.Interval) / 1e9
 	}
+	m.takeRole()
 	return m, nil
 }

@@ -74,6 +74,7 @@ func (d *Detector) NoteLabels(name string, bytes int) {
 		d.beforeChange()
 		m := d.newRanked(name, old.rank)
 		m.series, m.tails = old.series, old.tails
+		m.takeRole()
 		m.advance()
 		d.metrics[id] = m
 	}

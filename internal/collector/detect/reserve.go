@@ -30,12 +30,10 @@ type Standing struct {
 // Compare holds one of a line's series against another collector's baseline. It changes nothing.
 func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	d.Learn()
-	id, known := d.ids[l.Metric]
-	if !known || line >= len(d.metrics[id].series) {
+	m, s := d.lookUp(line, l.Metric)
+	if s == nil {
 		return st
 	}
-	m := d.metrics[id]
-	s := &m.series[line]
 	b := &s.Baseline
 	st.Sampled, st.Warm, st.Alerting = s.Reader.LastTime != 0 && s.Until >= d.buffer.closed*d.buffer.length, b.Age >= WarmUp, s.faulty()
 	st.Local, st.Now = m.local(), b.Last
@@ -71,7 +69,7 @@ func (m *metric) local() bool { return m.quantity == delay || m.role != noRole }
 // Disown keeps a series' present excursion from teaching what healthy lines do.
 func (d *Detector) Disown(line int, metric string) {
 	d.beforeChange()
-	s := &d.metrics[d.ids[metric]].series[line]
+	_, s := d.lookUp(line, metric)
 	for side := range s.Sides {
 		s.Sides[side].Pending.Spoilt = true
 	}
@@ -81,8 +79,7 @@ func (d *Detector) Disown(line int, metric string) {
 // has drifted while it was healthy, where a slow decay or an improvement began, and the healthy rate of its errors.
 func (d *Detector) Remember(line int, l Baseline) {
 	d.beforeChange()
-	m := d.metrics[d.ids[l.Metric]]
-	s := &m.series[line]
+	m, s := d.lookUp(line, l.Metric)
 	b, least, most := &s.Baseline, l.Usual-l.Below, l.Usual+l.Above
 	if own := b.Rate; l.Rate > 0 && m.testsRate() && !own.held() {
 		b.Rate = inheritedRate(l.Rate, false)

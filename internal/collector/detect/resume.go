@@ -53,13 +53,17 @@ func (d *Detector) Calm(line int) bool {
 	return true
 }
 
-// Unreached reports whether a line has a probe or a link that has failed in every sample.
+// Unreached reports whether a line has a probe or a link that has failed in every sample. Of siblings, all must have.
 func (d *Detector) Unreached(line int) bool {
 	d.Learn()
-	for m, s := range d.seriesOf(line) {
-		if s.Reach == unreached && m.rank == 0 {
+	unused, awake := false, false
+	for _, s := range d.seriesOf(line) {
+		switch {
+		case s.Selector != "":
+			unused, awake = unused || s.Reach == unreached, awake || s.Reach >= justReached
+		case s.Reach == unreached:
 			return true
 		}
 	}
-	return false
+	return unused && !awake
 }

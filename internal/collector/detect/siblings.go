@@ -126,14 +126,22 @@ func (d *Detector) AddSibling(line int, of MetricID, selector string) (_ MetricI
 }
 
 // CopyBaseline starts a new sibling from the baseline of one that it used to read like, though higher by offset.
-// A fault may be why they now differ, so a warm-up could learn it.
-func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64) {
+// A fault may be why they now differ, so a warm-up could learn it. But so may the other's first signs of life.
+// So it takes no young baseline, and has worked only if the least or the most of its values then says so.
+func (d *Detector) CopyBaseline(line int, from, to MetricID, offset, least, most float64) {
 	d.beforeChange()
 	if line >= len(d.metrics[from].series) {
 		return
 	}
-	twin, s := &d.metrics[from].series[line], &d.metrics[to].series[line]
-	*s = series{Selector: s.Selector, Reader: twin.Reader, Baseline: twin.Baseline, Reach: twin.Reach, OneProbe: twin.OneProbe}
+	m := d.metrics[to]
+	twin, s := &d.metrics[from].series[line], &m.series[line]
+	if m.role != noRole && min(m.role.failure(least), m.role.failure(most)) < 1 {
+		s.Reach, s.OneProbe = reached, twin.OneProbe
+	}
+	if twin.Baseline.Age < WarmUp {
+		return
+	}
+	s.Reader, s.Baseline = twin.Reader, twin.Baseline
 	for check := range s.Counts {
 		s.Counts[check].History = twin.Counts[check].History
 	}
@@ -157,14 +165,35 @@ func (d *Detector) Clear(line int, id MetricID) {
 	}
 }
 
-// find returns the series of a line that another collector has named, and makes it if need be. It returns nil if that is not tested.
-func (d *Detector) find(line int, name string) (*metric, *series) {
-	selector := ""
-	if !d.knows(name) && strings.HasSuffix(name, "}") {
-		if at := strings.LastIndexByte(name, '{'); at > 0 {
-			name, selector = name[:at], name[at:]
+// cutSelector splits a series' name into its metric's and its selector, which may be empty.
+func (d *Detector) cutSelector(name string) (metric, selector string) {
+	if at := strings.LastIndexByte(name, '{'); at > 0 && strings.HasSuffix(name, "}") && !d.knows(name) {
+		return name[:at], name[at:]
+	}
+	return name, ""
+}
+
+// lookUp returns the series of a line that has a name, or nil. With no selector that is the first.
+func (d *Detector) lookUp(line int, name string) (*metric, *series) {
+	name, selector := d.cutSelector(name)
+	for _, m := range d.ranks(name) {
+		if line < len(m.series) && (selector == "" || m.series[line].Selector == selector) {
+			return m, &m.series[line]
 		}
 	}
+	return nil, nil
+}
+
+// Expect makes a line have a sibling that other collectors test. Here it may read like another, and pass for a standby.
+func (d *Detector) Expect(line int, name string) {
+	if _, selector := d.cutSelector(name); selector != "" {
+		d.find(line, name)
+	}
+}
+
+// find returns the series of a line that another collector has named, and makes it if need be. It returns nil if that is not tested.
+func (d *Detector) find(line int, name string) (*metric, *series) {
+	name, selector := d.cutSelector(name)
 	id, tested := d.Metric(name)
 	if !tested {
 		return nil, nil

@@ -17,6 +17,8 @@ type verdict struct {
 	dark, flat, answers, signal bool
 	// waking says that the line has just answered for the first time, so its baselines are those of a dead line.
 	waking bool
+	// A sibling that has never worked is an unused port, and its first answer wakes nothing, if another is awake.
+	unused, stirring, awake bool
 
 	// shown and awaited are the best signs of life among the metrics that are sent, and those that have stopped.
 	shown, awaited liveness
@@ -57,7 +59,8 @@ func (v *verdicts) reset(line int) {
 func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 	to := &v.lines[line]
 	current := end <= s.Until && end > s.Reader.LastTime
-	if m.rank > 0 && s.Reach == unreached { // It is an unused port, which says nothing of the line.
+	if s.Selector != "" && s.Reach == unreached {
+		to.unused = to.unused || current
 		return
 	}
 	to.noteLiveness(m, s, current, end)
@@ -74,7 +77,9 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 			to.flat, to.signal = to.flat || flat, to.signal || !flat
 		}
 		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld
-		to.waking = to.waking || s.Reach == justReached && !s.Told && m.rank == 0
+		first := s.Reach == justReached && !s.Told
+		to.waking, to.stirring = to.waking || first && s.Selector == "", to.stirring || first
+		to.awake = to.awake || !first && s.Selector != "" && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
 	}
 	if !current || s.P == 0 {
 		to.unknown = to.unknown || s.HeldSince != 0
@@ -105,7 +110,8 @@ func (v *verdicts) count(line int, other cause) {
 // A line with a metric that is unknown may alert, but is never called healthy.
 func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
-	lifeless := !of.answers && (of.dark || of.flat && !of.signal)
+	of.waking = of.waking || of.stirring && !of.awake
+	lifeless := !of.answers && (of.dark || of.flat && !of.signal) || of.unused && !of.awake
 	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || lifeless || of.unproven()) && v.p[line] > alertAt {
 		v.p[line] = math.NaN()
 	}

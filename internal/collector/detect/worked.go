@@ -19,6 +19,10 @@ func (d *Detector) Worked(line int) (metrics []string) {
 // InheritWorked takes other collectors' word that a line's probe or link has been up.
 func (d *Detector) InheritWorked(line int, metric string) {
 	d.beforeChange()
+	name, _ := d.cutSelector(metric)
+	if r := roleOf(stemOf(name, len(name)), MetricConfig{}); r == success || r == linkState { // Its last word was a label there.
+		d.NoteLabels(name, len(name))
+	}
 	if m, s := d.find(line, metric); m != nil && m.role != noRole {
 		if s.Reach = reached; m.latest == 0 && d.buffer.closed != unopened {
 			m.latest = d.buffer.closed * d.buffer.length // It has stopped as of now, not since the epoch.

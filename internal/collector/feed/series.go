@@ -38,6 +38,8 @@ type Past struct {
 	Likes  uint8
 	Twin   int32
 	Offset float64
+	// Least and Most bound the values that have read alike.
+	Least, Most float64
 }
 
 // dropped says why a series' samples are passed over.

@@ -1,0 +1,41 @@
+package detect
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The release gave no role to a name with a label, and tested it as any other metric.
+func TestADeadLineKeepsAlertingWhenItsMetricGainsARole(t *testing.T) {
+	for name, ofLabels := range map[string]int{"probe_success_v6": 0, "link_up_eth0": 0, "probe_success_icmp": len("_icmp")} {
+		b, dead := newBench(t, 20, Config{}), with(constant(0), constant(1))
+		b.quiet(60, constant(1))
+		b.within(5, dead)
+		b.metrics[0].name = name
+		var saved bytes.Buffer
+		must.Do(b.Save(&saved))
+		file := saved.Bytes()[:saved.Len()-crc32.Size]
+		file[len(saveMagic)] = 3
+
+		b.Detector, b.metric = New(Config{}, testWindow), name
+		must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+		b.NoteLabels(name, ofLabels)
+		b.alerting(50, dead)
+		b.sighted(50, constant(1))
+		if b.Accept(0) {
+			t.Errorf("%s is still taken for faulty", name)
+		}
+	}
+}
+
+func TestAnHeirLearnsFromOthersThatAWordIsALabel(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "link_up_fibre"
+	b.InheritWorked(0, b.metric)
+	b.NoteLabels(b.metric, len("_fibre"))
+	b.alerting(5, with(constant(0), constant(1)))
+}
