@@ -22,6 +22,59 @@ func TestABacklogWaitsForItsLastCollectors(t *testing.T) {
 	})
 }
 
+// flap has the cluster work for one spell after another from now, with 5 s between them, under another leader each time.
+// It returns when each begins. The last lasts.
+func (r *rig) flap(spell time.Duration, spells int) (starts []time.Duration) {
+	for turn := range spells {
+		start := time.Since(r.closed()) + time.Duration(turn)*(spell+5*time.Second)
+		if starts = append(starts, start); turn > 0 {
+			r.at(start-5*time.Second, func() { r.elect(0) })
+			r.at(start, func() { r.elect(uint64(turn%5 + 1)) })
+		}
+	}
+	return starts
+}
+
+// One collector is dead, so the set waits. A liar beside it leaves a line in doubt, so the list does too.
+func TestTheWaitOfABacklogAddsUpOverOutages(t *testing.T) {
+	for _, spell := range []time.Duration{4500 * ms, 7 * time.Second} {
+		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+			starts := r.flap(spell, 8)
+			r.prompt(1, weakFault())
+			for seat := 1; seat < seats; seat++ {
+				r.send(0, seat, 0, map[bool]fdr.Report{true: strong(7), false: normal}[seat < need])
+			}
+			if got := r.result(); got.took > starts[3] || got.final > starts[7] || len(got.Alerts) != committees-1 || len(got.undecided) != 1 {
+				t.Errorf("spells of %v from %v: %d alerts after %v, and final after %v", spell, starts, len(got.Alerts), got.took, got.final)
+			}
+		})
+	}
+}
+
+// Half of the fleet is heard from at once, and the rest only in the last spell.
+func TestABacklogThatHasWaitedStillLetsCollectorsComeBack(t *testing.T) {
+	for name, scene := range map[string]struct {
+		spell  time.Duration
+		spells int
+		back   func(i int) time.Duration
+	}{
+		"in waves":                {6 * time.Second, 2, func(i int) time.Duration { return time.Duration(i) * 8 * time.Second / (seats * committees / 2) }},
+		"after spells of no use":  {2 * time.Second, 9, func(int) time.Duration { return 9 * time.Second }},
+		"at their usual attempts": {9500 * ms, 2, func(int) time.Duration { return 2500 * ms }},
+	} {
+		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+			last := r.flap(scene.spell, scene.spells)[scene.spells-1]
+			r.prompt(committees/2, weakFault())
+			for i := range seats * committees / 2 {
+				r.send(i/seats, i%seats, last+scene.back(i), weakFault())
+			}
+			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+				t.Errorf("%s: %d alerts and %d blind lines", name, len(got.Alerts), got.BlindLines)
+			}
+		})
+	}
+}
+
 // The set was gathered without a slow committee, and could not be committed. That committee's reports have come since.
 func TestASetThatCouldNotBeCommittedTakesTheReportsThatCameMeanwhile(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {

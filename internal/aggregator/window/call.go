@@ -76,13 +76,18 @@ func (t *tally) awaitsRoom(m moment) bool {
 	return false
 }
 
-// awaitsDetour reports whether a report that was sent by the cutoff may still be looking for an aggregator.
-func (t *tally) awaitsDetour(m moment) bool {
-	if t.phase != open || m.now.Sub(m.start) >= wire.Cutoff+detour {
+// awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
+// A set waits for them only just after those have failed, which liars cannot bring about.
+func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
+	if t.phase == open && m.now.Sub(lastCall) >= detour {
+		return false
+	}
+	if t.phase == gathering && (m.now.Sub(m.start) >= detour+repeat || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)) {
 		return false
 	}
 	for i := range t.committees {
-		if len(t.committees[i].doubts) == 0 {
+		c := &t.committees[i]
+		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && 5*count(c.merged) >= 4*count(c.counted) {
 			continue
 		}
 		owners := t.head.Owners(i)
@@ -93,13 +98,35 @@ func (t *tally) awaitsDetour(m moment) bool {
 	return false
 }
 
+// cutoff returns when the window's reports have had their time. That adds up over outages, or a majority that
+// comes and goes would decide nothing. After each, collectors still have their time to come back, for as long as they do so in waves.
+func (t *tally) cutoff(m moment) time.Time {
+	whole, waited := m.start.Add(wire.Cutoff), m.waited
+	if waited == 0 || t.phase == gathering && !t.hasViews() {
+		return whole
+	}
+	if t.phase == open { // A list holds up no alert, and is the last chance of a slow collector's.
+		waited /= 2
+	}
+	var seats, merged int
+	for i := range t.committees {
+		if c := &t.committees[i]; t.phase == gathering || len(c.doubts) > 0 {
+			seats, merged = seats+count(c.counted), merged+count(c.merged)
+		}
+	}
+	if t.wave = min(t.wave, merged); 8*(merged-t.wave) > seats { // Liars are fewer.
+		t.wave, t.waveAt = merged, m.now
+	}
+	return earlier(whole, later(whole.Add(-waited), later(m.start, t.waveAt).Add(comeback)))
+}
+
 // lastCall returns when to ask once more for all that is lacking, and then go on without it.
 func (t *tally) lastCall(m moment) time.Time {
 	if t.phase == open {
-		return m.start.Add(wire.Cutoff)
+		return t.cutoff(m)
 	}
 	if t.notePace(m); m.pastDeadline {
-		return t.recoveredAt(m)
+		return t.cutoff(m)
 	}
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
 	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
@@ -140,9 +167,9 @@ func (m moment) beyond(reached time.Time) time.Time {
 // which liars are too few to hold down. Any other has nothing to gain by going without a report.
 func (t *tally) recoveredAt(m moment) time.Time {
 	if m.pastDeadline {
-		return m.start.Add(wire.Cutoff)
+		return t.cutoff(m)
 	}
-	return slices.MinFunc([]time.Time{m.recovered, m.beyond(t.turnedOutAt)}, time.Time.Compare)
+	return earlier(m.recovered, m.beyond(t.turnedOutAt))
 }
 
 // recovering reports whether that wait is still on.

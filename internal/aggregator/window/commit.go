@@ -172,7 +172,8 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 			continue
 		}
 		alerts = slices.SortedFunc(slices.Values(alerts), func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
-		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, all.couldHold(head, t.key)))
+		couldHold, away := all.couldHold(head, t.key)
+		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, couldHold, away))
 		command.NowMS, command.Deferred = now.UnixMilli(), overdue
 		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, ended })
 	}
@@ -187,18 +188,20 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 }
 
 // couldHold returns the aggregators that may have taken reports since a close. One that
-// had been silent for two outages by then is down, or has no leader and refuses them.
-// So does one that has run throughout, and still lacks the window's epoch.
-func (n *Node) couldHold(head *state.Head, key reports.Key) (ids []uint64) {
+// had been silent for two outages by then is down, or has no leader and refuses them: away says that there is one.
+// One that has run throughout, and still lacks the window's epoch, refuses them too.
+func (n *Node) couldHold(head *state.Head, key reports.Key) (ids []uint64, away bool) {
 	closed := head.Schedule.Close(key.Window)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range head.Aggregators {
 		last := n.peers[a.ID]
 		behind := last.lacks(key.Epoch) && last.started.Before(head.Schedule.Start(key.Window)) && last.at.Sub(closed) > wire.Cutoff-2*idleBeat
-		if !behind && closed.Sub(later(last.at, n.started)) < 2*Outage {
+		if closed.Sub(later(last.at, n.started)) >= 2*Outage {
+			away = true
+		} else if !behind {
 			ids = append(ids, a.ID)
 		}
 	}
-	return ids
+	return ids, away
 }

@@ -75,6 +75,10 @@ type moment struct {
 	start time.Time
 	// recovered is until when collectors may still be coming back from the last outage.
 	recovered time.Time
+	// waited is for how long the window's reports could be taken before that outage.
+	waited time.Duration
+	// lostAt is the last time that any aggregator was heard from which is now silent.
+	lostAt time.Time
 	// decided says that the window's set is committed, and pastDeadline that it is too late to be published.
 	decided, pastDeadline bool
 	// finalBefore is the last window that was final a cutoff ago. Only the leader knows it.

@@ -23,6 +23,21 @@ func (t *tally) reopen(undecided []uint32) {
 	}
 }
 
+// settle ends the doubts of lines that are late alerts already.
+func (t *tally) settle(alerts []wire.Alert) {
+	if len(alerts) == 0 {
+		return
+	}
+	alerted := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+	for _, alert := range alerts {
+		alerted.Add(alert.Line)
+	}
+	for i := range t.committees {
+		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
+		c.doubts = slices.DeleteFunc(c.doubts, func(position uint32) bool { return alerted.Has(lines[position]) })
+	}
+}
+
 // positions returns where some lines, given both as a list and as a bitmap, come among a committee's.
 func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
 	if len(lines) < len(among)/16 {
@@ -75,14 +90,17 @@ func (t *tally) noteAsked(wants []want) (first bool) {
 // came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
 // aggregator which could have taken others has told of all that it took, before
 // the horizon made it drop any, and has kept none out for want of room.
-func (t *tally) complete(now time.Time, couldHold []uint64) bool {
+//
+// The aggregators that were away took nothing. But a committee of which no majority is known may be cut off along with one.
+func (t *tally) complete(now time.Time, couldHold []uint64, away bool) bool {
 	schedule, doubt := t.head.Schedule, false
 	for range t.queued {
 		return false
 	}
 	for i := range t.committees {
 		if c := &t.committees[i]; len(c.doubts) > 0 {
-			if doubt = true; majority(c.known, c.counted) && !c.covers(c.known) {
+			doubt = true
+			if most := majority(c.known|c.merged, c.counted); away && !most || majority(c.known, c.counted) && !c.covers(c.known) {
 				return false
 			}
 		}

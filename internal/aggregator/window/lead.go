@@ -21,6 +21,8 @@ type tallies struct {
 	backlog backlog
 	// leadership is nil or over on a follower.
 	leadership context.Context
+	// reign counts the times that this node has begun to lead.
+	reign int
 	// sets and lateLists each have one commit under way at most, so neither holds up the other.
 	sets, lateLists lane
 	commits         sync.WaitGroup
@@ -72,6 +74,7 @@ func (n *Node) lead(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case all.leadership = <-n.leading:
+			all.reign++
 		case d := <-n.deliveries:
 			all.take(d)
 		case done := <-all.committed:
@@ -125,16 +128,32 @@ func (all *tallies) step(head *state.Head, finalBefore int64) time.Duration {
 	all.proposeSets(head)
 	for _, window := range head.Open {
 		t := all.tally(head, keyOf(head, window))
-		if t.phase < open {
-			undecided, err := all.Store.Undecided(window)
-			if err != nil {
-				all.Logger.Warn("cannot read the undecided lines", "window", window, "error", err)
-				continue
-			}
-			t.reopen(undecided)
+		if err := all.inherit(t); err != nil {
+			all.Logger.Warn("cannot read a window's undecided lines and late alerts", "window", window, "error", err)
+			continue
 		}
 		advance(t)
 	}
 	all.proposeLateLists(head)
 	return pause
+}
+
+// inherit brings the tally of an open window up to what is committed, perhaps by other leaders.
+func (all *tallies) inherit(t *tally) error {
+	if t.phase < open {
+		undecided, err := all.Store.Undecided(t.key.Window)
+		if err != nil {
+			return err
+		}
+		t.reopen(undecided)
+	}
+	if t.reign != all.reign {
+		list, err := all.Store.Late(t.key.Window)
+		if err != nil {
+			return err
+		}
+		t.settle(list.Alerts)
+		t.reign = all.reign
+	}
+	return nil
 }

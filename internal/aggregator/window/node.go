@@ -20,7 +20,7 @@
 // collectors, and send on any reports that are split between them.
 //
 // A backlog is no rush. A window that is past its deadline waits for all of its reports, or for a
-// whole cutoff in which they could have been taken. See [tally.recoveredAt] and [tally.awaitsRoom].
+// whole cutoff in which they could have been taken. See [tally.cutoff] and [tally.awaitsRoom].
 //
 // Two step functions make every decision: [holder] on each aggregator, and [tally]
 // on the leader. [Node] gives them the time, the network and the log.
@@ -51,6 +51,7 @@ const (
 type Store interface {
 	Watch() (*state.Head, <-chan struct{})
 	Undecided(window int64) ([]uint32, error)
+	Late(window int64) (*wire.LateList, error)
 }
 
 // Config joins a Node to its aggregator.
@@ -170,6 +171,7 @@ func (n *Node) receive(from uint64, note note) {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
+	n.Uptime.learn(note.Spells)
 	if note.Request != nil {
 		offer(n.requests, note.Request)
 	}
@@ -190,6 +192,7 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
 	note.Unheard = to != n.self && n.Clock.Now().Sub(n.peers[to].at) > 3*idleBeat/2
 	n.mu.Unlock()
+	note.Spells = n.Uptime.spellsSince(head.Schedule.Close(head.Final + 1))
 	n.notes.Send(to, note)
 }
 
@@ -245,11 +248,13 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	announced := n.noteEpochs(head, now)
 	return func(window int64) moment {
 		resumed, epoch := resumed, head.EpochFor(window).Number
-		if at := announced[epoch]; at.After(head.Schedule.Close(window)) {
-			resumed = later(resumed, at)
-		}
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
-		silent := map[uint64]bool{}
+		due := later(closed, announced[epoch])
+		if due.After(closed) {
+			resumed = later(resumed, due)
+		}
+		silent, waited := map[uint64]bool{}, n.Uptime.between(due, resumed)
+		var lostAt time.Time
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, a := range head.Aggregators {
@@ -258,6 +263,9 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 				missed = now.Sub(later(last.at, closed)) > silence+now.Sub(closed)/8
 			}
 			silent[a.ID] = a.ID != n.self && (missed || last.lacks(epoch) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
+			if silent[a.ID] && !last.lacks(epoch) {
+				lostAt = later(lostAt, last.at)
+			}
 		}
 		// The window whose turn it is keeps its own cutoff, if it can, and so its deadline.
 		recovered := resumed.Add(wire.Cutoff)
@@ -265,7 +273,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			recovered = own
 		}
 		return moment{
-			now: now, start: later(closed, resumed), recovered: recovered,
+			now: now, start: later(closed, resumed), recovered: recovered, waited: waited, lostAt: lostAt,
 			decided: decided, pastDeadline: now.Sub(closed) > wire.Deadline, silent: func(id uint64) bool { return silent[id] },
 		}
 	}

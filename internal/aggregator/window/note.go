@@ -20,6 +20,8 @@ type note struct {
 	Epoch uint64
 	// Started is when the sender began to take reports.
 	Started time.Time
+	// Spells are the earlier uptimes that count for windows which are not final.
+	Spells []spell
 	// Unheard says that the receiver's heartbeats have stopped coming.
 	Unheard  bool
 	Delivery *delivery

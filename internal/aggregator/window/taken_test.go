@@ -7,8 +7,8 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // These tests hold that a report which was taken by the cutoff counts.
@@ -172,21 +172,90 @@ func TestCopiesMakeWholeACommitteeThatIsSplitBetweenOwners(t *testing.T) {
 	})
 }
 
+// loseOwners fails all three owners of committee 0, and has the other committees report. It returns an aggregator that is left.
 // That takes more than five aggregators in practice, since most voters must be left.
-func TestKnownIssueACommitteeThatLosesAllItsOwnersAtTheCloseIsBlindInThatSet(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		all := r.Head().Owners(0)
-		voters := all[2:]
-		r.voters.Store(&voters)
-		r.elect(all[4])
-		r.freeze(0, all[:3]...)
+func (r *rig) loseOwners(windows int64) uint64 {
+	all := r.Head().Owners(0)
+	voters := all[2:]
+	r.voters.Store(&voters)
+	r.elect(all[4])
+	r.freeze(0, all[:3]...)
+	for range windows {
 		for i := seats; i < seats*committees; i++ {
-			r.post(i/seats, i%seats, 0, normal, all[4])
+			r.post(i/seats, i%seats, 0, weakFault(), all[4])
 		}
-		for seat := range seats {
-			r.post(0, seat, detour, normal, all[3])
+		r.window++
+	}
+	r.window -= windows
+	return all[3]
+}
+
+func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
+	for _, spread := range []time.Duration{0, 100 * ms} {
+		scenario(t, func(t *testing.T, r *rig) {
+			other := r.loseOwners(1)
+			for seat := range seats {
+				r.post(0, seat, detour+time.Duration(seat)*spread, weakFault(), other)
+			}
+			if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != committees || got.took > 3*time.Second {
+				t.Errorf("%d alerts and %d blind lines after %v", len(got.Alerts), got.BlindLines, got.took)
+			}
+		})
+	}
+}
+
+func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.loseOwners(3)
+		for _, limit := range []time.Duration{3500 * ms, 3500 * ms, time.Second} {
+			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 {
+				t.Errorf("%d alerts after %v", len(got.Alerts), got.took)
+			}
+			r.window++
 		}
-		got := r.result()
-		knownbug.Shows(t, got.BlindLines > 0, "%d healthy lines are blind, though their reports were sent at the close", got.BlindLines)
+	})
+}
+
+// Aggregator 5 has long been cut off. The collectors may be cut off with it, and it refuses their reports.
+func TestAListIsIncompleteIfACommitteeMayBeStrandedWithASilentAggregator(t *testing.T) {
+	for heard, complete := range map[int]bool{0: false, need - 1: false, need: true} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.freeze(-wire.Cutoff, 5)
+			r.prompt(0, normal)
+			r.window++
+			r.prompt(1, normal)
+			for seat := range heard {
+				r.post(0, seat, 0, []fdr.Report{strong(7), normal}[min(seat, 1)], 1)
+			}
+			if got := r.result(); len(got.undecided) == 0 || got.late.Complete != complete {
+				t.Errorf("with %d seats heard: %d undecided lines, and %+v", heard, len(got.undecided), got.late)
+			}
+		})
+	}
+}
+
+// The only undecided line becomes a late alert, and the leader that held its reports fails before the list is final.
+func TestANewLeaderHasNoDoubtOfALateAlertThatIsCommitted(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		holder := r.owners(0)[0]
+		r.elect(holder)
+		for seat := range need {
+			r.post(0, seat, time.Duration(seat/(need-1))*3*time.Second, strong(5), holder)
+		}
+		for seat := need; seat < seats; seat++ {
+			r.post(0, seat, 0, normal, holder)
+		}
+		r.locked(func() {
+			r.drop = func(c state.Command) bool {
+				late, ok := c.(*state.Late)
+				return ok && late.Final && r.leader.Load() == holder
+			}
+		})
+		r.freeze(4*time.Second, holder)
+		r.at(4*time.Second, func() { r.elect(holder%5 + 1) })
+		if got := r.result(); len(got.late.Alerts) != 1 || !got.late.Complete {
+			t.Errorf("%+v", got.late)
+		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	shortWait = 400 * time.Millisecond
 	// detour is how long a report takes to reach another aggregator, if all that its collector is linked to are silent.
 	detour = 2 * time.Second
+	// comeback is how long collectors take to try again after an outage.
+	comeback = 3 * time.Second
 	// repeat is how often a request is sent again.
 	repeat = time.Second
 )
@@ -62,6 +64,9 @@ type tally struct {
 	thin int
 	// mostAt is when most committees were accounted for, and turnedOutAt when views had four fifths of all seats.
 	mostAt, turnedOutAt time.Time
+	// wave is how many reports had been merged at waveAt, when they last grew by an eighth of all.
+	wave   int
+	waveAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
@@ -72,6 +77,8 @@ type tally struct {
 	// late has the late alerts, of which the first so many are committed.
 	late      []wire.Alert
 	committed int
+	// reign is the last in which the doubts were checked against the committed late alerts.
+	reign int
 	// confirmed says that a commit has succeeded since the list was finished.
 	confirmed bool
 	scratch   []uint32
@@ -199,8 +206,10 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 		called, heard, news = false, false, true // A holder is gone, and the others need their time to get its reports again.
 	}
 	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
+	detoured := t.awaitsDetour(m, lastCall)
+	lacking = lacking || detoured
 	switch {
-	case lacking && heard && (t.awaitsRoom(m) || t.awaitsDetour(m)):
+	case lacking && heard && (detoured || t.awaitsRoom(m)):
 		if m.now.Sub(t.calledAt) < repeat {
 			return nil
 		}
@@ -288,6 +297,13 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
 		return a
 	}
 	return b
