@@ -10,6 +10,8 @@
 
 **Tests.** `TestLiarsAtTheCutoffMakeNoListIncomplete`, `TestASlowCommitOfAnEarlierWindowDefersNoList`.
 
-**Why no fix is complete.** A leader whose last commit took over half of the deadline labels the window `deferred`, since the label's own commit may be as slow. If that one is quick after all, the label was too careful (`TestKnownIssueOneSlowCommitDefersAWindowThatWasOnTime`). Without the guess, steadily slow disks would give `published` records that come late.
+**One slow commit.** A leader whose last commit had taken over half of the deadline still chose `deferred`, since the label's own might be as slow. Without that guess, steadily slow disks would give `published` records that come late.
+It now measures in place of guessing. It commits a `Noop`, or a late list once more, until one is quick enough or the deadline has passed. So `deferred` is always true.
+`TestNothingThatWasReadableInTimeIsDeferred` shows that, and `TestPublishedMeansReadableByTheDeadline` the other side.
 
-**Cost.** None.
+**Cost.** If the disks stay that slow, the `deferred` label comes one commit later. The log has one new kind of command.

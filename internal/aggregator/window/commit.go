@@ -60,14 +60,12 @@ func (all *tallies) commit(l *lane, commands []state.Command, done func(ok bool)
 	})
 }
 
-// overdue reports whether a commit that starts now cannot be expected by a window's deadline.
-// It goes by the last one, unless that is from before the close, and so perhaps from a term long past.
-func (all *tallies) overdue(schedule wire.Schedule, window int64, now time.Time) bool {
-	closed := schedule.Close(window)
-	if all.sets.ended.After(closed) {
-		now = now.Add(all.sets.took)
-	}
-	return now.Sub(closed) > wire.Deadline
+// prospect says which label a window's record or late list can be given now. It is overdue once its deadline has passed.
+// Before that it is unsure if a commit as slow as the lane's last would miss the deadline. Another commit then shows
+// whether they still are. One from before the close does not count, since it may be from a term long past.
+func (l *lane) prospect(closed, now time.Time) (overdue, unsure bool) {
+	left := wire.Deadline - now.Sub(closed)
+	return left < 0, left >= 0 && l.took > left && l.ended.After(closed)
 }
 
 // proposeSets labels the set that is committed, if any, and adds the sets that are gathered. Only one that
@@ -80,10 +78,14 @@ func (all *tallies) proposeSets(head *state.Head) {
 	var commands []state.Command
 	var labels []*state.AppendRecord
 	label := func() {
-		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: all.overdue(head.Schedule, next, now)}
+		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: now.Sub(head.Schedule.Close(next)) > wire.Deadline}
 		commands, labels, next = append(commands, record), append(labels, record), next+1
 	}
 	if head.Pending {
+		if _, unsure := all.sets.prospect(head.Schedule.Close(next), now); unsure {
+			all.commit(&all.sets, []state.Command{new(state.Noop)}, func(bool) {})
+			return
+		}
 		label()
 	}
 	gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1
@@ -164,7 +166,8 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 	for _, window := range head.Open {
 		t := all.windows[keyOf(head, window)]
 		ended, found := t.phase == finished, len(t.late)
-		overdue, shown := all.overdue(head.Schedule, window, now), t.confirmed && t.committed == found
+		overdue, unsure := all.lateLists.prospect(head.Schedule.Close(window), now)
+		shown := t.confirmed && t.committed == found && !unsure
 		alerts := t.late[t.committed:]
 		if inOrder = inOrder && ended && (shown || overdue); inOrder {
 			alerts = t.late

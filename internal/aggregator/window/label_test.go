@@ -63,15 +63,26 @@ func TestKnownIssueALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *test
 	})
 }
 
-// The set's commit is slow, and the label's is quick. The leader cannot know that when it chooses the label.
-func TestKnownIssueOneSlowCommitDefersAWindowThatWasOnTime(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		r.trip.Store(uint64(8 * time.Second))
-		r.prompt(0, normal)
-		r.at(time.Second, func() { r.trip.Store(uint64(2 * hop)) })
-		got := r.result()
-		knownbug.Shows(t, got.Status == wire.Deferred && got.final < wire.Deadline, "the window is %v, and could be read after %v", got.Status, got.final)
-	})
+// Some commits in a row are slow, from the set's or from the cutoff on, and then the disks are well again.
+func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
+	for _, scene := range []struct{ from, trip, until time.Duration }{
+		{0, 8 * time.Second, time.Second},
+		{0, 14 * time.Second, time.Second},
+		{0, 6 * time.Second, 7 * time.Second},
+		{wire.Cutoff, 3 * time.Second, wire.Cutoff + time.Second},
+	} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.at(scene.from, func() { r.trip.Store(uint64(scene.trip)) })
+			r.at(scene.until, func() { r.trip.Store(uint64(2 * hop)) })
+			r.prompt(min(1, int(scene.from)), normal) // A silent committee keeps the list open until the cutoff.
+			r.window++
+			r.prompt(0, normal)
+			r.window--
+			if got := r.result(); got.Status != wire.Published || got.late.Status != wire.Published || got.final > wire.Deadline {
+				t.Errorf("%+v: the window is %v and its list %v, after %v", scene, got.Status, got.late.Status, got.final)
+			}
+		})
+	}
 }
 
 // Each freezes before it can commit anything.

@@ -18,7 +18,16 @@ var chainCommands = []func() Command{
 	func() Command { return new(expiringAbandon) },
 	func() Command { return new(Abandon) },
 	func() Command { return new(Lose) },
+	func() Command { return new(Noop) },
 }
+
+// Noop changes nothing. A leader commits it to learn how long a commit takes.
+type Noop struct{}
+
+// Kind implements Command.
+func (*Noop) Kind() Kind { return 930 }
+
+func (*Noop) apply(*change) ([]byte, error) { return nil, nil }
 
 // AppendRecord labels the pending window and makes its record readable. A proposal
 // can commit long after it was made, so only a leader that has seen the set
