@@ -14,4 +14,4 @@ The link reads on meanwhile, so reports do not wait behind up to eight such fram
 In one run of the case, windows took 45 to 64 ms, on 24% of the cores, with no election, and none of 761 clear faults was lost.
 
 **Cost.** Hand-overs and reasons get at most 20% of the cores, and one that waits 10 s is dropped. Liars can now take 60% in all.
-Until each liar has had one turn, honest frames compete with theirs on equal terms, which can delay a hand-over by minutes. Neither a move under attack nor the full size was tried.
+Liars could still [delay honest hand-overs](bug-liars-delay-handovers.md).

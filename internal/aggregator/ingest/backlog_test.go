@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,8 @@ type backlog struct {
 	rig
 	schedule wire.Schedule
 	first    int64
+	// conn is the aggregator's end of the newest link.
+	conn atomic.Value
 }
 
 // newBacklog starts a collector that cannot connect before a moment.
@@ -44,6 +47,7 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 			return nil, errors.New("down")
 		}
 		near, far := net.Pipe()
+		b.conn.Store(far)
 		go in.ServeLink(tls.Server(far, server), b.me)
 		return near, nil
 	}})
@@ -88,6 +92,20 @@ func TestAStormDuringAnOutageLosesNoReport(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On each new link the collector sends its whole backlog again, ahead of the newest report.
+func TestABacklogThatIsSentAgainOnEachLinkDelaysNoNewReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog(t, time.Now())
+		for w := b.first; w < b.first+25; w++ {
+			time.Sleep(time.Until(b.schedule.Close(w).Add(-2 * time.Second)))
+			b.conn.Load().(net.Conn).Close()
+			if !b.await(w, b.schedule.Close(w).Add(time.Second)) {
+				t.Fatalf("the report on window %d is over a second late", w-b.first)
+			}
+		}
+	})
 }
 
 // await reports whether a window's report has come by its cutoff.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// dearestByteCost is the most that a byte of JSON takes to decode, as in a run of subnormal numbers.
-	dearestByteCost = 3 * time.Microsecond
+	// dearestByteCost is the most that a byte of JSON takes to decode after tameExponents, as in a run of empty objects.
+	dearestByteCost = 250 * time.Nanosecond
 	// questionCost is for answering a hand-over's question: wire.MaxAsked reads of the store, and a merge of one committee.
 	questionCost = 5 * time.Millisecond
 	// mostWaiting is how many of a collector's frames may wait for the background budget. Its links are then read no further.
@@ -49,7 +49,7 @@ func (l *link) inBackground(c caller, h handling, body []byte) {
 		defer func() { <-c.meter.waiting }()
 		var reply []byte
 		var refusal *wire.Refusal
-		work := func() { reply, refusal = h.serve(l, c, body) }
+		work := func() { reply, refusal = h.serve(l, c, tameExponents(body)) }
 		if conn, ok := l.conn.(budgeted); ok {
 			conn.Background(h.cost+time.Duration(len(body))*dearestByteCost, work)
 		} else {

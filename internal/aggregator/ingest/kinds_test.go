@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -98,6 +99,41 @@ func TestExtremeNumbersAreNotConvertedAndMeanTheSame(t *testing.T) {
 	if reasons[0].Value != 1e-46 || reasons[0].Expected != 2 {
 		t.Errorf("a reason is read as %+v", reasons[0])
 	}
+}
+
+func TestAFramesExponentsAreTamed(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"now":1e-320,"usual":-4.9E-0324,"rate":1e+300}`: `{"now":1e-099,"usual":-4.9E-0099,"rate":1e+099}`,
+		`{"now":2.5e-08,"spare":true,"step":1e-99}`:       `{"now":2.5e-08,"spare":true,"step":1e-99}`,
+		`{"metric":"1e-320\"e400\\","now":1e400}`:         `{"metric":"1e-320\"e400\\","now":1e099}`,
+		`1e`: `1e`,
+	} {
+		if got := string(tameExponents([]byte(text))); got != want {
+			t.Errorf("%s has become %s", text, got)
+		}
+	}
+}
+
+// echo answers a hand-over with itself.
+type echo struct{}
+
+func (echo) Question(*state.Head, uint32) *wire.Handover { return nil }
+
+func (echo) Take(_ *state.Head, _ uint32, message wire.Handover) *wire.Handover { return &message }
+
+func TestAHandoverIsTamedBeforeItIsDecoded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, who := bare(t)
+		in.Handovers = echo{}
+		near, far := net.Pipe()
+		defer near.Close()
+		go in.ServeLink(far, who)
+		_, _, _ = wire.ReadFrame(near, 1<<10)
+		must.Get(near.Write(wire.Frame(wire.KindHandover, []byte(`{"answers":{"1":{"baselines":[{"now":1e-320}]}}}`))))
+		if _, body, err := wire.ReadFrame(near, 1<<10); !strings.Contains(string(body), `"now":1e-99`) {
+			t.Errorf("%s, %v", body, err)
+		}
+	})
 }
 
 func TestARefusedRequestCannotHoldItsConnectionByWithholdingItsBody(t *testing.T) {

@@ -27,6 +27,8 @@ type link struct {
 	// limit is the size of the largest frame that it may send.
 	limit  int
 	unlist func()
+	// newest is the last window of which it has carried a report that is held.
+	newest int64
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
 	// sending guards the write deadline.
@@ -131,10 +133,13 @@ func (l *link) serveFrame() error {
 	}
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
-		taken := l.Reports.Taken(c.id)
+		// An outage's backlog must not delay the next report. So a new one is free, as is
+		// one that is held already, if this link has yet to carry it: each new link sends them all.
+		taken, newest := l.Reports.Taken(c.id), l.newest
 		if err = l.take(c, kind, body); l.Reports.Taken(c.id) > taken {
-			price = 0 // There is one for each window, and an outage's backlog must not delay the next.
-			acknowledge = kind == wire.KindReport
+			price, acknowledge = 0, kind == wire.KindReport
+		} else if l.newest > newest {
+			price = 0
 		}
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
@@ -180,7 +185,9 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 		take = l.Reports.TakeCopy
 	}
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
-	if refusal != nil && refusal.Code != http.StatusConflict {
+	if refusal == nil {
+		l.newest = max(l.newest, window)
+	} else if refusal.Code != http.StatusConflict {
 		l.refuse(refusal)
 	}
 	return nil

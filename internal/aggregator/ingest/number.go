@@ -33,6 +33,26 @@ func parseNumber(raw []byte) (float64, error) {
 	return 1e-46, nil
 }
 
+// tameExponents changes a JSON text, so that no number's exponent is beyond ±99. That is far outside
+// a float32's range, and so means the same as any wider one, which takes a decoder many times as long.
+func tameExponents(text []byte) []byte {
+	for i, quoted := 0, false; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '"':
+			quoted = !quoted
+		case c == '\\':
+			i++
+		case !quoted && (c == 'e' || c == 'E'):
+			digits := bytes.TrimLeft(text[i+1:], "+-0")
+			digits = digits[:len(digits)-len(bytes.TrimLeft(digits, "0123456789"))]
+			if len(digits) > 2 {
+				copy(digits, append(bytes.Repeat([]byte{'0'}, len(digits)-2), "99"...))
+			}
+		}
+	}
+	return text
+}
+
 // A number is a float64 that is read by parseNumber.
 type number float64
 

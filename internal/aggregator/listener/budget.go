@@ -13,8 +13,9 @@ const (
 	sharedPerCore = 0.4
 	// backgroundPerCore is the part of each core for the work that no window waits for.
 	backgroundPerCore = 0.2
-	// backgroundHalfLife is long, so that a caller is remembered until its next turn, however many wait.
-	backgroundHalfLife = 10 * time.Minute
+	// backgroundHalfLife is long enough to remember a caller until its next turn. It is no longer,
+	// since each liar that has saved up may use as much as an honest caller has, and go first.
+	backgroundHalfLife = 30 * time.Second
 	// sharedBurst is how much of a budget can be saved up. It is small, since it is spent all at once.
 	sharedBurst = 5 * time.Millisecond
 	// longestWait is how long work may wait for the shared budget. A report is of no use after it.
@@ -47,6 +48,18 @@ type account struct {
 	mu      sync.Mutex
 	used    time.Duration
 	counted time.Time
+	// running has one place, for the work that is queued or under way in run.
+	running chan struct{}
+}
+
+// turn returns running.
+func (a *account) turn() chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.running == nil {
+		a.running = make(chan struct{}, 1)
+	}
+	return a.running
 }
 
 func newBudget(window time.Duration) *budget {
@@ -93,8 +106,14 @@ func (b *budget) wait(used, cost time.Duration) bool {
 }
 
 // run does work once the budget covers the most that it can cost, and then settles for the time that it took.
-// The account that has used least goes first. It returns false if it gives up.
+// The account that has used least goes first. Each queues for one piece of work at a time, or all would
+// have the place of its first. It returns false if it gives up.
 func (b *budget) run(a *account, most time.Duration, work func()) bool {
+	turn := a.turn()
+	if !take(turn, time.After(longestWait)) {
+		return false
+	}
+	defer func() { <-turn }()
 	if !b.wait(b.charge(a, 0), most) {
 		return false
 	}
