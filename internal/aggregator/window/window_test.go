@@ -326,6 +326,26 @@ func TestAContestedLineIsBlindEvenIfItHasNoActiveFault(t *testing.T) {
 	}
 }
 
+// One seat calls a line faulty, three have no data and three pass it. It is both contested and short of a third.
+func TestAContestedLineIsBlindAndDegradedOnceWhetherOrNotItHasAnActiveFault(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		for seat := range seats {
+			r.send(0, seat, 0, strong(7))
+		}
+		r.prompt(1, normal)
+		if got := r.result(); len(got.Alerts) != 1 {
+			t.Fatalf("%+v", got.Record)
+		}
+		r.window++
+		for i := range seats * committees {
+			r.send(i/seats, i%seats, 0, []fdr.Report{strong(7), {NoData: []uint32{7}}, normal}[(i%seats+2)/3])
+		}
+		if got := r.result(); got.BlindLines != committees || got.DegradedLines != committees || !slices.Contains(got.Blind, r.line(0, 7)) {
+			t.Errorf("%+v", got.Record)
+		}
+	})
+}
+
 func TestLiarsBlindNoLineOnWhichEveryHonestSeatHasAVerdict(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		// Each of 27 lines gets another mix of the three things that three liars can say.

@@ -1,0 +1,69 @@
+package simcluster_test
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+var refusals = regexp.MustCompile(`(?m)^quorvet_(connections_refused_total\{.*|reports_total\{code="(408|413|429)".*)\} [1-9].*$`)
+
+// whileCutOff are the refusals of an aggregator that has no leader, and the handshakes that collectors then give up.
+var whileCutOff = regexp.MustCompile(`reason="(closed|handshake)"`)
+
+// expectNoRefusals reads each aggregator's metrics.
+func expectNoRefusals(t *testing.T, c *simcluster.Cluster, when string) {
+	t.Helper()
+	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, c.CollectorNames()[0])))
+	web := http.Client{Transport: &http.Transport{
+		TLSClientConfig: home.Credentials.ClientTLS(""), DialContext: c.Network.Start("prometheus").Dial, DisableKeepAlives: true,
+	}}
+	for _, a := range c.Aggregators {
+		response := must.Get(web.Get("https://" + a.Address + "/metrics"))
+		metrics := must.Get(io.ReadAll(response.Body))
+		found := slices.DeleteFunc(refusals.FindAll(metrics, -1), whileCutOff.Match)
+		if response.Body.Close(); response.StatusCode != http.StatusOK || len(found) > 0 {
+			t.Errorf("%s, aggregator %d: %s %s", when, a.Index, response.Status, found)
+		}
+	}
+}
+
+// Every line is faulty throughout.
+func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
+	const lines = 10_500
+	simcluster.Run(t, simcluster.Config{Lines: lines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(func(_ string, _ int64, own []string) (report fdr.Report, send bool) {
+			for position := range uint32(len(own)) {
+				report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong)
+			}
+			return report, true
+		})
+		first := c.Schedule.At(time.Now())
+		time.Sleep(30 * time.Second)
+		expectNoRefusals(t, c, "in a storm")
+
+		for _, outage := range []time.Duration{200, 6, 6, 6} {
+			heals := []func(){c.Isolate(0, 1), c.Isolate(2, 3)}
+			time.Sleep(outage * time.Second)
+			heals[0]()
+			heals[1]()
+			time.Sleep(2 * time.Second)
+		}
+		expectSets(t, c, first, c.Schedule.At(time.Now()), lines)
+		expectNoRefusals(t, c, "in a backlog")
+
+		must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, Force: true}))
+		c.Await("the move", func() bool { return must.Get(c.Operator().Status(t.Context())).Epoch > 1 })
+		expectSets(t, c, first, c.Schedule.At(time.Now())+1, lines)
+		expectNoRefusals(t, c, "in a move")
+	})
+}
