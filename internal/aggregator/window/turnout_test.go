@@ -172,6 +172,19 @@ func TestCollectorsThatMissedOneSetAreStillWaitedFor(t *testing.T) {
 	})
 }
 
+// Until the rest come, this looks just like the next test.
+func TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(committees-1, strong(3))
+		for i := range seats * (committees - 1) {
+			r.send(i/seats, i%seats, 9*time.Second, weakFault())
+		}
+		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+			t.Errorf("%d alerts and %d blind lines after %v", len(got.Alerts), got.BlindLines, got.took)
+		}
+	})
+}
+
 // So few reports could be the liars' alone, ahead of a slow network's honest ones.
 func TestKnownIssueTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
