@@ -57,6 +57,8 @@ type doubt struct {
 
 	p         float64 // the last verdict: NaN for none, and 0 before the first window
 	outlierIn int64   // the last window in which it was an outlier
+	clearIn   int64   // and a clear fault
+	toldOf    int64   // the last window that the cluster's news has covered
 	verdicts  int     // that count towards its trial, or that it has given as a witness
 	warmIn    int64   // the window since which its baselines have been warm, or 0
 	disputes  int     // answers in a row that called it disputed (dispute.go)
@@ -101,8 +103,11 @@ func (c *Collector) withhold(window int64, found []float64) []float64 {
 		if outlier {
 			d.outlierIn = window
 		}
-		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair.
-		if trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse); !trusted || !d.heard {
+		if clearFault(d.p) {
+			d.clearIn = window
+		}
+		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair, if it has baselines.
+		if trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse || len(d.baselines)+len(c.detector.Baselines(line)) == 0); !trusted || !d.heard {
 			values[line] = math.NaN()
 		}
 		d.worse = outlier // Unless reconsider finds otherwise.
@@ -130,8 +135,8 @@ func (c *Collector) reconsider(window int64) {
 	for name, d := range c.doubts {
 		line, before := c.lineTable.index[name], d.stage
 		switch faulty := news.faulty.Has(uint32(line)); {
-		case faulty && d.stage == learning && d.heard && d.outlierIn > 0 && window-d.outlierIn <= c.newsWindows():
-			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin.
+		case faulty && d.stage == learning && d.heard && (d.outlierIn > 0 && window-d.outlierIn <= c.newsWindows() || d.clearIn > d.toldOf):
+			*d = doubt{stage: witnessing, p: d.p} // It saw the fault begin. After an outage, that may be long before the news.
 		case faulty && d.stage == learning:
 			*d, met = doubt{stage: unsure}, append(met, name)
 		case d.returned && news.recovered(line) && c.lineTable.coming(line): // Its own committee sees it well.
@@ -141,7 +146,7 @@ func (c *Collector) reconsider(window int64) {
 			*d = doubt{stage: learning, inherited: d.inherited, complete: d.complete, p: d.p}
 		}
 		disputable = disputable || (window%askAgain == 0 || !d.heard) && c.mayBeDisputed(line, d, news)
-		d.heard = true
+		d.heard, d.toldOf = true, news.window
 		ended := c.resolve(window-1, line, d, news, &judge)
 		if c.unsaved = c.unsaved || ended || d.stage == witnessing && before != witnessing; ended {
 			delete(c.doubts, name)
