@@ -77,17 +77,19 @@ func (t *tally) awaitsRoom(m moment) bool {
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
-// A set waits for them only just after those have failed, which liars cannot bring about.
+// A set waits for them only just after those have failed, which liars cannot bring about. Owners that are
+// cut off keep their collectors for an Outage. Those then come together, so the wait ends soon after the first view.
 func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	if t.phase == open && m.now.Sub(lastCall) >= detour {
 		return false
 	}
-	if t.phase == gathering && (m.now.Sub(m.start) >= detour+repeat || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)) {
+	if t.phase == gathering && (m.now.Sub(m.start) >= Outage+detour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)) {
 		return false
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
-		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && 5*count(c.merged) >= 4*count(c.counted) {
+		arrived := 5*count(c.merged) >= 4*count(c.counted) || c.merged != 0 && m.now.Sub(c.viewedAt) >= detour/2
+		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
 			continue
 		}
 		owners := t.head.Owners(i)

@@ -191,14 +191,17 @@ func (r *rig) loseOwners(windows int64) uint64 {
 }
 
 func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
-	for _, spread := range []time.Duration{0, 100 * ms} {
+	for _, c := range []struct {
+		after, spread time.Duration
+		withheld      int
+	}{{detour, 0, 0}, {detour, 100 * ms, 0}, {Outage + time.Second, 0, 0}, {detour, 0, need - 1}} {
 		scenario(t, func(t *testing.T, r *rig) {
 			other := r.loseOwners(1)
-			for seat := range seats {
-				r.post(0, seat, detour+time.Duration(seat)*spread, weakFault(), other)
+			for seat := range seats - c.withheld {
+				r.post(0, seat, c.after+time.Duration(seat)*c.spread, weakFault(), other)
 			}
-			if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != committees || got.took > 3*time.Second {
-				t.Errorf("%d alerts and %d blind lines after %v", len(got.Alerts), got.BlindLines, got.took)
+			if got := r.result(); got.BlindLines > 0 || c.withheld == 0 && len(got.Alerts) != committees || got.took > c.after+1500*ms {
+				t.Errorf("%+v: %d alerts and %d blind lines after %v", c, len(got.Alerts), got.BlindLines, got.took)
 			}
 		})
 	}
@@ -207,7 +210,7 @@ func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
 func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)
-		for _, limit := range []time.Duration{3500 * ms, 3500 * ms, time.Second} {
+		for _, limit := range []time.Duration{5500 * ms, 5500 * ms, time.Second} {
 			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 {
 				t.Errorf("%d alerts after %v", len(got.Alerts), got.took)
 			}

@@ -94,6 +94,8 @@ type committee struct {
 	examined []uint64
 	// view is the best one, until the set is committed.
 	view *view
+	// viewedAt is about when the first came.
+	viewedAt time.Time
 	// doubts are the positions of the undecided lines that may yet be clear faults.
 	doubts []uint32
 	// splitAt is since when its reports have been split between holders.
@@ -183,7 +185,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 			continue
 		}
 		if c.merged == 0 {
-			t.viewBytes += len(packed.Lists)
+			t.viewBytes, c.viewedAt = t.viewBytes+len(packed.Lists), t.steppedAt
 		}
 		c.merged, c.view = v.seats, v
 	}
