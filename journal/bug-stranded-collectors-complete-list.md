@@ -11,3 +11,4 @@
 **Test.** `TestAListIsIncompleteIfACommitteeMayBeStrandedWithASilentAggregator`.
 
 **Cost.** A dead site and a dead aggregator together make lists incomplete. The leader cannot tell that from a split.
+The audit had wanted those lists to be complete (seed 770305). It now allows for that one case.

@@ -118,7 +118,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		}
 		c.checkChain(w)
 		c.checkSet(w)
-		c.checkLate(w)
+		c.checkLate(w, epochs[w.Epoch], reports[number])
 		c.checkTiming(w)
 		if c.probed() {
 			c.checkOutages(w)

@@ -167,9 +167,10 @@ func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
 	withheld := reportsOf(func(r *record.Report) { r.Sent = r.Sent.Add(cutoff) }, "a")
 	failover := []string{"1101 1130 kill down 0"}
 	tryExcuses(t, NotHidden, func(t *told) { t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2 }, map[string]excuse{
-		"a failure alone":       {faults: failover, after: incomplete},
-		"a missing report only": {after: both(incomplete, withheld)},
-		"both":                  {faults: failover, after: both(incomplete, withheld), holds: true},
+		"a failure alone":          {faults: failover, after: incomplete},
+		"a missing report only":    {after: both(incomplete, withheld)},
+		"with a replica long down": {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, withheld), holds: true},
+		"both":                     {faults: failover, after: both(incomplete, withheld), holds: true},
 	})
 }
 

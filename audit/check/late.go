@@ -3,10 +3,13 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
 )
 
 // checkLate wants a window's late list to be chained, to be final in time or say so, and to hold only undecided lines.
-func (c *checker) checkLate(w *window) {
+func (c *checker) checkLate(w *window, e *epoch, reports []record.Report) {
 	late := w.late
 	if late == nil || w.undecided == nil {
 		if !c.lost(w.Number, lateStage) {
@@ -30,10 +33,10 @@ func (c *checker) checkLate(w *window) {
 	if at := slices.IndexFunc(late.Alerts, func(a alert) bool { return !undecided[a.Line] }); at >= 0 {
 		c.fail(LateClear, w.Number, "%s is a late alert, and was not undecided", late.Alerts[at].Line)
 	}
-	c.checkLateLabel(w)
+	c.checkLateLabel(w, e, reports)
 }
 
-func (c *checker) checkLateLabel(w *window) {
+func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
 	closed, due := c.Close(w.Number).Add(-c.slack), c.Close(w.Number).Add(deadline+c.slack)
 	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
 	healthy := c.timeline.healthy(closed.Add(-deadline), due.Add(labelling))
@@ -43,7 +46,25 @@ func (c *checker) checkLateLabel(w *window) {
 		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
 	case absent > due.Add(labelling):
 		c.fail(TrueLabel, w.Number, "its late list is published, and was still to come at %v", absent)
-	case !w.late.Complete && w.blind != nil && !w.blind.All && c.timeline.calm(closed.Add(-deadline), due):
+	case !w.late.Complete && w.blind != nil && !w.blind.All && c.timeline.calm(closed.Add(-deadline), due) && !c.looksMarooned(w, e, reports):
 		c.fail(NotHidden, w.Number, "its late list is incomplete, though nothing failed")
 	}
+}
+
+// looksMarooned reports whether an aggregator was down while half of some committee was silent or lied.
+// The leader cannot tell that from collectors that are cut off along with that aggregator.
+func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bool {
+	closed, sent := c.Close(w.Number), map[string]bool{}
+	if e == nil || !c.timeline.stood(record.Down, closed, closed) {
+		return false
+	}
+	for _, r := range reports {
+		if r.Sent < closed.Add(cutoff-time.Second) && r.Epoch == w.Epoch && !e.lies(r.Collector) && !c.mayBeBanned(r.Collector, w) {
+			sent[r.Collector] = true
+		}
+	}
+	return slices.ContainsFunc(e.panels, func(p *panel) bool {
+		silent := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return sent[d.Collector] })
+		return 2*len(silent) >= e.perLine
+	})
 }
