@@ -10,11 +10,15 @@ import (
 )
 
 func TestShortRunsKeepThePromises(t *testing.T) {
-	for name, config := range map[string]Config{
+	keepThePromises(t, map[string]Config{
 		"failures":   {Seed: 1, Duration: 3 * time.Minute, Work: "both", Acts: []string{"minority", "chase", "ambush", "majority"}},
 		"a restore":  {Seed: 2, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"restore", "clocks", "slow-disks"}},
 		"a rotation": {Seed: 3, Duration: 3 * time.Minute, Work: "rotate", Acts: []string{"inventory", "two", "vouch"}},
-	} {
+	})
+}
+
+func keepThePromises(t *testing.T, runs map[string]Config) {
+	for name, config := range runs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config.Dir = t.TempDir()

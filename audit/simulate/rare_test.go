@@ -1,0 +1,20 @@
+//go:build integration
+
+package simulate
+
+import (
+	"testing"
+	"time"
+)
+
+// Each run plays one act that costs reports, and that the short runs lack.
+func TestRareActsKeepThePromises(t *testing.T) {
+	once := func(seed uint64, act string) Config {
+		return Config{Seed: seed, Duration: 10 * time.Second, Work: "incidents", Acts: []string{act}}
+	}
+	keepThePromises(t, map[string]Config{
+		"a majority that is cut off beyond the horizon": once(1, "outage"),
+		"one that is frozen for as long":                once(5, "outage"),
+		"collectors that are kept from their owners":    once(1, "split"),
+	})
+}
