@@ -19,6 +19,6 @@ Eight goroutines in one bubble that each do `<-time.After(0)` 20,000 times show 
 | --- | --- |
 | `listener` | Its tests of the budget take two cores, inside a bubble. The aggregator's simulated clusters run its code. |
 | `handover`, `detect`, `suspects`, `raftlog/core` | They mostly compute. The first three passed once, in 1 to 8 minutes each. The last was stopped unfinished. |
+| `raftlog` | Its tests run in real time, and the detector's slowness upsets them. One run of four failed: a compaction met a test's corrupt block before the test did. The simulated clusters run its code too. |
 
-One earlier run failed `TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired`, at a load of about 200: a voter's read succeeded with the right items.
-Most likely the first voter's repair had already led it to mend itself. The test now allows that for all but the first read.
+No run has reported a data race, nor did an hour of `audit simulate` that was built with `-race`.
