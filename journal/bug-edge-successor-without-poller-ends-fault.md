@@ -11,3 +11,4 @@ Found by the tester of the collector.
 **Test.** `TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault`.
 
 **Cost.** None. Such successors now [wait for their pollers](bug-successors-seated-without-pollers.md) too.
+The tester's script waits for the end of the change, and so now times out. A copy that expects the wait passed: the line alerted throughout, and the change finished once the pollers ran.

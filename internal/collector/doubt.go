@@ -190,6 +190,7 @@ func (c *Collector) resolve(window int64, line int, d *doubt, news *faultNotice,
 		if judged {
 			d.verdicts++
 		}
+		d.complete = d.complete && (!d.earlier || c.covers(line, d.expected))
 		if over := d.verdicts > trialWindows; clearFault(d.p) || over && d.complete && (d.p <= faintFault || !c.stillDeparted(line, d)) {
 			d.stage, d.verdicts = witnessing, 0
 		} else if over && !d.complete {

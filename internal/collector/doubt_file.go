@@ -24,7 +24,8 @@ type savedDoubts struct {
 	Accepted int64 `json:"accepted"`
 	// Untried lists, in order, the lines that have no known fault.
 	Untried []string `json:"untried,omitempty"`
-	// Uncompared lists those that have yet to be compared with their reserves.
+	// Away has the metrics that are worse than their reserves, and Uncompared all the lines whose comparison is not over.
+	Away       map[string][]string     `json:"away,omitempty"`
 	Uncompared []string                `json:"uncompared,omitempty"`
 	Doubted    map[string]*savedDoubt  `json:"doubted,omitempty"`
 	Rechecks   map[string]savedRecheck `json:"rechecks,omitempty"`
@@ -75,7 +76,12 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		}
 	}
 	slices.Sort(s.Untried)
-	s.Uncompared = slices.Sorted(maps.Keys(c.comparisons))
+	s.Uncompared, s.Away = slices.Sorted(maps.Keys(c.comparisons)), map[string][]string{}
+	for name, k := range c.comparisons {
+		if away := k.away(); len(away) > 0 {
+			s.Away[name] = away
+		}
+	}
 	return s
 }
 
@@ -112,7 +118,7 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 	maps.Copy(c.pending, s.Pending)
 	maps.Copy(c.absent, s.Absent)
 	for _, name := range s.Uncompared {
-		c.comparisons[name] = new(comparison)
+		c.comparisons[name] = &comparison{wereAway: s.Away[name]}
 	}
 	for name, saved := range s.Rechecks {
 		r := &recheck{need: saved.Need, unseen: saved.Unseen, faulty: true}

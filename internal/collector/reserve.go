@@ -22,6 +22,9 @@ import (
 // departedFor is after how many windows a reserve replaces a baseline, unless others see the line well.
 const departedFor = 4
 
+// kindWindows is for how many windows a metric that reads as another kind than its reserve may yet turn out to be a slow counter.
+const kindWindows = 360
+
 // comparisons holds those that are not over, by line name. The collector's lock guards it.
 type comparisons map[string]*comparison
 
@@ -30,6 +33,7 @@ type comparison struct {
 	windows  int   // for which it has gone on
 	askAt    int64 // the first window in which to ask for the reserve
 	metrics  []*compared
+	wereAway []string        // the metrics that were worse than their reserves before a restart, until the reserve is here again
 	later    []wire.Baseline // those that were handed over for a fault
 }
 
@@ -58,7 +62,17 @@ func (all comparisons) move(to lineTable, kept []bool) {
 
 // departed reports whether one of a line's metrics is worse than its reserve allows.
 func (all comparisons) departed(name string) bool {
-	return all[name] != nil && slices.ContainsFunc(all[name].metrics, func(m *compared) bool { return m.away })
+	return all[name] != nil && len(all[name].away()) > 0
+}
+
+func (k *comparison) away() []string {
+	metrics := slices.Clone(k.wereAway)
+	for _, m := range k.metrics {
+		if m.away {
+			metrics = append(metrics, m.Metric)
+		}
+	}
+	return metrics
 }
 
 // supersede notes that a metric has got a later baseline than its reserve.
@@ -88,10 +102,11 @@ func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 			if !b.Stopped {
 				c.detector.Expect(c.lineTable.index[name], b.Metric)
 			}
-			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own})
+			away := slices.Contains(k.wereAway, b.Metric)
+			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own || away, away: away})
 		}
 	}
-	k.answered, k.askAt = true, k.askAt+askAgainIfUnknown
+	k.answered, k.wereAway, k.askAt = true, nil, k.askAt+askAgainIfUnknown
 }
 
 // withholdDeparted blanks the verdicts of lines that are worse than their reserves, unless they are clear faults. The caller holds the lock.
@@ -138,7 +153,7 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	case m.Unknown:
 		return st.Sampled
 	case !st.Comparable:
-		return st.Warm
+		return st.Warm && c.comparisons[name].windows > kindWindows
 	case st.Local && !m.fitted:
 		return true
 	case !st.Away:
@@ -215,4 +230,11 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 		}
 	}
 	return wire.Expected{Complete: true, Worked: c.detector.Worked(line), Baselines: slices.Collect(maps.Values(byMetric))}
+}
+
+// covers reports whether a reserve has each of a line's levels. The line may have got a metric since, and its fault may be in that.
+func (c *Collector) covers(line int, reserve []wire.Baseline) bool {
+	return !slices.ContainsFunc(c.detector.Baselines(line), func(own detect.Baseline) bool {
+		return !slices.ContainsFunc(reserve, func(b wire.Baseline) bool { return b.Metric == own.Metric })
+	})
 }

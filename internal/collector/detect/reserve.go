@@ -43,7 +43,10 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
 	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = b.Fractional, b.Varied, l.Usual
 	y := other.lastReference(m)
-	drift := y.roam
+	drift := 0.0
+	if !m.stated() && m.quantity <= usage && l.Wander > walkingAt*l.Noise { // It may be on a random walk.
+		drift = mostDrift * y.bound
+	}
 	if y.tolerance[low] <= clip*y.wander { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
 		drift = max(drift, mostDrift*2*wanderMargin*y.wander, driftShare*math.Abs(l.Usual))
 	}
