@@ -11,6 +11,7 @@ They would salvage their stores only if every other voter answered, and the answ
 
 **Test.** `TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired` now forces both orders, and the second failed before the fix.
 It had been loosened to accept any outcome of the second and third read, which left the order to chance. It again demands that each corrupt read is refused.
+The tests now compact a store before they damage it. On a slow machine, a compaction met the block first, and the repair was over before the test looked.
 
 **Cost.** None. A block that only the first voter could read is then only in its `damaged/` folder.
 

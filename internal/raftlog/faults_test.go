@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -39,24 +40,21 @@ func (n *node) flipBit(part string) {
 	n.c.t.Fatalf("no file is named like %q in %v", part, names)
 }
 
-// rotHistory restarts a node with a bad block that nothing reads at a start.
+// rotHistory gives a node a bad block that nothing has read.
 func (n *node) rotHistory() { n.rotItem(3) }
 
+// rotItem first compacts the store. A compaction in the background would meet the block, and begin a repair before the test has looked.
 func (n *node) rotItem(seq uint64) {
-	check(n.c.t, n.raftLog.Load().replica.Load().store.db.Flush())
-	n.stop()
+	db := n.raftLog.Load().replica.Load().store.db
+	check(n.c.t, db.Flush())
+	check(n.c.t, db.Compact(n.c.t.Context(), []byte{0}, []byte{0xff}, false))
 	n.flipItem(seq)
-	n.start()
-	n.c.eventually("it serves", func() bool { return n.status().Serving })
 }
 
 // flipItem damages an item in its table.
 func (n *node) flipItem(seq uint64) {
 	dir, item := n.disk.PathJoin(n.dir, storeName), n.c.acknowledged[seq]
-	names, err := n.disk.List(dir)
-	check(n.c.t, err)
-	slices.Sort(names)
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+	for _, name := range slices.Sorted(maps.Keys(liveTables(n.raftLog.Load().replica.Load().store.db))) {
 		data, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 		check(n.c.t, err)
 		// Items sort before the log, so the first copy of the bytes is the item.
