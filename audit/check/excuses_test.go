@@ -164,12 +164,16 @@ func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
 
 func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
 	incomplete := both(simulated(true, 1, 2), replace(`"complete":true`, `"complete":false`, record.AskLate))
-	withheld := reportsOf(func(r *record.Report) { r.Sent = r.Sent.Add(cutoff) }, "a")
+	silence := func(collector string) func(*record.Record) {
+		return reportsOf(func(r *record.Report) { r.Sent = r.Sent.Add(cutoff) }, collector)
+	}
+	withheld := silence("a")
 	failover := []string{"1101 1130 kill down 0"}
 	tryExcuses(t, NotHidden, func(t *told) { t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2 }, map[string]excuse{
 		"a failure alone":          {faults: failover, after: incomplete},
 		"a missing report only":    {after: both(incomplete, withheld)},
-		"with a replica long down": {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, withheld), holds: true},
+		"with a replica long down": {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, both(withheld, silence("c"))), holds: true},
+		"but most reported":        {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, withheld)},
 		"both":                     {faults: failover, after: both(incomplete, withheld), holds: true},
 	})
 }

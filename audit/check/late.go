@@ -51,7 +51,7 @@ func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
 	}
 }
 
-// looksMarooned reports whether an aggregator was down while half of some committee was silent or lied.
+// looksMarooned reports whether an aggregator was down while half of some committee was silent.
 // The leader cannot tell that from collectors that are cut off along with that aggregator.
 func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bool {
 	closed, sent := c.Close(w.Number), map[string]bool{}
@@ -59,7 +59,7 @@ func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bo
 		return false
 	}
 	for _, r := range reports {
-		if r.Sent < closed.Add(cutoff-time.Second) && r.Epoch == w.Epoch && !e.lies(r.Collector) && !c.mayBeBanned(r.Collector, w) {
+		if r.Sent < closed.Add(cutoff-time.Second) && r.Epoch == w.Epoch && !mayBeRefused(e.duties[r.Collector]) && !c.mayBeBanned(r.Collector, w) {
 			sent[r.Collector] = true
 		}
 	}
@@ -68,3 +68,6 @@ func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bo
 		return 2*len(silent) >= e.perLine
 	})
 }
+
+// mayBeRefused reports whether a collector's reports may be too costly to be read in time, as a liar's flood in JSON is.
+func mayBeRefused(d *record.Duty) bool { return d == nil || d.Lies && d.JSON }

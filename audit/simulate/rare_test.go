@@ -16,5 +16,6 @@ func TestRareActsKeepThePromises(t *testing.T) {
 		"a majority that is cut off beyond the horizon": once(1, "outage"),
 		"one that is frozen for as long":                once(5, "outage"),
 		"collectors that are kept from their owners":    once(1, "split"),
+		"a majority that reaches no collector":          once(6, "strand"),
 	})
 }
