@@ -1,0 +1,35 @@
+# The audit did not pass as documented, and excused too much (K44)
+
+**Found by** the project's own notes, and by the review of weakened tests.
+
+**How it showed.** `audit all` ran out of files, and `explained` misfired after a restore. [Both were mended earlier](audit-excuses.md).
+Its rules still excused spans of time: any blind line within 10 s of any failure, and any incomplete list within 15 s of one.
+
+**Fix.** Each report is recorded with its owners, and [each excuse](../docs/audit.md#excuses) says which reports went missing. Runs print how often each is used.
+
+| rule | was | is |
+| --- | --- | --- |
+| `not-blinded`, simulated | Off around every failure | Off for a committee whose three owners all failed, and around a split or a lost majority |
+| | One slow report is always allowed | Only on a network that loses packets. Liars alone can then blind nothing. |
+| `not-blinded` | Any p-value under the cut could contest a line. A seat with no verdict could count twice. | Only 1e-12 does, and each seat counts once |
+| `not-hidden` | Nothing is owed beyond the horizon | The line must be blind, and the list incomplete. The outage also freezes and cuts off, where it only cut power. |
+| | An incomplete list is allowed near any fault | It must also have lacked a report that mattered |
+| `not-undone` | A restore lifts the retention from the backup on | From the restart on |
+| `withdrawn` | A silence that has ended excuses any withdrawal | One for each incident |
+
+The fault that leaves a working majority with no collector is back, as the act `strand`.
+
+**What that found.** A stranded majority [called its lists complete](bug-stranded-collectors-complete-list.md), though it had lost every clear fault. A new leader called a list incomplete whose only doubt was a late alert already. Both are fixed.
+
+**What failed on the way.** We began with no excuse but `slow-report`, `failed-owners`, `marooned` and `horizon`.
+In 34 simulated clusters, 15 windows then broke `not-blinded` during a split. In about 33 further hours, five broke it just after a split or a lost majority.
+The design does not wait for those reports, so `kept-away` and `no-majority` came back, for 10 s where they had 15.
+
+In real time the 10 s around any failure stay, as `failover`. On a busy machine the record cannot show which reports were held up, and a real-time run is part of CI.
+It was needed in 0.6% of the windows of one `audit all`.
+
+**Tests.** `excuses_test.go` has a case for each excuse and its limit. `TestRareActsKeepThePromises` plays the long outages, a split and a stranded majority.
+It fails on a build whose lists always say that they are complete. It does not fail on one that only forgets the horizon.
+
+**Not in CI.** The scenarios and `audit all` run in real time, and break `not-deferred` on an overloaded machine. The tests with Telegraf and Prometheus 3 need programs that neither Debian nor conda-forge gave us, and were not run.
+The simulator's collectors still have no baselines. The drills and the tests of `handover` have.
