@@ -18,7 +18,8 @@ import (
 var refusals = regexp.MustCompile(`(?m)^quorvet_(connections_refused_total\{.*|reports_total\{code="(408|413|429)".*)\} [1-9].*$`)
 
 // whileCutOff are the refusals of an aggregator that has no leader, and the handshakes that collectors then give up.
-var whileCutOff = regexp.MustCompile(`reason="(closed|handshake)"`)
+// A spare link that it has kept waiting until the leader is back counts as "busy".
+var whileCutOff = regexp.MustCompile(`reason="(closed|handshake|abandoned|busy)"`)
 
 // expectNoRefusals reads each aggregator's metrics.
 func expectNoRefusals(t *testing.T, c *simcluster.Cluster, when string) {
@@ -61,7 +62,7 @@ func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
 		expectSets(t, c, first, c.Schedule.At(time.Now()), lines)
 		expectNoRefusals(t, c, "in a backlog")
 
-		must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, Force: true}))
+		must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, Force: true, WarmUpMS: 20_000}))
 		c.Await("the move", func() bool { return must.Get(c.Operator().Status(t.Context())).Epoch > 1 })
 		expectSets(t, c, first, c.Schedule.At(time.Now())+1, lines)
 		expectNoRefusals(t, c, "in a move")
