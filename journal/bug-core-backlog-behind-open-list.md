@@ -12,4 +12,4 @@
 
 **What failed on the way.** Two options were dropped on arithmetic. Room for the whole horizon would take gigabytes in a storm. A new cutoff for every batch, whether or not anyone is kept out, would let one dead collector add a minute to a long backlog.
 
-**Cost.** Such a backlog ends later, and windows that close just after it can be deferred. A liar that fills its allowance and then withholds can add 10 s for every 12 or more windows of a backlog.
+**Cost.** Such a backlog ends later, and windows that close just after it can be deferred. [Liars could abuse that](bug-core-liar-fakes-full-backlog.md) at first.

@@ -82,6 +82,36 @@ func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
 	}
 }
 
+// The liar floods the windows of the outage's start or of its end, which fills its allowance, and withholds the rest.
+func TestALiarWithAFullAllowanceHoldsNoBacklog(t *testing.T) {
+	for name, floods := range map[string][2]int64{"oldest": {0, 45}, "newest": {85, 130}} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 3500, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				liar, honest, first := c.CollectorNames()[0], simcluster.Faulty("line-7"), c.Schedule.At(time.Now())+5
+				c.StartCollectors(func(collector string, window int64, own []string) (fdr.Report, bool) {
+					if collector != liar {
+						return honest(collector, window, own)
+					}
+					var flood fdr.Report
+					for position := range uint32(len(own)) {
+						flood.Lines, flood.P = append(flood.Lines, position), append(flood.P, fdr.Strong)
+					}
+					return flood, floods[0] <= window-first && window-first < floods[1]
+				})
+				time.Sleep(time.Until(c.Schedule.Start(first)))
+				heals := []func(){c.Isolate(0, 1), c.Isolate(2, 3)}
+				time.Sleep(130 * time.Second)
+				heals[0]()
+				heals[1]()
+				healed := time.Now()
+				if expectSets(t, c, first, c.Schedule.At(healed), 1); time.Since(healed) > 16*time.Second {
+					t.Errorf("the backlog took %v", time.Since(healed))
+				}
+			})
+		})
+	}
+}
+
 // A cluster that starts so long after its last window doubts its clocks at first, and takes no reports meanwhile.
 func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 	config := simcluster.Config{Aggregators: 3, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}

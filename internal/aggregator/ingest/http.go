@@ -157,8 +157,8 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		return busy
 	}
 	// Only parsing that brings no new report is charged by its size. There is one new report for each window, and a backlog's are all due at once.
-	if in.Reports.Taken(c.id) == taken {
-		c.meter.ReserveN(time.Now(), cost(len(body), jsonOverhead+jsonPerLine*c.mostLines())-1+min(largest, largest*len(body)/smallBody))
+	if in.Reports.Taken(c.id) == taken && len(body) > smallBody {
+		c.meter.ReserveN(time.Now(), largest-1)
 	}
 	if refusal == nil {
 		reply(w, http.StatusAccepted, answer)

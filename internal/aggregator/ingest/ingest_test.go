@@ -171,7 +171,7 @@ func TestRequestsInALoopAreRefused(t *testing.T) {
 }
 
 func TestRepeatsOfAReportAreRefusedLongBeforeNewOnes(t *testing.T) {
-	r, padding := newRig(t), strings.Repeat(" ", 8000)
+	r, padding := newRig(t), strings.Repeat(" ", smallBody)
 	post := func(w int) int {
 		code, _ := r.post(fmt.Sprintf(`{"epoch":1,"window":%d%s}`, w, padding))
 		return code
@@ -187,6 +187,42 @@ func TestRepeatsOfAReportAreRefusedLongBeforeNewOnes(t *testing.T) {
 		}
 	}
 	t.Fatal("40 repeats were parsed")
+}
+
+func TestASmallReportMayBeRepeatedAsOftenAsAnySmallRequest(t *testing.T) {
+	r, body := newRig(t), `{"epoch":1,"window":5000`+strings.Repeat(" ", smallBody-100)+"}"
+	for i := range perWindow {
+		if code, answer := r.post(body); code != http.StatusAccepted {
+			t.Fatalf("request %d got %d: %s", i+1, code, answer)
+		}
+	}
+	for range 4 * burst {
+		if code, _ := r.post(body); code == http.StatusTooManyRequests {
+			return
+		}
+	}
+	t.Error("there is no limit")
+}
+
+// A storm's backlog is sent newest first, and fills the allowance. The windows whose turn it is must still get in.
+func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
+	r := newRig(t)
+	head := r.replica.Head()
+	committee, storm := head.Current.Committees[0], fdr.Report{}
+	for line := range uint32(len(committee.Lines)) {
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+	}
+	findings, held := wire.AppendFindings(nil, &storm), 0
+	for w := int64(window); w > head.Final; w-- {
+		if refusal := r.reports.Take(committee.Members[0], reports.Key{Window: w, Epoch: 1}, findings); refusal == nil {
+			held += len(findings)
+		} else if w <= head.Final+reports.Room(head.Schedule, len(committee.Lines)) {
+			t.Fatalf("window %d after the last final one: %v", w-head.Final, refusal)
+		}
+	}
+	if held > 2*head.Schedule.Allowance(len(committee.Lines)) {
+		t.Errorf("%d bytes are held", held)
+	}
 }
 
 func TestABacklogOfLargeJSONReportsMeetsNoRateLimit(t *testing.T) {

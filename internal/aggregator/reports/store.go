@@ -177,7 +177,12 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
 	}
 
-	allowance := s.head().Schedule.Allowance(lines)
+	head := s.head()
+	allowance := head.Schedule.Allowance(lines)
+	most := allowance
+	if key.Window <= over(head, s.now())+Room(head.Schedule, lines) { // Later windows must not keep out those that they wait for.
+		most *= 2
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w, a := s.open(key, active), s.account(collector)
@@ -191,7 +196,7 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 		return nil
 	case first != nil:
 		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case !s.hasRoom(collector, allowance-len(findings)):
+	case !s.hasRoom(collector, most-len(findings)):
 		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
 	}
 	if s.put(w, committee, seat, findings); how == copied {

@@ -53,14 +53,21 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 }
 
 // queued yields the committees that lack a report for which a holder has lately had no room.
+// A set goes by that only if it is so of enough seats to alert, as in a storm, since liars can fill their own allowances.
 func (t *tally) queued(yield func(committee int) bool) {
+	full := map[int]uint64{}
 	for _, a := range t.holders {
-		for _, pick := range a.queued {
-			c := &t.committees[pick.Committee]
-			matters := t.phase < open || len(c.doubts) > 0
-			if matters && pick.Seats&c.counted&^(c.known|c.merged) != 0 && !a.answers.Before(t.calledAt) && !yield(pick.Committee) {
-				return
+		if !a.answers.Before(t.calledAt) {
+			for _, pick := range a.queued {
+				full[pick.Committee] |= pick.Seats & t.committees[pick.Committee].counted
 			}
+		}
+	}
+	for i, seats := range full {
+		c := &t.committees[i]
+		matters := t.phase < open && count(seats) >= t.activeEpoch.Merger.Need() || len(c.doubts) > 0
+		if matters && seats&^(c.known|c.merged) != 0 && !yield(i) {
+			return
 		}
 	}
 }
@@ -77,14 +84,19 @@ func (t *tally) awaitsRoom(m moment) bool {
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
-// A set waits for them only just after those have failed, which liars cannot bring about. Owners that are
-// cut off keep their collectors for an Outage. Those then come together, so the wait ends soon after the first view.
+// Owners that are cut off keep their collectors for an Outage. Those then come together, so a set goes on soon after
+// the first view. It waits only just after the owners have failed, which liars cannot bring about.
 func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
-	if t.phase == open && m.now.Sub(lastCall) >= detour {
+	switch {
+	case t.phase == open && m.now.Sub(lastCall) >= Outage+repeat:
+		return false
+	case t.phase == gathering && (m.now.Sub(m.start) >= Outage+detour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)):
 		return false
 	}
-	if t.phase == gathering && (m.now.Sub(m.start) >= Outage+detour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)) {
-		return false
+	// Between windows, silence takes longer to show than a list would wait.
+	works := func(id uint64) bool {
+		a := t.holders[id]
+		return !m.silent(id) && (t.phase == gathering || m.now.Before(lastCall) || a != nil && !a.answers.Before(lastCall))
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -92,8 +104,7 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
 			continue
 		}
-		owners := t.head.Owners(i)
-		if !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool { return !m.silent(id) }) {
+		if owners := t.head.Owners(i); !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], works) {
 			return true
 		}
 	}
@@ -137,18 +148,21 @@ func (t *tally) lastCall(m moment) time.Time {
 
 // notePace notes mostAt and turnedOutAt. A committee is accounted for by a view, or by its first owner's word that the rush is over.
 func (t *tally) notePace(m moment) {
-	var all, viewed, accounted, seats, merged int
+	var all, deserted, viewed, accounted, seats, merged int
 	for i := range t.committees {
 		c := &t.committees[i]
+		owner := t.holders[c.firstOwner]
 		if c.counted == 0 {
 			continue
+		} else if c.merged == 0 && owner != nil && owner.deserted {
+			deserted++
 		}
 		all, viewed, seats, merged = all+1, viewed+min(1, count(c.merged)), seats+count(c.counted), merged+count(c.merged)
-		if owner := t.holders[c.firstOwner]; c.merged != 0 || owner != nil && owner.over {
+		if c.merged != 0 || owner != nil && owner.over {
 			accounted++
 		}
 	}
-	if t.mostAt.Before(m.start) && (2*accounted >= all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
+	if t.mostAt.Before(m.start) && (2*accounted >= all-deserted && 10*accounted > all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
 		t.mostAt = later(m.now, m.start)
 	}
 	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {

@@ -28,6 +28,8 @@ type holders struct {
 	standby standby
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
+	// asker is who has last sent a request in this term, while no leader was known.
+	asker uint64
 	// ledTerm is the last term that was seen to have a leader.
 	ledTerm uint64
 	// turnout is that of the last window that is finished and past its cutoff. uncounted has the finished ones that are not yet.
@@ -70,19 +72,31 @@ func (all *holders) holder(head *state.Head, key reports.Key) *holder {
 	return all.windows[key]
 }
 
-func (all *holders) take(head *state.Head, r *request) {
-	if all.follow(); unfinished(head, r.Key) {
+func (all *holders) take(head *state.Head, d delivered) {
+	r := d.Request
+	if !all.follow() {
+		all.asker = d.from
+		all.follow()
+	}
+	if unfinished(head, r.Key) {
 		all.holder(head, r.Key).take(r, all.Clock.Now())
 	}
 }
 
 // follow notes a change of leader, and reports whether there is one. Deliveries
 // go to a candidate along with this aggregator's vote, so that it has them when it wins.
+// One that is starting learns of the leader late, and must not hold it up: it answers whoever asks.
 func (all *holders) follow() (hasLeader bool) {
 	leader, term := all.Leader()
-	if hasLeader = leader != 0; hasLeader {
+	if hasLeader = leader != 0; hasLeader || term != all.term {
+		all.asker = 0
+	}
+	switch {
+	case hasLeader:
 		all.ledTerm = term
-	} else if term > all.ledTerm && all.Vote != nil {
+	case all.asker != 0:
+		leader = all.asker
+	case term > all.ledTerm && all.Vote != nil:
 		leader = all.Vote()
 	}
 	if leader != all.leader || term != all.term {
@@ -151,14 +165,14 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores
 	if len(collectors) > 0 {
 		all.Ask(key.Window, collectors)
 	}
-	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over {
+	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
 		all.send(head, all.leader, note{Delivery: &delivery{Key: key, Views: all.merge(key, h, todo.merge[:viewsAtOnce])}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over}
+	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over, Deserted: h.toldDeserted}
 	if !todo.answers.IsZero() {
 		last.Queued = all.Reports.Queued(h.activeEpoch)
 	}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -41,8 +42,8 @@ type holder struct {
 	seats int
 	// usual is the turnout of an earlier window, at its cutoff. It leaves out the collectors that are dead, but not those that are slow.
 	usual float64
-	// toldOver says that the leader has been told that the rush is over.
-	toldOver bool
+	// toldOver says that the leader has been told that the rush is over, and toldDeserted that none is expected.
+	toldOver, toldDeserted bool
 
 	// requested says that the leader has asked for something.
 	requested bool
@@ -91,7 +92,7 @@ type moment struct {
 type chores struct {
 	ask, held, merge, fetch []reports.Pick
 	answers                 time.Time
-	over                    bool
+	over, changed           bool // changed is about toldDeserted
 }
 
 func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
@@ -113,7 +114,7 @@ func countedSeats(head *state.Head, active *state.ActiveEpoch, committee int) ui
 
 // newLeader forgets what the last one was told. That may be the same one, after a moment in which nothing was sent.
 func (h *holder) newLeader() {
-	h.answered, h.toldOver = false, false
+	h.answered, h.toldOver, h.toldDeserted = false, false, false
 	for i := range h.committees {
 		c := &h.committees[i]
 		c.told, c.merged, c.fetched = 0, 0, 0
@@ -164,6 +165,9 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 	}
 	if !h.toldOver && h.rushIsOver(m) {
 		todo.over, h.toldOver = true, true
+	}
+	if deserted := h.usual == 0 && h.arrivals.total() == 0 && !m.decided; deserted != h.toldDeserted {
+		todo.changed, h.toldDeserted = true, deserted
 	}
 	// A holder in mid-rush is slow to hear its peers, and must not add to its own load. An answer takes a round trip, though.
 	canStandIn := h.phase != setDecided && (h.phase != collecting || h.seats > 0 && 20*h.arrivals.total() >= 17*h.expected())
@@ -233,13 +237,13 @@ func (h *holder) rushIsOver(m moment) bool {
 	return h.phase == ripe && got > 0 && 5*got >= h.expected() && h.arrivals.Ripe(h.expected(), m.start)
 }
 
-// expected returns how many reports would come here at the usual turnout.
-func (h *holder) expected() int { return int(h.usual * float64(h.seats)) }
+// expected returns how many reports would come here at the usual turnout. If that was none, nothing is known of who is alive.
+func (h *holder) expected() int { return int(cmp.Or(h.usual, 1) * float64(h.seats)) }
 
-// turnout returns the share that came of the reports that could have. With none, nothing is known of who is alive.
+// turnout returns the share that came of the reports that could have.
 func (h *holder) turnout(held []uint64) float64 {
 	got, all := h.received(held)
-	if got == 0 {
+	if all == 0 {
 		return 1
 	}
 	return float64(got) / float64(all)

@@ -83,7 +83,7 @@ type Node struct {
 	Config
 	self       uint64
 	notes      sender
-	requests   chan *request
+	requests   chan delivered
 	deliveries chan delivered
 	leading    chan context.Context
 
@@ -119,7 +119,7 @@ type delivered struct {
 func New(config Config) *Node {
 	n := &Node{
 		Config: config, self: config.Mesh.Self(), peers: map[uint64]heartbeat{},
-		requests: make(chan *request, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
+		requests: make(chan delivered, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
 	}
 	n.Uptime.clock = n.Clock
 	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
@@ -173,7 +173,7 @@ func (n *Node) receive(from uint64, note note) {
 	n.mu.Unlock()
 	n.Uptime.learn(note.Spells)
 	if note.Request != nil {
-		offer(n.requests, note.Request)
+		offer(n.requests, delivered{from, note})
 	}
 	if note.Delivery != nil {
 		offer(n.deliveries, delivered{from, note})

@@ -42,6 +42,8 @@ type delivery struct {
 	Queued []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
+	// Deserted says that none of the holder's own committees had reported by the last cutoff, nor has yet.
+	Deserted bool
 }
 
 // request goes from the leader to every holder. It stands until the window's late list is final.

@@ -157,6 +157,25 @@ func TestAListWaitsForAReportWhoseOwnersAreAllSilent(t *testing.T) {
 	})
 }
 
+// The owners are cut off just before the cutoff, and take the last honest report. They send its collector away an Outage later.
+func TestAListWaitsForAReportThatOwnersTookAsTheyWereCutOff(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		const cut = wire.Cutoff - 200*ms
+		all := r.Head().Owners(0)
+		voters := all[2:]
+		r.voters.Store(&voters)
+		r.elect(all[4])
+		r.freeze(cut, all[:3]...)
+		r.prompt(1, normal)
+		for seat := range need {
+			r.post(0, seat, cut+Outage+700*ms, strong(5), all[3])
+		}
+		if got := r.result(); len(got.late.Alerts) != 1 || got.late.Status != wire.Published {
+			t.Errorf("after %v: %+v", got.final, got.late)
+		}
+	})
+}
+
 // The first owner has just come back, and two collectors still report to the second. Without them, two liars leave line 7 in doubt.
 func TestCopiesMakeWholeACommitteeThatIsSplitBetweenOwners(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {

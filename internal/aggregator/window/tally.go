@@ -115,7 +115,7 @@ type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
 	queued                    []reports.Pick
-	over                      bool
+	over, deserted            bool
 }
 
 func newTally(head *state.Head, key reports.Key, self uint64) *tally {
@@ -167,7 +167,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 			c.known |= pick.Seats & c.counted
 		}
 	}
-	if !d.Answers.IsZero() {
+	if a.deserted = d.Deserted; !d.Answers.IsZero() {
 		a.queued = d.Queued
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt

@@ -172,6 +172,40 @@ func TestCollectorsThatMissedOneSetAreStillWaitedFor(t *testing.T) {
 	})
 }
 
+// Aggregator 2 has restarted. It sends heartbeats, and knows no leader until the window is decided.
+func TestAnAggregatorThatKnowsNoLeaderAnswersTheLastCall(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.doubt.Store(&[2]time.Time{r.closed().Add(-300 * ms), r.closed().Add(2500 * ms)})
+		for i := seats; i < seats*committees; i++ {
+			r.post(i/seats, i%seats, 0, normal, 1)
+		}
+		if got := r.result(); got.took > 600*ms {
+			t.Errorf("beside a dead committee, the set took %v", got.took)
+		}
+	})
+}
+
+// Only the committees of one first owner are alive.
+func TestOwnersWhoseCommitteesAreAllDeadAreSoonNotWaitedFor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		first, alive := r.window, 0
+		for ; r.window < first+5; r.window++ {
+			alive = 0
+			for i := range seats * committees {
+				if r.owners(i / seats)[0] == r.owners(0)[0] {
+					r.send(i/seats, i%seats, 0, strong(3))
+					alive++
+				}
+			}
+		}
+		for r.window = first + 2; r.window < first+5; r.window++ {
+			if got := r.result(); got.took > 700*ms || len(got.Alerts) != alive/seats {
+				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
+			}
+		}
+	})
+}
+
 // Until the rest come, this looks just like the next test.
 func TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
