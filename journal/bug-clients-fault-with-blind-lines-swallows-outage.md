@@ -6,8 +6,11 @@
 
 **Cause.** `split` passed over every line that was blind before its first alert, as its fault could be an old one that was out of sight.
 
-**Fix.** That excuse holds only in an incident whose lines have all been faulty. In one that took in lines that were only blind, such faults are split off and page, as those of a `blind` incident do.
+**Fix.** Each fault stores the lines that it took in as blind, and for whose faults it has not paged. Those have no such excuse: their faults are split off and page, as those of a `blind` incident do. Nor are they a fault's own lines when it flaps.
 
-**Test.** `TestAnOutageAmongTheBlindLinesOfAFaultPages`, at three rates of polls. All 12 cases failed before.
+**What failed.** The first fix stored nothing, and asked only whether the incident had had any blind line. The tester of the fixes showed that its faulty lines then paged again after a gap of 32 windows in their samples.
+That tester also found the flap that swallowed a port which had only been blind.
 
-**Cost.** The tracker remembers 32 windows of each line. So if such an incident's faulty lines are blind for longer, they page once more when they are seen again.
+**Tests.** `TestAnOutageAmongTheBlindLinesOfAFaultPages`, whose 12 cases all failed before. `TestAnOutageWithBlindLinesPagesNoMoreAfterAGapInItsSamples`, `TestAFlapHidesNoOutageOfLinesThatWereOnlyBlind` and `TestANewLeaderKnowsWhichLinesWereOnlyBlind`.
+
+**Cost.** One more set of lines for such an incident, in the log whenever it changes. Incidents from before the upgrade have none.

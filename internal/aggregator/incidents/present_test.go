@@ -120,3 +120,24 @@ func TestANoteThatComesJustAfterAMergeReachesTheSurvivor(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeaderKnowsWhichLinesWereOnlyBlind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		stop := c.Lead()
+		c.Play(5)
+		c.Play(2, port[:20]...)
+		for range 20 {
+			c.Decide(port[:20], port[20:], nil)
+		}
+		for range 50 {
+			c.Decide(nil, port, nil)
+		}
+		stop()
+		c.Lead()
+		c.Play(2, port...)
+		if all := must.Get(c.Current(time.Time{})); len(all) != 2 || all[0].Lines != 20 || all[1].Lines != 28 || !all[1].Paging() {
+			t.Errorf("%+v", all)
+		}
+	})
+}

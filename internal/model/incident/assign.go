@@ -31,7 +31,7 @@ func (t *Tracker) share(host *tracked, c *cluster) *cluster {
 	if c.kind != Fault || !t.justFlapped(host) && (host.State != Recovering || host.Severity != Critical) {
 		return c
 	}
-	own := slices.DeleteFunc(slices.Clone(c.lines), func(line *trace) bool { return !host.had(line.line) })
+	own := slices.DeleteFunc(slices.Clone(c.lines), func(line *trace) bool { return !host.hadAs(Fault, line.line) })
 	if len(own) == 0 || len(own) == len(c.lines) {
 		return c
 	}
@@ -144,7 +144,7 @@ func (t *Tracker) straggles(c *cluster, host *tracked) bool {
 func returning(c *cluster, host *tracked, lately func(*trace) bool) bool {
 	again := 0
 	for _, line := range c.lines {
-		if host.had(line.line) && lately(line) {
+		if host.hadAs(c.kind, line.line) && lately(line) {
 			again++
 		}
 	}

@@ -15,6 +15,8 @@ type tracked struct {
 	Incident
 	seat seat
 	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
+	// onlyBlind is Saved.OnlyBlind, which this window adds unseen to and takes seen from.
+	onlyBlind, unseen, seen []uint32
 
 	isNew        bool
 	moved        bool // its scope has changed
@@ -36,6 +38,27 @@ func (c *tracked) note(event EventType) {
 func (c *tracked) had(line uint32) bool {
 	_, found := slices.BinarySearch(c.ever, line)
 	return found
+}
+
+// hadOnlyBlind reports whether a line was part of the incident, which has not paged for a fault of that line.
+func (c *tracked) hadOnlyBlind(line uint32) bool {
+	_, found := slices.BinarySearch(c.onlyBlind, line)
+	return found
+}
+
+// hadAs reports whether the incident has stood for a kind of trouble on a line.
+func (c *tracked) hadAs(kind Kind, line uint32) bool {
+	return c.had(line) && (kind != Fault || !c.hadOnlyBlind(line))
+}
+
+// noteBlindness notes whether a line of a fault joins without an alert, or has its first while the fault's page is fresh.
+func (t *Tracker) noteBlindness(c *tracked, line *trace) {
+	switch {
+	case line.alerts == 0 && !c.had(line.line):
+		c.unseen = append(c.unseen, line.line)
+	case line.alerts != 0 && c.hadOnlyBlind(line.line) && (c.Severity != Critical || t.justPaged(c) && !t.justFlapped(c)):
+		c.seen = append(c.seen, line.line)
+	}
 }
 
 func (c *tracked) take(lines []*trace) {
@@ -88,6 +111,9 @@ func (t *Tracker) recount() {
 			owner.joined = append(owner.joined, trace.line)
 			trace.setOwner(owner.seat)
 		}
+		if owner.Kind == Fault {
+			t.noteBlindness(owner, trace)
+		}
 		owner.count.lines++
 		owner.count.blind += int(trace.blind & 1)
 		if owner.Kind == Fault && trace.alerts == 0 && trace.blind&1 == 0 {
@@ -123,12 +149,16 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.released, c.joined))
 
 	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
-	changed := recounted || c.moved || len(c.joined)+len(c.left)+len(c.events) > 0
+	if len(c.unseen)+len(c.seen) > 0 {
+		c.onlyBlind = without(union(c.onlyBlind, c.unseen), c.seen)
+		change.OnlyBlind = new(c.onlyBlind)
+	}
+	changed := recounted || change.OnlyBlind != nil || c.moved || len(c.joined)+len(c.left)+len(c.events) > 0
 	if changed {
 		c.Updated = t.now
 		change.Incident = c.Incident
 	}
-	*c = tracked{Incident: c.Incident, seat: c.seat, ever: c.ever}
+	*c = tracked{Incident: c.Incident, seat: c.seat, ever: c.ever, onlyBlind: c.onlyBlind}
 	return change, changed
 }
 

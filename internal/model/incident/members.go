@@ -8,6 +8,9 @@ func (s *Saved) Apply(change Change) {
 	s.Incident = change.Incident
 	s.Members = without(union(s.Members, change.Joined), change.Left)
 	s.Ever = union(s.Ever, change.Joined)
+	if change.OnlyBlind != nil {
+		s.OnlyBlind = *change.OnlyBlind
+	}
 }
 
 // union returns the lines of two ascending sets. It changes neither, and may return either.

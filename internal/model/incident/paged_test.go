@@ -150,3 +150,30 @@ func TestAnOutageAmongTheBlindLinesOfAFaultPages(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageWithBlindLinesPagesNoMoreAfterAGapInItsSamples(t *testing.T) {
+	for _, late := range []int{0, 10} { // So many windows after the first, more of its lines show their fault.
+		s, cut := newSmallCarrier(t), seen{clear: span(0, port), blind: span(port, node-port)}
+		s.play(3+late, cut)
+		cut = seen{clear: span(0, 5*port), blind: span(5*port, node-5*port)}
+		s.play(100, cut)
+		s.play(40, seen{blind: span(0, node)})
+		s.play(10, cut)
+		s.expect("fault open critical node region-0/node-0 960")
+	}
+}
+
+func TestAFlapHidesNoOutageOfLinesThatWereOnlyBlind(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		s, old := newSmallCarrier(t), seen{clear: span(0, node/2)}
+		s.play(3, old)
+		s.play(20, seen{clear: old.clear, blind: span(node/2, port)})
+		s.play(150, old)
+		if s.play(8, seen{}); !together {
+			s.play(5, old)
+		}
+		if !s.pagesFor(span(node/2, port), 1, func() seen { return old }) {
+			t.Errorf("together %v: %q", together, s.titles())
+		}
+	}
+}

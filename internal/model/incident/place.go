@@ -79,7 +79,7 @@ func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 func (t *Tracker) rejoin(kind Kind, fresh []*trace) []*trace {
 	for _, c := range t.cases {
 		if t.growing(c) && t.justFlapped(c) && (c.Kind == Fault || c.Kind == kind) {
-			c.take(slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.had(line.line) }))
+			c.take(slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.hadAs(kind, line.line) }))
 			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
 		}
 	}

@@ -74,7 +74,7 @@ func (t *Tracker) unpaged() (lines []*trace) {
 	for i := 0; some && i < len(t.history.traces); i++ {
 		line := &t.history.traces[i]
 		if age := t.window - t.history.onsetIn(line); line.strength() != 0 && age < within[line.owner()] && t.clear(line) &&
-			t.history.wellBefore(line, t.seats[line.owner()].PeakOthers > 0) && t.habits.times(line.line, t.window-onsetTakes, t.window-age) == 0 {
+			t.history.wellBefore(line, t.seats[line.owner()].hadOnlyBlind(line.line)) && t.habits.times(line.line, t.window-onsetTakes, t.window-age) == 0 {
 			lines = append(lines, line)
 		}
 	}
@@ -113,7 +113,7 @@ func (t *trace) onset() int { return bits.Len32(uint32(t.alerts)) - 1 }
 func (h *history) onsetIn(line *trace) int64 { return h.windows[max(0, line.onset())] }
 
 // wellBefore reports whether a line was seen to be well before its onset. Otherwise its fault may be an old one that was out of sight.
-// Blindness is enough if its incident took in lines that were only blind: it has not paged for a fault of theirs.
+// Blindness is enough if its incident has had it only as blind.
 func (h *history) wellBefore(line *trace, orBlind bool) bool {
 	since := line.onset() + 1
 	unseen := h.deferred >> since

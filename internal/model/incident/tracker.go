@@ -15,6 +15,7 @@ type Change struct {
 	Incident     Incident // as it now stands, without what people added
 	Joined, Left []uint32 // ascending line ids
 	Events       []EventType
+	OnlyBlind    *[]uint32 // the new [Saved.OnlyBlind], or nil if that stays
 }
 
 // Renews reports whether the change makes an incident call for attention anew.
@@ -29,6 +30,8 @@ type Saved struct {
 	Incident
 	Members []uint32 // the lines affected now, ascending
 	Ever    []uint32 // all that ever were
+	// OnlyBlind are those of Ever that a fault took in as blind, and for whose faults it has not paged.
+	OnlyBlind []uint32
 }
 
 // Window is a decided window.
@@ -96,7 +99,7 @@ func (t *Tracker) Restore(next ID, saved []Saved) {
 	t.next = next
 	members := map[seat][]uint32{}
 	for _, s := range saved {
-		c := &tracked{Incident: s.Incident, ever: s.Ever}
+		c := &tracked{Incident: s.Incident, ever: s.Ever, onlyBlind: s.OnlyBlind}
 		c.Handling = Handling{}
 		t.admit(c)
 		members[c.seat] = s.Members

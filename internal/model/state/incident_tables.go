@@ -29,6 +29,7 @@ const (
 	tableIncidents table = "incident/i/" // by id
 	tableMembers   table = "incident/m/" // by id: the lines affected now
 	tableEver      table = "incident/a/" // by id: all lines ever affected
+	tableOnlyBlind table = "incident/b/" // by id: those of them that were only blind
 	tableEvidence  table = "incident/v/" // by id
 	tableFormer    table = "incident/f/" // by id and window: the evidence with which it opened, once it has relapsed
 	tableHistory   table = "incident/h/" // by id and sequence number: its events, which outlive the stream's
@@ -152,6 +153,9 @@ func readMembers(r raftlog.Reader, saved *incident.Saved) (err error) {
 	if saved.Members, err = readLines(r, tableMembers, saved.ID); err != nil {
 		return err
 	}
-	saved.Ever, err = readLines(r, tableEver, saved.ID)
+	if saved.Ever, err = readLines(r, tableEver, saved.ID); err != nil {
+		return err
+	}
+	saved.OnlyBlind, err = readLines(r, tableOnlyBlind, saved.ID)
 	return err
 }

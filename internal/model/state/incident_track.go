@@ -35,13 +35,19 @@ type trackedChange struct {
 	Incident incident.Incident    `json:"incident"`
 	Title    string               `json:"title"`
 	Events   []incident.EventType `json:"events,omitempty"`
+	// OnlyBlind is the incident's new set of that name, if it has changed.
+	OnlyBlind []byte `json:"only_blind,omitempty"`
 }
 
 // NewTrack returns the command for a window's changes.
 func NewTrack(after, window int64, changes []incident.Change) *Track {
 	t := &Track{After: after, Window: window}
 	for _, c := range changes {
-		t.Changes = append(t.Changes, trackedChange{c.Incident, c.Incident.Title(), c.Events})
+		change := trackedChange{Incident: c.Incident, Title: c.Incident.Title(), Events: c.Events}
+		if c.OnlyBlind != nil {
+			change.OnlyBlind = lineset.Append(nil, *c.OnlyBlind)
+		}
+		t.Changes = append(t.Changes, change)
 		t.lines = lineset.Append(lineset.Append(t.lines, c.Joined), c.Left)
 	}
 	return t
@@ -100,6 +106,12 @@ func (t *Track) decode(limit int) (changes []incident.Change, err error) {
 				return nil, err
 			}
 		}
+		if len(c.OnlyBlind) > 0 {
+			change.OnlyBlind = new([]uint32)
+			if *change.OnlyBlind, _, err = lineset.Decode(nil, c.OnlyBlind, limit); err != nil {
+				return nil, err
+			}
+		}
 		changes = append(changes, change)
 	}
 	return changes, nil
@@ -148,6 +160,9 @@ func (t *Track) track(c *change, change incident.Change, title string) error {
 	if len(saved.Ever) > ever {
 		c.saveLines(tableEver, id, saved.Ever)
 	}
+	if change.OnlyBlind != nil {
+		c.saveLines(tableOnlyBlind, id, saved.OnlyBlind)
+	}
 	c.tx.Set(indexKey(&saved.Incident), []byte{valueVersion})
 	for _, what := range change.Events {
 		if err := c.appendEvent(incident.Event{
@@ -194,7 +209,7 @@ func (c *change) expireIncidents(before time.Time) error {
 		for _, window := range windows {
 			c.tx.Delete(tableFormer.key(id, window))
 		}
-		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableEvidence, tableNews} {
+		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableOnlyBlind, tableEvidence, tableNews} {
 			c.tx.Delete(t.key(id))
 		}
 		c.tx.Delete(indexKey(&i))
