@@ -29,7 +29,7 @@ func expectNoRefusals(t *testing.T, c *simcluster.Cluster, when string) {
 		TLSClientConfig: home.Credentials.ClientTLS(""), DialContext: c.Network.Start("prometheus").Dial, DisableKeepAlives: true,
 	}}
 	for _, a := range c.Aggregators {
-		response := must.Get(web.Get("https://" + a.Address + "/metrics"))
+		response := must.Get(web.Get("https://" + a.Address + "/metrics")) //nolint:bodyclose // It is closed below.
 		metrics := must.Get(io.ReadAll(response.Body))
 		found := slices.DeleteFunc(refusals.FindAll(metrics, -1), whileCutOff.Match)
 		if response.Body.Close(); response.StatusCode != http.StatusOK || len(found) > 0 {
