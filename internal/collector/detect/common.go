@@ -46,6 +46,7 @@ type common struct {
 	latest  int64   // the time of their last sample
 	slowest float32 // the longest polling interval that any has confirmed
 
+	poor    float64 // see poorLevel
 	step    float64 // the smallest that they are known to take
 	shifts  float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
 	slow    float64 // the mean share of their noise that is slow
@@ -67,7 +68,7 @@ func (m *metric) advance() {
 	var lines, restless, shifting, live, still, moving, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
-	var c common
+	c := common{poor: m.poorLevel()}
 	outage := m.sharedOutage()
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline

@@ -24,8 +24,8 @@ func TestObviousFaults(t *testing.T) {
 		counter         bool
 		// alone is set where one line's history is too little evidence for a clear fault.
 		alone float64
-		// windows is how many a fault may take to be clear, if not one.
-		windows int
+		// second is set where other lines' spikes may keep a fault from being clear until its second window.
+		second bool
 	}
 	stories := map[string]story{
 		"signal collapses": {
@@ -33,8 +33,8 @@ func TestObviousFaults(t *testing.T) {
 			faulty:  func(b *bench, _ int) float64 { return math.Round(30+5*b.random.NormFloat64()) / 10 },
 		},
 		"delay rises among spikes": {
-			windows: 2,
-			alone:   1e-8,
+			second: true,
+			alone:  1e-8,
 			healthy: func(b *bench, _ int) float64 {
 				return 20 + b.random.NormFloat64() + b.chance(0.02, 500*b.random.ExpFloat64())
 			},
@@ -79,7 +79,6 @@ func TestObviousFaults(t *testing.T) {
 		},
 	}
 	for name, story := range stories {
-		story.windows = max(story.windows, 1)
 		for _, lines := range []int{1, 40} {
 			t.Run(fmt.Sprintf("%s/%d", name, lines), func(t *testing.T) {
 				b, broken := newBench(t, lines, Config{}), false
@@ -98,10 +97,11 @@ func TestObviousFaults(t *testing.T) {
 				b.quiet(200, s)
 				for range 2 {
 					broken = true
-					b.within(story.windows, s)
+					if story.second && lines > 1 {
+						b.within(2, s)
+					}
 					b.alerting(300, s)
 					broken = false
-					b.next(s) // Its first sample may be bad by chance, and so continue the fault.
 					b.sighted(50, s)
 				}
 			})

@@ -15,21 +15,23 @@ func (b *bench) healthyOf(windows int, s signal) (healthy int) {
 	return healthy
 }
 
-// An error counter that is reset, and then has no errors, gives the very same samples.
+// An error counter that is reset, and then has no errors, gives the very same samples. Only a name can tell them apart.
 func TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen(t *testing.T) {
 	b := newBench(t, 20, Config{})
-	b.metric = "registered_onts"
+	b.metric = "entries"
 	rising := polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })
 	b.quiet(400, rising)
 	healthy := b.healthyOf(100, with(polled(constant(0)), rising))
 	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy after it fell from 500 to 0", healthy)
 }
 
+// A long line that settles after it is switched on gives the same samples, and other lines are healthy at its level.
 func TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "snr_margin_db"
-	b.blind(2, b.margin(20))
-	healthy := b.healthyOf(100, b.margin(10))
+	others := func(line, _ int) float64 { return 6 + float64(line) + 0.2*b.random.NormFloat64() }
+	b.blind(2, with(b.margin(20), others))
+	healthy := b.healthyOf(100, with(b.margin(10), others))
 	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a fall of 10 dB in the third", healthy)
 }
 
@@ -111,13 +113,51 @@ func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d of 5,000 verdicts alert on bursts that all the lines have", alerts)
 }
 
-// The usual rate goes on being learnt until there is a sign of the fault.
-func TestKnownIssueARiseOfRareErrorsCanBeLearntBeforeItAlerts(t *testing.T) {
+// Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
+func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 	b, times := erring(t)
-	b.alertsOf(400, times(6))
+	b.alertsOf(400, times(4))
 	healthy := 0
-	for _, p := range b.next(times(6))[:erringFaults] {
+	for _, p := range b.next(times(4))[:erringFaults] {
 		healthy += int(oneIf(p > alertAt))
 	}
-	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at six times their errors", healthy, erringFaults)
+	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at four times their errors", healthy, erringFaults)
+}
+
+// A small line's fault begins like a large line's burst, and a line's scale is unknown until it has had a few.
+func TestKnownIssueAFaultInBurstyCountsOfManyScalesIsFoundLate(t *testing.T) {
+	const lines = 150
+	b, states := newBench(t, lines, Config{}), make([]float64, lines)
+	b.alertsOf(800, func(line, _ int) float64 { return burstyCount(b, &states[line]) * math.Pow(10, float64(line%5)) })
+	p := b.next(constant(1e4))[0]
+	knownbug.Shows(t, p > clearAt, "a thousand times a line's usual burst gives p = %g in its first window", p)
+}
+
+// The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, a stale cache, a run of spikes.
+func TestKnownIssueSomeLargeFaultsNeedASecondWindow(t *testing.T) {
+	for name, story := range map[string]func(b *bench) (healthy, faulty signal){
+		"a fall to zero at one poll a window": func(*bench) (_, _ signal) { return polled(constant(48_000)), polled(constant(0)) },
+		"a cached counter that stops": func(b *bench) (_, _ signal) {
+			b.metric = "octets"
+			total := func(line, second int) float64 {
+				read := float64(min(second+line, 2999+line+1e6*min(line, 1)) / 3 * 3)
+				return 1e6*read + 1e5*math.Round(math.Sin(read*read))
+			}
+			return total, total
+		},
+		"errors whose rate wanders": func(b *bench) (_, _ signal) {
+			states := make([]float64, len(b.Lines()))
+			return func(line, _ int) float64 {
+				states[line] = 0.95*states[line] + 0.25*b.random.NormFloat64()
+				return b.poisson(0.05 * math.Exp(states[line]))
+			}, constant(20)
+		},
+	} {
+		b := newBench(t, 200, Config{})
+		healthy, faulty := story(b)
+		b.quiet(300, healthy)
+		p := b.next(with(faulty, healthy))[0]
+		b.within(1, with(faulty, healthy))
+		knownbug.Shows(t, p > clearAt, "%s gives p = %g in its first window", name, p)
+	}
 }

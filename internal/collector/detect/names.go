@@ -14,7 +14,10 @@ var (
 	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr|correct|violations`)
 	rateName    = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
 	// gaugeName is of quantities that are never added up, however steadily they rise.
-	gaugeName   = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv|celsius|volts|amperes|ber|[kmg]?bps|ms)$|snr|attenuation|temperature`)
+	gaugeName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv|celsius|volts|amperes|ber|[kmg]?bps|ms)$|snr|attenuation|temperature`)
+	// censusName is of things that come and go, though for days they may only come.
+	censusName = regexp.MustCompile(`(?i)(^|[^a-z])(on[tu]s|modems|subscribers|stations|peers|neighbou?rs)(_(online|active|registered|connected))?$|` +
+		`(active|current|connected|online)_(calls|sessions|clients|users|connections)$`)
 	decibelName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv)$`)
 
 	// Of errors and delays, less is never worse. The word for errors must end the name, as it does not in an alarm's margin.
@@ -131,7 +134,7 @@ func (r role) failure(v float64) float64 {
 // completed fills in what a metric's name settles and its config leaves open.
 func (c MetricConfig) completed(name string, r role) MetricConfig {
 	isGauge := gaugeName.MatchString(name) && !counterName.MatchString(name) || delayName.MatchString(name) && !strings.HasSuffix(name, "_total")
-	if c.Kind != Counter && (isGauge || r != noRole) {
+	if c.Kind != Counter && (isGauge || r != noRole || censusName.MatchString(name) && !counterName.MatchString(name)) {
 		c.Kind = Gauge
 	}
 	switch {

@@ -91,7 +91,6 @@ func TestValuesFromACacheAreNotTakenForSteadyOnes(t *testing.T) {
 		return cache[line]
 	}
 	b.quiet(300, s)
-	b.alert = alertAt // Its noise is a thirtieth of its level, and 300 windows hold only 50 readings.
 	b.alerting(10, with(plus(s, -25), s))
 }
 

@@ -12,6 +12,11 @@ const (
 	// Steady errors may come healthyTimes as often as usual. A fault is taken to bring faultTimes as many.
 	healthyTimes = 3
 	faultTimes   = 9
+	// A slight fault brings slightTimes as many. Its evidence counts for slightCost less, so that it takes little of the risk.
+	slightTimes = 5
+	slightCost  = 3
+	// Learning waits while there is any sign of slightTimes as many, against learntTimes. So a rate well over healthyTimes is never learnt.
+	learntTimes = 2
 	// From signEvidence of a fault nothing is learnt, and from as much of a repair nothing is reported.
 	// From repairEvidence the fault is forgotten.
 	signEvidence   = 3
@@ -25,9 +30,11 @@ const (
 // An errorRate tests errors that come one by one, too seldom for one window
 // to show that their rate has risen. It runs Page's CUSUM on a Poisson law.
 type errorRate struct {
-	Errors, Seconds     float32 // of healthy windows, over about anchorMemory
-	Spread              float32 // sum of their squared distances from the usual count
-	Fault, Repair, Back float32 // evidence
+	Errors, Seconds     float32    // of healthy windows, over about anchorMemory
+	Spread              float32    // sum of their squared distances from the usual count
+	Fault, Repair, Back float32    // evidence
+	Waiting             errorTally // of the windows since Risen was last 0
+	Slight, Risen       float32    // evidence of a slight fault, against healthyTimes and learntTimes
 	// Seen and Expected are the errors of a fault that has alerted, and what a healthy line would have had. Expected is 0 if there is none.
 	Seen, Expected float32
 	Vouched        bool // another collector found it steady
@@ -73,7 +80,7 @@ func inheritedRate(perSecond float64, alerting bool) errorRate {
 
 // hold takes a sample's errors into the search for a repair, once a fault has alerted.
 func (r *errorRate) hold(count, usual float64) {
-	if !r.held() && float64(r.Fault) < -math.Log(alertAt) {
+	if !r.held() && r.chance() > alertAt {
 		return
 	}
 	if r.Back == 0 {
@@ -81,7 +88,7 @@ func (r *errorRate) hold(count, usual float64) {
 	}
 	times := max(heldTimes, float64(r.Seen/(r.Expected+1))/2)
 	if r.Back = max(r.Back+float32((times-1)*usual-count*math.Log(times)), 0); r.Back >= backEvidence {
-		r.Fault, r.Back, r.Seen, r.Expected = 0, 0, 0, 0
+		r.Fault, r.Slight, r.Back, r.Seen, r.Expected = 0, 0, 0, 0, 0
 	}
 }
 
@@ -95,26 +102,55 @@ func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
 		return 1
 	}
 	usual, steady, errors := float64(r.Errors/max(r.Seconds, 1))*interval, r.steady(m), 0.0
+	r.Risen *= float32(oneIf(steady))
 	for _, v := range values {
 		count := min(max(v*scale, 0), math.MaxUint32)
 		if errors += count; !steady {
 			continue
 		}
 		// An impulse may cause any number of errors, so a sample counts for no more than any bad one.
-		fault := min(count*math.Log(faultTimes/healthyTimes)-(faultTimes-healthyTimes)*usual, -math.Log(defaultAllowed))
-		repair := (faultTimes-1)*usual - count*math.Log(faultTimes)
-		r.Fault, r.Repair = min(max(r.Fault+float32(fault), 0), mostEvidence), min(max(r.Repair+float32(repair), 0), repairEvidence)
+		weigh := func(evidence float32, fault, healthy float64) float32 {
+			return min(max(evidence+float32(min(count*math.Log(fault/healthy)-(fault-healthy)*usual, -math.Log(defaultAllowed))), 0), mostEvidence)
+		}
+		r.Fault, r.Slight, r.Risen = weigh(r.Fault, faultTimes, healthyTimes), weigh(r.Slight, slightTimes, healthyTimes), min(weigh(r.Risen, slightTimes, learntTimes), keptEvidence)
+		times := float64(faultTimes)
+		if r.Expected > steadyErrors { // The fault has shown its own rate.
+			times = min(max(float64(r.Seen/r.Expected), slightTimes), faultTimes)
+		}
+		repair := (times-1)*usual - count*math.Log(times)
+		r.Repair = min(max(r.Repair+float32(repair), 0), repairEvidence)
 		if r.hold(count, usual); r.Repair == repairEvidence {
-			r.Fault = min(r.Fault, keptEvidence*float32(oneIf(r.held())))
+			kept := keptEvidence * float32(oneIf(r.held()))
+			r.Fault, r.Slight = min(r.Fault, kept), min(r.Slight, kept)
 		}
 	}
-	if seconds := interval * float64(len(values)); !s.faulty() && r.Fault < signEvidence && seconds > 0 {
-		kept, surprise := float32(max(0.9, 1-seconds/anchorMemory.Seconds())), errors-usual*float64(len(values))
-		r.Spread = r.Spread*kept + float32(surprise*surprise)*(r.Seconds/(r.Seconds+float32(seconds)))
-		r.Errors, r.Seconds = r.Errors*kept+float32(errors), r.Seconds*kept+float32(seconds)
+	if seconds := interval * float64(len(values)); s.faulty() || r.Fault >= signEvidence || r.Risen >= repairEvidence {
+		r.Waiting = errorTally{}
+	} else if seconds > 0 {
+		r.learn(errors, errors-usual*float64(len(values)), seconds, r.Risen > 0)
 	}
 	if r.Repair >= signEvidence {
 		return 1
 	}
-	return math.Exp(-float64(r.Fault))
+	return r.chance()
+}
+
+// An errorTally is what some windows would add to a rate.
+type errorTally struct{ Errors, Seconds, Spread float32 }
+
+// learn takes a window's errors, and by how many they passed the usual count. Wait says that they may be a fault's first.
+func (r *errorRate) learn(errors, surprise, seconds float64, wait bool) {
+	w := &r.Waiting
+	w.Errors, w.Seconds, w.Spread = w.Errors+float32(errors), w.Seconds+float32(seconds), w.Spread+float32(surprise*surprise)
+	if wait {
+		return
+	}
+	kept := max(0.9, 1-w.Seconds/float32(anchorMemory.Seconds()))
+	r.Spread = r.Spread*kept + w.Spread*(r.Seconds/(r.Seconds+w.Seconds))
+	r.Errors, r.Seconds, *w = r.Errors*kept+w.Errors, r.Seconds*kept+w.Seconds, errorTally{}
+}
+
+// chance returns the p-value of the evidence of either fault.
+func (r *errorRate) chance() float64 {
+	return min(1, (1+math.Exp(-slightCost))*math.Exp(-float64(max(r.Fault, r.Slight-slightCost))))
 }

@@ -60,3 +60,20 @@ func TestARiseOfRareErrorsOutlivesAMove(t *testing.T) {
 	b.alertsOf(30, times(1))
 	b.sighted(200, times(1))
 }
+
+func TestSixTimesTheUsualErrorsAreNotLearntBeforeTheyAlert(t *testing.T) {
+	b, times := erring(t)
+	b.alertsOf(400, times(6))
+	for line, p := range b.next(times(6))[:erringFaults] {
+		if p > alertAt {
+			t.Errorf("after an hour, line %d has p = %g", line, p)
+		}
+	}
+	b.alertsOf(40, times(1))
+	b.sighted(100, times(1))
+}
+
+func TestUpToThreeTimesTheUsualErrorsAreHealthy(t *testing.T) {
+	b, times := erring(t)
+	b.quiet(1000, times(2.5))
+}

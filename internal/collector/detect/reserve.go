@@ -104,9 +104,10 @@ func (d *Detector) Remember(line int, l Baseline) {
 
 // catchUp counts the errors that another rate has taken for healthy as evidence against this one.
 func (r *errorRate) catchUp(other errorRate) {
-	usual := float64(r.Errors / r.Seconds * other.Seconds)
-	fault := float64(other.Errors)*math.Log(faultTimes/healthyTimes) - (faultTimes-healthyTimes)*usual
+	usual := float64(r.Errors / r.Seconds * (other.Seconds + other.Waiting.Seconds))
+	fault := float64(other.Errors+other.Waiting.Errors)*math.Log(faultTimes/healthyTimes) - (faultTimes-healthyTimes)*usual
 	r.Fault = max(other.Fault, float32(min(max(fault, 0), signEvidence)))
+	r.Slight, r.Risen = other.Slight, max(other.Risen, r.Fault)
 }
 
 // reach returns how far under and over a level a series has been while it was healthy.

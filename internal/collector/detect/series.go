@@ -59,6 +59,7 @@ type series struct {
 	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
+	Retried   bool    // its warm-up is to show whether an improvement lasts, so it learns a relapse too
 	Retired   bool    // it had stopped when its line was accepted
 
 	late *lateVerdict
@@ -78,6 +79,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
+	if s.fellPartWay(m, samples) {
+		s.becomeFallenGauge()
+	}
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
 	}

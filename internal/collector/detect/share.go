@@ -189,6 +189,7 @@ func (d *Detector) Relearn(line int) {
 	d.beforeChange()
 	for _, s := range d.seriesOf(line) {
 		s.forgetBaseline()
+		s.Retried = true
 	}
 }
 

@@ -1,0 +1,74 @@
+package detect
+
+import "math"
+
+// A line that settles after it is switched on changes its level too. So a change during the warm-up is
+// taken for a fault only if it is large, is for the worse, and leaves the line worse than its neighbours.
+const (
+	// Large is so many tolerances.
+	earlyTolerances = 2
+	// The line must be worse by a tolerance than all but poorShare of the lines, of which there must be fewestNeighbours.
+	poorShare        = 0.1
+	fewestNeighbours = 10
+	// mostNeighbours bounds how many are looked at.
+	mostNeighbours = 256
+)
+
+// poorLevel returns the level that only poorShare of the lines are worse than, or NaN if no young series could use it.
+func (m *metric) poorLevel() float64 {
+	if len(m.sides) != 1 || m.role != noRole || m.errors() {
+		return math.NaN()
+	}
+	young := false
+	for i := 0; i < len(m.series) && !young; i++ {
+		age := m.series[i].Baseline.Age
+		young = age > 0 && age < WarmUp
+	}
+	var room [mostNeighbours]float64
+	sign, levels := signs[m.sides[0]], room[:0]
+	for i := 0; i < len(m.series) && young; i += 1 + len(m.series)/mostNeighbours {
+		if s := &m.series[i]; s.Baseline.Age > 0 && !s.Reader.Counter {
+			levels = append(levels, sign*s.Baseline.Last)
+		}
+	}
+	if len(levels) < fewestNeighbours {
+		return math.NaN()
+	}
+	sortValues(levels)
+	return sign * levels[len(levels)-1-int(poorShare*float64(len(levels)))]
+}
+
+// fellEarly reports whether a window of the warm-up, whose values are sorted, is a fault's. If so, the baseline ages without it.
+// One window may be a spike, so the one before must agree if the metric is a delay, or the seeds are to be cut short.
+func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
+	b := &s.Baseline
+	if b.Age < 3 || b.Age >= WarmUp || s.Reader.Counter || s.Retried || math.IsNaN(m.poor) {
+		return false
+	}
+	sign, before := signs[m.sides[0]], []float64{b.Level}
+	milder := sign * b.Last
+	if b.Age < seeds || m.quantity == delay {
+		milder = min(milder, sign*previous)
+	}
+	if b.Age < seeds {
+		before = b.Seeds[:b.Age-1]
+	}
+	for _, level := range before {
+		least := max(earlyTolerances*m.tolerance(level), math.Abs(level)*oneIf(m.quantity == delay), 2*noiseMargin*b.Noise)
+		if level == 0 || milder-sign*level <= least || math.Abs(level-before[0]) > m.tolerance(level) || milder-sign*m.poor <= m.tolerance(m.poor) {
+			return false
+		}
+	}
+	if b.Age >= seeds {
+		b.Age++
+		return true
+	}
+	fault := b.Last
+	b.Age--
+	for i := 0; b.Age < seeds; i++ {
+		b.Last = b.Seeds[i]
+		b.seed(sorted)
+	}
+	b.Last = fault
+	return true
+}

@@ -1,0 +1,44 @@
+package detect
+
+import "testing"
+
+func TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt(t *testing.T) {
+	// So many windows after the warm-up may pass until it alerts, by the seconds between polls. One that begins then takes as long.
+	for seconds, windows := range map[int]int{1: 2, 10: 12} {
+		for onset := 2; onset < WarmUp; onset++ {
+			b := newBench(t, 20, Config{})
+			if b.metric = "snr_margin_db"; seconds > 1 {
+				b.alert = alertAt
+			}
+			healthy, faulty := every(seconds, b.margin(20)), every(seconds, b.margin(10))
+			b.blind(onset, healthy)
+			if n := b.healthyOf(WarmUp-onset, faulty); n > 0 && seconds == 1 {
+				t.Errorf("from window %d, %d were healthy", onset, n)
+			}
+			b.within(windows, faulty)
+			b.alerting(50, faulty)
+			b.sighted(50, healthy)
+		}
+	}
+}
+
+func TestALineThatSettlesInItsWarmUpIsHealthy(t *testing.T) {
+	for _, levels := range [][2]float64{{30, 20}, {20, 17}, {10, 20}} {
+		b := newBench(t, 20, Config{})
+		b.metric = "snr_margin_db"
+		b.blind(2, b.margin(levels[0]))
+		b.quiet(100, b.margin(levels[1]))
+	}
+}
+
+func TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind(t *testing.T) {
+	for name, fallen := range map[string]float64{"registered_onts": 0, "entries": 300} {
+		b := newBench(t, 20, Config{})
+		b.metric = name
+		rising := polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })
+		b.quiet(400, rising)
+		b.within(4, with(polled(constant(fallen)), rising))
+		b.alerting(100, with(polled(constant(fallen)), rising))
+		b.sighted(400, rising)
+	}
+}
