@@ -1,18 +1,29 @@
 # Faults that are missed, lapse or linger (K15 to K17, W26, W27, W29)
 
-Found by the project's own trials, and the review of weakened tests. Most are still open.
+Found by the project's own trials, and the review of weakened tests.
 
 | fault | state | why | test |
 | --- | --- | --- | --- |
 | A line that was dark when added | Fixed | It is blind until it has light. | `TestALineThatWasDarkWhenAddedIsBlindAndItsRepairNoFault` |
 | A decay with no tolerance | [Fixed](bug-w26-decay-is-followed.md) | | `TestADecayWithNoToleranceIsNotFollowed` |
-| Bursty counts whose scales differ 10,000 times | Found in 7 windows, not 1 | A small line's fault begins like a large line's burst. | `TestHealthyPValuesAreValid` |
-| A gauge that has only ever risen | Open | An idle counter that is reset gives the same samples. [Fewer are taken for counters](bug-detect-two-rising-lines-deafen-a-gauge.md): `onts` alerts in 54% of its faults' windows, not 2%. | `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen` |
+| Bursty counts whose scales differ 10,000 times | Open: found in 7 windows, not 1 | A line's scale is unknown until it has had a few bursts, so a small line's fault begins like a large line's burst. Leaving those first bursts out of the tails gave 179 of 120,000 healthy p-values under 1e-7. | `TestKnownIssueAFaultInBurstyCountsOfManyScalesIsFoundLate` |
+| A gauge that has only ever risen | [Fixed in part](bug-k15-rising-gauge.md) | An idle counter that is reset gives the same samples as a fall to zero. | `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen` |
 | A rise where noise is as large as the level | Open | A household's download gives the same samples. | `TestKnownIssueARiseOfAnErraticMetricIsMissed` |
-| A fault in a line's first windows | Open | A line that settles after it is switched on gives the same samples. | `TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline` |
+| A fault in a line's first windows | [Fixed in part](bug-k15-fault-in-warm-up.md) | A line that settles after it is switched on gives the same samples. | `TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline` |
+| Rare errors that are learnt before they alert | [Fixed from six times up](bug-rare-errors-learnt-before-alert.md) | Three times is healthy, and the usual rate is an estimate. | `TestKnownIssueASlightRiseOfRareErrorsIsMissed` |
 | An outage of three slow polls | Open | A healthy line that loses 1% does that once in a million polls, which is twice a minute in a fleet of 2 million. | `TestKnownIssueAShortOutageAtSlowPollsIsMissed` |
 | A step of three times the noise, at one sample a window | Open, and not tried | Slow noise looks the same for a long time, but not for ever. | `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed` |
 | A fall after short outages of a third of the lines | Open, and not tried | Those were too short to alert, and so were learnt. It is clear at its tenth poll. | `TestKnownIssueShortOutagesOfOtherLinesDelayAFault` |
 | Loss in long bursts lapses, and partial loss lingers | Open | A pause and a repair are the same samples until the next loss, so curing one worsens the other. | `TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem`, `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair` |
 
-The tests that allow a fault two windows, or a repair one (W29), were left as they are. A count needs its samples.
+## The tests that had been loosened (W29)
+
+Each was run as strict as at 341c992.
+
+| test | result |
+| --- | --- |
+| `TestObviousFaults`: healthy in the first window after a repair, and clear in the first of a fault | Strict again, but for a delay among other lines' spikes, which gives 6e-12 and then is clear. |
+| `TestValuesFromACacheAreNotTakenForSteadyOnes` | Strict again. |
+| A fall to zero at one poll a window, a cached counter that stops, errors whose rate wanders | They need a second window: `TestKnownIssueSomeLargeFaultsNeedASecondWindow`. The first is what a glitch, a stale cache or a burst gives, and the trial's healthy stories have all three. |
+| A count of clients that falls from 1 to 0, at one poll a window | It needs up to seven. One client may leave. |
+| Lost pings, at one or two a window, alert after their repair | `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair`. At 80% loss two answers in a row come every 25 polls, so ending there would make the fault read healthy. |
