@@ -49,15 +49,11 @@ func selecting(siblings []detect.Sibling, others ...string) []string {
 	return slices.Compact(others)
 }
 
-// differing names the labels in which two series differ. A poll's result counts only if nothing else does.
+// differing names the labels that best tell two series apart.
 func differing(a, b string) []string {
 	first, second := pairsOf(a), pairsOf(b)
 	names := slices.AppendSeq(slices.Collect(maps.Keys(first)), maps.Keys(second))
-	names = slices.DeleteFunc(names, func(name string) bool { return first[name] == second[name] })
-	if steady := slices.DeleteFunc(slices.Clone(names), feed.IsResult); len(steady) > 0 {
-		return steady
-	}
-	return names
+	return feed.MostTelling(slices.DeleteFunc(names, func(name string) bool { return first[name] == second[name] }))
 }
 
 // route returns the sibling whose selector a series matches, or else the metric itself and whether the series is a stray.

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
@@ -233,4 +234,65 @@ func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testing.T) {
+	for want, pollers := range map[string][]poller{
+		"dsl_snr{way=up} dsl_snr{way=down} ":   {{"way=up,alias=a", 8, 0}, {"way=down,alias=b", 28, 0}},
+		"dsl_snr{job=} dsl_snr{job=exporter} ": {{"host=a", 8, 0}, {"job=exporter,site=north", 28, 0}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b, got := newBench(t, "", assignment(0, names(0, 1))), ""
+			b.play(30, pollers...)
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			for poll := range b.detector.Polls(0) {
+				got += poll.Metric + " "
+			}
+			if got != want {
+				t.Errorf("the series are %s, want %s", got, want)
+			}
+		})
+	}
+}
+
+// A fault parted the two at the old collector. At the new one they read alike.
+func TestAMoveDoesNotWaitForASiblingThatPassesForAStandby(t *testing.T) {
+	healthy, ends := levels{"near": 28, "far": 28}, []string{"near", "far"}
+	synctest.Test(t, func(t *testing.T) {
+		old := newBenchOn(t, "", nil)
+		old.feedWays(30, "end", ends, healthy, healthy)
+		old.feedWays(3, "end", ends, healthy, levels{"near": 28, "far": 8})
+		old.feedWays(30, "end", ends, healthy, healthy)
+		old.stop()
+		reserve := old.reserveOf(3)
+		if len(reserve.Baselines) != 2 {
+			t.Fatalf("the reserve is %+v", reserve)
+		}
+		a := assignment(0, names(0, 20))
+		a.Reserves = true
+		b := newBench(t, "", a)
+		b.tell(troubleOf(nil, nil))
+		b.answering(wire.Expected{})
+		b.feedWays(2, "end", ends, healthy, healthy)
+		b.onHandover(wire.Handover{Epoch: 1, Reserve: true, Answers: map[uint32]wire.Expected{3: reserve}})
+		wantStory(t, b.feedWays(30, "end", ends, healthy, healthy), 3, `\?+\.+`)
+		b.stop()
+		if unfed, time := b.lacks("L3"); unfed != "" || time {
+			t.Errorf("it lacks %q, and needs time: %v", unfed, time)
+		}
+	})
+}
+
+// The second then comes as a new series would, at its faulty level.
+func TestKnownIssueAFaultThatPartsTwoLikeSeriesDuringARestartIsLearntAsNormal(t *testing.T) {
+	near, data := poller{"end=near", 28, 0}, t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 3)))
+		b.play(400, near, poller{"end=far", 28, 0})
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 3)))
+		alerting, blind := b.play(400, near, poller{"end=far", 8, 0})
+		knownbug.Shows(t, alerting+blind < 10, "%d of 40 windows alerted and %d were blind", alerting, blind)
+	})
 }

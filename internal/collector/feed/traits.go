@@ -46,8 +46,18 @@ func isTotal(name []byte) bool {
 	return false
 }
 
-// IsResult reports whether a label is one in which Telegraf's probes say how a poll went.
-func IsResult(label string) bool {
+// MostTelling returns those of some labels that are likeliest to stay as they are, and to be the same on every collector.
+func MostTelling(labels []string) []string {
+	for _, telling := range []func(string) bool{isPart, func(l string) bool { return l == "job" }, func(l string) bool { return !isResult(l) }} {
+		if found := slices.DeleteFunc(slices.Clone(labels), func(l string) bool { return !telling(strings.ToLower(l)) }); len(found) > 0 {
+			return found
+		}
+	}
+	return labels
+}
+
+// isResult reports whether a label is one in which Telegraf's probes say how a poll went.
+func isResult(label string) bool {
 	return label == "result" || label == "rcode" || label == "status_code"
 }
 
@@ -58,7 +68,7 @@ func (ls labels) traits(naming Naming) Traits {
 	total := isTotal(ls.get(NameLabel))
 	for _, l := range ls {
 		name := string(l.name)
-		if !IsResult(name) || total {
+		if !isResult(name) || total {
 			steady = append(steady, l)
 		}
 		if len(l.value) == 0 || slices.Contains(naming.Line, name) || slices.Contains(naming.Metric, name) || ls.repeats(name, naming) {
