@@ -27,3 +27,17 @@ Each was run as strict as at 341c992.
 | A fall to zero at one poll a window, a cached counter that stops, errors whose rate wanders | They need a second window: `TestKnownIssueSomeLargeFaultsNeedASecondWindow`. The first is what a glitch, a stale cache or a burst gives, and the trial's healthy stories have all three. |
 | A count of clients that falls from 1 to 0, at one poll a window | It needs up to seven. One client may leave. |
 | Lost pings, at one or two a window, alert after their repair | `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair`. At 80% loss two answers in a row come every 25 polls, so ending there would make the fault read healthy. |
+
+## Before and after the three partial fixes
+
+These are one run each, with the default seeds.
+
+| | before | after |
+| --- | --- | --- |
+| `lab/trial`: cases that fail, of 2,510 | 747 | 745 |
+| Fault windows that alert in `onts` (no other story changed) | 53.9% | 97.9% |
+| Healthy windows at 1e-7, and at 1e-9 | 1, 0 | 1, 0 |
+| `drills --all`: fault windows of `errors-rare/1s/quiet` that alert (only `errors-rare` changed) | 2,028 | 2,102 |
+| Windows that alarmed after a repair, and those that were overdue | 27,182, 2,524 | 27,194, 2,523 |
+
+The trial has one more healthy window at 1e-5. The drills' healthy windows are as before.
