@@ -13,6 +13,7 @@ That takes a known bad direction and ten lines. A `limit` already alerted during
 
 **On the way.** Leaving out lone windows left a delay's spikes unlearnt, and gave more small p-values in the trial. Asking for two windows everywhere let the first become noise, and faults were missed.
 So only delays, and the first five windows, ask for two. A warm-up that checks an improvement in a faulty line is left as it was: `TestADoubtOutlastsAnyOtherChange` failed otherwise.
+With a stated tolerance of nothing, noise passed for a fall, which `TestALearnerDoesNotSideWithLiars` showed. So the tolerance here is at least the guessed one.
 
 **Cost.** One of the worst lines that settles by so much alerts until it is accepted. While any line is warming up, up to 256 levels are sorted in each window.
 

@@ -38,6 +38,14 @@ func (m *metric) poorLevel() float64 {
 	return sign * levels[len(levels)-1-int(poorShare*float64(len(levels)))]
 }
 
+// settling is the tolerance of a series whose noise is not known yet. A stated one may be within that noise, so it is at least the guessed one.
+func (m *metric) settling(level float64) float64 {
+	if m.quantity == decibels {
+		return max(m.tolerance(level), defaultDecibels)
+	}
+	return max(m.tolerance(level), defaultTolerance*math.Abs(level))
+}
+
 // fellEarly reports whether a window of the warm-up, whose values are sorted, is a fault's. If so, the baseline ages without it.
 // One window may be a spike, so the one before must agree if the metric is a delay, or the seeds are to be cut short.
 func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
@@ -54,8 +62,8 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 		before = b.Seeds[:b.Age-1]
 	}
 	for _, level := range before {
-		least := max(earlyTolerances*m.tolerance(level), math.Abs(level)*oneIf(m.quantity == delay), 2*noiseMargin*b.Noise)
-		if level == 0 || milder-sign*level <= least || math.Abs(level-before[0]) > m.tolerance(level) || milder-sign*m.poor <= m.tolerance(m.poor) {
+		least := max(earlyTolerances*m.settling(level), math.Abs(level)*oneIf(m.quantity == delay), 2*noiseMargin*b.Noise)
+		if level == 0 || milder-sign*level <= least || math.Abs(level-before[0]) > m.settling(level) || milder-sign*m.poor <= m.settling(m.poor) {
 			return false
 		}
 	}

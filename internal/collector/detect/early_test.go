@@ -42,3 +42,10 @@ func TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind(t *testing.T
 		b.sighted(400, rising)
 	}
 }
+
+func TestNoiseInTheWarmUpIsNoFaultWhateverTheTolerance(t *testing.T) {
+	b := newBench(t, 20, tolerant(0))
+	b.metric = "snr_margin_db"
+	b.blind(2, with(constant(15), constant(20)))
+	b.quiet(100, with(constant(14.8), constant(20)))
+}
