@@ -43,9 +43,9 @@ func TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind(t *testing.T
 	}
 }
 
-func TestNoiseInTheWarmUpIsNoFaultWhateverTheTolerance(t *testing.T) {
+func TestASlightFallInTheWarmUpIsNoFaultWhateverTheTolerance(t *testing.T) {
 	b := newBench(t, 20, tolerant(0))
 	b.metric = "snr_margin_db"
-	b.blind(2, with(constant(15), constant(20)))
-	b.quiet(100, with(constant(14.8), constant(20)))
+	b.blind(2, b.margin(15))
+	b.quiet(100, b.margin(13))
 }
