@@ -1,6 +1,9 @@
 package detect
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 func TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt(t *testing.T) {
 	// So many windows after the warm-up may pass until it alerts, by the seconds between polls. One that begins then takes as long.
@@ -43,9 +46,16 @@ func TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind(t *testing.T
 	}
 }
 
-func TestASlightFallInTheWarmUpIsNoFaultWhateverTheTolerance(t *testing.T) {
-	b := newBench(t, 20, tolerant(0))
+// A series that is taken to have fallen has its seeds cut short, and so gives verdicts too soon.
+func TestNoiseInTheWarmUpIsNoFallWhateverTheTolerance(t *testing.T) {
+	b := newBench(t, 2000, tolerant(0))
 	b.metric = "snr_margin_db"
-	b.blind(2, b.margin(15))
-	b.quiet(100, b.margin(13))
+	tenths := polled(func(int, int) float64 { return math.Round(200+0.35*b.random.NormFloat64()) / 10 })
+	for range WarmUp {
+		for line, p := range b.next(tenths) {
+			if p >= 0 {
+				t.Fatalf("window %d: line %d has p = %g", b.window, line, p)
+			}
+		}
+	}
 }
