@@ -6,16 +6,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 // dataDir is where each disk has its aggregator's data.
 const dataDir = "/data"
 
 // Disk is a file system in memory that knows what has been synced.
-type Disk struct{ files *vfs.MemFS }
+type Disk struct{ files *memdisk.FS }
 
 // NewDisk returns an empty disk.
-func NewDisk() *Disk { return &Disk{vfs.NewCrashableMem()} }
+func NewDisk() *Disk { return &Disk{memdisk.New()} }
 
 // Copy returns a snapshot of all that has been written.
 func (d *Disk) Copy() *Disk {

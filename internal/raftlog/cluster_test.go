@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 // patience bounds a wait for something that must happen. It is no tolerance:
@@ -126,7 +128,7 @@ func (c *cluster) addNode() *node {
 	check(c.t, err)
 	n := &node{
 		c: c, id: uint64(len(c.nodes) + 1), listener: listener,
-		token: filepath.Join(c.t.TempDir(), "token"), dir: "/data", disk: vfs.NewCrashableMem(),
+		token: filepath.Join(c.t.TempDir(), "token"), dir: "/data", disk: memdisk.New(),
 	}
 	c.nodes[n.id] = n
 	go n.accept()
@@ -259,7 +261,7 @@ func (n *node) kill() {
 }
 
 // wipe gives a stopped node an empty disk.
-func (n *node) wipe() { n.disk = vfs.NewCrashableMem() }
+func (n *node) wipe() { n.disk = memdisk.New() }
 
 func (n *node) restartEmpty() {
 	n.stop()
@@ -268,7 +270,7 @@ func (n *node) restartEmpty() {
 }
 
 // copyDisk returns what a power cut would leave.
-func (n *node) copyDisk() vfs.FS { return n.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
+func (n *node) copyDisk() vfs.FS { return n.disk.(*memdisk.FS).CrashClone(vfs.CrashCloneCfg{}) }
 
 func (c *cluster) cutPower(nodes ...*node) {
 	for _, n := range nodes {

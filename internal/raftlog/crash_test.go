@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 var rounds = flag.Int("rounds", 15, "how many faults TestFaultsUnderLoad deals")
@@ -30,7 +32,7 @@ func TestStoreSurvivesAPowerCutAtEveryOperation(t *testing.T) {
 		cuts   []cut
 		synced atomic.Uint64
 	)
-	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	disk, random := memdisk.New(), rand.New(rand.NewPCG(1, 2))
 	s := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 // injecting calls inject before each operation on a disk.
@@ -31,7 +33,7 @@ func (n *node) flipBit(part string) {
 	slices.Sort(names)
 	for _, name := range names {
 		if info, err := n.disk.Stat(n.disk.PathJoin(dir, name)); err == nil && strings.Contains(name, part) && info.Size() > 0 {
-			data, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
+			data, err := n.disk.(*memdisk.FS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 			check(n.c.t, err)
 			data[len(data)/2] ^= 4
 			return
@@ -55,7 +57,7 @@ func (n *node) rotItem(seq uint64) {
 func (n *node) flipItem(seq uint64) {
 	dir, item := n.disk.PathJoin(n.dir, storeName), n.c.acknowledged[seq]
 	for _, name := range slices.Sorted(maps.Keys(liveTables(n.raftLog.Load().replica.Load().store.db))) {
-		data, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
+		data, err := n.disk.(*memdisk.FS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 		check(n.c.t, err)
 		// Items sort before the log, so the first copy of the bytes is the item.
 		if at := strings.Index(string(data), string(item[len(item)/2:][:32])); at >= 0 {
@@ -250,7 +252,7 @@ func TestLeaderWithAStuckDiskHandsOver(t *testing.T) {
 // A copy made while the store is in use can pair an earlier manifest with a later write-ahead log.
 func TestStoreWithAHoleIsRefused(t *testing.T) {
 	for flushesBefore := range 2 {
-		disk := vfs.NewCrashableMem()
+		disk := memdisk.New()
 		s := openTestStore(t, disk)
 		fill := func(seq uint64) { update(t, s, func(tx Tx) { tx.Append(history, seq, []byte("item")) }) }
 		for range flushesBefore {

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
@@ -114,7 +116,7 @@ func TestWhatThisBuildHasWrittenIsNotLabelledVersion1(t *testing.T) {
 	n.start()
 	backup, err := openImage(bytes.NewReader(c.backup()), testCluster)
 	check(t, err)
-	folder, err := n.disk.(*vfs.MemFS).UnsafeGetFileDataBuffer(n.disk.PathJoin(n.dir, labelName))
+	folder, err := n.disk.(*memdisk.FS).UnsafeGetFileDataBuffer(n.disk.PathJoin(n.dir, labelName))
 	check(t, err)
 	if backup.header.Version == 1 || bytes.Contains(folder, []byte(`"version":1,`)) {
 		t.Errorf("the backup has version %d, and the folder %s", backup.header.Version, folder)

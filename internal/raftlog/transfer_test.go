@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 func openTestStore(t *testing.T, fs vfs.FS) *store {
@@ -81,7 +82,7 @@ func TestTxReadsItsOwnWritesAndKeepsStreamsInOrder(t *testing.T) {
 }
 
 func TestImageSendsWhatIsLackingAndShowsNothingUntilInstalled(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := memdisk.New()
 	ahead, behind := openTestStore(t, vfs.NewMem()), openTestStore(t, disk)
 	for _, s := range []*store{ahead, behind} {
 		update(t, s, func(tx Tx) {
