@@ -65,6 +65,7 @@ func (c *Collector) acceptLine(line int, faulty bool) {
 		c.detector.Relearn(line)
 	}
 	delete(c.comparisons, name)
+	delete(c.disputes, name)
 	c.unsaved = true
 	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !c.detector.Accept(line)}
 	// Baselines that were inherited, or are being rechecked, do not show which metric the change was in.

@@ -58,6 +58,7 @@ type Collector struct {
 	doubts       doubts
 	rechecks     rechecks
 	comparisons  comparisons
+	disputes     disputes
 	fed          map[string]bool // the metrics of which a line under comparison has had samples
 	pending      acceptances
 	absent       absences

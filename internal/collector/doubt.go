@@ -19,7 +19,7 @@ import (
 // Where nobody can say what was expected, it waits for the line to improve
 // (improve.go), for an operator to accept it, or for the others to see it recover.
 //
-// A fault that the cluster has not found shows only against the line's reserve (reserve.go).
+// A fault that the cluster has not found shows only against the line's reserve (reserve.go), or in others' reports (dispute.go).
 //
 // A line that is not in doubt keeps its own baselines, whatever the cluster says. After a start it is rechecked (recheck.go).
 
@@ -61,7 +61,6 @@ type doubt struct {
 	toldOf    int64   // the last window that the cluster's news has covered
 	verdicts  int     // that count towards its trial, or that it has given as a witness
 	warmIn    int64   // the window since which its baselines have been warm, or 0
-	disputes  int     // answers in a row that called it disputed (dispute.go)
 	returned  bool    // its baselines are from before an absence (absent.go)
 
 	askAt     int64           // the first window in which to ask for its baselines
@@ -80,7 +79,7 @@ type doubt struct {
 
 // vouches reports whether a healthy verdict on the line can be believed. A line that is not in doubt has a nil d.
 func (d *doubt) vouches() bool {
-	return d == nil || d.stage == witnessing || d.stage == learning && d.disputes == 0
+	return d == nil || d.stage == witnessing || d.stage == learning
 }
 
 func clearFault(value float64) bool {
@@ -91,7 +90,7 @@ func clearFault(value float64) bool {
 // withhold returns a window's p-values, by line table index, without those that
 // cannot be trusted. The caller holds the lock.
 func (c *Collector) withhold(window int64, found []float64) []float64 {
-	if len(c.doubts)+len(c.rechecks)+len(c.pending)+len(c.comparisons) == 0 {
+	if len(c.doubts)+len(c.rechecks)+len(c.pending)+len(c.comparisons)+len(c.disputes) == 0 {
 		return found
 	}
 	values := slices.Clone(found)
@@ -107,7 +106,8 @@ func (c *Collector) withhold(window int64, found []float64) []float64 {
 			d.clearIn = window
 		}
 		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair, if it has baselines.
-		if trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse || len(d.baselines)+len(c.detector.Baselines(line)) == 0); !trusted || !d.heard {
+		trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse || len(d.baselines)+len(c.detector.Baselines(line)) == 0)
+		if (!trusted || !d.heard) && (!clearFault(d.p) || !c.worsened(line)) {
 			values[line] = math.NaN()
 		}
 		d.worse = outlier // Unless reconsider finds otherwise.
@@ -115,6 +115,7 @@ func (c *Collector) withhold(window int64, found []float64) []float64 {
 	c.withholdUnchecked(found, values)
 	c.withholdDeparted(values)
 	c.withholdAccepted(values)
+	c.withholdDisputed(window, found, values)
 	return values
 }
 
@@ -131,7 +132,6 @@ func (c *Collector) reconsider(window int64) {
 		return
 	}
 	var met []string
-	disputable := false
 	for name, d := range c.doubts {
 		line, before := c.lineTable.index[name], d.stage
 		switch faulty := news.faulty.Has(uint32(line)); {
@@ -145,7 +145,6 @@ func (c *Collector) reconsider(window int64) {
 		case d.stage != learning && news.recovered(line):
 			*d = doubt{stage: learning, inherited: d.inherited, complete: d.complete, p: d.p}
 		}
-		disputable = disputable || (window%askAgain == 0 || !d.heard) && c.mayBeDisputed(line, d, news)
 		d.heard, d.toldOf = true, news.window
 		ended := c.resolve(window-1, line, d, news, &judge)
 		if c.unsaved = c.unsaved || ended || d.stage == witnessing && before != witnessing; ended {
@@ -156,9 +155,7 @@ func (c *Collector) reconsider(window int64) {
 		slices.Sort(met)
 		c.logger.Info("these lines were faulty before this collector knew them, so it asks for their baselines", "lines", len(met), "first", met[:min(len(met), 5)])
 	}
-	if c.askForBaselines(window, news); disputable {
-		c.askForDisputes()
-	}
+	c.askForBaselines(window, news)
 }
 
 // resolve takes a line's verdict in a window into its doubt, and reports whether that ends it.
@@ -246,7 +243,7 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 // healthyLevels returns, in order, the baselines of a metric on the lines that have no known fault.
 func (c *Collector) healthyLevels(metric string) (all []float64) {
 	for line, name := range c.lineTable.lines {
-		if !c.doubts[name].vouches() {
+		if !c.doubts[name].vouches() || c.disputes.accused(name) {
 			continue
 		}
 		if level, ok := levelOf(c.detector.Baselines(line), metric); ok {
@@ -260,7 +257,7 @@ func (c *Collector) healthyLevels(metric string) (all []float64) {
 // withheld counts the lines that the collector cannot call healthy. The caller holds the lock.
 func (c *Collector) withheld() (lines int) {
 	for _, name := range c.lineTable.lines {
-		if !c.doubts[name].vouches() || c.rechecks.holds(name) || c.comparisons.departed(name) {
+		if !c.doubts[name].vouches() || c.rechecks.holds(name) || c.comparisons.departed(name) || c.disputes.accused(name) {
 			lines++
 		}
 	}

@@ -28,6 +28,7 @@ type savedDoubts struct {
 	Away       map[string][]string     `json:"away,omitempty"`
 	Uncompared []string                `json:"uncompared,omitempty"`
 	Doubted    map[string]*savedDoubt  `json:"doubted,omitempty"`
+	Disputes   map[string]savedDispute `json:"disputes,omitempty"`
 	Rechecks   map[string]savedRecheck `json:"rechecks,omitempty"`
 	Pending    acceptances             `json:"pending,omitempty"`
 	Absent     absences                `json:"absent,omitempty"`
@@ -44,6 +45,12 @@ type savedDoubt struct {
 	Levels     []detect.Baseline `json:"levels,omitempty"`
 	Blamed     []string          `json:"blamed,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
+}
+
+type savedDispute struct {
+	Accusers   map[wire.Alias]bool `json:"accusers,omitempty"`
+	Levels     []detect.Baseline   `json:"levels,omitempty"`
+	Relearning bool                `json:"relearning,omitempty"`
 }
 
 type savedRecheck struct {
@@ -74,6 +81,10 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		} else {
 			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning}
 		}
+	}
+	s.Disputes = map[string]savedDispute{}
+	for name, d := range c.disputes {
+		s.Disputes[name] = savedDispute{d.accusers, d.repair.baselines, d.repair.relearning}
 	}
 	slices.Sort(s.Untried)
 	s.Uncompared, s.Away = slices.Sorted(maps.Keys(c.comparisons)), map[string][]string{}
@@ -106,10 +117,10 @@ func (s savedDoubts) about(baselines uint32, accepted *int64) *savedDoubts {
 func (c *Collector) restoreDoubts(s *savedDoubts) {
 	lines := c.detector.Lines()
 	c.doubts, c.rechecks, c.pending, c.absent = doubts{}, rechecks{}, acceptances{}, absences{}
-	c.comparisons = comparisons{}
+	c.comparisons, c.disputes = comparisons{}, disputes{}
 	if s == nil {
 		for _, name := range lines {
-			c.comparisons[name] = new(comparison)
+			c.comparisons[name], c.disputes[name] = new(comparison), new(dispute)
 			c.doubts[name], c.accepted = &doubt{inherited: true}, unknownSerial
 		}
 		return
@@ -119,6 +130,12 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 	maps.Copy(c.absent, s.Absent)
 	for _, name := range s.Uncompared {
 		c.comparisons[name] = &comparison{wereAway: s.Away[name]}
+	}
+	for name, saved := range s.Disputes {
+		c.disputes[name] = &dispute{accusers: saved.Accusers, repair: doubt{baselines: saved.Levels, relearning: saved.Relearning}}
+		if len(saved.Accusers) > 0 { // It needs its reserve again.
+			c.comparisons[name] = new(comparison)
+		}
 	}
 	for name, saved := range s.Rechecks {
 		r := &recheck{need: saved.Need, unseen: saved.Unseen, faulty: true}
@@ -137,7 +154,7 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 		}
 	}
 	for _, line := range c.detector.Lost() {
-		c.doubts[lines[line]], c.comparisons[lines[line]] = new(doubt), new(comparison)
+		c.doubts[lines[line]], c.comparisons[lines[line]], c.disputes[lines[line]] = new(doubt), new(comparison), new(dispute)
 	}
 }
 

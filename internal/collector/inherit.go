@@ -71,8 +71,8 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 	if len(message.Asked) > 0 {
 		return c.offer(message, lines)
 	}
-	if message.Disputes {
-		c.takeDisputes(lines, message.Disputed)
+	if message.Accusations != nil {
+		c.takeAccusations(message.Window, lines, message.Accusations)
 	}
 	for position, name := range lines {
 		if expected, ok := message.Answers[uint32(position)]; ok && message.Reserve {
@@ -114,6 +114,9 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		}
 		if c.comparisons.supersede(name, b); wasUnsure {
 			d.expected = append(d.expected, b)
+		}
+		if expected.Complete && !expected.Early {
+			delete(c.disputes, name)
 		}
 		if d.inherited = true; b.Alerting {
 			c.detector.Hold(line, b.Metric, c.now())
@@ -196,7 +199,11 @@ func (c *Collector) expected(line int, faulty bool) wire.Expected {
 	if !c.doubts[name].vouches() || c.rechecks.holds(name) && len(c.rechecks[name].awaited) > 0 {
 		return wire.Expected{}
 	}
-	return c.known(line, faulty)
+	e := c.known(line, faulty)
+	if c.disputes.accused(name) { // It can speak only for a fault that it sees itself.
+		e.Complete, e.Early, e.Baselines = faulty, true, slices.DeleteFunc(e.Baselines, func(b wire.Baseline) bool { return !b.Alerting })
+	}
+	return e
 }
 
 // known returns what the detector holds of a line. While a fault shows, the baselines of the other metrics are spare.

@@ -68,6 +68,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.lineTable = r
 	c.comparisons.move(r, kept)
+	c.disputes.move(r, kept)
 	maps.DeleteFunc(c.rechecks, func(name string, _ *recheck) bool { _, stays := r.index[name]; return !stays })
 	maps.DeleteFunc(c.pending, func(name string, _ *acceptance) bool { _, stays := r.index[name]; return !stays })
 	if starting {

@@ -90,6 +90,9 @@ func (k *comparison) superseded(reserve wire.Baseline) bool {
 
 // takeReserve needs the lock. A second answer only says which metrics are still worth waiting for.
 func (c *Collector) takeReserve(name string, reserve wire.Expected) {
+	if s := c.disputes[name]; s != nil {
+		s.reserve = reserve
+	}
 	k := c.comparisons[name]
 	if k == nil {
 		return
@@ -172,7 +175,10 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	default:
 		reserve.Alerting, reserve.Now = st.Alerting, st.Now
 		if m.adopted, c.unsaved = c.detector.Inherit(line, reserve), true; m.adopted && d != nil {
-			d.inherited, d.complete, d.disputes = true, true, 0
+			d.inherited, d.complete = true, true
+		}
+		if m.adopted {
+			delete(c.disputes, name)
 		}
 		return !m.adopted
 	}
@@ -207,7 +213,7 @@ func (c *Collector) lacks(name string) (unfed string, time bool) {
 func (c *Collector) reserveOf(line int) wire.Expected {
 	name, levels := c.lineTable.lines[line], c.detector.Baselines(line)
 	k, alerting := c.comparisons[name], slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
-	if alerting || c.doubts[name] != nil || c.pending[name] != nil || k != nil && !k.answered || c.detector.Learning(line, longestPoll) {
+	if alerting || c.doubts[name] != nil || c.disputes[name] != nil || c.pending[name] != nil || k != nil && !k.answered || c.detector.Learning(line, longestPoll) {
 		return wire.Expected{}
 	}
 	byMetric := map[string]wire.Baseline{}

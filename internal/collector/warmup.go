@@ -44,7 +44,7 @@ func (c *Collector) reportWarmup() {
 			}
 		case comparing || c.detector.Learning(line, longestPoll):
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
-		case math.IsNaN(values[line]):
+		case math.IsNaN(values[line]) && !c.disputes.withholds(name):
 			unready.NoData = append(unready.NoData, uint32(position))
 		}
 	}

@@ -59,6 +59,9 @@ func (c *Collector) rewind(window int64) {
 			d.askAt = min(d.askAt, window)
 		}
 	}
+	for _, s := range c.disputes {
+		s.rewind(window)
+	}
 	for _, k := range c.comparisons {
 		k.askAt = min(k.askAt, window)
 	}
@@ -126,6 +129,7 @@ func (c *Collector) learn(window int64) {
 	c.reconsider(window)
 	c.recheck(window)
 	c.compare(window)
+	c.settleDisputes(window)
 	c.reportWarmup()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {

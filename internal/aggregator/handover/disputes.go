@@ -1,32 +1,125 @@
 package handover
 
 import (
-	"math"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// disputed returns the positions, in a committee of the current or the staged epoch, of the lines
-// that were contested in the last window. ok is false if this aggregator has none of its reports.
-func (x *Exchange) disputed(head *state.Head, active *state.ActiveEpoch, committee int) (positions []uint32, ok bool) {
-	current := head.Current
-	if committee >= len(current.Committees) {
-		return nil, true
+// accusations tells a learner what the present holders of its lines have last said of them. It passes on
+// each member's word and merges none, so that no member's silence or lie changes what another's means.
+func (x *Exchange) accusations(head *state.Head, asker uint32, active *state.ActiveEpoch, committee int, named []wire.Alias) *wire.Accusations {
+	current, lines, names := head.Current, active.Committees[committee].Lines, aliasesOf(head.Current)
+	answer := &wire.Accusations{Unjudged: lineset.NewBitmap(len(lines)), Heard: lineset.NewBitmap(len(lines))}
+	var watched []uint32
+	for _, alias := range named {
+		if id, known := names.resolve(alias); known && head.Excludes(current, id) {
+			answer.Excluded = append(answer.Excluded, alias)
+		} else if known {
+			watched = append(watched, id)
+		}
 	}
-	held := x.Reports.Fetch(reports.Key{Epoch: current.Number, Window: head.Last}, reports.Pick{Committee: committee, Seats: math.MaxUint64})
-	if held.Seats &^= head.Excluded(current, committee); held.Seats == 0 {
-		return nil, false
+	// A report that is only slow has come by the cutoff.
+	since := min(head.Final, head.Last-int64(wire.Cutoff/head.Schedule.Window)-1)
+	if since >= current.First {
+		answer.Final = since
 	}
-	lines := current.Committees[committee].Lines
-	err := held.Decode(current, func(all []*fdr.Report) {
-		for _, contested := range current.Merger.Merge(len(lines), all).Contested {
-			if position, stays := slices.BinarySearch(active.Committees[committee].Lines, lines[contested]); stays {
-				positions = append(positions, uint32(position))
+	for holder, places := range holders(head, active, lines, answer.Unjudged) {
+		x.lastReports(head, holder, max(since, current.First), func(id uint32, report *fdr.Report) {
+			for _, place := range places {
+				answer.Heard.Add(place.asker)
+			}
+			if id == asker || !slices.Contains(watched, id) && !slices.ContainsFunc(report.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
+				return
+			}
+			word := wordOf(report, current.Merger.Cut(), places, len(lines))
+			word.Of = names.of(id)
+			answer.Words = append(answer.Words, word)
+		})
+	}
+	return answer
+}
+
+// A place is a line's position in the asker's duty, and in the committee that holds it.
+type place struct{ asker, holder uint32 }
+
+// holders returns, by committee of the current epoch, the lines whose reports a learner needs. It notes
+// those that were never judged. A coming line needs none while its own committee can judge it.
+func holders(head *state.Head, active *state.ActiveEpoch, lines []uint32, unjudged lineset.Bitmap) map[int][]place {
+	places := map[int][]place{}
+	for position, line := range lines {
+		if !head.Faults.Judged(line) {
+			unjudged.Add(uint32(position))
+		} else if active == head.Current || head.Faults.Blind(line) {
+			if holder, there, held := head.Current.Position(line); held {
+				places[holder] = append(places[holder], place{uint32(position), there})
 			}
 		}
-	})
-	return positions, err == nil
+	}
+	return places
+}
+
+// lastReports visits the last report, of a window from since on, of each member of a committee who is not excluded.
+func (x *Exchange) lastReports(head *state.Head, committee int, since int64, visit func(id uint32, report *fdr.Report)) {
+	members := head.Current.Committees[committee].Members
+	wanted := (1<<len(members) - 1) &^ head.Excluded(head.Current, committee)
+	for window := head.Last; window >= since && wanted != 0; window-- {
+		held := x.Reports.Fetch(reports.Key{Epoch: head.Current.Number, Window: window}, reports.Pick{Committee: committee, Seats: wanted})
+		wanted &^= held.Seats
+		_ = held.Decode(head.Current, func(all []*fdr.Report) { // They were checked when they came.
+			for seat, report := range all {
+				if report != nil {
+					visit(members[seat], report)
+				}
+			}
+		})
+	}
+}
+
+func wordOf(report *fdr.Report, cut fdr.P, places []place, lines int) wire.Word {
+	word := wire.Word{Accuses: lineset.NewBitmap(lines), Passes: lineset.NewBitmap(lines)}
+	for _, place := range places {
+		switch said := reports.Testimony(report, place.holder, cut); {
+		case said.Verdict == wire.Normal:
+			word.Passes.Add(place.asker)
+		case said.Verdict == wire.Outlier && said.P >= fdr.Strong:
+			word.Accuses.Add(place.asker)
+		}
+	}
+	return word
+}
+
+// aliases encrypts collectors' ids, since a collector must not learn who else has its lines.
+type aliases struct{ cipher.Block }
+
+func aliasesOf(active *state.ActiveEpoch) aliases {
+	key := active.Secret("aliases")
+	return aliases{must.Get(aes.NewCipher(key[:]))} // It fails only on a key of another size.
+}
+
+func (a aliases) of(id uint32) wire.Alias {
+	var block [aes.BlockSize]byte
+	binary.BigEndian.PutUint32(block[:], id)
+	a.Encrypt(block[:], block[:])
+	return wire.Alias(hex.EncodeToString(block[:]))
+}
+
+// resolve does not know an alias that was made up, or given under an earlier key.
+func (a aliases) resolve(alias wire.Alias) (id uint32, known bool) {
+	block, err := hex.DecodeString(string(alias))
+	if err != nil || len(block) != aes.BlockSize {
+		return 0, false
+	}
+	a.Decrypt(block, block)
+	id = binary.BigEndian.Uint32(block)
+	return id, a.of(id) == alias
 }

@@ -313,7 +313,7 @@ func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Handove
 	if message.Revision != head.Revision {
 		return nil
 	}
-	if len(message.Asked) > 0 || message.Disputes {
+	if len(message.Asked) > 0 || message.Accusations != nil {
 		return x.answer(head, collector, message)
 	}
 	x.mu.Lock()
@@ -341,6 +341,10 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 		lines[i] = own[position]
 	}
 	reply := question.Reply()
+	if question.Accusations != nil {
+		reply.Accusations = x.accusations(head, collector, active, c, question.Accusations.Accusers)
+		return reply
+	}
 	if question.Reserve {
 		members := checksum(active.Committees[c].Members)
 		for i, position := range asked {
@@ -354,9 +358,6 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	found, err := x.Store.Expected(head, lines)
 	if err != nil {
 		x.Logger.Warn("cannot read baselines", "error", err)
-	}
-	if question.Disputes {
-		reply.Disputed, reply.Disputes = x.disputed(head, active, c)
 	}
 	for i, position := range asked {
 		if expected, ok := found[lines[i]]; err == nil {

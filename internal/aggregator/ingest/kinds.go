@@ -9,7 +9,7 @@ import (
 const (
 	// dearestByteCost is the most that a byte of JSON takes to decode after tameExponents, as in a run of empty objects.
 	dearestByteCost = 250 * time.Nanosecond
-	// questionCost is for answering a hand-over's question: wire.MaxAsked reads of the store, and a merge of one committee.
+	// questionCost is for answering a hand-over's question: wire.MaxAsked reads of the store, or of some committees' reports.
 	questionCost = 5 * time.Millisecond
 	// mostWaiting is how many of a collector's frames may wait for the background budget. Its links are then read no further.
 	mostWaiting = 8

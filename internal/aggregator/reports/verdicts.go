@@ -36,7 +36,7 @@ func (s *Store) Verdicts(_ context.Context, q Question) (Answers, error) {
 	var answers Answers
 	err := s.review(q.Key, active, committee, func(reports []*fdr.Report) {
 		for seat, report := range reports {
-			answer := testimony(report, position, active.Merger.Cut())
+			answer := Testimony(report, position, active.Merger.Cut())
 			answer.Collector = active.Committees[committee].Members[seat]
 			answers = append(answers, answer)
 		}
@@ -44,7 +44,8 @@ func (s *Store) Verdicts(_ context.Context, q Question) (Answers, error) {
 	return answers, err
 }
 
-func testimony(report *fdr.Report, position uint32, cut fdr.P) wire.Testimony {
+// Testimony returns what a report, which is nil if it is missing, says of the line at a position.
+func Testimony(report *fdr.Report, position uint32, cut fdr.P) wire.Testimony {
 	if report == nil {
 		return wire.Testimony{Verdict: wire.Missing}
 	}

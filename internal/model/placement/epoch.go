@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -156,4 +157,9 @@ func (e *Epoch) indexLines() {
 			e.homeOf[line] = uint16(c)
 		}
 	}
+}
+
+// Secret derives a secret for some purpose from the epoch's key, which it does not reveal.
+func (e *Epoch) Secret(purpose string) [sha256.Size]byte {
+	return sha256.Sum256(append([]byte("quorvet secret for "+purpose), e.key[:]...))
 }

@@ -36,6 +36,7 @@ type ActiveFaults struct {
 	issued int
 	// outlastsRetirement is set by the first StageWithFaults. Until then a retired line counts as well.
 	outlastsRetirement bool
+	judged             lineset.Bitmap // faults_judged.go
 
 	notices sync.Map // noticeKey to wire.ActiveFaults
 	// unwell has the lines that are active or blind. Unlike the blocks, it fits in the processor's cache.
@@ -201,7 +202,7 @@ func (f *ActiveFaults) covered(lines int) int {
 
 // with returns f with each word of an inventory edited. It shares the blocks that stay the same.
 func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFaults {
-	next := &ActiveFaults{windows: f.windows, issued: f.issued, outlastsRetirement: f.outlastsRetirement, blocks: make([]*block, f.covered(lines)/blockLines)}
+	next := &ActiveFaults{windows: f.windows, issued: f.issued, outlastsRetirement: f.outlastsRetirement, judged: f.judged, blocks: make([]*block, f.covered(lines)/blockLines)}
 	copy(next.blocks, f.blocks)
 	edited := new(block)
 	for b := range next.blocks {
@@ -270,7 +271,11 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 // observe takes a window's record into the active faults.
 func (c *change) observe(record *wire.Record) {
 	h := c.head
-	c.setFaults(h.Faults.after(record, h.Current.Inventory), onlyCounted)
+	next := h.Faults.after(record, h.Current.Inventory)
+	if next != h.Faults && h.Allows(new(KeepReserves).Kind()) { // Older aggregators would not store it.
+		c.noteJudged(next)
+	}
+	c.setFaults(next, onlyCounted)
 	c.markFaults(h.evacuating(), (*word).drop)
 }
 

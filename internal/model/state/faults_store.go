@@ -113,6 +113,9 @@ func loadFaults(r raftlog.Reader) (*ActiveFaults, error) {
 		return nil, err
 	}
 	f := &ActiveFaults{windows: windows, outlastsRetirement: len(rest) > 0}
+	if f.judged, err = loadJudged(r); err != nil {
+		return nil, err
+	}
 	scanErr := r.Scan(numberedKey(prefixBlock, 0), numberedKey(prefixBlock, 1<<32/blockLines), false, func(key, value []byte) bool {
 		index := int(binary.BigEndian.Uint32(key[len(prefixBlock):]))
 		f.blocks = append(f.blocks, make([]*block, index+1-len(f.blocks))...)

@@ -210,12 +210,20 @@ func RevocationKey(who identity.Identity) string { return string(who.Role) + "/"
 // those of quarantined, revoked and retired collectors.
 func (h *Head) Excluded(active *ActiveEpoch, committee int) (seats uint64) {
 	for seat, id := range active.Committees[committee].Members {
-		collector := active.Collectors[id]
-		_, quarantined := h.Quarantined[id]
-		if quarantined || collector.Retired ||
-			len(h.Revoked) > 0 && h.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}) {
+		if h.Excludes(active, id) {
 			seats |= 1 << seat
 		}
 	}
 	return seats
+}
+
+// Excludes reports whether a collector's word does not count.
+func (h *Head) Excludes(active *ActiveEpoch, id uint32) bool {
+	if int(id) >= len(active.Collectors) { // A restore has undone its enrolment.
+		return true
+	}
+	collector := active.Collectors[id]
+	_, quarantined := h.Quarantined[id]
+	return quarantined || collector.Retired ||
+		len(h.Revoked) > 0 && h.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name})
 }

@@ -22,7 +22,7 @@ func fuzzFrames[T interface{ Frame() []byte }](f *testing.F, decode func([]byte)
 }
 
 func FuzzDecodeHandover(f *testing.F) {
-	f.Add([]byte(`{"revision":1,"epoch":2,"asked":[0,7],"disputes":true}`))
+	f.Add([]byte(`{"revision":1,"epoch":2,"asked":[0,7],"accusations":{"accusers":["00"]}}`))
 	f.Add([]byte(`{"answers":{"3":{"baselines":[{"metric":"m","usual":1,"noise":2,"now":1e-320}],"worked":["ping"],"complete":true}}}`))
 	fuzzFrames(f, DecodeHandover, func(h Handover) bool { return len(h.Asked) <= MaxAsked })
 }

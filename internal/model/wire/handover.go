@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // KindHandover is a frame that holds a Handover. It goes both ways, and gets no Status.
@@ -30,9 +32,33 @@ type Handover struct {
 	Answers map[uint32]Expected `json:"answers,omitempty"`
 	// Reserve says that the question, or its answer, is about the reserve: the baselines that the cluster keeps of healthy lines.
 	Reserve bool `json:"reserve,omitempty"`
-	// Disputes asks an aggregator which lines were contested in the last window. Its answer has their positions in Disputed, ascending.
-	Disputes bool     `json:"disputes,omitempty"`
-	Disputed []uint32 `json:"disputed,omitempty"`
+	// Accusations asks an aggregator who calls the duty's lines clear faults, or answers.
+	Accusations *Accusations `json:"accusations,omitempty"`
+}
+
+// Accusations says what other collectors have last reported of a duty's lines. Its bitmaps are by position.
+type Accusations struct {
+	// Accusers are those whose earlier accusations the asker remembers. Only a question has them.
+	Accusers []Alias `json:"accusers,omitempty"`
+	// Excluded are those of them whose word no longer counts.
+	Excluded []Alias `json:"excluded,omitempty"`
+	// Unjudged lines have been blind ever since they were added. Heard has the others of which this aggregator has reports.
+	Unjudged lineset.Bitmap `json:"unjudged,omitempty"`
+	Heard    lineset.Bitmap `json:"heard,omitempty"`
+	// Words has one for each remembered accuser that has reported, and for each new one.
+	Words []Word `json:"words,omitempty"`
+	// Final is a window that is past its cutoff, or 0. No word is older.
+	Final int64 `json:"final,omitempty"`
+}
+
+// An Alias stands for a collector, and does not show which.
+type Alias string
+
+// A Word lists the lines that one collector calls clear faults, and those that it calls healthy.
+type Word struct {
+	Of      Alias          `json:"of"`
+	Accuses lineset.Bitmap `json:"accuses"`
+	Passes  lineset.Bitmap `json:"passes"`
 }
 
 // Expected is how a line measures when it is healthy.
