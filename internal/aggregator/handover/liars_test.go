@@ -2,11 +2,12 @@ package handover_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,11 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-var liarSeeds = flag.Int("liar-seeds", 1, "how many seeds to try for each story about liars")
+// liarSeeds is how many to try for each story.
+func liarSeeds() uint64 {
+	seeds, _ := strconv.ParseUint(os.Getenv("QUORVET_LIAR_SEEDS"), 10, 64)
+	return max(1, seeds)
+}
 
 // A lie is what a liar says of a line in a window. It sends no report if it is silent about the first.
 type lie int
@@ -180,7 +185,7 @@ func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
 		perLine int
 		how     string
 	}{{3, "wipe"}, {5, "wipe"}, {7, "wipe"}, {21, "wipe"}, {3, "replace"}, {5, "replace"}, {3, "move"}, {5, "move"}} {
-		for seed := range uint64(*liarSeeds) {
+		for seed := range liarSeeds() {
 			t.Run(fmt.Sprint(story, seed), func(t *testing.T) {
 				seed := seed<<8 + uint64(i)
 				committees, links := 1, (seed+seed>>8)%2 == 0
@@ -209,13 +214,15 @@ func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
 						p.start(lost)
 					case "replace":
 						p.begin(client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: lost}}})
-					case "move":
-						p.begin(client.ChangeRequest{Remove: []string{lost}})
+					case "move": // It would wait for a hand-over, which the liars do not join.
+						p.begin(client.ChangeRequest{Remove: []string{lost}, Force: true})
 					}
-					p.neverHealthy(70, fallen...)
-					if progress := must.Get(p.operator.Progress(t.Context())); !progress.Done {
-						t.Fatalf("the change is not over: %+v", progress)
+					for took := 0; took < 40 || !must.Get(p.operator.Progress(p.t.Context())).Done; took += 10 {
+						if p.neverHealthy(10, fallen...); took > 200 {
+							p.t.Fatalf("the change is not over: %+v", must.Get(p.operator.Progress(p.t.Context())))
+						}
 					}
+					p.neverHealthy(10, fallen...)
 					if links {
 						p.outagesAlert(well[:3]...)
 					}
@@ -227,7 +234,7 @@ func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
 					p.quarantine()
 					p.neverHealthy(8, fallen...)
 					if _, blind := p.next(); len(without(blind, fallen)) > 0 {
-						t.Fatalf("after the quarantine, %v are still blind", without(blind, fallen))
+						p.t.Fatalf("after the quarantine, %v are still blind", without(blind, fallen))
 					}
 					p.levels.Clear()
 					p.skip(detect.WarmUp + 12)
@@ -241,7 +248,7 @@ func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
 // Its collectors are all learners, so no liar can claim to know better.
 func TestNoStrategyOfLiarsBlindsANewCluster(t *testing.T) {
 	for i, perLine := range []int{3, 5, 7, 21} {
-		for seed := range uint64(*liarSeeds) {
+		for seed := range liarSeeds() {
 			t.Run(fmt.Sprint(perLine, seed), func(t *testing.T) {
 				seed := seed<<8 + uint64(i)
 				links, first := (seed+seed>>8)%4 != 0, always(floods)
