@@ -28,26 +28,33 @@ func (x *Exchange) accusations(head *state.Head, asker uint32, active *state.Act
 			watched = append(watched, id)
 		}
 	}
-	// A report that is only slow has come by the cutoff.
-	since := min(head.Final, head.Last-int64(wire.Cutoff/head.Schedule.Window)-1)
-	if since >= current.First {
-		answer.Final = since
-	}
+	final := head.Final
 	for holder, places := range holders(head, active, lines, answer.Unjudged) {
-		x.lastReports(head, holder, max(since, current.First), func(id uint32, report *fdr.Report) {
+		last := x.lastReports(head, holder)
+		if last.Seats == 0 {
+			continue
+		}
+		final = min(final, last.Since)
+		_ = last.Decode(current, func(all []*fdr.Report) { // They were checked when they came.
 			for _, place := range places {
 				answer.Heard.Add(place.asker)
 			}
-			if id == asker || !slices.Contains(watched, id) && !slices.ContainsFunc(report.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
-				return
+			for seat, id := range current.Committees[holder].Members {
+				if report := all[seat]; report != nil && id != asker && (slices.Contains(watched, id) || slices.ContainsFunc(report.P, strong)) {
+					word := wordOf(report, current.Merger.Cut(), places, len(lines))
+					word.Of = names.of(id)
+					answer.Words = append(answer.Words, word)
+				}
 			}
-			word := wordOf(report, current.Merger.Cut(), places, len(lines))
-			word.Of = names.of(id)
-			answer.Words = append(answer.Words, word)
 		})
+	}
+	if final >= current.First {
+		answer.Final = final
 	}
 	return answer
 }
+
+func strong(p fdr.P) bool { return p >= fdr.Strong }
 
 // A place is a line's position in the asker's duty, and in the committee that holds it.
 type place struct{ asker, holder uint32 }
@@ -68,30 +75,13 @@ func holders(head *state.Head, active *state.ActiveEpoch, lines []uint32, unjudg
 	return places
 }
 
-// lastReports visits the last report, of a window from since on, of each member of a committee who is not excluded.
-func (x *Exchange) lastReports(head *state.Head, committee int, since int64, visit func(id uint32, report *fdr.Report)) {
-	members := head.Current.Committees[committee].Members
-	wanted := (1<<len(members) - 1) &^ head.Excluded(head.Current, committee)
-	for window := head.Last; window >= since && wanted != 0; window-- {
-		held := x.Reports.Fetch(reports.Key{Epoch: head.Current.Number, Window: window}, reports.Pick{Committee: committee, Seats: wanted})
-		wanted &^= held.Seats
-		_ = held.Decode(head.Current, func(all []*fdr.Report) { // They were checked when they came.
-			for seat, report := range all {
-				if report != nil {
-					visit(members[seat], report)
-				}
-			}
-		})
-	}
-}
-
 func wordOf(report *fdr.Report, cut fdr.P, places []place, lines int) wire.Word {
 	word := wire.Word{Accuses: lineset.NewBitmap(lines), Passes: lineset.NewBitmap(lines)}
 	for _, place := range places {
 		switch said := reports.Testimony(report, place.holder, cut); {
 		case said.Verdict == wire.Normal:
 			word.Passes.Add(place.asker)
-		case said.Verdict == wire.Outlier && said.P >= fdr.Strong:
+		case said.Verdict == wire.Outlier && strong(said.P):
 			word.Accuses.Add(place.asker)
 		}
 	}

@@ -9,6 +9,7 @@
 //  3. A collector that is new to such a line asks any aggregator, and is answered from the log.
 //
 // Healthy lines' baselines take the same steps when there is time, and are kept as a reserve (reserve.go).
+// A learner is also told who accuses its lines (disputes.go).
 //
 // Nothing but step 2's commit needs to last. If an aggregator fails, the lines
 // are still owed, and another asks.
@@ -69,6 +70,9 @@ type Exchange struct {
 	Config
 	mu    sync.Mutex
 	polls map[int]*poll // by committee
+	// borrowed has other aggregators' reports, by committee, and wanted the committees of which more are needed.
+	borrowed map[int]LastReports
+	wanted   map[int]bool
 	// early has the lines whose last answer here was early, and the window of its question. Only Run uses it.
 	early map[uint32]int64
 	// rounds says, by committee, how far the renewal of its reserves has come. Only Run uses it.
@@ -88,7 +92,10 @@ type poll struct {
 
 // New returns an Exchange that asks nothing until it runs.
 func New(config Config) *Exchange {
-	return &Exchange{Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}, rounds: map[int]*round{}}
+	return &Exchange{
+		Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}, rounds: map[int]*round{},
+		borrowed: map[int]LastReports{}, wanted: map[int]bool{},
+	}
 }
 
 // Run closes and opens polls after each window, until ctx ends.
