@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -38,12 +39,15 @@ type dispute struct {
 	final    int64 // the window up to which it was final
 	newIn    int64 // the last window in which the line was said never to have been judged
 
+	// since is the window in which it started, or last accused the line itself. It remembers only
+	// later accusations, or two learners that had both made one would each wait for the other to pass the line.
+	since int64
+
 	holds  bool  // the collector does not pass the line
 	heldIn int64 // since this window
 
-	p       float64 // its own last verdict: NaN for none, and 0 before the first
-	clearIn int64   // the last window in which it accused the line itself
-	warmIn  int64   // the window since which its baselines have been warm, or 0
+	p      float64 // its own last verdict: NaN for none, and 0 before the first
+	warmIn int64   // the window since which its baselines have been warm, or 0
 
 	repair  doubt         // watches for an improvement, as for an unsure line
 	reserve wire.Expected // the line's, if it has come
@@ -77,7 +81,7 @@ func (s *dispute) stands() bool { return s.accused || len(s.accusers) > 0 }
 // rewind forgets what is dated from a window on.
 func (s *dispute) rewind(window int64) {
 	s.heardIn, s.final, s.newIn, s.holds = 0, 0, 0, false
-	s.clearIn, s.warmIn = min(s.clearIn, window), min(s.warmIn, window)
+	s.since, s.warmIn = min(s.since, window), min(s.warmIn, window)
 }
 
 // answerLife is for how many windows an answer counts. All learners of a line have heard of an accusation within that time.
@@ -94,8 +98,7 @@ func (c *Collector) withholdDisputed(window int64, found, values []float64) {
 		}
 		switch s.holds = holds; {
 		case clearFault(values[line]) && (len(s.accusers) == 0 || s.repair.worse || c.worsened(line)):
-			// Two learners that had accused a line would each wait for the other to pass it. So only later accusations count.
-			s.clearIn = window
+			s.since = window
 			maps.DeleteFunc(s.accusers, func(_ wire.Alias, earlier bool) bool { return !earlier })
 		case holds:
 			values[line] = math.NaN()
@@ -104,10 +107,11 @@ func (c *Collector) withholdDisputed(window int64, found, values []float64) {
 	}
 }
 
-// worsened reports whether a line's outlier cannot be a repair: it is past a limit, or in the only bad direction.
+// worsened reports whether a line's outlier cannot be a repair: it needs no baseline, or is in the only bad direction.
 func (c *Collector) worsened(line int) bool {
 	return slices.ContainsFunc(c.detector.Why(line), func(cause detect.Baseline) bool {
-		return cause.Alerting && (cause.Bad == detect.High || cause.Bad == detect.Low)
+		_, learnt := levelOf(c.detector.Baselines(line), cause.Metric)
+		return cause.Alerting && (!learnt || cause.Bad == detect.High || cause.Bad == detect.Low)
 	})
 }
 
@@ -121,7 +125,7 @@ func (c *Collector) settleDisputes(window int64) {
 	accusers := map[wire.Alias]bool{}
 	for name, s := range c.disputes {
 		line := c.lineTable.index[name]
-		if c.settleDispute(window, line, s, news, &judge) {
+		if s.since = cmp.Or(s.since, window); c.settleDispute(window, line, s, news, &judge) {
 			delete(c.disputes, name)
 			c.unsaved = true
 			continue
@@ -239,7 +243,7 @@ func (s *dispute) take(window int64, position uint32, coming bool, answer *wire.
 			if s.accused = true; s.accusers == nil {
 				s.accusers = map[wire.Alias]bool{}
 			}
-			if s.clearIn == 0 || answer.Final > s.clearIn {
+			if coming || answer.Final > s.since {
 				s.accusers[word.Of] = coming
 			}
 		}

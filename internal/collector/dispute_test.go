@@ -41,7 +41,7 @@ func (b *bench) hearing(answer wire.Accusations) {
 func TestALearnerAbstainsOnADisputedLineUntilItIsSeenWell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newLearner(t, "", accusingL3)
-		b.neverPasses(2, -15)
+		b.neverPasses(10, -15)
 		b.hearing(noAccuser) // The accuser may then fall silent.
 		b.neverPasses(100, -15)
 		if b.offered(3).Complete {

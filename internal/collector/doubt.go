@@ -105,8 +105,8 @@ func (c *Collector) withhold(window int64, found []float64) []float64 {
 		if clearFault(d.p) {
 			d.clearIn = window
 		}
-		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair, if it has baselines.
-		trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse || len(d.baselines)+len(c.detector.Baselines(line)) == 0)
+		// Anything short of a clear fault may read as healthy. And an unsure line's first outlier may be its repair.
+		trusted := d.vouches() || clearFault(d.p) && (d.stage == trying || d.worse)
 		if (!trusted || !d.heard) && (!clearFault(d.p) || !c.worsened(line)) {
 			values[line] = math.NaN()
 		}

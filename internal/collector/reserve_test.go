@@ -22,6 +22,9 @@ func newBenchBy(t *testing.T, data string, reserve ...wire.Baseline) *bench {
 			}
 			answer.Answers[3] = wire.Expected{Baselines: reserve}
 			go b.onHandover(*answer)
+		} else if question.Accusations != nil {
+			answer.Accusations = &wire.Accusations{Heard: everyLine, Final: question.Window - 3}
+			go b.onHandover(*answer)
 		}
 	}
 	return b

@@ -277,6 +277,7 @@ func TestAFloodBlindsALearnerOnlyUntilItsQuarantine(t *testing.T) {
 		p.skip(3)
 		p.outagesAlert(all[:3]...)
 		p.neverHealthy(30, all[3:]...)
+		p.outagesAlert(all[3:6]...)
 		p.quarantine()
 		p.skip(askAgain + 2)
 		p.expect(10, nil, nil, nil)
