@@ -15,3 +15,5 @@ All learners ask in the same windows, so a dispute that only their own verdicts 
 Liars who give no verdicts while the learner warms up look like collectors that lost their disks too. That is [K6](bug-k6-fault-learnt-in-warm-up.md).
 
 **Cost.** A learner cannot tell this from two liars who call a healthy line faulty. That line now stays blind while they lie, as it was while the seat was empty. A learner with blind lines sends one small question every 4 windows.
+
+**Replaced.** The tester of the core broke this fix in three ways. [The rule that took its place](bug-core-quiet-liars-teach-successor.md) keeps the tests above.
