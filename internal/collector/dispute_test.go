@@ -91,3 +91,16 @@ func TestALearnerTakesNoNewsForNoAccuser(t *testing.T) {
 		b.wantLast(nil, nil)
 	})
 }
+
+func TestALinkThatIsDownIsReportedWhateverTheDoubt(t *testing.T) {
+	for name, faults := range map[string]wire.ActiveFaults{"disputed": troubleOf(nil, l3), "unsure": troubleOf(l3, l3)} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, up := newLearner(t, "", accusingL3), levels{"dsl_snr": 20.5, "link_up": 1}
+				b.tell(faults)
+				wantStory(t, b.feedLevels(30, up, up), 3, `\?+`)
+				wantStory(t, b.feedLevels(3, up, levels{"dsl_snr": 20.5, "link_up": 0}), 3, `A+`)
+			})
+		})
+	}
+}
