@@ -52,7 +52,7 @@ var Mutants = map[string][]Patch{
 	"hides-ack": {{"internal/aggregator/api/incidents.go", "(*client.Stamp)(i.Acknowledged)", "nil"}},
 	// Every set is said to have been committed in time.
 	"false-label": {{"internal/model/state/chain.go", "func (s *AppendRecord) apply(c *change) ([]byte, error) {", `func (s *AppendRecord) apply(c *change) ([]byte, error) {
-		s.Deferred, s.NowMS = false, min(s.NowMS, c.head.Schedule.Close(s.Window).UnixMilli()+14_000)`}},
+		s.Deferred, s.NowMS = false, min(s.NowMS, c.head.Schedule.Close(s.Window).UnixMilli()+14_000);`}},
 	// A JSON report's lines without data count as normal.
 	"json-all-clear":   {{"internal/aggregator/ingest/json.go", "range r.NoData {", "range r.NoData[:0] {"}},
 	"no-clock-warning": {{"internal/aggregator/health.go", "offset.Abs() > time.Second", "false"}},

@@ -1,6 +1,8 @@
 package variant
 
 import (
+	"path"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -9,6 +11,14 @@ func TestPatchesStillFitTheProduct(t *testing.T) {
 	for name, patches := range Mutants {
 		if _, err := Apply(slices.Concat(Rigged, SkewedCollectors, patches)); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestEachMutantCompiles(t *testing.T) {
+	for name, patches := range Mutants {
+		if err := Build(filepath.Join(t.TempDir(), name), path.Dir(patches[0].File), patches); err != nil {
+			t.Error(err)
 		}
 	}
 }
