@@ -171,6 +171,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		owners := ownersOf(p, byCollector)
 		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
 		for i, t := range c.hear(w, p, byCollector) {
+			t.abstained += max(0, e.perLine-len(p.members)) // A revoked member keeps its seat, and is told of no new epoch.
 			h.judge(p.lines[i], t, honest)
 		}
 	}

@@ -189,3 +189,14 @@ func TestASetBeyondTheHorizonMustAdmitTheFaultsThatItLost(t *testing.T) {
 		"it does not": {faults: outage},
 	})
 }
+
+func TestASeatThatWasNeverToldOfItsEpochGivesNoVerdict(t *testing.T) {
+	flooded := func(r *record.Report) { r.Lines, r.P = []uint32{0, 2}, []float64{1e-12, 1e-12} }
+	revoked := func(r *record.Record) {
+		r.Duties = slices.DeleteFunc(r.Duties, func(d record.Duty) bool { return d.Collector == "c" })
+	}
+	tryExcuses(t, NotBlinded, func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 3 }, map[string]excuse{
+		"the others agree": {after: both(simulated(true, 1, 2), revoked)},
+		"they differ":      {after: both(both(simulated(true, 1, 2), revoked), reportsOf(flooded, "a")), holds: true},
+	})
+}
