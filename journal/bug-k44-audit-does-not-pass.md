@@ -33,3 +33,22 @@ It fails on a build whose lists always say that they are complete. It does not f
 
 **Not in CI.** The scenarios and `audit all` run in real time, and break `not-deferred` on an overloaded machine. The tests with Telegraf and Prometheus 3 need programs that neither Debian nor conda-forge gave us, and were not run.
 The simulator's collectors still have no baselines. The drills and the tests of `handover` have.
+
+## The runs
+
+All were on a shared machine of 32 cores. **`audit all` did not pass in either run, and was not tried on a quiet machine.** Neither ran out of files or broke `explained`.
+
+| commit | run | load | broken |
+| --- | --- | --- | --- |
+| ebe3d7e | `all --seed 587047` | 100 to 220 | `not-deferred` 16 times, in 2 of the 12 ordinary clusters. All 11 scenarios passed. |
+| fa543d6 | `all --seed 682286` | up to 250 | `not-deferred` 138 times in 7 ordinary clusters, and 29 times in `late-epoch` and `members`. `not-blinded` once. |
+| before the fixes of the window's path | `simulate`, seeds from 410001, 411001 and 412001: 46 hours | | The five windows above, while the excuses were being settled. Then one, below. |
+| fa543d6 | `simulate --seed 440001`: 40 hours | | `not-held` once |
+
+- **Mutants.** Both runs caught 13. `false-label` no longer compiled, although its patch still fitted. It is mended, and was then caught by 24 wrong answers. `TestEachMutantCompiles` fails without that.
+- **Slow commits.** The 138 all closed within one minute, in which commits took 0.3 to 0.7 s where they had taken 0.05 s. These clusters have a window every 0.5 s, and each needs a commit.
+- **A backlog that delays those behind it.** In `late-epoch` commits were quick, and several windows in turn were ranked 17.0 s after their close. We think that a queued set which lacks a report passes its deadline, and then waits 2 s more.
+  That takes the next past theirs, if windows are shorter than 2 s. This is read from the log and the code, and was not reproduced. `members` was not explained.
+- **`not-blinded`** was the checker's error. A revoked collector keeps its seat and is told of no new epoch, so the checker had not counted it as a seat without a verdict. It does now.
+- **Seed 412004.** Three collectors that the script had kept silent for 80 s had not heard of an epoch 27 s after its activation. Their first owner had lost power meanwhile, so their idle links were probably dead. They reported again 10 s later.
+- **Seed 440031.** A set now waits up to 5 s for a committee that has just lost all its owners, and the rule allows 3 s. The rule was not changed.
