@@ -14,4 +14,7 @@
 
 **Why no fix is complete.** So few reports look the same as the liars' arriving ahead of a slow network's honest ones. A rule that stops there loses that network's weak faults, and blinds its lines, in a set that can never be changed.
 
+We tried going on after 2 s if any committee has a view, which liars alone cannot give it. The known issue then took 2.8 s.
+But a run that is the same until 9 s, when the rest report, lost 19 of 20 faults and had 950 of 1,000 lines blind. `TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet` keeps that run.
+
 **Cost.** None.

@@ -10,4 +10,7 @@
 
 **Why no fix is complete.** An aggregator that gets no processor time cannot meet a deadline. `TestKnownIssueStarvedAggregatorsDeferWindows` shows the deferral, and that the faults still alert.
 
+We delayed every note by 0.2 to 14 s, to look for a needless deferral. With all reports in, none was deferred. With a dead committee, the set needs a round trip,
+and was published up to 7 s each way. Its late list has 5 s for one after the cutoff, and was published up to 2 s each way. To ask less would be to go without reports that were taken.
+
 **Cost.** None of its own.

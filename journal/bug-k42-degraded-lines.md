@@ -10,7 +10,7 @@
 
 **The release's meaning.** Its manual said only "a third or more of its verdicts are missing", but its code counted the blind lines too when they were more, and its alert rule took them away.
 The manual's words alone would make that difference negative. The old figure made it too small. So the new meaning stays, and the changelog gives the step.
-A tester's checker that expects the old figure disagrees. With the union in its place, EXACT
+A tester's checker that expects the old figure disagrees. With the union in its place, it agreed on all 472 windows of two runs.
 
 **Tests.** `TestDegradedLinesAreTheBlindOnesAndThoseThatLackAThird`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAListWaitsForAReportWhoseOwnersAreAllSilent`.
 
-**Cost.** Those 2 s.
+**Cost.** Those 2 s, and [later 4 s](bug-core-three-owners-cut.md).

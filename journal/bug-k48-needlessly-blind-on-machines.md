@@ -1,9 +1,23 @@
-# Lines were needlessly blind in the audit on machines (K48)
+# Lines were needlessly blind (K48)
 
-**Found by** the project's own audit and notes.
+**Found by** the project's own audit on machines, and then by a tester's load with real collectors.
 
-**How it showed.** Six of 834 windows had a needlessly blind line. An earlier run had a committee undecided with 20 of its 21 reports prompt.
+**How it showed.** On machines, six of 834 windows had a needlessly blind line, and a few lines stayed blind after a power cut. Those runs logged too little to say why.
+Two runs of the tester's load, of 300 s each, had 33 such windows of a committee. Six dead links did not alert in their first window.
 
-**Cause.** Not established, since those runs logged no deliveries. The undecided committee fits [a view of JSON reports](bug-k49-json-view-stands-for-all.md), [a split committee](bug-k37-needlessly-blind.md) and [a deaf leader](bug-core-deaf-leader-drops-weak-faults.md).
+**Cause.** Two, both in a collector that still has a line in doubt:
 
-**Fix.** Those three are fixed, with their tests. The audit on machines was not run again. The ICMP lines that stayed blind after a power cut are the collector's matter, and were not looked into here.
+- It counted as a witness of a fault only if the cluster's news came within nine windows. After an outage the news is later. It then gave no verdict until the line had recovered.
+- It withheld an unsure line's first clear fault, which might be a repair. A line with no baselines has no such repair.
+
+An undecided committee on machines also fits [a view of JSON reports](bug-k49-json-view-stands-for-all.md), [a split committee](bug-k37-needlessly-blind.md) and [a deaf leader](bug-core-deaf-leader-drops-weak-faults.md), which are fixed.
+
+**Fix.** A collector is a witness if its own clear fault is newer than the cluster's last news. A line with no baselines reports a clear fault at once.
+
+**Tests.** `TestLateNewsOfAFaultThatWasSeenToBeginBlindsNoLine`, `TestAnUnsureLineWithNoBaselinesAlertsAtOnce`.
+The same two runs and two more then missed no clear fault in 1,259 windows. Two had needlessly blind lines, both just after several aggregators had failed. Those were not traced.
+In 10 simulated hours on new seeds, the audit found no blind line without an excuse. The audit on machines was not run again.
+
+A link that is down from a collector's start is blind until it has been up once. That is meant, and was what those runs showed at their start.
+
+**Cost.** None.

@@ -93,10 +93,16 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	case t.phase == gathering && (m.now.Sub(m.start) >= Outage+detour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)):
 		return false
 	}
-	// Between windows, silence takes longer to show than a list would wait.
-	works := func(id uint64) bool {
-		a := t.holders[id]
-		return !m.silent(id) && (t.phase == gathering || m.now.Before(lastCall) || a != nil && !a.answers.Before(lastCall))
+	// settled reports whether an owner can have left no report looking for another.
+	settled := func(id uint64) bool {
+		a, waited := t.holders[id], m.now.Sub(lastCall)
+		switch {
+		case t.phase == gathering || waited < 0:
+			return !m.silent(id)
+		case m.silent(id): // One that failed well before has let its collectors go.
+			return waited >= detour && lastCall.Sub(m.lostAt) > Outage
+		}
+		return a != nil && !a.answers.Before(lastCall) // Between windows, silence is slow to show.
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -104,7 +110,7 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
 			continue
 		}
-		if owners := t.head.Owners(i); !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], works) {
+		if owners := t.head.Owners(i); !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], settled) {
 			return true
 		}
 	}

@@ -230,8 +230,8 @@ func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)
 		for _, limit := range []time.Duration{5500 * ms, 5500 * ms, time.Second} {
-			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 {
-				t.Errorf("%d alerts after %v", len(got.Alerts), got.took)
+			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 || got.final > 13*time.Second {
+				t.Errorf("%d alerts after %v, and final after %v", len(got.Alerts), got.took, got.final)
 			}
 			r.window++
 		}
