@@ -127,8 +127,8 @@ func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
 		return
 	}
 	s.levels.Store(m.ID, h.Level)
-	if h.Uptime > 0 && time.Since(asked) < pulse {
-		s.uptime.Extend(h.Uptime)
+	if h.Uptime > 0 {
+		s.uptime.Adopt(h.Uptime, asked.Add(pulse))
 	}
 	if m.Voter {
 		s.clock.Observe(m.ID, h.Wall, asked, voters)

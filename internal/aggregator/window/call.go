@@ -84,13 +84,13 @@ func (t *tally) awaitsRoom(m moment) bool {
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
-// Owners that are cut off keep their collectors for an Outage. Those then come together, so a set goes on soon after
-// the first view. It waits only just after the owners have failed, which liars cannot bring about.
+// Owners that are cut off keep their collectors for an Outage, which only a list waits out. The reports come together, so
+// a set goes on soon after the first view. It waits only just after the owners have failed, which liars cannot bring about.
 func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	switch {
 	case t.phase == open && m.now.Sub(lastCall) >= Outage+repeat:
 		return false
-	case t.phase == gathering && (m.now.Sub(m.start) >= Outage+detour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)):
+	case t.phase == gathering && (m.now.Sub(m.start) >= longestDetour || m.start.Sub(m.lostAt) > max(wire.Cutoff, t.head.Schedule.Window)):
 		return false
 	}
 	// settled reports whether an owner can have left no report looking for another.

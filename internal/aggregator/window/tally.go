@@ -22,6 +22,8 @@ const (
 	shortWait = 400 * time.Millisecond
 	// detour is how long a report takes to reach another aggregator, if all that its collector is linked to are silent.
 	detour = 2 * time.Second
+	// longestDetour bounds a set's wait for such reports. Every other committee's alerts wait too.
+	longestDetour = 2750 * time.Millisecond
 	// comeback is how long collectors take to try again after an outage.
 	comeback = 3 * time.Second
 	// repeat is how often a request is sent again.

@@ -39,7 +39,20 @@ const mostSpells = int(2*wire.Cutoff/comeback) + 1
 func (u *QuorumUptime) Extend(atLeast time.Duration) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	now := time.Now()
+	return u.extend(time.Now(), atLeast)
+}
+
+// Adopt is Extend for a peer's answer, unless that has expired. One reading of the time serves
+// for both, or a process that was paused in between would carry the answer across an outage.
+func (u *QuorumUptime) Adopt(uptime time.Duration, expires time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if now := time.Now(); now.Before(expires) {
+		u.extend(now, uptime)
+	}
+}
+
+func (u *QuorumUptime) extend(now time.Time, atLeast time.Duration) time.Duration {
 	if u.clock != nil && u.clock.Known() {
 		shown := u.clock.Now()
 		if !u.lastTime.IsZero() && now.Sub(u.last) > Outage {

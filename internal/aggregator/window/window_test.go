@@ -473,3 +473,16 @@ func TestUptimeOutlastsElectionsAndRestartsButNoOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeersUptimeIsNotCarriedAcrossAPause(t *testing.T) {
+	for pause, want := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var u QuorumUptime
+			expires := time.Now().Add(time.Second)
+			time.Sleep(pause)
+			if u.Adopt(time.Hour, expires); u.Extend(0) != want {
+				t.Errorf("after a pause of %v: %v", pause, u.Extend(0))
+			}
+		})
+	}
+}
