@@ -20,4 +20,8 @@ In 10 simulated hours on new seeds, the audit found no blind line without an exc
 
 A link that is down from a collector's start is blind until it has been up once. That is meant, and was what those runs showed at their start.
 
+**The ICMP lines that stayed blind after a power cut** did not show again. Five collectors pinged 120 lines ten times a second, as separate processes, and were all killed five times.
+Each time 40 lines were dead or lost 30%, of which 24 were repaired just before the cut and 6 during it. Twice, two collectors were also frozen afterwards.
+No line was blind for over 9 windows of 1 s, and no fault read healthy. That fits the recheck of a repaired line, which at the audit's one probe a second takes up to 80 s, and may have outlasted its record.
+
 **Cost.** None.

@@ -31,11 +31,14 @@ The crash test, on more seeds and without its excuses for wipes, found four more
 - Faults in the warm-up taught the tails that healthy lines collapse, which hid later faults on other lines. A series that is worse than its reserve now teaches nothing.
 
 A restart ended the withholding until the reserve had come again, so that state is saved: `TestARestartDoesNotEndAComparisonWithAReserve`.
+A tester then found [ten more](bug-reserve-first-faults.md).
 
 **Healthy lines.** Each story of `lab/trial` was given to 100 lines, whose heirs got a reserve that was 20 windows or two hours old, and no other collector's excuse. One random walk alerted, of over 20,000 lines.
 Such a series may now drift four times as far, and none does. Spiky delays were withheld in up to 3% of the warm-up's windows.
 
 **Cost.** A new kind of command, 880. About 0.6 KB of store and backup for a line with three metrics, before compression: an estimated 1.2 GB at full size.
 Each aggregator asks up to 8 committees a window about 64 lines, and commits what has changed. Full size was not measured.
+In `demo --lines 100000 --collectors 630 --per-line 21 --window 1s --windows 60 --attack mixed`, three runs each on an idle machine, the median stayed at about 92 ms.
+The p99 went from 99, 94 and 96 ms to 214, 216 and 103 ms, and an aggregator's folder from 36 to 45 MB to 56 to 59 MB. Processor time did not clearly change.
 
 **What is left.** A line has no reserve until a round has reached it, after it was first learnt or accepted. A delay that rose before any new collector measured the line cannot be told from a longer way to it.

@@ -59,7 +59,8 @@ type Collector struct {
 	rechecks     rechecks
 	comparisons  comparisons
 	disputes     disputes
-	fed          map[string]bool // the metrics of which a line under comparison has had samples
+	metricFits   map[string]fit // by metric, once a line under comparison has had a sample of it
+	earlierFits  map[string]fit // of the lines that came before those
 	pending      acceptances
 	absent       absences
 	running      time.Time // since when, by the cluster's time
@@ -86,7 +87,8 @@ func New(config Config) (*Collector, error) {
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
 
-		fed:          map[string]bool{},
+		metricFits:   map[string]fit{},
+		earlierFits:  map[string]fit{},
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
 	}
 	if c.logger == nil {

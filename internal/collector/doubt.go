@@ -71,7 +71,7 @@ type doubt struct {
 
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
-	blamed     []string          // the metrics that its fault is said to be in
+	blamed     []wire.Baseline   // the metrics that its fault is said to be in
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
 	unreached  int               // windows for which it has never answered

@@ -43,7 +43,7 @@ type savedDoubt struct {
 	Earlier    bool              `json:"earlier,omitempty"`
 	Expected   []wire.Baseline   `json:"expected,omitempty"`
 	Levels     []detect.Baseline `json:"levels,omitempty"`
-	Blamed     []string          `json:"blamed,omitempty"`
+	Blamed     []wire.Baseline   `json:"blamed,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
 }
 

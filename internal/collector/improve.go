@@ -51,13 +51,16 @@ func usual(l detect.Baseline) float64 { return l.Usual }
 // None may have stayed far worse than all other lines either. If nobody has said which of several metrics that is, it must have been worse than on all of those.
 func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
 	for _, old := range d.baselines {
-		blamed := slices.Contains(d.blamed, old.Metric)
+		i := slices.IndexFunc(d.blamed, func(b wire.Baseline) bool { return b.Metric == old.Metric })
+		blamed := i >= 0
+		// That part of the fault may have ended before this collector met the line.
+		stillFaulty := blamed && math.Abs(old.Usual-d.blamed[i].Now) < math.Abs(old.Usual-d.blamed[i].Usual)
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
 		switch {
 		case !ok || !sameUnits(old, level):
 		case math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
-			if below, above := j.beyond(old); blamed || below && level.Bad != detect.High || above && level.Bad != detect.Low {
+			if below, above := j.beyond(old); stillFaulty || below && level.Bad != detect.High || above && level.Bad != detect.Low {
 				return false
 			}
 		case j.better(level, from, to):

@@ -112,7 +112,10 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
 			continue
 		}
-		if c.comparisons.supersede(name, b); wasUnsure {
+		if c.comparisons.supersede(name, b); !b.Alerting && !expected.Own && c.detector.Local(line, fromWire(b)) {
+			c.borrow(name, b)
+		}
+		if wasUnsure {
 			d.expected = append(d.expected, b)
 		}
 		if expected.Complete && !expected.Early {

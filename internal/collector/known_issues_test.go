@@ -30,3 +30,14 @@ func TestKnownIssueAnotherMetricsImprovementEndsAFaultWithNoBaselines(t *testing
 		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a line that had fallen to 8 dB, and gets a shorter route, reads %s", got)
 	})
 }
+
+// The other lines are as far from this collector as from the old ones, so nothing shows that the delay is not a second fault.
+func TestKnownIssueAMovedLineThatAloneIsFurtherAwayAlertsAfterItsRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}
+		old.feedLevels(60, healthy, healthy)
+		old.feedLevels(10, healthy, levels{"snr_margin_db": 5.5, "rtt_ms": 10.5})
+		got := story(heirOf(t, old, nil).feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 40.5}), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, "AAAAAAAAAA"), "a repaired line that is 30 ms further from its new collector reads %s", got)
+	})
+}

@@ -14,13 +14,17 @@ import (
 // So the cluster keeps a reserve of every healthy line's baselines, and the collector compares what it learns with that.
 //
 // It keeps its own baselines where they are alike, since those fit its own measurements best. While a metric is worse than
-// its reserve allows, the line is not called healthy. If the others go on seeing it well, the reserve was out of date.
+// its reserve allows, the line is not called healthy. If the others see it well, they will renew the reserve.
 // If they cannot judge it, or find it faulty, the reserve becomes the baseline, as if this collector had only been down.
 //
-// A delay or a loss depends on where it is measured from. Its reserve counts only if this collector had measured it so, or it fitted here at first.
+// A level may depend on who measures it. So unless this collector had measured it so, or it fitted here at first,
+// a reserve counts only for a metric that is known to be the line's own, and that fits on most of the other lines.
 
 // departedFor is after how many windows a reserve replaces a baseline, unless others see the line well.
 const departedFor = 4
+
+// fewestFits is how many lines show whether a metric fits.
+const fewestFits = 3
 
 // kindWindows is for how many windows a metric that reads as another kind than its reserve may yet turn out to be a slow counter.
 const kindWindows = 360
@@ -30,6 +34,7 @@ type comparisons map[string]*comparison
 
 type comparison struct {
 	answered bool
+	own      bool  // this collector had measured the line as its reserve says
 	windows  int   // for which it has gone on
 	askAt    int64 // the first window in which to ask for the reserve
 	metrics  []*compared
@@ -39,13 +44,23 @@ type comparison struct {
 
 type compared struct {
 	wire.Baseline
-	sampled bool // its samples are coming
-	fitted  bool // it was like the reserve here
-	adopted bool // the reserve has become its baseline
-	away    bool // it is worse than the reserve allows
-	// Since then, excused counts the windows in which others saw the line well, and unexcused those in a row in which they did not.
-	excused, unexcused int
+	later          bool // it is not the reserve, but was handed over for a fault or a gap
+	borrowed       bool // and was made its baseline before this collector had measured the line
+	worked         bool // it is a probe or link that has been up, which the test has yet to be told
+	sampled        bool // its samples are coming
+	counted        bool // in its metric's fit
+	fitted         bool // it was like the reserve here
+	resumed        bool // it was away before a restart
+	adopted        bool // the reserve has become its baseline
+	away           bool // it is worse than the reserve allows
+	unjudged       int  // windows in a row since then in which the others did not see the line well
+	left, returned bool // it has been away at some time, and has fitted well since
 }
+
+// A fit counts the lines that have been compared on one metric, and those that were unlike their reserves from the start.
+type fit struct{ lines, unlike int }
+
+func (f fit) foreign() bool { return 2*f.unlike > f.lines }
 
 // move begins one for each of a table's lines that was not kept, and ends those of lines that have left.
 func (all comparisons) move(to lineTable, kept []bool) {
@@ -79,8 +94,39 @@ func (k *comparison) away() []string {
 func (all comparisons) supersede(name string, later wire.Baseline) {
 	if k := all[name]; k != nil {
 		k.later = append(k.later, later)
-		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return k.superseded(m.Baseline) })
+		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return !m.later && k.superseded(m.Baseline) })
 	}
+}
+
+// borrow notes that a metric is tested against a level that was handed over, and that may not fit where this collector is.
+func (c *Collector) borrow(name string, b wire.Baseline) {
+	if !c.lineTable.assignment.Reserves {
+		return
+	}
+	if c.comparisons[name] == nil {
+		c.comparisons[name] = new(comparison)
+	}
+	k := c.comparisons[name]
+	k.later = append(k.later, b)
+	k.metrics = append(k.metrics, &compared{Baseline: b, later: true, borrowed: true})
+}
+
+// checkBorrowed drops a borrowed baseline if over a tenth of the other lines show that this collector measures its metric otherwise.
+// It is then only compared. checkBorrowed reports whether the baseline stays for good.
+func (c *Collector) checkBorrowed(name string, k *comparison, m *compared) (stays bool) {
+	f := c.metricFits[m.Metric]
+	if f.lines < fewestFits { // A faulty line often moves a step after the others.
+		f = c.earlierFits[m.Metric]
+	}
+	if m.sampled = true; k.own || !k.answered || f.lines < fewestFits || 10*f.unlike <= f.lines {
+		return k.own || k.windows > detect.WarmUp && f.lines >= fewestFits || k.windows > kindWindows
+	}
+	c.detector.Forget(c.lineTable.index[name], m.Metric)
+	if d := c.doubts[name]; d != nil && d.earlier && d.stage != learning { // Its fault may be in this metric, and must show in another.
+		d.stage, d.complete, d.verdicts = trying, false, 0
+	}
+	m.borrowed, c.unsaved = false, true
+	return false
 }
 
 // superseded is false if only the reserve has the metric's rate of errors.
@@ -88,7 +134,7 @@ func (k *comparison) superseded(reserve wire.Baseline) bool {
 	return slices.ContainsFunc(k.later, func(b wire.Baseline) bool { return b.Metric == reserve.Metric && (b.Rate > 0 || reserve.Rate == 0) })
 }
 
-// takeReserve needs the lock. A second answer only says which metrics are still worth waiting for.
+// takeReserve needs the lock. A second answer renews the metrics that are still being compared.
 func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 	if s := c.disputes[name]; s != nil {
 		s.reserve = reserve
@@ -97,18 +143,23 @@ func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 	if k == nil {
 		return
 	}
-	for _, m := range k.metrics {
-		m.Stopped = !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Metric == m.Metric && !b.Stopped })
-	}
+	k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool {
+		i := slices.IndexFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Metric == m.Metric })
+		if i >= 0 && !m.adopted && (!m.later || k.answered && m.away) {
+			m.Baseline = reserve.Baselines[i]
+		}
+		return i < 0 && !m.later
+	})
 	for _, b := range reserve.Baselines {
 		if !k.answered && !k.superseded(b) && !c.detector.Ignores(b.Metric) {
 			if !b.Stopped {
 				c.detector.Expect(c.lineTable.index[name], b.Metric)
 			}
 			away := slices.Contains(k.wereAway, b.Metric)
-			k.metrics = append(k.metrics, &compared{Baseline: b, fitted: reserve.Own || away, away: away})
+			k.metrics = append(k.metrics, &compared{Baseline: b, worked: slices.Contains(reserve.Worked, b.Metric), resumed: away, away: away})
 		}
 	}
+	k.own = k.own || reserve.Own
 	k.answered, k.wereAway, k.askAt = true, nil, k.askAt+askAgainIfUnknown
 }
 
@@ -124,6 +175,9 @@ func (c *Collector) withholdDeparted(values []float64) {
 // compare takes the window before this one into each comparison, and asks for the reserves that are missing. The caller holds the lock.
 func (c *Collector) compare(window int64) {
 	if len(c.comparisons) == 0 {
+		maps.DeleteFunc(c.metricFits, func(_ string, f fit) bool { return f.lines < fewestFits })
+		maps.Copy(c.earlierFits, c.metricFits)
+		clear(c.metricFits)
 		return
 	}
 	news := c.news()
@@ -133,9 +187,9 @@ func (c *Collector) compare(window int64) {
 			delete(c.comparisons, name)
 		}
 	}
-	// A change that waits for a metric must hear if the others have stopped it too.
+	// The others may have stopped a metric that a change waits for, or renewed one that is away.
 	c.askAbout(window, true, func(name string) *int64 {
-		if k := c.comparisons[name]; k != nil && (!k.answered || c.lineTable.assignment.Next != nil && k.awaited() != nil) {
+		if k := c.comparisons[name]; k != nil && (!k.answered || len(k.away()) > 0 || c.lineTable.assignment.Next != nil && k.awaited() != nil) {
 			return &k.askAt
 		}
 		return nil
@@ -145,44 +199,78 @@ func (c *Collector) compare(window int64) {
 // compareMetric reports whether a metric's comparison is over.
 func (c *Collector) compareMetric(window int64, name string, m *compared, news *faultNotice) (over bool) {
 	line, d, reserve := c.lineTable.index[name], c.doubts[name], fromWire(m.Baseline)
-	st := c.detector.Compare(line, reserve)
+	k, st := c.comparisons[name], c.detector.Compare(line, reserve)
+	if m.borrowed {
+		return c.checkBorrowed(name, k, m)
+	}
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
-		c.fed[m.Metric] = true
+		c.metricFits[m.Metric] = m.countIn(c.metricFits[m.Metric], st)
+	}
+	if m.worked && st.Sampled && (k.own || !st.Local) {
+		c.detector.InheritWorked(line, m.Metric)
+		m.worked = false
 	}
 	if m.away {
 		c.detector.Disown(line, m.Metric)
 	}
+	m.returned = m.returned || m.left && st.Fits
+	m.left = m.left || m.away
+	known, foreign := k.own || m.fitted, c.metricFits[m.Metric].foreign()
+	distrusted := d != nil && (d.stage == unsure || d.stage == trying)
 	switch {
 	case m.Unknown:
 		return st.Sampled
 	case !st.Comparable:
-		return st.Warm && c.comparisons[name].windows > kindWindows
-	case st.Local && !m.fitted:
-		return true
+		return st.Warm && k.windows > kindWindows
+	case st.Local && !known && !m.resumed:
+		return k.answered
+	case m.away && !m.fitted && !m.adopted && foreign && (!k.own || news.recovered(line)): // Slow polls may yet bring the lines that fit.
+		return st.Warm
+	case !m.adopted && !distrusted && m.returned && m.away && !st.Fits: // It comes and goes. Its returns show that the reserve fits, and its own baseline would learn the habit.
+		if !c.adoptReserve(name, m, st) {
+			return true
+		}
+		c.detector.Suspect(line, m.Metric)
 	case !st.Away:
-		if m.excused, m.unexcused = 0, 0; st.Warm && !m.adopted && !st.Learnt {
+		if m.unjudged = 0; st.Warm && !m.adopted {
 			c.detector.Remember(line, reserve)
 		}
 		return st.Warm
 	case m.adopted: // Its test has yet to find the fault, or to follow a harmless change.
 		return st.Alerting || st.Learnt
-	case news.stale || news.window < window-c.newsWindows() || d != nil && (d.stage == unsure || d.stage == trying):
+	case news.stale || news.window < window-c.newsWindows() || distrusted:
 	case news.recovered(line):
-		m.excused, m.unexcused = m.excused+1, 0
-		return m.excused > trialWindows
-	case m.unexcused < departedFor:
-		m.unexcused++
+		m.unjudged = 0
+	case m.unjudged < departedFor:
+		m.unjudged++
 	default:
-		reserve.Alerting, reserve.Now = st.Alerting, st.Now
-		if m.adopted, c.unsaved = c.detector.Inherit(line, reserve), true; m.adopted && d != nil {
-			d.inherited, d.complete = true, true
-		}
-		if m.adopted {
-			delete(c.disputes, name)
-		}
-		return !m.adopted
+		return !c.adoptReserve(name, m, st)
 	}
 	return false
+}
+
+// countIn adds a line to its metric's fit, once it can be compared.
+func (m *compared) countIn(f fit, st detect.Standing) fit {
+	if st.Comparable && !m.Unknown && !m.counted {
+		if m.counted, f.lines = true, f.lines+1; !m.fitted {
+			f.unlike++
+		}
+	}
+	return f
+}
+
+// adoptReserve makes a metric's reserve its baseline, if it can.
+func (c *Collector) adoptReserve(name string, m *compared, st detect.Standing) bool {
+	reserve := fromWire(m.Baseline)
+	reserve.Alerting, reserve.Now = st.Alerting, st.Now
+	m.adopted, c.unsaved = c.detector.Inherit(c.lineTable.index[name], reserve), true
+	if d := c.doubts[name]; m.adopted && d != nil {
+		d.inherited, d.complete = true, true
+	}
+	if m.adopted {
+		delete(c.disputes, name)
+	}
+	return m.adopted
 }
 
 // awaited returns a metric that the line's collectors test, and of which this one has had no sample.
@@ -203,8 +291,10 @@ func (c *Collector) lacks(name string) (unfed string, time bool) {
 		return "", false
 	}
 	m := k.awaited()
-	if m != nil && !c.fed[m.Metric] {
-		return m.Metric, false
+	if m != nil {
+		if _, fed := c.metricFits[m.Metric]; !fed {
+			return m.Metric, false
+		}
 	}
 	return "", !k.answered || m != nil || c.comparisons.departed(name)
 }
@@ -230,9 +320,10 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 	}
 	if k != nil { // What it has not compared yet is passed on as it came.
 		for _, m := range k.metrics {
-			b := m.Baseline
-			b.Stopped = b.Stopped || !m.sampled
-			byMetric[m.Metric] = b
+			if b := m.Baseline; !m.borrowed {
+				b.Stopped, b.Spare = b.Stopped || !m.sampled, false
+				byMetric[m.Metric] = b
+			}
 		}
 	}
 	return wire.Expected{Complete: true, Worked: c.detector.Worked(line), Baselines: slices.Collect(maps.Values(byMetric))}

@@ -30,6 +30,7 @@ func (c *Collector) reportWarmup() {
 	}
 	values := last.values()
 	var unready fdr.Report
+	news, unfit := c.news(), false
 	for position, name := range next.Lines {
 		line, d := c.lineTable.index[name], c.doubts[name]
 		unfed, comparing := c.lacks(name)
@@ -37,6 +38,7 @@ func (c *Collector) reportWarmup() {
 		case d != nil && d.stage != learning && d.p > 0: // It is faulty and has samples. Waiting would not show it healthy.
 		case unfed != "":
 			unready.NoData = append(unready.NoData, uint32(position))
+			unfit = unfit || news.recovered(line)
 			if c.comparisons[name].windows > detect.WarmUp {
 				c.unfedWarning.Do(func() {
 					c.logger.Warn("a change waits for a metric that other collectors test: start its poller here, or ignore it in the config", "metric", unfed, "line", name)
@@ -45,6 +47,13 @@ func (c *Collector) reportWarmup() {
 		case comparing || c.detector.Learning(line, longestPoll):
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
 		case math.IsNaN(values[line]) && !c.disputes.withholds(name):
+			unready.NoData = append(unready.NoData, uint32(position))
+		}
+	}
+	// A seat waits only if over a tenth of its lines are unready. A missing poller must hold it back, however few it serves.
+	if unfit && len(c.lineTable.assignment.Lines) == 0 {
+		unready = fdr.Report{}
+		for position := range next.Lines {
 			unready.NoData = append(unready.NoData, uint32(position))
 		}
 	}

@@ -352,12 +352,16 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 		reply.Accusations = x.accusations(head, collector, active, c, question.Accusations.Accusers)
 		return reply
 	}
+	members := checksum(active.Committees[c].Members)
+	reserveOf := func(line uint32) (wire.Expected, bool) {
+		reserve, ok := x.reserve(head, active, line)
+		reserve.Own = reserve.Members == members && reserve.Seats>>seat&1 == 1
+		return reserve.Expected, ok
+	}
 	if question.Reserve {
-		members := checksum(active.Committees[c].Members)
 		for i, position := range asked {
-			if reserve, ok := x.reserve(head, active, lines[i]); ok {
-				reserve.Own = reserve.Members == members && reserve.Seats>>seat&1 == 1
-				reply.Answers[position] = reserve.Expected
+			if reserve, ok := reserveOf(lines[i]); ok {
+				reply.Answers[position] = reserve
 			}
 		}
 		return reply
@@ -368,7 +372,7 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	}
 	for i, position := range asked {
 		if expected, ok := found[lines[i]]; err == nil {
-			if expected, ok = x.tell(head, active, lines[i], expected, ok); ok {
+			if expected, ok = tell(head, lines[i], expected, ok, reserveOf); ok {
 				reply.Answers[position] = expected
 			}
 		}
@@ -377,7 +381,7 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 }
 
 // tell returns what a collector is told of a faulty or blind line, if anything. kept says that the log holds what is expected.
-func (x *Exchange) tell(head *state.Head, active *state.ActiveEpoch, line uint32, expected wire.Expected, kept bool) (_ wire.Expected, ok bool) {
+func tell(head *state.Head, line uint32, expected wire.Expected, kept bool, reserveOf func(uint32) (wire.Expected, bool)) (_ wire.Expected, ok bool) {
 	faulty, mended := head.Faults.Has(line), head.Faults.Mended(line)
 	unknown := !expected.Complete && len(expected.Baselines) == 0
 	if unknown && needsNone(head, line) {
@@ -387,9 +391,9 @@ func (x *Exchange) tell(head *state.Head, active *state.ActiveEpoch, line uint32
 	lacking := expected.Complete && expected.Early && faulty && !mended
 	expected.Complete, expected.Well = expected.Complete && !lacking, mended && !head.Faults.Blind(line)
 	if lacking || unknown && faulty {
-		reserve, _ := x.reserve(head, active, line)
+		reserve, _ := reserveOf(line)
 		if kept || orphaned(head, line) || len(reserve.Blamed) > 0 {
-			expected = withReserve(expected, reserve.Expected)
+			expected = withReserve(expected, reserve)
 		}
 	}
 	return expected, kept || expected.Earlier || len(expected.Blamed) > 0

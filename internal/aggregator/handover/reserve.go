@@ -162,9 +162,10 @@ func count(baselines []wire.Baseline, is func(wire.Baseline) bool) (n int) {
 	return n
 }
 
-// measuresAlike reports whether a member's answer has each level of a reserve.
+// measuresAlike reports whether a member's answer has each level of a reserve, and each probe that has worked.
 func measuresAlike(answer, reserve wire.Expected) bool {
-	return answer.Complete && !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool {
+	unreached := slices.ContainsFunc(reserve.Worked, func(metric string) bool { return !slices.Contains(answer.Worked, metric) })
+	return answer.Complete && !unreached && !slices.ContainsFunc(reserve.Baselines, func(b wire.Baseline) bool {
 		return !b.Unknown && !slices.ContainsFunc(answer.Baselines, func(own wire.Baseline) bool {
 			return own.Metric == b.Metric && math.Abs(own.Usual-b.Usual) <= near(b)
 		})
@@ -202,7 +203,7 @@ func withReserve(expected, reserve wire.Expected) wire.Expected {
 	if expected.Blamed = reserve.Blamed; len(reserve.Baselines) == 0 {
 		return expected
 	}
-	expected.Earlier, expected.Complete = true, reserve.Complete
+	expected.Earlier, expected.Complete, expected.Own = true, reserve.Complete, reserve.Own
 	expected.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(expected.Worked, reserve.Worked))))
 	for _, b := range reserve.Baselines {
 		switch {

@@ -102,6 +102,8 @@ func (s *signals) levels(line string, _ int64) map[string]float64 {
 	return map[string]float64{"snr_margin_db": snr.(float64), "rtt_ms": 10.5}
 }
 
+// A reserve can come with a collector's third question, 9 windows after its start. A young test may then need as many again.
+// So these tests allow a fault to be blind for 24 windows.
 var three = simcluster.Config{Lines: 20, Collectors: 3}
 
 func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
@@ -114,7 +116,7 @@ func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
 				for id := range 16 { // One falls in each window of the warm-up.
 					line := fmt.Sprint("line-", id)
 					snr.Store(line, 8.5)
-					want[line] = `\.{0,2}\?{0,14}A+`
+					want[line] = `\.{0,2}\?{0,24}A+`
 					c.skip(1)
 				}
 				c.wantStories(80, want)
@@ -137,7 +139,7 @@ func TestADelayThatRisesWhileALineIsRelearntAlerts(t *testing.T) {
 		risen.Store(true)
 		c.restart(c.CollectorNames()...)
 		c.skip(1)
-		c.wantStories(60, map[string]string{"line-3": `\.{0,2}\?{0,14}A+`, "line-4": `\.+`})
+		c.wantStories(60, map[string]string{"line-3": `\.{0,2}\?{0,24}A+`, "line-4": `\.+`})
 	})
 }
 
@@ -202,24 +204,31 @@ func TestAFaultWhoseBaselinesAreLostIsJudgedByItsReserve(t *testing.T) {
 		snr.Delete("line-2")
 		c.restart(c.CollectorNames()...)
 		c.skip(1)
-		c.wantStories(60, map[string]string{"line-1": `\?{0,14}A+`, "line-2": `\?+\.+`})
+		c.wantStories(60, map[string]string{"line-1": `\?{0,24}A+`, "line-2": `\?+\.+`})
 		shorter.Store(true)
 		c.wantStories(60, map[string]string{"line-1": `A+`, "line-2": `\.+`})
 	})
 }
 
+// Only one line has a poller.
 func TestSuccessorsThatOnlyProbeWaitForTheirPollers(t *testing.T) {
 	var snr signals
 	var started atomic.Bool
-	onPolled(t, three, snr.levels, func(c *carrier) {
+	poller := func(line string, window int64) map[string]float64 {
+		if line != "line-7" {
+			return nil
+		}
+		return snr.levels(line, window)
+	}
+	onPolled(t, three, poller, func(c *carrier) {
 		c.model = c.polled(func(line string, window int64) map[string]float64 {
 			if started.Load() {
-				return snr.levels(line, window)
+				return poller(line, window)
 			}
 			return nil
 		})
 		c.begin(c.replacing(c.members(0)))
-		c.skip(250)
+		c.skip(170)
 		snr.Store("line-7", 8.5)
 		c.wantStories(10, map[string]string{"line-7": `\.{0,3}A+`})
 		started.Store(true)

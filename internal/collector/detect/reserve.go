@@ -7,8 +7,8 @@ import (
 
 // These compare what a collector is learning of a line with a baseline that others learnt earlier.
 
-// driftShare is the share of its level by which a series may always have drifted, if nothing else bounds that.
-const driftShare = 0.1
+// Where nothing else bounds it, a series may have drifted by driftShare of its level. A rate or a signal has not fallen by over mostFall.
+const driftShare, mostFall = 0.1, 2.0 / 3
 
 // A Standing says how a series compares with such a baseline.
 type Standing struct {
@@ -16,11 +16,13 @@ type Standing struct {
 	Sampled, Warm bool
 	// Comparable says that it has a level, in the same units.
 	Comparable bool
-	// Away says that its last level is worse than the other baseline allows, and Learnt that its own baseline is.
+	// Learnt says that its own baseline is worse than the other allows. Away says that this or its last level is, or that it has no reading.
 	Away, Learnt bool
+	// Fits says that its last level is well within what the other allows.
+	Fits bool
 	// Began says that its first levels were like the other baseline.
 	Began bool
-	// Local says that its level depends on where it is measured from.
+	// Local says that its level may depend on where it is measured from.
 	Local bool
 	// Alerting says that it has left its own baseline, and Now is its last level.
 	Alerting bool
@@ -36,8 +38,12 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	}
 	b := &s.Baseline
 	st.Sampled, st.Warm, st.Alerting = s.Reader.LastTime != 0 && s.Until >= d.buffer.closed*d.buffer.length, b.Age >= WarmUp, s.faulty()
-	st.Local, st.Now = m.local(), b.Last
-	if st.Comparable = b.Age > 0 && len(m.sides) > 0 && (l.Reading == "" || l.Reading == s.Reader.reading()); !st.Comparable {
+	st.Local, st.Now = m.local(l), b.Last
+	unread := !s.Reader.Counter && (noReading(s.Reader.LastValue) || s.Reach == unreached && m.role == noRole)
+	if b.Age == 0 {
+		st.Now = l.Usual
+	}
+	if st.Comparable = (b.Age > 0 || unread) && len(m.sides) > 0 && (l.Reading == "" || l.Reading == s.Reader.reading()); !st.Comparable {
 		return st
 	}
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
@@ -50,24 +56,42 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	if y.tolerance[low] <= clip*y.wander { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
 		drift = max(drift, mostDrift*2*wanderMargin*y.wander, driftShare*math.Abs(l.Usual))
 	}
-	beyond := func(level float64, side int) bool {
+	// past returns how far a level is outside the other's range, as a share of what is allowed.
+	past := func(level float64, side int) float64 {
 		reach := [2]float64{high: l.Above, low: l.Below}[side]
-		return signs[side]*(level-l.Usual) > reach+max(y.bound, y.harm[side]+y.least, drift)
+		drift := drift
+		if side == low && (s.Reader.Counter || m.config.Bad == Low) && l.Usual > l.Below {
+			drift = min(drift, mostFall*(l.Usual-l.Below))
+		}
+		return (signs[side]*(level-l.Usual) - reach) / max(y.bound, y.harm[side]+y.least, drift)
 	}
+	apart := func(level float64) float64 { return max(past(level, high), past(level, low)) }
 	worse := func(level float64) bool {
-		return slices.ContainsFunc(m.sides, func(side int) bool { return beyond(level, side) })
+		return slices.ContainsFunc(m.sides, func(side int) bool {
+			return past(level, side) > 1 || (&sideTest{reference: y, side: side}).dead(level)
+		})
+	}
+	if unread = unread && !(apart(s.Reader.LastValue) <= 1); b.Age == 0 {
+		st.Away = unread
+		return st
 	}
 	first := b.Level
 	if b.Age < seeds {
 		first = b.Seeds[0]
 	}
-	st.Began, st.Learnt = !beyond(first, high) && !beyond(first, low), b.Age >= seeds && worse(b.Level)
+	st.Began, st.Learnt = apart(first) <= 1, b.Age >= seeds && worse(b.Level)
 	// Errors come in bursts, so one window of them says little.
-	st.Away = worse(b.Last) && (st.Learnt || !y.events && !m.errors())
+	st.Away = unread || st.Learnt || worse(b.Last) && !y.events && !m.errors()
+	st.Fits = !unread && apart(b.Last) <= 0.5
 	return st
 }
 
-func (m *metric) local() bool { return m.quantity == delay || m.role != noRole }
+func (m *metric) local(l Baseline) bool {
+	if m.role != noRole {
+		return m.role != linkState
+	}
+	return m.quantity != decibels && !m.errors() && (m.quantity != usage || l.Reading == asGauge)
+}
 
 // Disown keeps a series' present excursion from teaching what healthy lines do.
 func (d *Detector) Disown(line int, metric string) {
@@ -76,6 +100,31 @@ func (d *Detector) Disown(line int, metric string) {
 	for side := range s.Sides {
 		s.Sides[side].Pending.Spoilt = true
 	}
+}
+
+// Forget drops the baseline of one of a line's metrics.
+func (d *Detector) Forget(line int, metric string) {
+	d.beforeChange()
+	if _, s := d.lookUp(line, metric); s != nil {
+		s.forgetBaseline()
+	}
+}
+
+// Local reports whether the level of a baseline's metric may depend on where it is measured from.
+// It does not for what the line's equipment reports: its link, its signal, its errors and its traffic.
+func (d *Detector) Local(line int, l Baseline) bool {
+	m, _ := d.find(line, l.Metric)
+	return m != nil && m.local(l)
+}
+
+// Suspect puts a series on probation for its last level, as if that had alerted. Nothing is learnt from it while it keeps going there.
+// A young test may not find such short spells yet, and would take them for a habit.
+func (d *Detector) Suspect(line int, metric string) {
+	d.beforeChange()
+	m, s := d.lookUp(line, metric)
+	t := sideTest{series: s, m: m, reference: s.lastReference(m)}
+	t.beginFault(s.Baseline.Last - t.anchor)
+	s.Fault.Probation = probation
 }
 
 // Remember gives a warm baseline what only a longer life could teach it: how far the line
@@ -88,10 +137,7 @@ func (d *Detector) Remember(line int, l Baseline) {
 		b.Rate = inheritedRate(l.Rate, false)
 		b.Rate.catchUp(own)
 	}
-	if m.local() {
-		return
-	}
-	if start := min(max(b.Anchor, least), most); !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
+	if start := min(max(b.Anchor, least), most); !m.local(l) && !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0
 	}
 	for _, edge := range []float64{least, most} { // A return from an improvement is no fault.

@@ -146,8 +146,10 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	if !s.Reader.adopt(m, l.Reading) {
 		return false
 	}
-	own := s.Baseline.Rate
+	was := *s
+	own := was.Baseline.Rate
 	s.forget()
+	s.keepLimit(m, &was)
 	b := baselineFrom(l)
 	if l.Rate > 0 && m.testsRate() {
 		b.Rate = inheritedRate(l.Rate, l.Alerting)
@@ -161,6 +163,19 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 		healthy.Bad = healthy.Samples * float32(min(l.Strays, 1))
 	}
 	return true
+}
+
+// keepLimit gives a series back what it had counted against its limit, and its alert. Neither needs a baseline.
+func (s *series) keepLimit(m *metric, was *series) {
+	if !m.limited() {
+		return
+	}
+	if s.Counts[limit], s.Episode, s.BurstEnd, s.OneProbe = was.Counts[limit], was.Episode, was.BurstEnd, was.OneProbe; m.role != noRole {
+		s.Reach = was.Reach
+	}
+	if was.HeldSince != 0 && !was.Counts[limit].idle() {
+		s.HeldSince, s.P, s.Before, s.Told, s.Value, s.Expected = was.HeldSince, was.P, was.Before, was.Told, was.Value, was.Expected
+	}
 }
 
 // Learning reports whether a line has a baseline that is still warming up, and

@@ -61,8 +61,8 @@ func (c *change) saveReserve(line uint32, reserve Reserve) error {
 	return c.save(reserveKey(c.head.Current.Inventory.Name(line)), reserve)
 }
 
-// distrust keeps, of all that an evacuated committee said of some lines, only which metrics were alerting.
-// That can raise no alert, and end none.
+// distrust keeps, of all that an evacuated committee said of some lines, only the metrics that were alerting.
+// That can raise no alert, and end none unless one of them improves.
 func (c *change) distrust(lines []uint32) error {
 	c.dropReserves(lines)
 	for _, line := range lines {
@@ -76,7 +76,7 @@ func (c *change) distrust(lines []uint32) error {
 		var blame Reserve
 		for _, b := range expected.Baselines {
 			if b.Alerting {
-				blame.Blamed = append(blame.Blamed, b.Metric)
+				blame.Blamed = append(blame.Blamed, b)
 			}
 		}
 		if err := c.saveReserve(line, blame); err != nil {

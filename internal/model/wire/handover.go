@@ -78,8 +78,8 @@ type Expected struct {
 	Well bool `json:"well,omitempty"`
 	// Own says that the asker measured these levels itself, before it lost them. Only a reserve has it.
 	Own bool `json:"own,omitempty"`
-	// Blamed names the metrics that were alerting when their baselines were dropped in an evacuation.
-	Blamed []string `json:"blamed,omitempty"`
+	// Blamed has the metrics that an evacuated committee said were alerting. No line is tested against these.
+	Blamed []Baseline `json:"blamed,omitempty"`
 	// Earlier says that these are the line's reserve, from before its fault. They do not say which metric that is in.
 	Earlier bool `json:"earlier,omitempty"`
 }
