@@ -13,7 +13,4 @@
 We delayed every note by 0.2 to 14 s, to look for a needless deferral. With all reports in, none was deferred. With a dead committee, the set needs a round trip,
 and was published up to 7 s each way. Its late list has 5 s for one after the cutoff, and was published up to 2 s each way. To ask less would be to go without reports that were taken.
 
-On an overloaded machine with windows of 0.5 s, the audit also saw deferrals breed. A set that passes its deadline in the queue is gathered again, which took 2 s there, and so the next one passed its own.
-That is not fixed. To skip the second gathering would bring back [the loss under stalled disks](bug-core-disk-stall-loses-backlog.md).
-
 **Cost.** None of its own.

@@ -75,6 +75,27 @@ func TestABacklogThatHasWaitedStillLetsCollectorsComeBack(t *testing.T) {
 	}
 }
 
+// One commit stalls past the deadline. A collector is dead, and aggregator 3 gets no requests, so each set that is gathered again takes 2 s.
+func TestOneStallDoesNotDeferEveryLaterWindow(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: time.Second}, 0, func(t *testing.T, r *rig) {
+		const windows = 30
+		first := r.window
+		r.trip.Store(uint64(17 * time.Second))
+		r.at(time.Second, func() { r.trip.Store(uint64(100 * ms)) })
+		r.locked(func() { r.lose = func(_, to uint64, n note) bool { return to == 3 && n.Request != nil } })
+		for ; r.window < first+windows; r.window++ {
+			for i := 1; i < seats*committees; i++ {
+				r.send(i/seats, i%seats, 0, normal)
+			}
+		}
+		for r.window = first + 5; r.window < first+windows; r.window++ {
+			if got := r.result(); got.Status != wire.Published || r.window == first+windows-1 && got.took > time.Second {
+				t.Fatalf("window %d is %v after %v", r.window-first, got.Status, got.took)
+			}
+		}
+	})
+}
+
 // The set was gathered without a slow committee, and could not be committed. That committee's reports have come since.
 func TestASetThatCouldNotBeCommittedTakesTheReportsThatCameMeanwhile(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {

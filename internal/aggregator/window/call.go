@@ -144,7 +144,7 @@ func (t *tally) lastCall(m moment) time.Time {
 	if t.phase == open {
 		return t.cutoff(m)
 	}
-	if t.notePace(m); m.pastDeadline {
+	if t.notePace(m); m.inBacklog {
 		return t.cutoff(m)
 	}
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
@@ -188,7 +188,7 @@ func (m moment) beyond(reached time.Time) time.Time {
 // They come in waves, so a lull says nothing. A set that can still be published goes by the turnout,
 // which liars are too few to hold down. Any other has nothing to gain by going without a report.
 func (t *tally) recoveredAt(m moment) time.Time {
-	if m.pastDeadline {
+	if m.inBacklog {
 		return t.cutoff(m)
 	}
 	return earlier(m.recovered, m.beyond(t.turnedOutAt))

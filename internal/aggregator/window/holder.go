@@ -80,8 +80,8 @@ type moment struct {
 	waited time.Duration
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
-	// decided says that the window's set is committed, and pastDeadline that it is too late to be published.
-	decided, pastDeadline bool
+	// decided says that the window's set is committed, and inBacklog that it has no reason left to hurry.
+	decided, inBacklog bool
 	// finalBefore is the last window that was final a cutoff ago. Only the leader knows it.
 	finalBefore int64
 	// silent reports whether an aggregator has missed its heartbeats.

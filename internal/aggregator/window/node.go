@@ -272,9 +272,12 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		if own := closed.Add(wire.Cutoff); window == head.Decided()+1 && own.After(resumed) && own.Before(recovered) {
 			recovered = own
 		}
+		// Those behind an overdue set join the backlog at their cutoff. If each did at its deadline, its wait would make the next overdue.
+		start := later(closed, resumed)
+		inBacklog := now.Sub(closed) > wire.Deadline || now.Sub(start) >= wire.Cutoff && now.Sub(head.Schedule.Close(head.Decided()+1)) > wire.Deadline
 		return moment{
-			now: now, start: later(closed, resumed), recovered: recovered, waited: waited, lostAt: lostAt,
-			decided: decided, pastDeadline: now.Sub(closed) > wire.Deadline, silent: func(id uint64) bool { return silent[id] },
+			now: now, start: start, recovered: recovered, waited: waited, lostAt: lostAt,
+			decided: decided, inBacklog: inBacklog, silent: func(id uint64) bool { return silent[id] },
 		}
 	}
 }

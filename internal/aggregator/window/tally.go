@@ -231,10 +231,10 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 }
 
 // resume takes back the end of a phase if its outcome could not be committed while the reasons
-// for it held: there has been an outage since, or a set that was in a hurry has missed its deadline.
+// for it held: there has been an outage since, or a set that was in a hurry has become part of a backlog.
 func (t *tally) resume(m moment) {
 	outage := m.start.After(t.ended.now)
-	if t.phase == gathered && (outage || m.pastDeadline && !t.ended.pastDeadline) || t.phase == finished && outage {
+	if t.phase == gathered && (outage || m.inBacklog && !t.ended.inBacklog) || t.phase == finished && outage {
 		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
 	}
 }
@@ -261,7 +261,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
 			better = majority(held, c.counted) && !c.covers(held)
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
-		case m.pastDeadline:
+		case m.inBacklog:
 			if c.merged != 0 && held != c.counted && m.now.Before(lastCall) {
 				continue
 			}
