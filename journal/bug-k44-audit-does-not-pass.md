@@ -48,7 +48,7 @@ All were on a shared machine of 32 cores. **`audit all` did not pass in either r
 - **Mutants.** Both runs caught 13. `false-label` no longer compiled, although its patch still fitted. It is mended, and was then caught by 24 wrong answers. `TestEachMutantCompiles` fails without that.
 - **Slow commits.** The 138 all closed within one minute, in which commits took 0.3 to 0.7 s where they had taken 0.05 s. These clusters have a window every 0.5 s, and each needs a commit.
 - **A backlog that delays those behind it.** In `late-epoch` commits were quick, and several windows in turn were ranked 17.0 s after their close. We think that a queued set which lacks a report passes its deadline, and then waits 2 s more.
-  That takes the next past theirs, if windows are shorter than 2 s. This is read from the log and the code, and was not reproduced. `members` was not explained.
+  That takes the next past theirs, if windows are shorter than 2 s. It was later [reproduced and fixed](bug-one-stall-defers-every-window.md). `members` was not explained.
 - **`not-blinded`** was the checker's error. A revoked collector keeps its seat and is told of no new epoch, so the checker had not counted it as a seat without a verdict. It does now.
 - **Seed 412004.** Three collectors that the script had kept silent for 80 s had not heard of an epoch 27 s after its activation. Their first owner had lost power meanwhile, so their idle links were probably dead. They reported again 10 s later.
-- **Seed 440031.** A set now waits up to 5 s for a committee that has just lost all its owners, and the rule allows 3 s. The rule was not changed.
+- **Seed 440031.** A set then waited up to 5 s for a committee that had just lost all its owners, and the rule allows 3 s. The wait was cut to fit.
