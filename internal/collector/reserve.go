@@ -181,7 +181,11 @@ func (c *Collector) compare(window int64) {
 		return
 	}
 	news := c.news()
-	for name, k := range c.comparisons {
+	for _, name := range c.lineTable.lines { // In order, since each line counts towards the fit that the next one goes by.
+		k := c.comparisons[name]
+		if k == nil {
+			continue
+		}
 		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return c.compareMetric(window, name, m, news) })
 		if k.windows++; k.answered && len(k.metrics) == 0 {
 			delete(c.comparisons, name)
