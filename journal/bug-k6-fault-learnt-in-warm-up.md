@@ -41,4 +41,4 @@ Each aggregator asks up to 8 committees a window about 64 lines, and commits wha
 In `demo --lines 100000 --collectors 630 --per-line 21 --window 1s --windows 60 --attack mixed`, three runs each on an idle machine, the median stayed at about 92 ms.
 The p99 went from 99, 94 and 96 ms to 214, 216 and 103 ms, and an aggregator's folder from 36 to 45 MB to 56 to 59 MB. Processor time did not clearly change.
 
-**What is left.** A line has no reserve until a round has reached it, after it was first learnt or accepted. A delay that rose before any new collector measured the line cannot be told from a longer way to it.
+**What is left.** A line has no reserve until a round has reached it, after it was first learnt or accepted. A delay that rose before any new collector measured the line cannot be told from a longer way to it. `TestKnownIssueAFaultIsLearntIfNoReserveOfItsLineCounts` shows both.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -40,4 +41,17 @@ func TestKnownIssueAMovedLineThatAloneIsFurtherAwayAlertsAfterItsRepair(t *testi
 		got := story(heirOf(t, old, nil).feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 40.5}), 3)
 		knownbug.Shows(t, strings.HasSuffix(got, "AAAAAAAAAA"), "a repaired line that is 30 ms further from its new collector reads %s", got)
 	})
+}
+
+// The old collectors are gone, and nothing tells a rise from a longer way to the line. A line with no reserve is no better off.
+func TestKnownIssueAFaultIsLearntIfNoReserveOfItsLineCounts(t *testing.T) {
+	for name, reserve := range map[string][]wire.Baseline{"another's delay": {{Metric: "rtt_ms", Usual: 10.5, Noise: 0.02}}, "none": nil} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchKeeping(t, "", wire.Expected{Baselines: reserve})
+				got := story(b.feedLevels(60, levels{"rtt_ms": 10.5}, levels{"rtt_ms": 200.5}), 3)
+				knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a line whose delay rose from 10 ms to 200 reads %s", got)
+			})
+		})
+	}
 }
