@@ -6,11 +6,10 @@ Found by the project's own trials.
 
 **Cause.** A series that only rises is read as a counter, and any fall as its restart.
 
-**Fix.** Two things can show that it is a gauge. One is a name such as `registered_onts`. The other is a fall that no restart explains:
-it ends far above all that the series has ever gained. The level before that fall becomes its baseline (`fellPartWay`).
+**Fix.** A name such as `registered_onts` now shows that it is a gauge.
 
-**Test.** `TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind`.
+**Test.** `TestAGaugeThatHasOnlyRisenAlertsIfItsNameShowsItsKind`.
 
-**Cost.** A nearly idle counter with no counter's name alerts if its device goes back to a total that it had saved.
+**What failed.** A fall that ended far above all that the series had ever gained was also taken to show it. `lab/trial` then found healthy counters of bursty errors that alerted for good (story `any-kind`, seed 123). That rule was undone.
 
-**Still open.** Under an unknown name, a fall to zero is sample for sample an idle counter's restart: `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen`, which now uses such a name.
+**Still open.** Under an unknown name, a fall looks like a counter's restart: `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen`, which now uses such a name.

@@ -1,7 +1,5 @@
 package detect
 
-import "slices"
-
 const (
 	// A series' own rises and falls decide its kind from enoughMoves on. Both are halved at mostMoves.
 	enoughMoves = 8
@@ -165,29 +163,4 @@ func (r *reader) read(values []float64, samples []sample, at moment, young bool)
 		return values[:0]
 	}
 	return append(values[:0], sum/float64(len(values))) // Only a whole window tells a cached counter's rate.
-}
-
-// A series that is a counter only because it has risen, and has hardly done so, may be a gauge. Hardly is by under hardlyShare of its value.
-const hardlyShare = 0.1
-
-// fellPartWay reports whether such a series has fallen to where no restart would leave it: far above all that it has ever gained.
-func (s *series) fellPartWay(m *metric, samples []sample) bool {
-	r := &s.Reader
-	gained := r.LastValue - r.FirstValue
-	if !r.Counter || m.counterName || m.config.Kind == Counter || r.Falls > 0 || s.Baseline.Age < WarmUp || r.LastTime == 0 ||
-		gained < 0 || gained >= hardlyShare*r.LastValue || r.LastValue >= wrapsFrom {
-		return false
-	}
-	return !slices.ContainsFunc(samples[len(samples)/2:], func(one sample) bool {
-		return noReading(one.value) || one.value <= 2*gained || one.value >= r.FirstValue-m.tolerance(r.LastValue)
-	})
-}
-
-// becomeFallenGauge gives a series that fell part of the way the level that it fell from.
-func (s *series) becomeFallenGauge() {
-	r, age := &s.Reader, s.Baseline.Age
-	s.forgetBaseline()
-	r.Counter, r.Rises, r.Falls, r.Streak = false, 0, mostMoves, 0
-	level := r.LastValue
-	s.Baseline = baseline{Level: level, Anchor: level, Least: level, Most: level, Last: level, Age: age}
 }

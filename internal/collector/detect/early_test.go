@@ -34,8 +34,8 @@ func TestALineThatSettlesInItsWarmUpIsHealthy(t *testing.T) {
 	}
 }
 
-func TestAGaugeThatHasOnlyRisenAlertsIfItsNameOrItsFallShowsItsKind(t *testing.T) {
-	for name, fallen := range map[string]float64{"registered_onts": 0, "entries": 300} {
+func TestAGaugeThatHasOnlyRisenAlertsIfItsNameShowsItsKind(t *testing.T) {
+	for name, fallen := range map[string]float64{"registered_onts": 0, "online_subscribers": 300} {
 		b := newBench(t, 20, Config{})
 		b.metric = name
 		rising := polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })

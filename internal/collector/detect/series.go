@@ -79,9 +79,6 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
-	if s.fellPartWay(m, samples) {
-		s.becomeFallenGauge()
-	}
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
 	}
