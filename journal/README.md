@@ -18,7 +18,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md) |
 | Cost and size | [a calm window](idle-cost.md), [memory](aggregator-memory.md), [starts and more lines](starts.md) |
 | Testing | [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [their last breaks](simulator-breaks.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [its excuses](audit-excuses.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md) |
-| The project | [the first baseline](baseline.md), [the published figures](figures.md), [folders and names](layout.md), [the manual](manual.md), [its caveats](caveats.md) |
+| The project | [the first baseline](baseline.md), [the published figures](figures.md), [folders and names](layout.md), [the manual](manual.md), [its caveats](caveats.md), [the promises that were weakened](weakened-promises.md) |
 
 ## Replaced by later entries
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -302,19 +303,38 @@ func TestAFloodDoesNotBlindLearnersThatMeasureAsTheReserveSays(t *testing.T) {
 // The learner's links give verdicts, so these lines are not blind when they fall.
 func TestAFaultThatBeginsInALearnersWarmUpIsNotHiddenForGood(t *testing.T) {
 	onPlot(t, 5, 1, true, always(hides), func(p *plot) {
-		p.skip(detect.WarmUp + 8)
-		learners := p.honest[:2]
-		p.stops[learners[0]]()
-		p.stops[learners[1]]()
-		p.dropReserves(lineNames(0, plotLines))
-		p.start(learners[0])
-		p.skip(1)
-		p.start(learners[1])
-		p.skip(2)
-		p.levels.Store("line-1", 15.0)
+		p.failInTheWarmUpOfTwoLearners()
 		p.skip(askAgain + 3)
 		p.neverHealthy(60, "line-1")
 		p.stops[p.honest[2]]() // The death of the only witness is no repair.
 		p.neverHealthy(30, "line-1")
+	})
+}
+
+// failInTheWarmUpOfTwoLearners wipes two honest collectors of a committee with no reserves, and then makes line-1 faulty.
+func (p *plot) failInTheWarmUpOfTwoLearners() {
+	p.skip(detect.WarmUp + 8)
+	learners := p.honest[:2]
+	p.stops[learners[0]]()
+	p.stops[learners[1]]()
+	p.dropReserves(lineNames(0, plotLines))
+	p.start(learners[0])
+	p.skip(1)
+	p.start(learners[1])
+	p.skip(2)
+	p.levels.Store("line-1", 15.0)
+}
+
+func TestKnownIssueAFaultThatLiarsHideInALearnersWarmUpReadsHealthyAtFirst(t *testing.T) {
+	onPlot(t, 5, 1, true, always(hides), func(p *plot) {
+		p.failInTheWarmUpOfTwoLearners()
+		p.skip(1) // The fault began in this window.
+		healthy := 0
+		for range askAgain + 2 {
+			if alerts, blind := p.next(); !slices.Contains(slices.Concat(alerts, blind), "line-1") {
+				healthy++
+			}
+		}
+		knownbug.Shows(p.t, healthy > 0, "%d windows read healthy", healthy)
 	})
 }
