@@ -138,6 +138,7 @@ func open(config Config) (*Server, error) {
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
+	keepCall.Serve(s.mesh, func(ctx context.Context, _ keeping) (keeping, error) { return keeping{}, s.raftLog.Keep(ctx) })
 	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead}
 	if s.PaceGarbage {
 		s.chores = append(s.chores, s.paceGarbage)

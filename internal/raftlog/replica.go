@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,8 +16,8 @@ import (
 )
 
 // replica drives a core.Node on one store. One goroutine owns the node, and
-// never waits for a disk, a peer or the machine. Three more write, sync and
-// apply the log. All that they have to tell the node is posted to the first.
+// never waits for a disk, a peer or the machine. Four more write, sync and
+// apply the log, and sync what is applied. All that they have to tell the node is posted to the first.
 type replica struct {
 	raftLog *Log
 	store   *store
@@ -34,6 +35,9 @@ type replica struct {
 	writes *queue[core.Write]
 	syncs  *queue[core.Write]
 	steps  *queue[core.Step]
+	// keeps wait for the applied state to be synced. keepSoon adds one.
+	keeps    *queue[chan<- outcome]
+	keepSoon *time.Timer
 	// staged installs the state that was last fetched.
 	staged atomic.Pointer[pebble.Batch]
 
@@ -63,7 +67,7 @@ func newReplica(l *Log, s *store) (*replica, error) {
 	r := &replica{
 		raftLog: l, store: s, log: l.cfg.Logger, head: stored.Head,
 		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
-		proposals: map[uint64]proposal{},
+		keeps: newQueue[chan<- outcome](), proposals: map[uint64]proposal{},
 	}
 	// During a repair the machine keeps what it holds until a copy is installed.
 	if l.replica.Load() == nil {
@@ -95,6 +99,9 @@ func (r *replica) loadMachine() error {
 // run drives the node until ctx ends or the replica fails, and closes the store.
 func (r *replica) run(ctx context.Context) error {
 	defer context.AfterFunc(r.store.fs.failed, func() { r.stop(context.Cause(r.store.fs.failed)) })()
+	r.keepSoon = time.AfterFunc(keepAfter, func() { r.keepNow(make(chan outcome, 1)) })
+	r.keepSoon.Stop()
+	r.work(func() error { return r.keeps.consume(r.life, r.keep) })
 	r.work(func() error { return r.writes.consume(r.life, r.write) })
 	r.work(func() error { return r.syncs.consume(r.life, r.sync) })
 	r.work(func() error { return r.steps.consume(r.life, r.apply) })

@@ -37,6 +37,7 @@ func (r *replica) write(writes []core.Write) error {
 // sync makes writes durable, with one sync at most. Votes and acknowledgements wait for it.
 func (r *replica) sync(writes []core.Write) error {
 	if slices.ContainsFunc(writes, func(w core.Write) bool { return w.Sync }) {
+		r.keepSoon.Stop()
 		if err := r.store.sync(); err != nil {
 			return err
 		}
@@ -74,6 +75,7 @@ func (r *replica) apply(steps []core.Step) error {
 		if err != nil {
 			return fmt.Errorf("apply entry %d: %w", step.Index, err)
 		}
+		r.keepSoon.Reset(keepAfter)
 		r.post(func() { r.applied(step, o) })
 	}
 	return nil

@@ -117,7 +117,11 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	if c.Method == http.MethodPost {
-		return s.runChange(r, c)
+		answer, err := s.runChange(r, c)
+		if err == nil && r.need == fresh {
+			s.Cluster.Keep(c.Context())
+		}
+		return answer, err
 	}
 	if r.need == fresh {
 		if err := s.freshen(c); err != nil {

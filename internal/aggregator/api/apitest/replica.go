@@ -167,6 +167,9 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 // SaveRevocations implements api.Cluster. These replicas are never restored.
 func (r *Replica) SaveRevocations(context.Context) error { return nil }
 
+// Keep implements api.Cluster.
+func (*Replica) Keep(context.Context) {}
+
 // Now implements api.Cluster.
 func (r *Replica) Now() time.Time { return r.cluster.Now() }
 

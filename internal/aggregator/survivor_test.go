@@ -1,0 +1,94 @@
+package aggregator_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func declareAlone(c *simcluster.Cluster, index int) {
+	alone := filepath.Join(folder.AggregatorDir(c.Dir, index), "alone")
+	must.Do(errors.Join(os.WriteFile(alone, nil, 0o600), os.Chtimes(alone, time.Now(), time.Now())))
+}
+
+// restoreFromSurvivor cuts all power at once, and restores the cluster from one disk.
+func restoreFromSurvivor(t *testing.T, c *simcluster.Cluster, index int) {
+	for _, a := range c.Aggregators {
+		a.PowerOff()
+		a.SetSyncTime(0)
+	}
+	survivor := c.Aggregators[index]
+	survivor.Start()
+	declareAlone(c, index)
+	time.Sleep(3 * time.Second)
+	var backup bytes.Buffer
+	must.Get(c.Operator(index).Backup(t.Context(), &backup, true))
+	wipe(c.Aggregators)
+	must.Do(survivor.Restore(backup.Bytes()))
+	start(c.Aggregators)
+	c.Await("the cluster to be whole", c.Whole)
+	time.Sleep(5 * time.Second)
+}
+
+var works = client.SilenceRequest{Everything: true, Seconds: 3600, Reason: "works"}
+
+func TestAnySurvivorHasTheChangeThatWasJustConfirmed(t *testing.T) {
+	for after, role := range []string{"the leader", "the one that answered", "a third"} {
+		for _, syncTime := range []time.Duration{0, 100 * time.Millisecond} {
+			t.Run(fmt.Sprint(role, ", syncing in ", syncTime), func(t *testing.T) {
+				simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+					leader := c.Leader()
+					survivor := (leader + after) % 3
+					c.Aggregators[survivor].SetSyncTime(syncTime)
+					added := must.Get(c.Operator((leader+1)%3).AddSilence(t.Context(), works))
+					restoreFromSurvivor(t, c, survivor)
+					for silence, err := range c.Operator().Silences(t.Context(), false) {
+						if must.Do(err); silence.ID == added.ID {
+							return
+						}
+					}
+					t.Error("the silence is gone")
+				})
+			})
+		}
+	}
+}
+
+func TestASurvivorHasTheWindowThatItServedAMomentAgo(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty())
+		time.Sleep(time.Minute)
+		reader := c.Operator(0)
+		read := must.Get(reader.Await(t.Context(), must.Get(reader.Latest(t.Context())).Number+1, time.Minute))
+		time.Sleep(50 * time.Millisecond)
+		restoreFromSurvivor(t, c, 0)
+		if again, err := c.Operator().Await(t.Context(), read.Number, time.Second); err != nil || again.Digest != read.Digest {
+			t.Errorf("window %d has changed, or is gone: %v", read.Number, err)
+		}
+	})
+}
+
+func TestAVoterThatHangsDelaysChangesOnlyAtFirst(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		leader := c.Leader()
+		defer c.Aggregators[(leader+1)%3].Freeze()()
+		for _, limit := range []time.Duration{1200 * time.Millisecond, 200 * time.Millisecond} {
+			began := time.Now()
+			must.Get(c.Operator(leader).AddSilence(t.Context(), works))
+			if took := time.Since(began); took > limit {
+				t.Errorf("a change took %v, and should take under %v", took, limit)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
