@@ -22,7 +22,6 @@ The tester of the clients showed the same with a recovering node that then died 
 **A third.** The same tester found that one old line, coming back late, made the flapping incident absorb a new one that had just paged. The pager got "resolved" for a dead port.
 The first fix had let it merge in any window in which one of its own lines came back. That exception is gone: `TestANewOutageNeverMergesIntoAFlap`.
 
-**Limits.** With polls 30 windows apart, a wide relapse pages under a new number, as it did before: `TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain`.
-Its first window shows 3% of the old lines, scattered. So do modems that are switched off after a storm, and those must not revive it. Of the two errors, a second page for a real outage is the smaller.
+**Limits.** With polls 30 windows apart, a wide relapse still paged under a new number. That has [its own entry](bug-wide-relapse-pages-again.md).
 
 **Ruled out.** A port of weak, slowly polled faults was suspected to vanish in a summary. It pages in all 15 cases of `TestAWeakPortPagesBesideASummary`, before this fix too.

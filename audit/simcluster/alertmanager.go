@@ -123,6 +123,13 @@ func (m *Alertmanager) inForce() map[string]silence {
 	return m.silences
 }
 
+// Restart makes it forget its alerts, as a real one does.
+func (m *Alertmanager) Restart() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.alerts)
+}
+
 // Firing returns the alerts that have not ended, in the order of their labels.
 func (m *Alertmanager) Firing() []Alert {
 	m.mu.Lock()

@@ -104,7 +104,7 @@ func (p *pass) follow(ctx context.Context) error {
 		if err := p.yield(ctx); err != nil {
 			return err
 		}
-		if window, err = p.skipAbandoned(window); err != nil {
+		if window, err = p.skipAbandoned(p.skipLost(window)); err != nil {
 			return err
 		}
 		if err := p.step(ctx, window); err != nil {
@@ -116,6 +116,16 @@ func (p *pass) follow(ctx context.Context) error {
 // abandoned reports whether a window says only that the cluster was out.
 func abandoned(w wire.Summary) bool {
 	return w.Status == wire.Deferred && w.AllBlind && w.AlertLines == 0
+}
+
+// skipLost returns a window, or the last of those that a restore lost with it. An old backup leaves very many.
+func (p *pass) skipLost(window int64) int64 {
+	for _, lost := range p.Store.Head().Lost {
+		if lost.From <= window && window < lost.Through {
+			return lost.Through
+		}
+	}
+	return window
 }
 
 // skipAbandoned returns the next window to take, from one on. Once the Tracker remembers

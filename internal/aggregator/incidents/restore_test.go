@@ -1,6 +1,7 @@
 package incidents_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,25 @@ func TestARestoreIssuesNoNumberTwice(t *testing.T) {
 			if news := must.Get(c.Events(seen, 10)); len(news) == 0 || news[0].Incident <= lost {
 				t.Fatalf("round %d: after event %d and incident %d, a new fault gave %+v", round, seen, lost, news)
 			}
+		}
+	})
+}
+
+func TestTheWindowsThatAnOldBackupLosesAreNotGoneThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, turns := incidentstest.New(t), 0
+		c.Runner.Yield = func(context.Context) error {
+			turns++
+			return nil
+		}
+		c.Play(3)
+		time.Sleep(24 * time.Hour)
+		c.Must(t, &state.Restore{}, &state.Resume{Through: incidentstest.Schedule.At(time.Now()), NowMS: time.Now().UnixMilli()})
+		stop := c.Lead()
+		c.Play(1, 9000)
+		stop()
+		if news := must.Get(c.Events(0, 10)); len(news) != 1 || turns > 20 {
+			t.Errorf("after %d turns, a new fault gave %+v", turns, news)
 		}
 	})
 }

@@ -64,6 +64,8 @@ type snapshot struct {
 	console string
 	taken   map[incident.ID]bool // the incidents whose pages should stop
 	now     time.Time
+
+	unconfirmed map[incident.ID]bool
 }
 
 // bulletin returns what Alertmanager should know of the incidents.
@@ -72,17 +74,18 @@ func (s *snapshot) bulletin(incidents []incident.Incident) bulletin {
 	slices.SortFunc(incidents, func(a, b incident.Incident) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(b.ID, a.ID))
 	})
-	b, known := bulletin{now: s.now}, map[labels]bool{}
+	b, known := bulletin{now: s.now, unconfirmed: map[labels]bool{}}, map[labels]bool{}
 	for _, i := range incidents {
 		for _, a := range s.alerts(&i) {
 			switch {
 			case known[a.Labels] || s.now.Sub(a.EndsAt) > lifetime:
 			case !a.EndsAt.After(s.now):
 				b.ended = append(b.ended, a)
-			case s.taken[i.ID]:
-				b.firing, b.taken = append(b.firing, a), append(b.taken, a)
 			default:
-				b.firing = append(b.firing, a)
+				b.firing, b.unconfirmed[a.Labels] = append(b.firing, a), s.unconfirmed[i.ID]
+				if s.taken[i.ID] {
+					b.taken = append(b.taken, a)
+				}
 			}
 			known[a.Labels] = true
 		}

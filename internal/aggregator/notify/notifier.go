@@ -83,9 +83,14 @@ type version struct {
 	event uint64
 	// A line can join an incident with no event, and so take it out of the silences that are in force.
 	tracked int64
+	// Just after a restore, any window may confirm an incident.
+	latest int64
 }
 
 func (n *Notifier) version() (v version, err error) {
+	if head := n.Store.Head(); confirming(head, head.Last) {
+		v.latest = head.Latest
+	}
 	silences, err := n.Store.Silences()
 	if err == nil && len(incident.InForce(silences, n.Now())) > 0 {
 		v.tracked, err = n.Store.Tracked()
@@ -125,6 +130,7 @@ func (n *Notifier) read(ctx context.Context) (_ bulletin, next time.Duration, er
 	if err == nil {
 		s.taken, err = n.taken(incidents)
 	}
+	s.unconfirmed = n.unconfirmed(incidents)
 	return s.bulletin(incidents), untilChange(silences, s.now, resend), err
 }
 

@@ -24,6 +24,8 @@ type bulletin struct {
 	ended []alert
 	// taken are the firing alerts that someone has acknowledged.
 	taken []alert
+	// unconfirmed are the firing alerts that a restore brought back, and that are not to be raised anew.
+	unconfirmed map[labels]bool
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
@@ -103,7 +105,7 @@ func (r *receiver) deliver(ctx context.Context, b bulletin) error {
 		return r.raise(ctx, b)
 	}
 	prompt := r.silence(ctx, b) // First, since an Alertmanager that has restarted notifies at once.
-	sendErr := r.send(ctx, b.firing)
+	sendErr := r.send(ctx, b.confirmed())
 	if sendErr != nil && !invalid(sendErr) {
 		return sendErr
 	}

@@ -1,10 +1,10 @@
 package incident_test
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAYoungIncidentOutlivesTheWindowsThatARestoreLoses(t *testing.T) {
@@ -58,13 +58,37 @@ func TestTheLinesOfAFlapStayInTheirIncident(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAWideOutageThatRelapsesOnSlowPollsPagesAgain(t *testing.T) {
-	s, lines := newSmallCarrier(t), span(0, 3*node)
-	s.play(150, seen{clear: lines})
-	s.play(8, seen{})
-	s.expect("fault recovering critical region region-0 0")
-	paged := s.pagesFor(lines, 30, func() seen { return seen{} })
-	knownbug.Shows(t, paged, "the incidents are %q", s.titles())
+func TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore(t *testing.T) {
+	for name, storm := range storms {
+		for seed := range uint64(4) {
+			s, lines := newSmallCarrier(t), slices.Clone(storm)
+			s.play(150, seen{clear: lines})
+			s.play(8, seen{})
+			before := len(s.saved)
+			if seed > 0 { // The lines are polled in any order.
+				rand.New(rand.NewPCG(seed, 1)).Shuffle(len(lines), reflect.Swapper(lines))
+			}
+			if s.pagesFor(lines, 30, func() seen { return seen{} }) || len(s.saved) != before || s.saved[0].Lines != len(lines) {
+				t.Errorf("%s, seed %d: the incidents are %q", name, seed, s.titles())
+			}
+		}
+	}
+}
+
+func TestTenSlowlyPolledLinesPageWithinAnOldOutage(t *testing.T) {
+	for _, size := range []int{10, 11, 12} {
+		for _, lines := range []int{node / 2, 3 * node} {
+			s, now := newSmallCarrier(t), seen{clear: span(0, lines)}
+			s.play(150, now)
+			for window := range 30 {
+				now.clear = span(0, lines+1+window*(size-1)/29)
+				s.play(1, now)
+			}
+			if holder := s.holder(uint32(lines)); holder.ID == 1 || !holder.Paging() {
+				t.Errorf("%d lines beside %d: %q", size, lines, s.titles())
+			}
+		}
+	}
 }
 
 func TestAnOutageThatBeginsAsOldLinesComeBackPages(t *testing.T) {
@@ -78,7 +102,7 @@ func TestAnOutageThatBeginsAsOldLinesComeBackPages(t *testing.T) {
 				polled, window = append(polled, every(poll, window%poll, len(old)/poll)...), window+1
 				return seen{clear: polled}
 			})
-			if !paged || s.holder(0).ID != 1 && poll < 30 { // See the known issue above.
+			if !paged || s.holder(0).ID != 1 {
 				t.Errorf("%d old lines and %d new, polled every %d windows: %q", len(old), len(dead), poll, s.titles())
 			}
 		}
@@ -174,6 +198,18 @@ func TestAFlapHidesNoOutageOfLinesThatWereOnlyBlind(t *testing.T) {
 		}
 		if !s.pagesFor(span(node/2, port), 1, func() seen { return old }) {
 			t.Errorf("together %v: %q", together, s.titles())
+		}
+	}
+}
+
+func TestPartOfAStormThatFailsAgainPages(t *testing.T) {
+	for _, size := range []int{port, node, smallRegion} {
+		for _, poll := range []int{1, 6, 15, 30} {
+			s := newSmallCarrier(t)
+			s.play(40, seen{clear: span(0, smallCarrier)})
+			if s.play(8, seen{}); !s.pagesFor(span(0, size), poll, func() seen { return seen{} }) {
+				t.Errorf("%d lines, polled every %d windows: %q", size, poll, s.titles())
+			}
 		}
 	}
 }

@@ -21,6 +21,9 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 			strays += trace.alerts.last(recent).count()
 		}
 	}
+	if kind == Fault {
+		fresh = t.revive(fresh)
+	}
 	if fresh = t.rejoin(kind, fresh); len(fresh) == 0 {
 		return
 	}

@@ -12,7 +12,11 @@ import (
 
 // mostlyOver reports whether under a quarter is left of a storm.
 func (t *Tracker) mostlyOver(c *tracked) bool {
-	return c.Kind == Fault && c.Scope.site().tier > tierPort && c.Peak >= stormLines && !dominant(c.Lines, c.Peak)
+	return c.storm() && !dominant(c.Lines, c.Peak) && !t.comingBack(c)
+}
+
+func (c *tracked) storm() bool {
+	return c.Kind == Fault && c.Scope.site().tier > tierPort && c.Peak >= stormLines
 }
 
 // handsOverFaults reports whether an incident's faulty lines should have other

@@ -113,15 +113,16 @@ func (t *trace) onset() int { return bits.Len32(uint32(t.alerts)) - 1 }
 func (h *history) onsetIn(line *trace) int64 { return h.windows[max(0, line.onset())] }
 
 // wellBefore reports whether a line was seen to be well before its onset. Otherwise its fault may be an old one that was out of sight.
-// Blindness is enough if its incident has had it only as blind.
+// Blindness is enough if its incident has had it only as blind. Of the oldest onsets, what little is remembered must do.
 func (h *history) wellBefore(line *trace, orBlind bool) bool {
 	since := line.onset() + 1
 	unseen := h.deferred >> since
 	if !orBlind {
 		unseen |= line.blind >> (since - h.deferred.last(since).count())
 	}
-	for shift := 0; since+shift+recent <= Memory; shift++ {
-		if (unseen >> shift).last(recent) == 0 {
+	enough := max(2, min(recent, Memory-since))
+	for shift := 0; since+shift+enough <= Memory; shift++ {
+		if (unseen >> shift).last(enough) == 0 {
 			return true
 		}
 	}
