@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -33,7 +34,8 @@ type changeFlags struct {
 // submit sends a change, prints its plan, and makes the folders of its new collectors.
 func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request client.ChangeRequest) error {
 	home, homeErr := f.Cluster.home()
-	if homeErr != nil && !f.DryRun && (request.Collectors != nil || request.Enrol != nil) {
+	enrols := !f.DryRun && (request.Collectors != nil || request.Enrol != nil)
+	if homeErr != nil && enrols {
 		return homeErr
 	}
 	cluster, err := f.Cluster.connect(identity.Operator, logger)
@@ -41,7 +43,12 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		return err
 	}
 	request.DryRun, request.AcceptRisks, request.WarmUpMS = f.DryRun, f.AcceptRisks, f.WarmUp.Milliseconds()
-	plan, err := cluster.Change(ctx, request)
+	var plan client.ChangePlan
+	if enrols {
+		plan, err = enrol(ctx, home, cluster, request)
+	} else {
+		plan, err = cluster.Change(ctx, request)
+	}
 	if errors.Is(err, client.ErrConflict) {
 		return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead)", err)
 	} else if err != nil {
@@ -56,15 +63,37 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		return err
 	}
 	if len(plan.Enrolled) > 0 {
-		if err := home.WriteCollectors(plan.Enrolled); err != nil {
-			return fmt.Errorf("the change is staged, but a folder was not made (`quorvet admin renew --collector NAME` makes it): %w", err)
-		}
 		fmt.Fprintf(os.Stderr, "Start each new collector now, with its feed: quorvet collector %s\n", folder.CollectorDir(home.Dir, plan.Enrolled[0]))
 	}
 	if !f.Wait {
 		return nil
 	}
 	return awaitChanges(ctx, cluster)
+}
+
+// enrol makes the folders of a change's new collectors before it sends the change.
+// If the answer were lost, a repeat would find them enrolled, and could not tell them from the old.
+func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, request client.ChangeRequest) (client.ChangePlan, error) {
+	trial := request
+	trial.DryRun = true
+	expected, err := cluster.Change(ctx, trial)
+	if err != nil {
+		return expected, err
+	}
+	undo, err := home.PrepareCollectors(expected.Enrolled)
+	if err != nil {
+		return expected, errors.Join(err, undo())
+	}
+	plan, err := cluster.Change(ctx, request)
+	if _, refused := errors.AsType[*client.Error](err); refused && !errors.Is(err, client.ErrUncertain) || errors.Is(err, client.ErrUnavailable) {
+		return plan, errors.Join(err, undo())
+	} else if err != nil || slices.Equal(plan.Enrolled, expected.Enrolled) {
+		return plan, err
+	}
+	if err := home.WriteCollectors(plan.Enrolled); err != nil { // Another change came in between.
+		return plan, fmt.Errorf("the change is staged, but a folder was not made (`quorvet admin renew --collector NAME` makes it): %w", err)
+	}
+	return plan, nil
 }
 
 // awaitChanges tells standard error whenever the progress reads differently.

@@ -127,6 +127,20 @@ func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, e
 // WriteCollectors makes or renews the folders of the named collectors.
 func (o *Operator) WriteCollectors(names []string) error { return o.writeCollectors(names, nil) }
 
+// PrepareCollectors is WriteCollectors for a change that may yet be refused. Even after an error, undo removes the folders that are new.
+func (o *Operator) PrepareCollectors(names []string) (undo func() error, err error) {
+	made := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, err := os.Lstat(CollectorDir(o.Dir, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+	return func() (err error) {
+		for _, name := range made {
+			err = errors.Join(err, os.RemoveAll(CollectorDir(o.Dir, name)))
+		}
+		return err
+	}, o.WriteCollectors(names)
+}
+
 // writeCollectors also takes each one's Cluster.First, by name.
 func (o *Operator) writeCollectors(names []string, first map[string]string) error {
 	var group errgroup.Group
