@@ -160,6 +160,7 @@ type revokeTokenCommand struct {
 	Name    string       `arg:"" help:"The token's name. Those that init made are named reader and operator."`
 	Cluster clusterFlags `embed:""`
 	Reason  string       `placeholder:"TEXT" help:"Why, for the record."`
+	Yes     bool         `short:"y" help:"Go ahead even if the folder has no record of that name."`
 }
 
 func (revokeTokenCommand) Help() string {
@@ -169,20 +170,39 @@ func (revokeTokenCommand) Help() string {
 }
 
 func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	home, cluster, err := c.Cluster.connectAtHome(logger)
+	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
 		return err
 	}
-	holder, err := home.TokenHolder(c.Name)
+	roles, err := c.roles(ctx)
 	if err != nil {
 		return err
 	}
-	if err := cluster.Revoke(ctx, client.Revocation{Role: string(holder.Role), Name: holder.Name, Reason: c.Reason}); err != nil {
-		return err
+	for _, role := range roles {
+		if err := cluster.Revoke(ctx, client.Revocation{Role: string(role), Name: c.Name, Reason: c.Reason}); err != nil {
+			return err
+		}
+		fmt.Printf("Revoked the %s token named %s. An aggregator that is cut off stops serving it within %.0f minutes.\n", role, c.Name, api.RevocationBound.Minutes())
 	}
-	fmt.Printf("Revoked the %s token named %s. An aggregator that is cut off stops serving it within %.0f minutes.\n",
-		holder.Role, holder.Name, api.RevocationBound.Minutes())
 	return nil
+}
+
+// roles returns the token's role. If the folder's record is lost, or the name mistyped, it asks before it returns both.
+func (c revokeTokenCommand) roles(ctx context.Context) ([]identity.Role, error) {
+	var holder identity.Identity
+	home, err := c.Cluster.home()
+	if err == nil {
+		holder, err = home.TokenHolder(c.Name)
+	}
+	if err == nil {
+		return []identity.Role{holder.Role}, nil
+	}
+	if !c.Yes {
+		if refusal := confirm(ctx, fmt.Sprintf("There is no record to check the name against: %v. Revoke any token named %q?", err, c.Name)); refusal != nil {
+			return nil, fmt.Errorf("%w: %w", err, refusal)
+		}
+	}
+	return []identity.Role{identity.Operator, identity.Reader}, nil
 }
 
 type rekeyCommand struct {

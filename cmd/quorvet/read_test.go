@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // terminal runs commands against a cluster in memory, with the standard files redirected.
@@ -184,5 +185,22 @@ func TestRiskyCommandsAskFirst(t *testing.T) {
 	c.expect("vouch", "yes\n", "no longer wait for voters [0]")
 	if !c.Replicas[1].Serving() {
 		t.Error("the waiting aggregator was not told")
+	}
+}
+
+func TestATokenIsRevokedThoughItsRecordIsLost(t *testing.T) {
+	c := newTerminal(t)
+	for _, holder := range [][3]string{{"ana", "operator", "tokens"}, {"bob", "reader", "private"}} {
+		token := filepath.Join(t.TempDir(), "token")
+		must.Do(os.WriteFile(token, []byte(c.run("admin token "+holder[0]+" --role "+holder[1], "")), 0o600))
+		must.Do(os.RemoveAll(filepath.Join(c.Dir, holder[2])))
+		c.expect("alerts --token-file "+token, "", "48 alerts")
+		if got := c.run("admin revoke-token "+holder[0], "n\n"); !strings.Contains(got, "not confirmed") {
+			t.Errorf("without a yes, it printed %q", got)
+		}
+		c.expect("admin revoke-token "+holder[0], "y\n", "Revoked the "+holder[1])
+		if got := c.run("alerts --token-file "+token, ""); !strings.Contains(got, "is revoked") {
+			t.Errorf("the token still reads: %q", got)
+		}
 	}
 }
