@@ -33,6 +33,8 @@ type Verification struct {
 	LateLists int64          `json:"late_lists"`
 	Replicas  []ReplicaCheck `json:"replicas"`
 	Problems  []ChainProblem `json:"problems"`
+	// NotMembers are addresses that were asked, where nothing serves and the cluster has no member.
+	NotMembers []string `json:"not_members,omitempty"`
 }
 
 // ReplicaCheck says how far one replica's chain was walked.
@@ -46,6 +48,8 @@ type ReplicaCheck struct {
 	Error string `json:"error,omitempty"`
 
 	last int64
+	// index is that of the aggregator that answered, or -1.
+	index int
 }
 
 // Err is nil if every replica was walked to its end, and no problem was found.
@@ -171,7 +175,27 @@ func (v *verifier) survey(ctx context.Context) error {
 			}
 		}
 	}
+	v.dropNonMembers(statuses)
 	return nil
+}
+
+// dropNonMembers passes over addresses that are out of date, such as that of an aggregator which a restore left out.
+// Every member is still checked, and so is whatever serves.
+func (v *verifier) dropNonMembers(statuses []Status) {
+	var members []AggregatorStatus
+	for _, status := range statuses {
+		if self, _ := status.Aggregator(status.Self); self.Serving {
+			members = append(members, status.Aggregators...)
+		}
+	}
+	v.Replicas = slices.DeleteFunc(v.Replicas, func(r ReplicaCheck) bool {
+		isIt := func(m AggregatorStatus) bool { return m.Address == r.Address || m.Index == r.index }
+		if r.Error == "" || members == nil || slices.ContainsFunc(members, isIt) {
+			return false
+		}
+		v.NotMembers = append(v.NotMembers, r.Address)
+		return true
+	})
 }
 
 func (v *verifier) replica(address string) *ReplicaCheck {
@@ -190,10 +214,10 @@ func (v *verifier) enrol(ctx context.Context, addresses []string) (answered []St
 	}
 	asking.Wait()
 	for i, status := range statuses {
-		r := ReplicaCheck{Address: addresses[i], last: status.LastWindow}
+		r := ReplicaCheck{Address: addresses[i], last: status.LastWindow, index: status.Self}
 		switch self, _ := status.Aggregator(status.Self); {
 		case errs[i] != nil:
-			r.Error, failure = errs[i].Error(), errs[i]
+			r.Error, r.index, failure = errs[i].Error(), -1, errs[i]
 		case !self.Serving:
 			r.Error = "it is recovering"
 		case status.LastWindow != 0:

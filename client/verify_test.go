@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -8,8 +11,10 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The streams that the state keeps its lists in.
@@ -135,5 +140,26 @@ func TestVerifyOfTheLastWindowsReachesAReplicaThatIsBehind(t *testing.T) {
 	c.Replicas[1].AlterItem(records, apitest.First+2, func(stored []byte) { stored[34] ^= 2 })
 	if found, err := c.Client(identity.Reader).Verify(t.Context(), client.VerifyOptions{Last: 2}); err != nil || found.Err() == nil {
 		t.Errorf("got %+v, %v", found, err)
+	}
+}
+
+func TestVerifyPassesOverAnOldAddressAndNoMember(t *testing.T) {
+	c := withWindows(t, 3)
+	const old, alias = "old:7400", "alias:7400"
+	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == old {
+			return nil, errors.New("connection refused")
+		}
+		return new(net.Dialer).DialContext(ctx, network, strings.Replace(address, alias, c.Replicas[1].Address, 1))
+	}
+	reader := must.Get(client.New(client.Config{Addresses: []string{old, alias, c.Replicas[0].Address}, CA: access.CA, Token: access.Token, Dial: dial}))
+	defer reader.Close()
+	if found := must.Get(reader.Verify(t.Context(), client.VerifyOptions{})); found.Err() != nil || len(found.Replicas) != 3 || !slices.Equal(found.NotMembers, []string{old}) {
+		t.Errorf("got %+v", found)
+	}
+	c.Replicas[1].Set(apitest.Recovering)
+	if found := must.Get(reader.Verify(t.Context(), client.VerifyOptions{})); found.Err() == nil {
+		t.Errorf("a member that recovers, and is known by another address, gave %+v", found)
 	}
 }

@@ -13,4 +13,4 @@ Revoking at the restore was rejected: one that starts late may hold the only `re
 
 **Cost.** One barrier for each command.
 
-The tester of the operator's tools found it too, and that `verify` fails on such an aggregator. That stays, since `verify` passes only what it has checked. The manual says to remove it first.
+The tester of the operator's tools found it too, and that `verify` fails on such an aggregator. That has [its own fix](bug-ops-left-out-aggregator-cannot-be-removed.md).

@@ -85,6 +85,9 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 	if err := replicaChecks.Print(w, format, Each(v.Replicas)); err != nil || format == CSV {
 		return err
 	}
+	for _, address := range v.NotMembers {
+		fmt.Fprintf(w, "The aggregator at %s is no member, and was not checked.\n", address)
+	}
 	for _, p := range v.Problems {
 		fmt.Fprintf(w, "window %d on %s: %s\n", p.Window, strings.Join(p.Replicas, ", "), Plain(p.Problem))
 	}
