@@ -19,13 +19,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // Config says where a cluster is, and who is asking.
 type Config struct {
 	// Addresses are the aggregators' host:port. One is enough; list all to survive failures.
 	Addresses []string
-	// CA is the cluster's ca.pem.
+	// CA is the cluster's ca.pem. An aggregator that it lists as removed is refused.
 	CA []byte
 	// Token is a reader's or an operator's bearer token.
 	Token string
@@ -98,7 +100,7 @@ func (c *Client) Pin(address string) *Client {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func newTransport(config Config, roots *x509.CertPool) *http.Transport {
-	dial := config.Dial
+	dial, removed := config.Dial, identity.RemovedIn(config.CA)
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
@@ -115,7 +117,7 @@ func newTransport(config Config, roots *x509.CertPool) *http.Transport {
 			// The host name is not checked, so that an aggregator may be reached
 			// through a tunnel or by another name. verifyAggregator does the rest.
 			InsecureSkipVerify: true,
-			VerifyConnection:   func(s tls.ConnectionState) error { return verifyAggregator(s, roots) },
+			VerifyConnection:   func(s tls.ConnectionState) error { return verifyAggregator(s, roots, removed) },
 		},
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.Timeout, PingTimeout: config.Timeout, MaxReadFrameSize: 1 << 20},
@@ -127,8 +129,8 @@ func newTransport(config Config, roots *x509.CertPool) *http.Transport {
 }
 
 // verifyAggregator accepts a server certificate of the cluster's authority,
-// which issues those to aggregators alone.
-func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool) error {
+// which issues those to aggregators alone, unless that one was removed.
+func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool, removed identity.Removed) error {
 	intermediates := x509.NewCertPool()
 	for _, certificate := range s.PeerCertificates[1:] {
 		intermediates.AddCert(certificate)
@@ -136,5 +138,6 @@ func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool) error {
 	if _, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates}); err != nil {
 		return fmt.Errorf("not an aggregator of this cluster: %w", err)
 	}
-	return nil
+	server, _ := identity.Peer(s)
+	return removed.Check(server, identity.CAFile)
 }

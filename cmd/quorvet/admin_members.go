@@ -157,10 +157,13 @@ func (r *membership) record(ctx context.Context, members []folder.Member) error 
 				break
 			}
 		}
+		if err == nil {
+			err = r.home.Distrust(index)
+		}
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets.\n", index)
+		fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets. Give readers the new ca.pem and cluster.json.\n", index)
 	}
 	return r.home.SetAggregators(members)
 }
@@ -210,7 +213,7 @@ func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 type removeAggregatorCommand struct {
-	Index   int          `arg:"" help:"The aggregator. It may be running or dead."`
+	Index   int          `arg:"" help:"The aggregator. It may be running, dead or already removed."`
 	Cluster clusterFlags `embed:""`
 }
 
@@ -223,9 +226,10 @@ func (removeAggregatorCommand) Help() string {
 func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
 		member, err := r.leaver(c.Index)
-		if err != nil {
+		if err != nil && (c.Index < 0 || c.Index >= r.home.NextIndex()) {
 			return err
 		}
+		member.Index = c.Index // One that is listed nowhere any more may still have a certificate.
 		return r.remove(ctx, member)
 	})
 }

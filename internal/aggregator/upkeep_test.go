@@ -1,16 +1,21 @@
 package aggregator_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -102,11 +107,93 @@ func TestATokenThatWasRevokedUnheardCannotVouch(t *testing.T) {
 	})
 }
 
-// A reader trusts the cluster's authority, and has no way to hear of a revocation but from an aggregator.
-func TestKnownIssueAReaderTrustsARemovedAggregatorsCertificate(t *testing.T) {
+// It could hear of the removal only from an aggregator, and whoever holds its traffic chooses which.
+func TestKnownIssueAReaderWithAnOldCAFileTrustsARemovedAggregator(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
 		_, err := c.Client(identity.Reader, 2).Me(t.Context())
 		knownbug.Shows(t, err == nil, "a reader sent its token to a removed aggregator, and got the error %v", err)
+	})
+}
+
+func TestWhoeverHasTheNewCAFileRefusesARemovedAggregator(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		home, name := must.Get(folder.LoadOperator(c.Dir)), c.CollectorNames()[0]
+		must.Do(errors.Join(home.Distrust(2), home.WriteCollectors([]string{name})))
+		collector := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name))).Credentials
+		for index, a := range c.Aggregators {
+			_, asReader := c.Client(identity.Reader, index).Me(t.Context())
+			socket := must.Get(c.Network.Start(name).Dial(t.Context(), "tcp", a.Address))
+			for _, err := range []error{asReader, tls.Client(socket, collector.ClientTLS("http/1.1")).Handshake()} {
+				if refused := err != nil && strings.Contains(err.Error(), "lists as removed"); refused != (index == 2) || !refused && err != nil {
+					t.Errorf("aggregator %d gave %v", index, err)
+				}
+			}
+			socket.Close()
+		}
+	})
+}
+
+func TestARunningCollectorRefusesARemovedAggregatorAtAnothersAddress(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collector := c.StartCollector(c.CollectorNames()[0], nil)
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		time.Sleep(time.Minute)
+		stolen := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).Credentials
+		wipe(c.Aggregators)
+		thief := c.Network.Start(c.Aggregators[0].Host)
+		defer thief.Kill()
+		var calls, heard atomic.Int32
+		go func() {
+			for door := tls.NewListener(thief.Listen(c.Aggregators[0].Address), stolen.ServerTLS(wire.ReportProtocol)); ; calls.Add(1) {
+				conn, err := door.Accept()
+				if err != nil {
+					return
+				}
+				_, _ = conn.Write(wire.Frame(wire.KindStatus, wire.Status{NowMS: time.Now().UnixMilli(), Revision: collector.Assignment().Revision}.Encode()))
+				if _, _, err := wire.ReadFrame(conn, 1<<20); err == nil {
+					heard.Add(1)
+				}
+				conn.Close()
+			}
+		}()
+		if time.Sleep(time.Minute); calls.Load() == 0 || heard.Load() > 0 {
+			t.Errorf("the collector spoke to the thief in %d of %d calls", heard.Load(), calls.Load())
+		}
+	})
+}
+
+func TestACutOffAggregatorStopsServingStatusToARevokedToken(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		reader := c.Client(identity.Reader, 0)
+		heal := c.Isolate(0)
+		time.Sleep(5 * time.Second)
+		must.Do(c.Operator(1).Revoke(t.Context(), client.Revocation{Role: "reader", Name: "reader"}))
+		time.Sleep(api.RevocationBound)
+		if _, err := reader.Status(t.Context()); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "voters [1 2] do not answer") {
+			t.Errorf("status gave %v", err)
+		}
+		declareAlone(c, 0)
+		must.Get(c.Operator(0).Status(t.Context()))
+		heal()
+		c.Await("the token to be refused", func() bool { _, err := reader.Status(t.Context()); return errors.Is(err, client.ErrDenied) })
+	})
+}
+
+func TestStatusAndVouchEndALongOutage(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		for _, a := range c.Aggregators {
+			a.PowerOff()
+		}
+		c.Aggregators[0].Start()
+		must.Get(c.Operator(0).Status(t.Context()))
+		c.Aggregators[1].Start()
+		time.Sleep(api.RevocationBound + time.Minute)
+		if own, _ := must.Get(c.Operator(0).Status(t.Context())).Aggregator(0); !slices.Equal(own.WaitingFor, []int{2}) {
+			t.Errorf("its status is %+v", own)
+		}
+		must.Do(c.Operator(0).Vouch(t.Context(), c.Aggregators[0].Address))
+		c.Await("the cluster to be whole", c.Whole)
 	})
 }

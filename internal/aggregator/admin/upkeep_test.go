@@ -31,8 +31,11 @@ func TestEveryAggregatorIsReplacedUnderLoad(t *testing.T) {
 	must.Do(d.Start(3))
 	d.run("admin", "promote", "3")
 	leader := must.Get(d.operator.Status(t.Context())).Leader
+	leaderAddress := must.Get(folder.LoadCluster(d.Dir)).Addresses()[leader]
 	d.run("admin", "remove-aggregator", fmt.Sprint(leader))
-	d.refused("there is no aggregator", "admin", "remove-aggregator", fmt.Sprint(leader))
+	d.run("admin", "remove-aggregator", fmt.Sprint(leader))
+	d.refused("there is no aggregator", "admin", "remove-aggregator", "4")
+	d.refused("lists as removed", "status", "--aggregators", leaderAddress)
 
 	for i, old := range must.Get(folder.LoadCluster(d.Dir)).Aggregators {
 		if i == 0 {
@@ -132,12 +135,17 @@ func TestAnAggregatorThatARestoreLeftOutIsRevokedBeforeItIsForgotten(t *testing.
 	d.run("restore", file, folder.AggregatorDir(d.Dir, 0))
 	must.Do(errors.Join(d.Start(0), d.Start(1), d.Start(2)))
 	d.pass(5)
+	if out := d.run("verify"); !strings.Contains(out, fresh[0]+" is no member") {
+		t.Errorf("verify does not name the one that was left out:\n%s", out)
+	}
 	if out := d.run("admin", "add-aggregator", fresh[1]); !strings.Contains(out, "Added aggregator 4") {
 		t.Error("two machines have certificates for one index")
 	}
 	if err := d.operator.ChangeMembers(t.Context(), client.Membership{Action: "add", Index: 3, Address: fresh[0]}); !strings.Contains(fmt.Sprint(err), "was removed") {
 		t.Errorf("adding the one that was left out gave %v", err)
 	}
+	d.run("admin", "remove-aggregator", "3")
+	d.refused(fresh[1]+" was not verified", "verify") // This one is a member, and has not started.
 }
 
 func TestCredentialsChangeWithoutARestart(t *testing.T) {

@@ -72,12 +72,11 @@ func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
 	ana.get(200, window)
 
 	replica.LongAlone.Store(true)
-	for _, path := range []string{window, window + "/blind", "/v1/chain", "/v1/incidents?stale=true", "/v1/committees?stale=true", "/v1/backup?stale=true"} {
+	for _, path := range []string{window, window + "/blind", "/v1/chain", "/v1/incidents?stale=true", "/v1/committees?stale=true", "/v1/backup?stale=true", "/v1/status"} {
 		if body := ana.get(503, path); !strings.Contains(body, "which tokens are revoked") {
 			t.Errorf("%s: %s", path, body)
 		}
 	}
-	ana.get(200, "/v1/status")
 
 	replica.Set(apitest.Behind)
 	ana.get(401, window)

@@ -66,7 +66,9 @@ type Config struct {
 	// InContact reports whether this replica has lacked nothing committed at some
 	// moment within a limit. If nil, it is taken to.
 	InContact func(limit time.Duration) bool
-	Logger    *slog.Logger
+	// Started is when the aggregator did.
+	Started time.Time
+	Logger  *slog.Logger
 }
 
 type server struct {

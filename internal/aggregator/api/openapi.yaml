@@ -571,6 +571,7 @@ paths:
       operationId: status
       tags: [reader]
       summary: This aggregator's view of the cluster. It answers while recovering too.
+      description: One that has run for 10 minutes without reaching most voters gives 503, and names those that do not answer.
       responses:
         '200':
           description: OK
@@ -1090,6 +1091,7 @@ components:
             lag_ms: {type: integer, format: int64}
             senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
             non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
+            removed: {type: array, items: {type: integer}, description: The indexes of removed aggregators. Refuse a certificate that has one as its common name.}
             reserves: {type: boolean, description: "The cluster keeps healthy lines' baselines, for collectors that report in frames."}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}

@@ -151,6 +151,9 @@ func revocationBound(r route, c *call) time.Duration {
 	return RevocationBound
 }
 
+const cutOff = "this aggregator reaches no majority, so it cannot know which tokens are revoked; " +
+	"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day"
+
 // mayServe refuses all readers of a replica that is recovering, or that may have missed a revocation for longer than bound.
 func (s *server) mayServe(c *call, bound time.Duration) error {
 	switch {
@@ -159,8 +162,7 @@ func (s *server) mayServe(c *call, bound time.Duration) error {
 	case s.InContact == nil || s.InContact(bound):
 		return nil
 	case s.barrier(c.Context()) != nil:
-		return unavailable("this aggregator reaches no majority, so it cannot know which tokens are revoked; " +
-			"if the others are down, touch the file `alone` in its folder, and it serves what it holds for a day")
+		return unavailable(cutOff)
 	}
 	return s.unrevoked(c)
 }

@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	_ "embed"
+	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
@@ -12,10 +14,32 @@ import (
 
 func (s *server) status(c *call) (any, error) {
 	status := s.Cluster.Status(c.Context())
+	if err := s.mayDescribe(c, status); err != nil {
+		return nil, err
+	}
 	if head := s.Store.Head(); head.Current != nil {
 		describe(&status, head)
 	}
 	return status, nil
+}
+
+// mayDescribe ends the status too for a token whose revocation this replica may have missed. But the status is how an
+// outage is ended. So the bound also counts from a start, and voters that cannot elect a leader can still tell of revocations.
+func (s *server) mayDescribe(c *call, status client.Status) error {
+	if s.InContact == nil || s.InContact(RevocationBound) || time.Since(s.Started) < RevocationBound {
+		return nil
+	}
+	failed := s.Cluster.SaveRevocations(c.Context()) != nil
+	if err := s.unrevoked(c); err != nil || !failed {
+		return err
+	}
+	var missing []int
+	for _, a := range status.Aggregators {
+		if a.Voter && !a.Reachable {
+			missing = append(missing, a.Index)
+		}
+	}
+	return unavailable(fmt.Sprintf("voters %v do not answer, and %s", missing, cutOff))
 }
 
 // describe adds to a status what the state holds.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const (
@@ -73,6 +74,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
+	server, _ := identity.Peer(conn.ConnectionState())
 	l := &link{route: r, conn: conn, mu: &u.mu}
 	l.ping = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
@@ -86,6 +88,12 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 		kind, body, err := wire.ReadFrame(conn, maxFrame)
 		if err != nil {
 			return err
+		}
+		// Nothing is sent before the first frame. An aggregator can be removed at any time, and answer at another's address.
+		if a := u.Assignment(); a != nil {
+			if err := identity.Removed(a.Removed).Check(server, "the assignment"); err != nil {
+				return err
+			}
 		}
 		if err := u.receive(ctx, l, kind, body); err != nil {
 			return err

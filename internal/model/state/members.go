@@ -2,7 +2,11 @@ package state
 
 import (
 	"maps"
+	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // BeginMemberChange gives an operator's change of the members its turn. The log's own entry
@@ -29,4 +33,22 @@ func (b *BeginMemberChange) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	return strconv.AppendUint(nil, h.MemberTurn, 10), nil
+}
+
+// RemovedIndexes lists the aggregators that have left, in order. It has one whose revocation is still to come.
+func (h *Head) RemovedIndexes() (indexes []int) {
+	for id := range h.Removals {
+		if h.Address(id) == "" {
+			indexes = append(indexes, int(id)-1)
+		}
+	}
+	prefix := RevocationKey(identity.Identity{Role: identity.Aggregator})
+	for key := range h.Revoked {
+		if name, found := strings.CutPrefix(key, prefix); found {
+			index, _ := strconv.Atoi(name) // The cluster names them itself.
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }

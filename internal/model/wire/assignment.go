@@ -41,6 +41,8 @@ type Assignment struct {
 	Senders int `json:"senders,omitempty"`
 	// NonVoters lists those of the aggregators that have no vote.
 	NonVoters []string `json:"non_voters,omitempty"`
+	// Removed has the indexes of the aggregators whose certificates must be refused.
+	Removed []int `json:"removed,omitempty"`
 	// Reserves says that the cluster keeps healthy lines' baselines, which a Handover can ask for.
 	Reserves bool `json:"reserves,omitempty"`
 	// Decided is the last window whose set and late list are final. Frames leave it to Status.

@@ -83,6 +83,9 @@ func (o *Operator) NextIndex() (next int) {
 	for _, member := range o.Aggregators {
 		next = max(next, member.Index+1)
 	}
+	for _, index := range identity.RemovedIn(o.authority.Cert) {
+		next = max(next, index+1)
+	}
 	entries, _ := os.ReadDir(filepath.Dir(AggregatorDir(o.Dir, 0))) // They may all have been moved away.
 	for _, entry := range entries {
 		if index, err := strconv.Atoi(entry.Name()); err == nil {
@@ -90,6 +93,12 @@ func (o *Operator) NextIndex() (next int) {
 		}
 	}
 	return next
+}
+
+// Distrust lists an aggregator as removed in ca.pem, and so in every folder that is made or renewed from now on.
+func (o *Operator) Distrust(index int) error {
+	o.authority.Cert = identity.WithRemoved(o.authority.Cert, index)
+	return replaceFile(o.Dir, file{identity.CAFile, o.authority.Cert, public})
 }
 
 // SetAggregators records a running cluster's members, here and in those of

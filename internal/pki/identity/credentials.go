@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -23,6 +24,7 @@ const (
 type Credentials struct {
 	id      Identity
 	roots   *x509.CertPool
+	removed Removed
 	founded time.Time
 	dir     string // empty if they are held only in memory
 
@@ -49,6 +51,9 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	id, ok := subject(cert.Leaf)
 	if !ok {
 		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
+	}
+	if id.Role == Collector { // An aggregator goes by the cluster's own revocations.
+		c.removed = RemovedIn(ca)
 	}
 	c.id, c.current = id, &cert
 	return c, nil
@@ -139,8 +144,9 @@ func (c *Credentials) ClientTLS(proto string) *tls.Config {
 }
 
 func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
-	if id, ok := Peer(state); !ok || id.Role != Aggregator {
+	id, ok := Peer(state)
+	if !ok || id.Role != Aggregator {
 		return errors.New("the server is not a Quorvet aggregator")
 	}
-	return c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+	return cmp.Or(c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth), c.removed.Check(id, CAFile))
 }

@@ -165,7 +165,12 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 }
 
 // SaveRevocations implements api.Cluster. These replicas are never restored.
-func (r *Replica) SaveRevocations(context.Context) error { return nil }
+func (r *Replica) SaveRevocations(context.Context) error {
+	if r.Condition() == CutOff {
+		return errors.New("no majority")
+	}
+	return nil
+}
 
 // Keep implements api.Cluster.
 func (*Replica) Keep(context.Context) {}
