@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers the data folder and backups, and what the machine keeps in them. Version 1 is
-// laid out alike, but a build that reads only that would drop fields of the state that it does not know.
-const formatVersion = 2
+// formatVersion covers the data folder and backups, and what the machine keeps in them. Earlier versions are read as they
+// are. But a build that reads only those would drop fields of the state that it does not know, or miss its keys.
+const formatVersion = 3
 
 // What a data folder holds.
 const (

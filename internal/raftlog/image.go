@@ -82,10 +82,9 @@ func writeImage(out io.Writer, v *view, header imageHeader, have holdings) error
 		b := streams[Stream(s)]
 		_ = v.scan(itemKey(Stream(s), max(b.first, have[Stream(s)])), itemKey(Stream(s), b.next), false, w.record)
 	}
-	for _, space := range []byte{spaceBounds, spaceKeys} {
-		from, to := span(space)
-		_ = v.scan(from, to, false, w.record)
-	}
+	from, to := span(spaceBounds)
+	_ = v.scan(from, to, false, w.record)
+	_ = v.Scan(nil, nil, false, func(key, value []byte) bool { return w.record(keyIn(spaceKeys, key), value) })
 	if err := v.outcome(nil); err != nil {
 		return err
 	}
@@ -136,13 +135,22 @@ func (r *imageReader) next() (kind byte, err error) {
 	return r.body[0], nil
 }
 
-// stage stores an image's items, which no reader sees yet, and returns a batch
-// that replaces the keys and brings those items into sight. A crash before that
-// batch is stored leaves the old state whole.
+// stage stores an image's items and keys, which no reader sees yet, and returns a batch
+// that brings them into sight. A crash before that batch is stored leaves the old state whole.
 func (s *store) stage(r *imageReader) (*pebble.Batch, error) {
+	var old byte
+	if err := s.read(func(v *view) error { old = v.keySpace(); return nil }); err != nil {
+		return nil, err
+	}
+	keys, leftovers := otherKeySpace(old), s.db.NewBatch()
+	clearSpace(leftovers, keys)
+	if err := s.commit(leftovers, false); err != nil {
+		return nil, err
+	}
 	install := s.db.NewBatch()
 	clearSpace(install, spaceBounds)
-	clearSpace(install, spaceKeys)
+	clearSpace(install, old)
+	_ = install.Set(keySpaceKey, []byte{keys}, nil)
 	for {
 		kind, err := r.next()
 		switch {
@@ -153,14 +161,14 @@ func (s *store) stage(r *imageReader) (*pebble.Batch, error) {
 		case kind != frameRecords:
 			return nil, fmt.Errorf("it has a frame of the unknown kind %d", kind)
 		}
-		if err := s.stageRecords(r.body[1:], install); err != nil {
+		if err := s.stageRecords(r.body[1:], keys, install); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (s *store) stageRecords(records []byte, install *pebble.Batch) error {
-	items := s.db.NewBatch()
+func (s *store) stageRecords(records []byte, keys byte, install *pebble.Batch) error {
+	staged := s.db.NewBatch()
 	for len(records) > 0 {
 		key, rest, keyOK := cutField(records)
 		value, rest, valueOK := cutField(rest)
@@ -168,9 +176,9 @@ func (s *store) stageRecords(records []byte, install *pebble.Batch) error {
 		case !keyOK || !valueOK || len(key) == 0:
 			return errNotImage
 		case key[0] == spaceItems && len(key) == 10:
-			_ = items.Set(key, value, nil)
+			_ = staged.Set(key, value, nil)
 		case key[0] == spaceKeys:
-			_ = install.Set(key, value, nil)
+			_ = staged.Set(keyIn(keys, key[1:]), value, nil)
 		case key[0] == spaceBounds && len(key) == 2:
 			_ = install.Set(key, value, nil)
 			if first := decodeBounds(value).first; first > 0 {
@@ -180,7 +188,7 @@ func (s *store) stageRecords(records []byte, install *pebble.Batch) error {
 			return errNotImage
 		}
 	}
-	return s.commit(items, false)
+	return s.commit(staged, false)
 }
 
 func cutField(data []byte) (field, rest []byte, ok bool) {

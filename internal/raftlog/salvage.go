@@ -123,13 +123,20 @@ func (r *replica) copyStore(ctx context.Context, s *salvage) error {
 }
 
 // copyMutable copies all but the items. A peer's would be of another moment, so a corrupt block among these ends the attempt.
-func copyMutable(own *view, to *store) error {
+func copyMutable(own *view, to *store) (err error) {
 	b := to.db.NewBatch()
-	for _, space := range []byte{spaceBounds, spaceKeys, spaceLog, spaceMeta} {
+	take := func(key, value []byte) bool {
+		if _ = b.Set(key, value, nil); b.Len() >= salvageBatch {
+			err, b = to.commit(b, false), to.db.NewBatch()
+		}
+		return err == nil
+	}
+	clearSpace(b, otherKeySpace(own.keySpace()))
+	for _, space := range []byte{spaceBounds, own.keySpace(), spaceLog, spaceMeta} {
 		clearSpace(b, space)
 		from, end := span(space)
-		if err := own.scan(from, end, false, func(key, value []byte) bool { return b.Set(key, value, nil) == nil }); err != nil {
-			return err
+		if unread := own.scan(from, end, false, take); unread != nil || err != nil {
+			return errors.Join(unread, err)
 		}
 	}
 	return to.commit(b, false)

@@ -17,12 +17,13 @@ import (
 
 // The first byte of a Pebble key says what it holds.
 const (
-	spaceBounds = 'b' // + stream: the range of its items that can be read
-	spaceChain  = 'c' // + number: see linkKey
-	spaceItems  = 'i' // + stream + seq
-	spaceKeys   = 'k' // + the machine's key
-	spaceLog    = 'l' // + index: a Raft entry
-	spaceMeta   = 'm'
+	spaceBounds    = 'b' // + stream: the range of its items that can be read
+	spaceChain     = 'c' // + number: see linkKey
+	spaceItems     = 'i' // + stream + seq
+	spaceKeys      = 'k' // + the machine's key
+	spaceOtherKeys = 'j' // the same: see keySpaceKey
+	spaceLog       = 'l' // + index: a Raft entry
+	spaceMeta      = 'm'
 )
 
 var (
@@ -31,9 +32,8 @@ var (
 	hardKey      = []byte{spaceMeta, 'h'}
 )
 
-func boundsKey(s Stream) []byte    { return []byte{spaceBounds, byte(s)} }
-func machineKey(key []byte) []byte { return append([]byte{spaceKeys}, key...) }
-func logKey(index uint64) []byte   { return binary.BigEndian.AppendUint64([]byte{spaceLog}, index) }
+func boundsKey(s Stream) []byte  { return []byte{spaceBounds, byte(s)} }
+func logKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{spaceLog}, index) }
 
 func itemKey(s Stream, seq uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{spaceItems, byte(s)}, seq)

@@ -32,6 +32,8 @@ type view struct {
 	source pebble.Reader
 	// failure is the first error, kept in case the caller drops it.
 	failure atomic.Pointer[error]
+	// keys is the keySpace, once it has been read.
+	keys atomic.Uint32
 }
 
 // read calls f with a view that no write changes.
@@ -114,14 +116,14 @@ func (v *view) streams() (map[Stream]bounds, error) {
 	})
 }
 
-func (v *view) Get(key []byte) ([]byte, error) { return v.get(machineKey(key)) }
+func (v *view) Get(key []byte) ([]byte, error) { return v.get(v.machineKey(key)) }
 
 func (v *view) Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
-	end := machineKey(to)
+	end := v.machineKey(to)
 	if to == nil {
-		_, end = span(spaceKeys)
+		_, end = span(v.keySpace())
 	}
-	return v.scan(machineKey(from), end, reverse, func(key, value []byte) bool { return visit(key[1:], value) })
+	return v.scan(v.machineKey(from), end, reverse, func(key, value []byte) bool { return visit(key[1:], value) })
 }
 
 func (v *view) Item(s Stream, seq uint64) ([]byte, error) {
@@ -158,8 +160,8 @@ func (s *store) begin() *tx {
 	return &tx{view: view{store: s, source: batch}, batch: batch}
 }
 
-func (t *tx) Set(key, value []byte) { _ = t.batch.Set(machineKey(key), value, nil) }
-func (t *tx) Delete(key []byte)     { _ = t.batch.Delete(machineKey(key), nil) }
+func (t *tx) Set(key, value []byte) { _ = t.batch.Set(t.machineKey(key), value, nil) }
+func (t *tx) Delete(key []byte)     { _ = t.batch.Delete(t.machineKey(key), nil) }
 
 func (t *tx) Append(s Stream, seq uint64, value []byte) {
 	b, _ := t.bounds(s)
