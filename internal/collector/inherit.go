@@ -112,8 +112,8 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
 			continue
 		}
-		if c.comparisons.supersede(name, b); !b.Alerting && !expected.Own && c.detector.Local(line, fromWire(b)) {
-			c.borrow(name, b)
+		if c.comparisons.supersede(name, b); !expected.Own && c.detector.Local(line, fromWire(b)) {
+			c.borrow(name, b, expected.Well)
 		}
 		if wasUnsure {
 			d.expected = append(d.expected, b)

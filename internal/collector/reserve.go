@@ -46,6 +46,8 @@ type compared struct {
 	wire.Baseline
 	later          bool // it is not the reserve, but was handed over for a fault or a gap
 	borrowed       bool // and was made its baseline before this collector had measured the line
+	mended         bool // and was alerting, but the line has been seen well since
+	polled         int  // windows since then that have had this collector's own level
 	worked         bool // it is a probe or link that has been up, which the test has yet to be told
 	sampled        bool // its samples are coming
 	counted        bool // in its metric's fit
@@ -58,7 +60,12 @@ type compared struct {
 }
 
 // A fit counts the lines that have been compared on one metric, and those that were unlike their reserves from the start.
-type fit struct{ lines, unlike int }
+type fit struct {
+	lines, unlike int
+	// offsets is how many of them had no known fault. Their levels were from least to most above their reserves.
+	offsets     int
+	least, most float64
+}
 
 func (f fit) foreign() bool { return 2*f.unlike > f.lines }
 
@@ -96,37 +103,6 @@ func (all comparisons) supersede(name string, later wire.Baseline) {
 		k.later = append(k.later, later)
 		k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool { return !m.later && k.superseded(m.Baseline) })
 	}
-}
-
-// borrow notes that a metric is tested against a level that was handed over, and that may not fit where this collector is.
-func (c *Collector) borrow(name string, b wire.Baseline) {
-	if !c.lineTable.assignment.Reserves {
-		return
-	}
-	if c.comparisons[name] == nil {
-		c.comparisons[name] = new(comparison)
-	}
-	k := c.comparisons[name]
-	k.later = append(k.later, b)
-	k.metrics = append(k.metrics, &compared{Baseline: b, later: true, borrowed: true})
-}
-
-// checkBorrowed drops a borrowed baseline if over a tenth of the other lines show that this collector measures its metric otherwise.
-// It is then only compared. checkBorrowed reports whether the baseline stays for good.
-func (c *Collector) checkBorrowed(name string, k *comparison, m *compared) (stays bool) {
-	f := c.metricFits[m.Metric]
-	if f.lines < fewestFits { // A faulty line often moves a step after the others.
-		f = c.earlierFits[m.Metric]
-	}
-	if m.sampled = true; k.own || !k.answered || f.lines < fewestFits || 10*f.unlike <= f.lines {
-		return k.own || k.windows > detect.WarmUp && f.lines >= fewestFits || k.windows > kindWindows
-	}
-	c.detector.Forget(c.lineTable.index[name], m.Metric)
-	if d := c.doubts[name]; d != nil && d.earlier && d.stage != learning { // Its fault may be in this metric, and must show in another.
-		d.stage, d.complete, d.verdicts = trying, false, 0
-	}
-	m.borrowed, c.unsaved = false, true
-	return false
 }
 
 // superseded is false if only the reserve has the metric's rate of errors.
@@ -205,10 +181,10 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	line, d, reserve := c.lineTable.index[name], c.doubts[name], fromWire(m.Baseline)
 	k, st := c.comparisons[name], c.detector.Compare(line, reserve)
 	if m.borrowed {
-		return c.checkBorrowed(name, k, m)
+		return c.checkBorrowed(name, k, m, st)
 	}
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
-		c.metricFits[m.Metric] = m.countIn(c.metricFits[m.Metric], st)
+		c.metricFits[m.Metric] = m.countIn(c.metricFits[m.Metric], st, !news.stale && !news.faulty.Has(uint32(line)))
 	}
 	if m.worked && st.Sampled && (k.own || !st.Local) {
 		c.detector.InheritWorked(line, m.Metric)
@@ -254,11 +230,18 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 }
 
 // countIn adds a line to its metric's fit, once it can be compared.
-func (m *compared) countIn(f fit, st detect.Standing) fit {
-	if st.Comparable && !m.Unknown && !m.counted {
-		if m.counted, f.lines = true, f.lines+1; !m.fitted {
-			f.unlike++
+func (m *compared) countIn(f fit, st detect.Standing, faultless bool) fit {
+	if !st.Comparable || m.Unknown || m.counted {
+		return f
+	}
+	if m.counted, f.lines = true, f.lines+1; !m.fitted {
+		f.unlike++
+	}
+	if offset := st.Now - m.Usual; faultless {
+		if f.offsets++; f.offsets == 1 {
+			f.least, f.most = offset, offset
 		}
+		f.least, f.most = min(f.least, offset), max(f.most, offset)
 	}
 	return f
 }

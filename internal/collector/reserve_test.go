@@ -197,17 +197,8 @@ func TestAHandedOverDelayRaisesNoAlertFurtherAway(t *testing.T) {
 					b.assign(all)
 				}
 				b.tell(troubleOf(c.faulty, l3))
-				b.mu.Lock()
-				reserves := b.ask
-				b.ask = func(question wire.Handover) {
-					if reserves(question); !question.Reserve && len(question.Asked) > 0 {
-						answer := question.Reply()
-						c.expected.Complete = true
-						answer.Answers[3] = c.expected
-						go b.onHandover(*answer)
-					}
-				}
-				b.mu.Unlock()
+				c.expected.Complete = true
+				b.handing(c.expected)
 				wantStory(t, b.feedLevels(40, healthy, c.before), 3, c.want)
 				wantStory(t, b.feedLevels(60, healthy, healthy), 3, `.{5}\?*\.+`)
 			})
