@@ -35,7 +35,7 @@ const mostLasting, mostUrgent = 1024, 16
 // After an early answer it asks again every so many windows, until the collectors are warm.
 const earlyEvery = 4
 
-// An urgency says why a poll was opened. A poll replaces one of a lower urgency.
+// An urgency says why a poll was opened. A poll replaces one of a lower urgency on its topic.
 // Of those that are out of turn, only a complete result is kept.
 type urgency int
 
@@ -69,7 +69,7 @@ type Config struct {
 type Exchange struct {
 	Config
 	mu    sync.Mutex
-	polls map[int]*poll // by committee
+	polls map[topic]*poll
 	// borrowed has other aggregators' reports, by committee, and wanted the committees of which more are needed.
 	borrowed map[int]LastReports
 	wanted   map[int]bool
@@ -77,6 +77,12 @@ type Exchange struct {
 	early map[uint32]int64
 	// rounds says, by committee, how far the renewal of its reserves has come. Only Run uses it.
 	rounds map[int]*round
+}
+
+// A topic has one poll at a time. Reserves have their own, or a fault that cannot be settled would keep them from being renewed.
+type topic struct {
+	committee int
+	reserve   bool
 }
 
 // A poll is a question to a committee, and its answers so far.
@@ -93,7 +99,7 @@ type poll struct {
 // New returns an Exchange that asks nothing until it runs.
 func New(config Config) *Exchange {
 	return &Exchange{
-		Config: config, polls: map[int]*poll{}, early: map[uint32]int64{}, rounds: map[int]*round{},
+		Config: config, polls: map[topic]*poll{}, early: map[uint32]int64{}, rounds: map[int]*round{},
 		borrowed: map[int]LastReports{}, wanted: map[int]bool{},
 	}
 }
@@ -188,11 +194,12 @@ func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why 
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if p := x.polls[committee]; p != nil && p.urgency >= why {
+	about := topic{committee, why == forReserve}
+	if p := x.polls[about]; p != nil && p.urgency >= why {
 		return false
 	}
-	x.polls[committee] = &poll{
-		question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: positions, Reserve: why == forReserve},
+	x.polls[about] = &poll{
+		question: &wire.Handover{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Asked: positions, Reserve: about.reserve},
 		head:     head, closes: time.Now().Add(answerWindows*head.Schedule.Window + answerTime), urgency: why,
 		answers: make([]map[uint32]wire.Expected, len(head.Current.Committees[committee].Members)),
 	}
@@ -212,11 +219,11 @@ func (x *Exchange) settle(head *state.Head) (commands []state.Command) {
 
 // close ends the polls about faulty and blind lines that are answered or out of time, and returns what they settled.
 func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
-	for c, p := range x.snapshot() {
-		if p.urgency == forReserve || p.open(head) && !p.answered(head, c) {
+	for c, p := range x.snapshot(false) {
+		if p.open(head) && !p.answered(head, c) {
 			continue
 		}
-		x.end(c)
+		x.end(topic{committee: c})
 		for _, position := range p.question.Asked {
 			expected, settled := p.result(head, c, position)
 			line := p.head.Current.Committees[c].Lines[position]
@@ -238,22 +245,24 @@ func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 	return commands
 }
 
-// snapshot copies the polls, so that links need not wait while answers are merged.
-func (x *Exchange) snapshot() map[int]*poll {
+// snapshot copies the polls about reserves, or the others, by committee, so that links need not wait while answers are merged.
+func (x *Exchange) snapshot(reserve bool) map[int]*poll {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	polls := make(map[int]*poll, len(x.polls))
-	for c, p := range x.polls {
-		twin := *p
-		twin.answers, polls[c] = slices.Clone(p.answers), &twin
+	for about, p := range x.polls {
+		if about.reserve == reserve {
+			twin := *p
+			twin.answers, polls[about.committee] = slices.Clone(p.answers), &twin
+		}
 	}
 	return polls
 }
 
-func (x *Exchange) end(committee int) {
+func (x *Exchange) end(about topic) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	delete(x.polls, committee)
+	delete(x.polls, about)
 }
 
 // open reports whether more answers may come.
@@ -299,17 +308,20 @@ func (p *poll) said(head *state.Head, committee int, position uint32) (complete 
 func (x *Exchange) Question(head *state.Head, collector uint32) *wire.Handover {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if p, _ := x.pollOf(head, collector); p != nil {
-		return p.question
+	for _, reserve := range []bool{false, true} {
+		if p, _ := x.pollOf(head, collector, reserve); p != nil {
+			return p.question
+		}
 	}
 	return nil
 }
 
-// pollOf returns the open poll of a collector's committee, and its seat. The caller holds the lock.
-func (x *Exchange) pollOf(head *state.Head, collector uint32) (*poll, int) {
+// pollOf returns a poll that a collector has yet to answer, and its seat. The caller holds the lock.
+func (x *Exchange) pollOf(head *state.Head, collector uint32, reserve bool) (*poll, int) {
 	if head.Current != nil {
-		if c, seat, seated := head.Current.Seat(collector); seated && x.polls[c] != nil && x.polls[c].head.Revision == head.Revision {
-			return x.polls[c], seat
+		c, seat, seated := head.Current.Seat(collector)
+		if p := x.polls[topic{c, reserve}]; seated && p != nil && p.head.Revision == head.Revision && p.heard>>seat&1 == 0 {
+			return p, seat
 		}
 	}
 	return nil, 0
@@ -325,7 +337,7 @@ func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Handove
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if p, seat := x.pollOf(head, collector); p != nil && message.Window == p.question.Window && p.heard>>seat&1 == 0 {
+	if p, seat := x.pollOf(head, collector, message.Reserve); p != nil && message.Window == p.question.Window {
 		p.heard, p.answers[seat] = p.heard|1<<seat, message.Answers
 	}
 	return nil

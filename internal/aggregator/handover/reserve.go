@@ -14,7 +14,7 @@ import (
 )
 
 // Each owner of a committee goes round its healthy lines, and stores the [state.Reserve] of those that have changed.
-// The owners start a third of the way apart. Any other question to the committee comes first.
+// The owners start a third of the way apart. A member is asked any other question first.
 const (
 	// An aggregator opens so many polls in a window, each about so many lines. They bound what a large fleet's reserves cost.
 	reservePolls, reserveLines = 8, 64
@@ -61,11 +61,11 @@ func (x *Exchange) openReserves(head *state.Head) {
 // closeReserves ends the polls to which no more answers will come. It waits for all, or liars could answer first, and spoil the result.
 func (x *Exchange) closeReserves(head *state.Head) *state.KeepReserves {
 	command := &state.KeepReserves{Revision: head.Revision, Lines: map[uint32]state.Reserve{}}
-	for c, p := range x.snapshot() {
-		if p.urgency != forReserve || p.open(head) {
+	for c, p := range x.snapshot(true) {
+		if p.open(head) {
 			continue
 		}
-		if x.end(c); p.head.Revision != head.Revision {
+		if x.end(topic{c, true}); p.head.Revision != head.Revision {
 			continue
 		}
 		committee := p.head.Current.Committees[c]
