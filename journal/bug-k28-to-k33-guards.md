@@ -8,7 +8,7 @@
 | K29: a stolen folder signs tokens and shows committees | Outside the model, in which collectors are taken over and aggregators are not. The guarantees now say so. `rekey` and a rotation end both. |
 | K30: `renew` leaves the old certificate valid | Needed, since a node uses the old one until its copy arrives. A stolen collector's key makes one of the assumed liars, and `revoke` ends both certificates. Refusing the older once the newer has been seen would lock out a machine that was put back from a snapshot. The manual says what to do. |
 | K31: the feed is not encrypted | Outside the model. By default it listens only on loopback. Whoever intercepts it makes one collector a liar, and the manual now says so. |
-| K32: liars share an address, a link or a core | Floods of JSON stay within [the shared budget](bug-stress-liars-stall-with-json-reports.md). The shared address is a known issue with a test: before a handshake, the address is all that tells callers apart. A full link cannot be cured by the program behind it. |
+| K32: liars share an address, a link or a core | Floods of JSON stay within [the shared budget](bug-stress-liars-stall-with-json-reports.md). The shared address is [fixed for collectors that reconnect](bug-liar-uses-up-its-address.md). A full link cannot be cured by the program behind it. |
 | K33: three weak guards | `vouch` refuses an attempt older than 5 s, and `forgetCertificates` is gone. `TestAnEndlessInventoryIsRefused` tries the limit of 256 MiB, and [what it unzips to](bug-zipped-inventory-has-no-limit.md) is bounded too. |
 | Readers trust a removed aggregator's certificate | [Fixed](bug-removed-certificate-stays-trusted.md) for those that have the new `ca.pem`, and for running collectors. |
 

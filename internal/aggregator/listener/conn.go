@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ type conn struct {
 	slow *lane
 	// handshake is set until the handshake is over.
 	handshake *handshake
+	// idleSince is nil from the hello to the end of the handshake, when the wait may be this side's fault.
+	idleSince atomic.Pointer[time.Time]
 	// spare says that the client has another link, or is about to.
 	spare bool
 	// greeting is what its route's Greet returned, if any.
@@ -41,6 +44,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	c.endTurn()
 	n, err := c.read(c.Conn, b[:min(len(b), h.room)])
+	if c.lane == nil {
+		h.hello = append(h.hello, b[:n]...)
+	}
 	if h.room -= n; n > 0 && c.lane != nil {
 		if !c.takeTurnToFinish() {
 			return 0, refusal("busy")
@@ -48,6 +54,11 @@ func (c *conn) Read(b []byte) (int, error) {
 		h.answered = true
 	}
 	return n, err
+}
+
+func (c *conn) idleBefore(limit time.Time) bool {
+	since := c.idleSince.Load()
+	return since != nil && since.Before(limit)
 }
 
 // takeTurnToFinish waits until the handshake's deadline. It looks at the address's credit once

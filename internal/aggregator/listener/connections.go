@@ -30,6 +30,8 @@ const (
 	// may make 128 at once and 4 a second. Beyond that, all share spareRequests a second.
 	requestCost   = creditEvery / 8
 	spareRequests = 200
+	// idleGrace is how long a caller in a full house may take over its hello, or its first request.
+	idleGrace = 250 * time.Millisecond
 	// maxDebtors bounds the memory of addresses.
 	maxDebtors = 1 << 16
 )
@@ -59,10 +61,11 @@ type visits struct {
 	account, background account
 }
 
-// debtor is an address on one route.
+// debtor is an address on one route, or a collector there that has shown its ticket.
 type debtor struct {
-	source netip.Addr
-	route  int
+	source    netip.Addr
+	route     int
+	collector string
 }
 
 // requestRoute stands for an address's requests, whose credit is apart from its handshakes'.
@@ -82,6 +85,7 @@ func newConnections(window time.Duration, sockets *Sockets) *connections {
 }
 
 // arrive admits an unauthenticated caller. In a full house, the address with the most unauthenticated callers loses one.
+// If that is the newcomer's own, it is the newcomer, unless another is idle.
 func (g *connections) arrive(c *conn) bool {
 	var ousted *conn
 	defer func() {
@@ -98,10 +102,14 @@ func (g *connections) arrive(c *conn) bool {
 				most = conns
 			}
 		}
+		at, long := 0, time.Now().Add(-idleGrace)
 		if len(most) == 0 || most[0].source == c.source {
+			at = slices.IndexFunc(most, func(other *conn) bool { return other.idleBefore(long) })
+		}
+		if at < 0 {
 			return false
 		}
-		ousted = most[0]
+		ousted = most[at]
 		g.forget(ousted)
 	}
 	g.open[c] = struct{}{}

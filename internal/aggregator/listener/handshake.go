@@ -30,6 +30,8 @@ type handshake struct {
 	// room is how many more bytes the client may send, and deadline by when.
 	room     int
 	deadline time.Time
+	// hello is what the client has sent, until it is queued.
+	hello []byte
 	// answered says that the client's answer has had a turn, the last of which came at turnBegan.
 	answered  bool
 	turnBegan time.Time
@@ -58,6 +60,7 @@ func (d *server) greet(c *conn) {
 		SessionTicketsDisabled: true, // Or each connection would make a key that it never uses.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			began := time.Now()
+			c.idleSince.Store(nil)
 			if err := d.queue(c, hello.SupportedProtos); err != nil {
 				return nil, err
 			}
@@ -71,7 +74,9 @@ func (d *server) greet(c *conn) {
 		},
 	})
 	c.expect(helloRoom)
+	c.idleSince.Store(new(time.Now()))
 	err := secure.Handshake()
+	c.idleSince.Store(new(time.Now()))
 	c.endTurn()
 	spent, c.handshake = spent || c.handshake.answered, nil
 
@@ -138,6 +143,10 @@ func (d *server) queue(c *conn, protocols []string) error {
 		return refusal("out_of_files")
 	}
 	closed := func() bool { return route.Open != nil && !route.Open() }
+	if route.Resume && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
+		c.collector = d.Credentials.TicketHolder(offeredTicket(c.handshake.hello))
+	}
+	c.handshake.hello = nil
 	lane, full := d.lanes[c.route], refusal("busy")
 	if !d.connections.inCredit(c.debtor) {
 		lane, full = d.slow, "noisy_address"

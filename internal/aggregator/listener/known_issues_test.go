@@ -2,22 +2,15 @@ package listener
 
 import (
 	"testing"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-// Until its handshake has ended, a caller is known only by its address.
-func TestKnownIssueALiarUsesUpTheLimitsOfItsAddress(t *testing.T) {
-	g := newConnections(time.Second, NewSockets())
-	for range MaxUnauthenticated {
-		liar := visitor(g, 1)
-		g.arrive(liar)
-		g.chargeHandshake(liar.debtor, false)
-	}
-	neighbour, other := visitor(g, 1), visitor(g, 2)
-	knownbug.Shows(t, !g.arrive(neighbour) && !g.inCredit(neighbour.debtor), "a collector at a liar's address is turned away")
-	if !g.arrive(other) || !g.inCredit(other.debtor) {
-		t.Error("a collector at another address suffers too")
-	}
+// Until its handshake has ended, a caller with no ticket is known only by its address.
+func TestKnownIssueALiarDelaysTheFirstConnectionsFromItsAddress(t *testing.T) {
+	admitted := 0
+	onSite(t, func(s site) {
+		admitted = admittedInFlood(s.collector("liar"), func() bool { return s.collector("new")() })
+	})
+	knownbug.Shows(t, admitted < 5, "a collector that has just started at a liar's address got in %d times of 10", admitted)
 }

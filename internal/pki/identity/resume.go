@@ -35,6 +35,8 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 		if err != nil {
 			return nil, err
 		}
+		who, _ := Peer(state)
+		session.Extra = [][]byte{[]byte(who.Name)}
 		return sealer.EncryptTicket(state, session)
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
@@ -49,6 +51,22 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 		return sealer.DecryptTicket(ticket, state)
 	}
 	return config
+}
+
+// TicketHolder returns the collector to which this aggregator gave a ticket, or "". Tickets travel in the clear, so this proves no identity.
+func (c *Credentials) TicketHolder(ticket []byte) string {
+	if len(ticket) == 0 {
+		return ""
+	}
+	sealer, err := c.sealer()
+	if err != nil {
+		return ""
+	}
+	session, _ := sealer.DecryptTicket(ticket, tls.ConnectionState{}) // It gives nil for any that is not ours.
+	if session == nil || len(session.Extra) == 0 {
+		return ""
+	}
+	return string(session.Extra[0])
 }
 
 // sealer returns a configuration that is good only for sealing and opening tickets.
