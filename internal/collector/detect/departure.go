@@ -80,7 +80,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
-	if silent := float64(elapsed) > levelMemory*max(float64(at.length), float64(s.Reader.Interval)); t.drifted(silent) {
+	if t.drifted(s.silence(elapsed, at)) {
 		s.endDeparture()
 		s.endExcursions()
 		if b.rejoin() {

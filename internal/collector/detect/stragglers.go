@@ -54,10 +54,37 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 		passed := secondsBetween(last, at.timeOf(one))
 		zeros, last = zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
 	}
-	s.test(m, samples, at, buffers)
+	s.test(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
 	if r.Zeros, s.Retired = zeros, false; !at.trial {
 		r.noteTroubled(s, samples, at)
 	}
+}
+
+// testBeforeSilence tests by themselves the samples that came before a long silence, and returns the rest.
+// Tested together, they would use up the one window in which the baseline may catch up with a drift.
+func (s *series) testBeforeSilence(m *metric, samples []sample, at moment, buffers *scratch) []sample {
+	if at.timeOf(samples[0]) >= at.start || s.Reader.Interval == 0 {
+		return samples
+	}
+	after := len(samples) - 1
+	for after > 0 && !s.silence(time.Duration(at.timeOf(samples[after])-at.timeOf(samples[after-1])), at) {
+		after--
+	}
+	if after == 0 {
+		return samples
+	}
+	until, end := s.Until, at.start+at.length
+	s.test(m, samples[:after], at, buffers)
+	if p := float64(s.P); p > 0 && p <= suspectAt && (s.late == nil || s.late.end != end || p < s.late.p) {
+		s.late = &lateVerdict{end, p, s.Value, s.Expected}
+	}
+	s.Until = until
+	return samples[after:]
+}
+
+// silence reports whether a series was without samples for so long that its level may have drifted.
+func (s *series) silence(gap time.Duration, at moment) bool {
+	return float64(gap) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
 }
 
 // noteTroubled takes samples that a series has just tested. Copies of a reader share its list, so that is never changed in place.
