@@ -68,6 +68,9 @@ func (n *Node) hold(ctx context.Context) {
 func (all *holders) holder(head *state.Head, key reports.Key) *holder {
 	if all.windows[key] == nil {
 		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self, all.turnout)
+		if all.standby.asked == key {
+			all.windows[key].expect(all.standby.committees)
+		}
 	}
 	return all.windows[key]
 }

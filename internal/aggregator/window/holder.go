@@ -57,6 +57,8 @@ type holder struct {
 type holding struct {
 	owners  []uint64
 	counted uint64
+	// expected says that its reports are due here, at its first owner or at one that asked for them ahead.
+	expected bool
 	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
 	told, merged uint64
 	// toAsk are the collectors that should be asked for their reports, and asked those that have been.
@@ -98,9 +100,17 @@ type chores struct {
 func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
 	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees))}
 	for i := range h.committees {
-		h.committees[i] = holding{owners: head.Owners(i), counted: countedSeats(head, active, i)}
+		owners := head.Owners(i)
+		h.committees[i] = holding{owners: owners, counted: countedSeats(head, active, i), expected: len(owners) > 0 && owners[0] == self}
 	}
 	return h
+}
+
+// expect notes that some committees were asked for their reports before the close.
+func (h *holder) expect(committees []int) {
+	for _, i := range committees {
+		h.committees[i].expected = true
+	}
 }
 
 // countedSeats returns those whose reports count. A committee without lines, or with too few to alert, has none.
@@ -252,7 +262,7 @@ func (h *holder) turnout(held []uint64) float64 {
 // received counts the reports and the seats of the committees that report here.
 func (h *holder) received(held []uint64) (got, all int) {
 	for i := range h.committees {
-		if c := &h.committees[i]; !c.majorityAt.IsZero() || len(c.owners) > 0 && c.owners[0] == h.self {
+		if c := &h.committees[i]; !c.majorityAt.IsZero() || c.expected {
 			got, all = got+count(held[i]&c.counted), all+count(c.counted)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -14,8 +15,10 @@ import (
 // one by one too. The reports of those few would miss the set. Asking after the close would cost every window
 // a round trip, and waiting for the replies would let liars hold it up.
 type standby struct {
-	// asked is the last window that was asked for, and silentAt when each aggregator was last seen to be silent.
-	asked    int64
+	// asked is the last window that was asked for, in these committees.
+	asked      reports.Key
+	committees []int
+	// silentAt is when each aggregator was last seen to be silent.
 	silentAt map[uint64]time.Time
 }
 
@@ -23,10 +26,12 @@ type standby struct {
 func (all *holders) askAhead(head *state.Head, at func(window int64) moment) time.Duration {
 	s, window := &all.standby, head.Schedule.LastClosed(all.Clock.Now())+1
 	m := at(window)
-	silent := slices.DeleteFunc(slices.Clone(head.Aggregators), func(a state.Aggregator) bool { return !m.silent(a.ID) })
-	if 2*len(silent) < len(head.Aggregators) { // Otherwise the trouble is here, or no set can be decided.
-		for _, a := range silent {
-			s.silentAt[a.ID] = m.now
+	voters := all.Voters()
+	if heard := slices.DeleteFunc(slices.Clone(voters), m.silent); 2*len(heard) > len(voters) { // Otherwise the trouble is here, or no set can be decided.
+		for _, a := range head.Aggregators {
+			if m.silent(a.ID) {
+				s.silentAt[a.ID] = m.now
+			}
 		}
 	}
 	for id, last := range s.silentAt {
@@ -34,19 +39,19 @@ func (all *holders) askAhead(head *state.Head, at func(window int64) moment) tim
 			delete(s.silentAt, id)
 		}
 	}
-	if len(s.silentAt) == 0 || s.asked == window {
+	if len(s.silentAt) == 0 || s.asked == keyOf(head, window) {
 		return time.Hour
 	}
 	if left := head.Schedule.Close(window).Sub(m.now) - min(time.Second, head.Schedule.Window/4); left > 0 {
 		return left
 	}
 	var collectors []uint32
+	s.asked, s.committees = keyOf(head, window), nil
 	for i, committee := range head.EpochFor(window).Committees {
 		if len(committee.Lines) > 0 && standsIn(all.self, head.Owners(i), func(id uint64) bool { return !s.silentAt[id].IsZero() }) {
-			collectors = append(collectors, committee.Members...)
+			collectors, s.committees = append(collectors, committee.Members...), append(s.committees, i)
 		}
 	}
-	s.asked = window
 	all.Ask(window, collectors)
 	return time.Hour
 }

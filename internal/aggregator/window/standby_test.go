@@ -1,6 +1,7 @@
 package window
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,73 @@ func TestAnAggregatorThatWasCutOffAsksForNothingAhead(t *testing.T) {
 				if committee, _, _ := r.activeEpoch.Seat(s.collector); r.owners(committee)[0] != 5 || len(askers) > 1 {
 					t.Fatalf("%v asked for a report of committee %d, whose owners are %v", askers, committee, r.owners(committee))
 				}
+			}
+		})
+	})
+}
+
+// deadOwners fails the two aggregators that are first owners of most committees, well before the rig's window.
+func (r *rig) deadOwners() (hit func(committee int) bool) {
+	firsts, ids := map[uint64]int{}, []uint64{1, 2, 3, 4, 5}
+	for committee := range committees {
+		firsts[r.owners(committee)[0]]++
+	}
+	slices.SortStableFunc(ids, func(a, b uint64) int { return firsts[b] - firsts[a] })
+	if 2*(firsts[ids[0]]+firsts[ids[1]]) <= committees {
+		r.t.Fatalf("the first owners are %v", firsts)
+	}
+	r.elect(ids[2])
+	r.freeze(-9*time.Second, ids[:2]...)
+	return func(committee int) bool { return slices.Contains(ids[:2], r.owners(committee)[0]) }
+}
+
+// The site has the first owners of most committees, and most of those committees' seats.
+func TestADeadSiteWithAggregatorsHoldsNoWindow(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		hit, first := r.deadOwners(), r.window
+		for ; r.window < first+5; r.window++ {
+			for i := range seats * committees {
+				if !hit(i/seats) || i%seats < need-1 {
+					r.send(i/seats, i%seats, 0, strong(3))
+				}
+			}
+		}
+		for r.window = first + 2; r.window < first+5; r.window++ {
+			if got := r.result(); got.took > 700*ms || len(got.Alerts) == 0 {
+				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
+			}
+		}
+	})
+}
+
+// Until the rest come, this looks just like the test before.
+func TestSlowCommitteesOfDeadOwnersAreWaitedFor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		hit, first := r.deadOwners(), r.window
+		for ; r.window < first+5; r.window++ {
+			for i := range seats * committees {
+				r.send(i/seats, i%seats, map[bool]time.Duration{true: 300 * ms}[hit(i/seats) && i%seats >= need-1], weakFault())
+			}
+		}
+		for r.window = first; r.window < first+5; r.window++ {
+			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+				t.Errorf("window %d had %d alerts and %d blind lines after %v", r.window-first, len(got.Alerts), got.BlindLines, got.took)
+			}
+		}
+	})
+}
+
+// Three of five aggregators are down, and only one of them votes.
+func TestAStandbyAsksAheadWhileMostVotersAreUp(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		all := r.Head().Owners(0)
+		r.voters.Store(&[]uint64{all[0], all[1], all[2]})
+		r.elect(all[2])
+		r.freeze(-9*time.Second, all[0], all[3], all[4])
+		time.Sleep(time.Until(r.closed()) - ms)
+		r.locked(func() {
+			if askers := r.asked[sent{r.window, r.activeEpoch.Committees[0].Members[0]}]; !slices.Equal(askers, all[1:2]) {
+				t.Errorf("%v asked ahead, of the owners %v", askers, all)
 			}
 		})
 	})
