@@ -16,7 +16,7 @@ if an aggregator failed in the last 10 s. `TestASetWaitsForACommitteeThatLosesAl
 On real processes, with three of seven paused, the set had the committee blind after 0.39 s. It now has it whole after 1.57 s.
 
 **What is left.** Owners that are cut off from their peers keep their collectors for 3 s (`TestKnownIssueACommitteeWhoseOwnersAreAllCutOffAtTheCloseIsBlindInThatSet`).
-A wait of 5 s cured that. But it held every other committee's alerts for 4.5 s in seed 440031, where the audit allows 3 s for promise 7, so we took it back.
+A wait of 5 s cured that. But it held every other committee's alerts for 4.5 s in seed 440031, where the audit allows 3 s for promise 7, so we took it back. [They now hold back their acknowledgements](bug-cut-off-owners-blind-a-committee.md), which leaves only JSON reporters.
 One slow report leaves undecided a line that liars have flooded. To wait for it would let a liar hold every window.
 A large fleet [takes turns](bug-k36-no-other-aggregator-by-the-cutoff.md) to dial other aggregators, so there that may not be enough. That was not measured.
 

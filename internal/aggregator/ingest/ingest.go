@@ -34,6 +34,8 @@ type Config struct {
 	Now     func() time.Time
 	// Ready reports whether this aggregator has caught up, knows the time, has an epoch, and is not cut off.
 	Ready func() bool
+	// Isolated, if set, reports whether it cannot pass reports on just now. It then acknowledges none, so collectors look further.
+	Isolated func() bool
 	// Answered is told the HTTP status of each report, whichever way it came.
 	Answered func(code int)
 	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.

@@ -18,7 +18,7 @@ type statuses struct {
 	until time.Time
 }
 
-// owe has a Status sent within wire.StatusDelay, unless one is due already.
+// owe has a Status sent within wire.StatusDelay, unless one is due already. It is held while the aggregator is Isolated.
 func (s *statuses) owe(l *link) {
 	if !l.owed.CompareAndSwap(false, true) {
 		return
@@ -33,6 +33,9 @@ func (s *statuses) owe(l *link) {
 			links := *batch
 			*batch = nil
 			s.mu.Unlock()
+			for l.Isolated != nil && l.Isolated() && l.Ready() {
+				time.Sleep(statusBatch)
+			}
 			sendStatuses(links)
 		})
 	}

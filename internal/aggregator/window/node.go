@@ -30,6 +30,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,6 +106,14 @@ type heartbeat struct {
 	at, started time.Time
 	decided     int64
 	epoch       uint64
+	// unheard says that its sender did not hear this node.
+	unheard bool
+}
+
+// missed reports whether its sender's quick heartbeats for an undecided window have stopped coming.
+func (h heartbeat) missed(head *state.Head, window int64, now time.Time) bool {
+	closed := head.Schedule.Close(window)
+	return h.decided < window && now.Sub(later(h.at, closed)) > silence+now.Sub(closed)/8
 }
 
 // lacks reports whether its sender has yet to hear of an epoch, as when its disk hangs. It can then neither take reports nor answer.
@@ -163,11 +172,29 @@ func (n *Node) CutOff() bool {
 	return n.leaderless >= Outage
 }
 
+// Isolated reports whether a set is due, and this node is out of touch with both the leader and most voters.
+// It knows that long before it is CutOff, and meanwhile cannot pass on the reports that it takes.
+func (n *Node) Isolated() bool {
+	head, _ := n.Store.Watch()
+	leader, _ := n.Leader()
+	now, voters, window := n.Clock.Now(), n.Voters(), head.Decided()+1
+	if now.Before(head.Schedule.Close(window)) {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	lost := func(id uint64) bool {
+		return id != n.self && (n.peers[id].unheard || n.peers[id].missed(head, window, now))
+	}
+	reached := slices.DeleteFunc(slices.Clone(voters), lost)
+	return 2*len(reached) <= len(voters) && (leader == 0 || leader == n.self || lost(leader))
+}
+
 // receive never blocks: what there is no room for is asked for again.
 func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	n.mu.Lock()
-	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.Decided, note.Epoch}); from == leader && !note.Unheard {
+	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.Decided, note.Epoch, note.Unheard}); from == leader && !note.Unheard {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
@@ -190,7 +217,8 @@ func offer[T any](queue chan<- T, item T) {
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
-	note.Unheard = to != n.self && n.Clock.Now().Sub(n.peers[to].at) > 3*idleBeat/2
+	now, last := n.Clock.Now(), n.peers[to]
+	note.Unheard = to != n.self && (now.Sub(last.at) > 3*idleBeat/2 || last.missed(head, head.Decided()+1, now))
 	n.mu.Unlock()
 	note.Spells = n.Uptime.spellsSince(head.Schedule.Close(head.Final + 1))
 	n.notes.Send(to, note)
@@ -258,10 +286,8 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, a := range head.Aggregators {
-			last, missed := n.peers[a.ID], false
-			if !decided && last.decided < window {
-				missed = now.Sub(later(last.at, closed)) > silence+now.Sub(closed)/8
-			}
+			last := n.peers[a.ID]
+			missed := !decided && last.missed(head, window, now)
 			silent[a.ID] = a.ID != n.self && (missed || last.lacks(epoch) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
 			if silent[a.ID] && !last.lacks(epoch) {
 				lostAt = later(lostAt, last.at)

@@ -15,7 +15,9 @@ const restoreAfter = 2 * wire.PingInterval
 
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
-	u.received.Add(1)
+	if kind != wire.KindRequest { // An aggregator that is cut off from the others asks too.
+		u.received.Add(1)
+	}
 	switch kind {
 	case wire.KindStatus:
 		status, err := wire.DecodeStatus(body)

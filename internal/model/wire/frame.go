@@ -20,7 +20,8 @@ import (
 //     for a window that is already decided, or already reported, is dropped quietly.
 //   - KindReport and KindPing are answered with a Status after about StatusDelay, one
 //     for all that came meanwhile. The delay keeps acknowledgements off the path
-//     to the decision, and lets the Status say that the window is decided.
+//     to the decision, and lets the Status say that the window is decided. An aggregator
+//     holds it back while it cannot reach the others.
 //   - A KindPing may have a body: a varint, the windows between the collector's polls.
 //     It holds until the collector says otherwise, or opens a new link.
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.

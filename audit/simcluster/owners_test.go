@@ -1,0 +1,58 @@
+package simcluster_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The owners still take the reports, and cannot pass them on. Each committee has its turn, unless most voters would go with it.
+func TestASetHasACommitteeWhoseOwnersAreCutOffAtTheClose(t *testing.T) {
+	for name, cut := range map[string]func(owners, rest []string) func(simnet.Flow) bool{
+		"together": simnet.Between,
+		"each alone": func(owners, rest []string) func(simnet.Flow) bool {
+			return simnet.Between(owners, slices.Concat(owners, rest))
+		},
+		"one way": func(owners, rest []string) func(simnet.Flow) bool {
+			return func(f simnet.Flow) bool { return slices.Contains(owners, f.From) && slices.Contains(rest, f.To) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				collectors, played := c.StartCollectors(simcluster.Faulty()), map[[wire.Owners]int]bool{}
+				for _, name := range c.CollectorNames() {
+					var owners [wire.Owners]int
+					for i := range owners {
+						owners[i] = slices.IndexFunc(c.Aggregators, func(a *simcluster.Aggregator) bool { return a.Address == collectors[name].Assignment().Aggregators[i] })
+					}
+					if played[owners] || slices.Max(owners[:]) < 5 {
+						continue
+					}
+					played[owners] = true
+					time.Sleep(30 * time.Second)
+					c.Await("the cluster to be whole", c.Whole)
+					rest := slices.DeleteFunc(c.Indexes(), func(i int) bool { return slices.Contains(owners[:], i) })
+					window, leader := c.Schedule.At(time.Now().Add(time.Second)), c.Leader()
+					time.Sleep(time.Until(c.Schedule.Close(window)))
+					heal := c.Network.Cut(cut(simcluster.Hosts(owners[:]...), simcluster.Hosts(rest...)))
+					set := must.Get(c.Operator(rest[0]).Set(t.Context(), window, wire.Deadline))
+					took := time.Since(c.Schedule.Close(window))
+					if t.Log(owners, leader, took); set.BlindLines > 0 || took > 3*time.Second {
+						t.Errorf("with %v cut off and %d leading, %d lines are blind after %v", owners, leader, set.BlindLines, took)
+					}
+					heal()
+				}
+				if len(played) < 2 {
+					t.Errorf("only %d committees were tried", len(played))
+				}
+			})
+		})
+	}
+}
