@@ -38,4 +38,3 @@ Each window checks one bit a line, and the store keeps those bits. Full size was
 After most of a committee has lost its disks, a flooder blinds its lines for about 52 windows, or until its quarantine if they have no reserve.
 
 **What is left.** A fault that begins in a learner's warm-up can read healthy until its next answer, if it has verdicts from another metric and liars hide the fault: `TestKnownIssueAFaultThatLiarsHideInALearnersWarmUpReadsHealthyAtFirst`.
-An alias does not outlive a rotation of the key. An accusation from before one ends only by a majority, a reserve, an improvement or an acceptance.

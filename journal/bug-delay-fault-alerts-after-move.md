@@ -1,16 +1,18 @@
 # A fault in a delay was measured from where its old collectors were
 
-Suspected by the developer of the moves, after a tester's [like find](bug-reserve-first-faults.md) on delays that were not faulty.
+Suspected by the developer of the moves, after a tester's [like find](bug-reserve-first-faults.md) on delays that were not faulty. The tester of the moves found it too.
 
 **How it showed.** On real processes, a line's delay rose from 40 ms to 230, and it moved to collectors that were 60 ms further from all its neighbours. After its repair it alerted for good.
-In a unit test, a rise from 40 ms to 70 read healthy at collectors that were 35 ms nearer.
+A rise from 40 ms to 70 read healthy at collectors that were 30 ms nearer.
 
 **Cause.** A handed-over level was checked against the heir's place only if it was not alerting. One that is alerting cannot be dropped, since the fault would be learnt.
 
 **Fix.** It is moved instead, once over a tenth of the heir's other new lines are unlike their reserves. The fault keeps its old size.
 The baseline moves no further than some line with no known fault has, since the fault may have grown or ended. The result is an ordinary baseline, so it outlasts restarts and further moves.
 
-**Test.** `TestAFaultInADelayIsMeasuredFromWhereItsHeirIs`.
+If the old collectors differed on a delay, its reserve now keeps their median, for this use alone.
+
+**Test.** `TestAFaultInADelayIsMeasuredFromWhereItsHeirIs` and `TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances`.
 
 **Options that were dropped.** Dropping the baseline and waiting for an improvement blinds a line that can be judged. Moving it only at the repair needs more saved state, and does not help a nearer collector.
 

@@ -64,6 +64,7 @@ type doubt struct {
 	returned  bool    // its baselines are from before an absence (absent.go)
 
 	askAt     int64           // the first window in which to ask for its baselines
+	renewAt   int64           // and to ask again after an answer, while they show no fault
 	inherited bool            // some baseline came from its committee
 	complete  bool            // and it needs no other
 	earlier   bool            // they are its reserve, which does not say where the fault is
@@ -72,6 +73,7 @@ type doubt struct {
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
 	blamed     []wire.Baseline   // the metrics that its fault is said to be in
+	limited    bool              // it was dead or past a limit before it had baselines, and that may be all of its fault
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
 	unreached  int               // windows for which it has never answered
@@ -213,7 +215,7 @@ func (c *Collector) stillDeparted(line int, d *doubt) bool {
 		if d.earlier {
 			b.Now = level.Now
 		}
-		return ok && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && math.Abs(level.Now-b.Now) < math.Abs(level.Now-b.Usual)
+		return ok && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && nearerTheFault(level.Now, b)
 	})
 }
 
@@ -225,10 +227,14 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 	case c.detector.Unreached(line) && !clearFault(d.p):
 		d.unreached++
 	case d.unreached >= deadWindows: // It was dead, and its first answer has started its baselines afresh.
-		*d = doubt{stage: witnessing, heard: true, askAt: d.askAt}
+		if *d = (doubt{stage: witnessing, heard: true, askAt: d.askAt, blamed: d.blamed}); len(d.blamed) > 0 {
+			d.stage, d.limited = unsure, true
+		}
 		c.recheckUnseen(line)
-	case clearFault(d.p) && len(levels)+len(d.baselines) == 0: // The fault is past a limit, and needs no baseline.
-		d.stage = witnessing
+	case !d.limited && clearFault(d.p) && len(levels)+len(d.baselines) == 0:
+		d.limited, d.verdicts = true, 0
+	case d.limited && c.onlyLimited(line, d, levels, judge):
+		d.stage, d.limited, d.verdicts = witnessing, false, 0
 	case d.relearning && judge.improved(d, levels, usual) && !c.detector.Learning(line, longestPoll):
 		return true
 	case !d.relearning && judge.improved(d, levels, now):
@@ -238,6 +244,20 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 		d.baselines, d.relearning = levels, false
 	}
 	return false
+}
+
+// onlyLimited reports whether a line's fault needs no baseline: none of its levels is known to be faulty, or far worse than all others.
+func (c *Collector) onlyLimited(line int, d *doubt, levels []detect.Baseline, judge *levelJudge) bool {
+	if d.verdicts++; d.verdicts <= askAgain || c.detector.Learning(line, longestPoll) { // The cluster may yet blame a metric.
+		return false
+	}
+	failing := c.detector.Failing(line)
+	unmet := func(b wire.Baseline) bool {
+		_, ok := levelOf(levels, b.Metric)
+		return !ok && !slices.Contains(failing, b.Metric) && !c.detector.Ignores(b.Metric)
+	}
+	faulty := func(l detect.Baseline) bool { return !slices.Contains(failing, l.Metric) && judge.looksFaulty(d, l) }
+	return !slices.ContainsFunc(d.blamed, unmet) && !slices.ContainsFunc(levels, faulty)
 }
 
 // healthyLevels returns, in order, the baselines of a metric on the lines that have no known fault.

@@ -11,8 +11,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo.
-const doubtsVersion = 2
+// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo. Version 2 has no Limited.
+const doubtsVersion = 3
 
 // savedDoubts says how far one file of baselines can be trusted. A line that is not named in it is trusted.
 type savedDoubts struct {
@@ -45,6 +45,7 @@ type savedDoubt struct {
 	Levels     []detect.Baseline `json:"levels,omitempty"`
 	Blamed     []wire.Baseline   `json:"blamed,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
+	Limited    bool              `json:"limited,omitempty"`
 }
 
 type savedDispute struct {
@@ -79,7 +80,7 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning}
+			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning, d.limited}
 		}
 	}
 	s.Disputes = map[string]savedDispute{}
@@ -103,7 +104,7 @@ func (s savedDoubts) about(baselines uint32, accepted *int64) *savedDoubts {
 	case s.Version == 1:
 		s.Version, s.Baselines, s.Accepted = doubtsVersion, baselines, *cmp.Or(accepted, new(int64(unknownSerial)))
 		return &s
-	case s.Version == doubtsVersion && s.Baselines == baselines:
+	case s.Version >= 2 && s.Version <= doubtsVersion && s.Baselines == baselines:
 		return &s
 	}
 	var earlier savedDoubts
@@ -159,7 +160,7 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 }
 
 func (s *savedDoubt) restored() *doubt {
-	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning}
+	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning, limited: s.Limited}
 	if s.Witness {
 		d.stage = witnessing
 	} else if s.Trying {

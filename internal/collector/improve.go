@@ -44,6 +44,11 @@ func departed(b wire.Baseline, bad detect.Direction) bool {
 	return max(move-b.Above, -move-b.Below) > max(b.Noise, share) && (bad != detect.High || move > 0) && (bad != detect.Low || move < 0)
 }
 
+// nearerTheFault reports whether a level is nearer to where a handed-over metric was than to its baseline.
+func nearerTheFault(level float64, b wire.Baseline) bool {
+	return math.Abs(level-b.Now) < math.Abs(level-b.Usual)
+}
+
 func now(l detect.Baseline) float64   { return l.Now }
 func usual(l detect.Baseline) float64 { return l.Usual }
 
@@ -51,16 +56,13 @@ func usual(l detect.Baseline) float64 { return l.Usual }
 // None may have stayed far worse than all other lines either. If nobody has said which of several metrics that is, it must have been worse than on all of those.
 func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(detect.Baseline) float64) (better bool) {
 	for _, old := range d.baselines {
-		i := slices.IndexFunc(d.blamed, func(b wire.Baseline) bool { return b.Metric == old.Metric })
-		blamed := i >= 0
-		// That part of the fault may have ended before this collector met the line.
-		stillFaulty := blamed && math.Abs(old.Usual-d.blamed[i].Now) < math.Abs(old.Usual-d.blamed[i].Usual)
+		blamed := slices.ContainsFunc(d.blamed, func(b wire.Baseline) bool { return b.Metric == old.Metric })
 		level, ok := levelOf(after, old.Metric)
 		from, to := old.Usual, value(level)
 		switch {
 		case !ok || !sameUnits(old, level):
 		case math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
-			if below, above := j.beyond(old); stillFaulty || below && level.Bad != detect.High || above && level.Bad != detect.Low {
+			if old.Bad = level.Bad; j.looksFaulty(d, old) {
 				return false
 			}
 		case j.better(level, from, to):
@@ -72,6 +74,15 @@ func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(dete
 		}
 	}
 	return better
+}
+
+// looksFaulty reports whether a baseline is far worse than all other lines', or is blamed and nearer to its faulty level than
+// to its usual one. That part of the fault may have ended before this collector met the line.
+func (j *levelJudge) looksFaulty(d *doubt, level detect.Baseline) bool {
+	below, above := j.beyond(level)
+	return below && level.Bad != detect.High || above && level.Bad != detect.Low || slices.ContainsFunc(d.blamed, func(b wire.Baseline) bool {
+		return b.Metric == level.Metric && nearerTheFault(level.Usual, b)
+	})
 }
 
 // better takes a metric that is bad in both directions to have improved if it

@@ -23,7 +23,11 @@ func (c *Collector) askForBaselines(window int64, news *faultNotice) {
 		return
 	}
 	asked := c.askAbout(window, false, func(name string) *int64 {
-		if d := c.doubts[name]; d != nil && (d.stage != learning || news.blind.Has(uint32(c.lineTable.index[name]))) {
+		switch d := c.doubts[name]; {
+		case d == nil:
+		case d.askAt == never && d.stage == witnessing && d.p > c.lineTable.cut():
+			return &d.renewAt
+		case d.stage != learning || news.blind.Has(uint32(c.lineTable.index[name])):
 			return &d.askAt
 		}
 		return nil
@@ -88,7 +92,11 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 // inherit tests a line in doubt against what its committee expected of it.
 func (c *Collector) inherit(name string, expected wire.Expected) {
 	d := c.doubts[name]
-	if d == nil || d.askAt == never {
+	if d == nil {
+		return
+	}
+	if d.askAt == never {
+		c.inheritSecondFault(name, d, expected)
 		return
 	}
 	line := c.lineTable.index[name]
@@ -109,11 +117,8 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		// A collector that sees the fault by its own baseline keeps that. One that saw the line well needs no spare.
 		level, ok := levelOf(own, b.Metric)
 		wanted := wasUnsure || !ok || !b.Spare && (!level.Alerting || d.stage != witnessing)
-		if !wanted || !c.detector.Inherit(line, fromWire(b)) {
+		if !wanted || !c.takeBaseline(name, b, expected) {
 			continue
-		}
-		if c.comparisons.supersede(name, b); !expected.Own && c.detector.Local(line, fromWire(b)) {
-			c.borrow(name, b, expected.Well)
 		}
 		if wasUnsure {
 			d.expected = append(d.expected, b)
@@ -121,10 +126,7 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		if expected.Complete && !expected.Early {
 			delete(c.disputes, name)
 		}
-		if d.inherited = true; b.Alerting {
-			c.detector.Hold(line, b.Metric, c.now())
-		}
-		if !b.Stopped {
+		if d.inherited = true; !b.Stopped {
 			awaited = append(awaited, b.Metric)
 		}
 	}
@@ -144,6 +146,39 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		}
 	}
 	c.recheckUnseen(line, awaited...)
+}
+
+// takeBaseline makes one of those that were handed over a line's own, if it can.
+func (c *Collector) takeBaseline(name string, b wire.Baseline, from wire.Expected) bool {
+	line := c.lineTable.index[name]
+	if !c.detector.Inherit(line, fromWire(b)) {
+		return false
+	}
+	if c.comparisons.supersede(name, b); !from.Own && c.detector.Local(line, fromWire(b)) {
+		c.borrow(name, b, from.Well)
+	}
+	if b.Alerting {
+		c.detector.Hold(line, b.Metric, c.now())
+	}
+	return true
+}
+
+// inheritSecondFault takes a later answer about a faulty line that this collector passes.
+// The first may have had no baseline for a second fault, whose level the collector has then learnt.
+func (c *Collector) inheritSecondFault(name string, d *doubt, expected wire.Expected) {
+	if d.stage != witnessing || expected.Well {
+		return
+	}
+	own := c.detector.Baselines(c.lineTable.index[name])
+	for _, b := range expected.Baselines {
+		level, ok := levelOf(own, b.Metric)
+		learnt := ok && b.Alerting && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && nearerTheFault(level.Usual, b) && nearerTheFault(level.Now, b)
+		tried := slices.ContainsFunc(d.expected, func(earlier wire.Baseline) bool { return earlier.Metric == b.Metric })
+		if learnt && !tried && c.takeBaseline(name, b, expected) {
+			d.stage, d.verdicts, d.inherited, d.complete, d.earlier = trying, 0, true, expected.Complete, false
+			d.expected, c.unsaved = append(d.expected, b), true
+		}
+	}
 }
 
 func fromWire(b wire.Baseline) detect.Baseline {

@@ -62,12 +62,38 @@ type compared struct {
 // A fit counts the lines that have been compared on one metric, and those that were unlike their reserves from the start.
 type fit struct {
 	lines, unlike int
+	known         int // how many other lines the collector was already testing on it
 	// offsets is how many of them had no known fault. Their levels were from least to most above their reserves.
 	offsets     int
 	least, most float64
 }
 
-func (f fit) foreign() bool { return 2*f.unlike > f.lines }
+// foreign reports whether most of the other lines, beside one that is unlike its reserve, are so too.
+// Lines that come together may share a fault. So unless somebody sees this one well, those that were here before count as alike.
+func (f fit) foreign(seenWell bool) bool {
+	others := f.lines - 1
+	if others < fewestFits {
+		return false
+	}
+	if !seenWell {
+		others += f.known
+	}
+	return 2*(f.unlike-1) > others
+}
+
+// fitOf returns a metric's fit so far.
+func (c *Collector) fitOf(metric string) fit {
+	f, begun := c.metricFits[metric]
+	if begun || c.earlierFits[metric].foreign(true) {
+		return f
+	}
+	for line, name := range c.lineTable.lines {
+		if _, ok := levelOf(c.detector.Baselines(line), metric); ok && c.comparisons[name] == nil {
+			f.known++
+		}
+	}
+	return f
+}
 
 // move begins one for each of a table's lines that was not kept, and ends those of lines that have left.
 func (all comparisons) move(to lineTable, kept []bool) {
@@ -184,7 +210,7 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 		return c.checkBorrowed(name, k, m, st)
 	}
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
-		c.metricFits[m.Metric] = m.countIn(c.metricFits[m.Metric], st, !news.stale && !news.faulty.Has(uint32(line)))
+		c.metricFits[m.Metric] = m.countIn(c.fitOf(m.Metric), st, !news.stale && !news.faulty.Has(uint32(line)))
 	}
 	if m.worked && st.Sampled && (k.own || !st.Local) {
 		c.detector.InheritWorked(line, m.Metric)
@@ -195,7 +221,7 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	}
 	m.returned = m.returned || m.left && st.Fits
 	m.left = m.left || m.away
-	known, foreign := k.own || m.fitted, c.metricFits[m.Metric].foreign()
+	known, foreign := k.own || m.fitted, c.metricFits[m.Metric].foreign(news.recovered(line))
 	distrusted := d != nil && (d.stage == unsure || d.stage == trying)
 	switch {
 	case m.Unknown:
@@ -231,7 +257,7 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 
 // countIn adds a line to its metric's fit, once it can be compared.
 func (m *compared) countIn(f fit, st detect.Standing, faultless bool) fit {
-	if !st.Comparable || m.Unknown || m.counted {
+	if !st.Comparable || m.Unknown && (m.Noise == 0 || !st.Local) || m.counted {
 		return f
 	}
 	if m.counted, f.lines = true, f.lines+1; !m.fitted {

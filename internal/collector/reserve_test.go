@@ -19,6 +19,11 @@ func newBenchKeeping(t *testing.T, data string, reserve wire.Expected) *bench {
 	a.Reserves = true
 	b := newBenchWith(t, data, a, nil)
 	b.tell(troubleOf(nil, nil))
+	b.keeping(reserve)
+	return b
+}
+
+func (b *bench) keeping(reserve wire.Expected) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ask = func(question wire.Handover) {
@@ -32,7 +37,6 @@ func newBenchKeeping(t *testing.T, data string, reserve wire.Expected) *bench {
 			go b.onHandover(*answer)
 		}
 	}
-	return b
 }
 
 func TestARestartDoesNotEndAComparisonWithAReserve(t *testing.T) {

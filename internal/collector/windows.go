@@ -55,7 +55,7 @@ func (c *Collector) rewind(window int64) {
 	c.detector.Open(window, c.lineTable.assignment.Schedule().Lag)
 	c.readings, c.askAt, c.running = nil, 0, c.now()
 	for _, d := range c.doubts {
-		if d.outlierIn, d.warmIn = min(d.outlierIn, window), min(d.warmIn, window); d.askAt != never {
+		if d.outlierIn, d.warmIn, d.renewAt = min(d.outlierIn, window), min(d.warmIn, window), 0; d.askAt != never {
 			d.askAt = min(d.askAt, window)
 		}
 	}

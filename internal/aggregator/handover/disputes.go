@@ -21,13 +21,18 @@ func (x *Exchange) accusations(head *state.Head, asker uint32, active *state.Act
 	current, lines, names := head.Current, active.Committees[committee].Lines, aliasesOf(head.Current)
 	answer := &wire.Accusations{Unjudged: lineset.NewBitmap(len(lines)), Heard: lineset.NewBitmap(len(lines))}
 	var watched []uint32
+	var unknown []wire.Alias
 	for _, alias := range named {
-		if id, known := names.resolve(alias); known && head.Excludes(current, id) {
+		switch id, known := names.resolve(alias); {
+		case !known:
+			unknown = append(unknown, alias)
+		case head.Excludes(current, id):
 			answer.Excluded = append(answer.Excluded, alias)
-		} else if known {
+		default:
 			watched = append(watched, id)
 		}
 	}
+	answer.Excluded = append(answer.Excluded, x.excludedAmongFormer(head, unknown)...)
 	final := head.Final
 	for holder, places := range holders(head, active, lines, answer.Unjudged) {
 		last := x.lastReports(head, holder)
@@ -52,6 +57,24 @@ func (x *Exchange) accusations(head *state.Head, asker uint32, active *state.Act
 		answer.Final = final
 	}
 	return answer
+}
+
+// excludedAmongFormer returns those of some aliases from before a rotation whose collectors are excluded.
+// Nothing else is told of them. The old key may have leaked, and they would show who has the asker's lines now.
+func (x *Exchange) excludedAmongFormer(head *state.Head, named []wire.Alias) (excluded []wire.Alias) {
+	if len(named) == 0 {
+		return nil
+	}
+	keys, _ := x.Store.FormerAliasKeys() // After an error they stand until the next question.
+	for _, key := range keys {
+		names := aliasesUnder(key)
+		for _, alias := range named {
+			if id, known := names.resolve(alias); known && head.Excludes(head.Current, id) {
+				excluded = append(excluded, alias)
+			}
+		}
+	}
+	return excluded
 }
 
 func strong(p fdr.P) bool { return p >= fdr.Strong }
@@ -91,8 +114,9 @@ func wordOf(report *fdr.Report, cut fdr.P, places []place, lines int) wire.Word 
 // aliases encrypts collectors' ids, since a collector must not learn who else has its lines.
 type aliases struct{ cipher.Block }
 
-func aliasesOf(active *state.ActiveEpoch) aliases {
-	key := active.Secret("aliases")
+func aliasesOf(active *state.ActiveEpoch) aliases { return aliasesUnder(active.AliasKey()) }
+
+func aliasesUnder(key state.AliasKey) aliases {
 	return aliases{must.Get(aes.NewCipher(key[:]))} // It fails only on a key of another size.
 }
 
@@ -103,7 +127,7 @@ func (a aliases) of(id uint32) wire.Alias {
 	return wire.Alias(hex.EncodeToString(block[:]))
 }
 
-// resolve does not know an alias that was made up, or given under an earlier key.
+// resolve does not know an alias that was made up, or given under another key.
 func (a aliases) resolve(alias wire.Alias) (id uint32, known bool) {
 	block, err := hex.DecodeString(string(alias))
 	if err != nil || len(block) != aes.BlockSize {

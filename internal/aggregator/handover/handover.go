@@ -209,7 +209,11 @@ func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why 
 // settle ends the polls that are over, and returns the commands that keep their results.
 func (x *Exchange) settle(head *state.Head) (commands []state.Command) {
 	for _, command := range x.close(head) {
-		commands = append(commands, command)
+		if replace := (&state.ReplaceExpected{KeepExpected: *command}); head.Allows(replace.Kind()) {
+			commands = append(commands, replace)
+		} else {
+			commands = append(commands, command)
+		}
 	}
 	if command := x.closeReserves(head); len(command.Lines) > 0 {
 		commands = append(commands, command)
@@ -231,6 +235,9 @@ func (x *Exchange) close(head *state.Head) (commands []*state.KeepExpected) {
 				delete(x.early, line)
 			} else if was || expected.Complete {
 				x.early[line] = p.head.Last
+			}
+			if !expected.Complete && head.Faults.Kept(line) {
+				expected, settled = x.withSecondFault(head, line, expected)
 			}
 			if !settled || p.urgency != inTurn && (!expected.Complete || expected.Early && head.Faults.Kept(line)) || x.holds(head, line, expected) {
 				continue

@@ -3,10 +3,12 @@ package handover
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
@@ -126,4 +128,48 @@ func TestEveryStandingFaultIsRenewedInTurn(t *testing.T) {
 	if len(asked) != len(lines) {
 		t.Errorf("%d of %d faults are renewed in 384 windows", len(asked), len(lines))
 	}
+}
+
+// The members are at different distances, so they never agree on the delay.
+func TestASecondFaultIsStoredAlthoughTheMembersDifferOnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel}}})
+		answers := func(first wire.Expected, slow bool) (all []wire.Expected) {
+			for seat := range 5 {
+				rtt := wire.Baseline{Metric: "rtt", Usual: float64(10 + 2*seat), Noise: 0.2, Alerting: slow, Spare: !slow}
+				all = append(all, wire.Expected{Complete: true, Baselines: append([]wire.Baseline{rtt}, first.Baselines...)})
+			}
+			return all
+		}
+		r.play(answers(says(30, 0.3), false)...)
+		r.play(answers(wire.Expected{}, true)...)
+		r.play(answers(wire.Expected{}, true)...)
+		if got, _ := r.told(r.members[0]); got.Complete || len(got.Baselines) != 2 || !got.Baselines[0].Alerting || got.Baselines[1].Usual != 30 {
+			t.Errorf("a newcomer is told %+v", got)
+		}
+	})
+}
+
+func TestAQuarantineEndsAnAccusationFromBeforeARotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.Reports = reports.New(r.replica.Head, time.Now)
+		r.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel}}})
+		names := aliasesOf(r.replica.Head().Current)
+		flooder, witness := names.of(r.members[0]), names.of(r.members[1])
+		for key := range byte(2) {
+			head := r.replica.Head()
+			next := must.Get(placement.Synthetic(100, 10, 5, placement.Key{1 + key}))
+			next.Number = head.Current.Number + 1
+			r.replica.Must(t, &state.Stage{Epoch: must.Get(next.MarshalBinary()), After: head.Current.Number}, &state.Activate{Epoch: next.Number, First: head.Last + 2})
+			r.replica.Must(t, state.NewDecide(head.Last+1, head.Current.Number, nil, nil, nil, 0), &state.AppendRecord{Window: head.Last + 1})
+		}
+		r.replica.Must(t, &state.Quarantine{Collectors: r.members[:1]})
+		head := r.replica.Head()
+		got := r.Take(head, r.members[2], wire.Handover{Revision: head.Revision, Epoch: 3, Accusations: &wire.Accusations{Accusers: []wire.Alias{flooder, witness}}})
+		if !slices.Equal(got.Accusations.Excluded, []wire.Alias{flooder}) {
+			t.Errorf("%v are excluded", got.Accusations.Excluded)
+		}
+	})
 }

@@ -78,3 +78,21 @@ func alike(a, b wire.Baseline) bool {
 		math.Abs(a.Rate-b.Rate) <= rateShare/2*a.Rate &&
 		max(math.Abs(a.Usual-b.Usual), math.Abs(a.Noise-b.Noise), math.Abs(a.Wander-b.Wander)) <= noise/4 && math.Abs(a.Now-b.Now) <= 4*noise
 }
+
+// withSecondFault adds an incomplete answer to what the log has of a line. That is worth storing only if a majority
+// need a baseline that the log lacks, or else it would go on saying that the line is healthy without one.
+func (x *Exchange) withSecondFault(head *state.Head, line uint32, fresh wire.Expected) (_ wire.Expected, worthwhile bool) {
+	found, _ := x.Store.Expected(head, []uint32{line})
+	kept, ok := found[line]
+	lacks := func(all []wire.Baseline, b wire.Baseline) bool {
+		return !slices.ContainsFunc(all, func(other wire.Baseline) bool { return other.Metric == b.Metric })
+	}
+	worthwhile = ok && slices.ContainsFunc(fresh.Baselines, func(b wire.Baseline) bool { return !b.Spare && lacks(kept.Baselines, b) })
+	for _, b := range kept.Baselines {
+		if lacks(fresh.Baselines, b) {
+			fresh.Baselines = append(fresh.Baselines, b)
+		}
+	}
+	fresh.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(fresh.Worked, kept.Worked))))
+	return fresh, worthwhile
+}

@@ -126,6 +126,8 @@ func agreeOnReserve(answers []wire.Expected, majority int, everyone bool, before
 		case agreed:
 		case had && !everyone && !needsNone:
 			b = old
+		case b.Valid() && !needsNone: // Its level can still show a newcomer how far away that is.
+			b = wire.Baseline{Metric: metric, Unknown: true, Usual: b.Usual, Now: b.Usual, Noise: b.Noise, Reading: b.Reading}
 		default:
 			b = wire.Baseline{Metric: metric, Unknown: true}
 		}

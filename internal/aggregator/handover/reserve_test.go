@@ -176,3 +176,33 @@ func TestAFaultWhoseBaselinesAreLostIsJudgedByItsReserve(t *testing.T) {
 		c.wantStories(60, map[string]string{"line-1": `A+`, "line-2": `\.+`})
 	})
 }
+
+// No two members agree on a delay, so no line's reserve has one that counts.
+func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
+	var slower atomic.Int64
+	from := func(distance float64) levels {
+		return func(line string, _ int64) map[string]float64 {
+			if line == "line-3" {
+				return map[string]float64{"rtt_ms": distance + float64(slower.Load())}
+			}
+			return map[string]float64{"rtt_ms": distance}
+		}
+	}
+	onCarrier(t, three, oneMetric, 1, 0, func(c *carrier) {
+		c.forget(three.Lines)
+		c.faulty, c.config = nil, detect.Config{}
+		var change client.ChangeRequest
+		for i, name := range c.CollectorNames() {
+			c.model = c.polled(from(10.5 + 2*float64(i)))
+			c.restart(name)
+			change.Enrol = append(change.Enrol, client.Enrolment{Name: name + "b", Replaces: name})
+		}
+		c.skip(50)
+		slower.Store(200)
+		c.skip(40)
+		c.faulty, c.model = []string{"line-3"}, c.polled(from(90.5))
+		c.change(change, 300)
+		slower.Store(0)
+		c.wantStories(60, map[string]string{"line-3": `.{8}\.+`, "line-4": `\.+`})
+	})
+}

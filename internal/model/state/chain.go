@@ -230,6 +230,9 @@ func (c *change) advance(last int64) error {
 	h.Last, h.Pending, h.unlabelled = last, false, nil
 	if h.EpochFor(last+1) != h.Current {
 		if h.Current != nil {
+			if err := c.keepAliasKey(); err != nil {
+				return err
+			}
 			h.earlier, h.Earlier = append(slices.Clip(h.earlier), h.Current), append(slices.Clip(h.Earlier), h.Tenures[0])
 		}
 		h.Current, h.Next, h.Tenures = h.Next, nil, [2]Tenure{h.Tenures[1]}

@@ -176,7 +176,7 @@ func TestAnEpochIsDeletedOnlyWithItsLastRecord(t *testing.T) {
 func TestACommandWaitsForEveryAggregatorToKnowIt(t *testing.T) {
 	const newer = state.Kind(256 * state.KnownCommandLevel)
 	r := newChain(t, 10)
-	r.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel + 1}, {ID: 2, Level: 2}}})
+	r.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel + 1}, {ID: 2, Level: state.KnownCommandLevel}}})
 	if r.Head().Allows(newer) || !r.Head().Allows(newer-1) {
 		t.Error("during an upgrade, only the older build's commands may be used")
 	}

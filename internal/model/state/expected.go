@@ -22,7 +22,17 @@ type KeepExpected struct {
 // Kind implements Command.
 func (*KeepExpected) Kind() Kind { return 545 }
 
-func (k *KeepExpected) apply(c *change) ([]byte, error) {
+func (k *KeepExpected) apply(c *change) ([]byte, error) { return k.keep(c, false) }
+
+// ReplaceExpected is a KeepExpected whose incomplete baselines replace others too.
+type ReplaceExpected struct{ KeepExpected }
+
+// Kind implements Command.
+func (*ReplaceExpected) Kind() Kind { return 1088 }
+
+func (r *ReplaceExpected) apply(c *change) ([]byte, error) { return r.keep(c, true) }
+
+func (k *KeepExpected) keep(c *change, incomplete bool) ([]byte, error) {
 	h := c.head
 	age := h.Last - k.Asked
 	if h.Faults == nil || h.Current == nil || k.Revision != h.Revision || age < 0 || age >= RecoveryWindows {
@@ -31,7 +41,7 @@ func (k *KeepExpected) apply(c *change) ([]byte, error) {
 	var kept []uint32
 	for _, line := range slices.Sorted(maps.Keys(k.Lines)) {
 		expected := k.Lines[line]
-		owed, refreshed := int64(h.Faults.Owed(line)) > age, expected.Complete && h.Faults.Kept(line) && h.Faults.Has(line)
+		owed, refreshed := int64(h.Faults.Owed(line)) > age, (expected.Complete || incomplete) && h.Faults.Kept(line) && h.Faults.Has(line)
 		if !owed && !refreshed {
 			continue
 		}

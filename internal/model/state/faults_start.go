@@ -11,6 +11,7 @@ import (
 var faultCommands = []func() Command{
 	func() Command { return new(TrackFaults) },
 	func() Command { return new(KeepExpected) },
+	func() Command { return new(ReplaceExpected) },
 	func() Command { return new(KeepReserves) },
 	func() Command { return new(StageWithFaults) },
 	func() Command { return new(acceptCrowding) },

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -188,10 +189,13 @@ func (h *Head) Address(id uint64) string {
 
 // CommandLevel returns the highest level of commands that every aggregator can apply.
 func (h *Head) CommandLevel() int {
-	if len(h.Aggregators) == 0 {
-		return baseLevel
+	level := 0
+	for _, a := range h.Aggregators {
+		if a.Level >= baseLevel { // Any other must be upgraded before it can run.
+			level = min(cmp.Or(level, a.Level), a.Level)
+		}
 	}
-	return max(baseLevel, slices.MinFunc(h.Aggregators, func(a, b Aggregator) int { return a.Level - b.Level }).Level)
+	return max(baseLevel, level)
 }
 
 // Allows reports whether every aggregator can apply a kind of command.

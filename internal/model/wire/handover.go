@@ -102,6 +102,7 @@ type Baseline struct {
 	Below float64 `json:"below,omitempty"`
 	Above float64 `json:"above,omitempty"`
 	// Unknown says that the line has this metric, but that no level is known for it. Only a reserve has such entries.
+	// If it has a Noise, its collectors differed by that much around Usual. No line is tested against those.
 	Unknown bool `json:"unknown,omitempty"`
 	// Alerting says that the line is away from this level, and Now where it is.
 	Alerting bool    `json:"alerting,omitempty"`

@@ -1,0 +1,101 @@
+package collector
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// The collector is restarted before its levels are warm.
+func TestTheEndOfALossEndsNoFaultInALevelWhoseBaselineIsLost(t *testing.T) {
+	blamed := []wire.Baseline{{Metric: "snr_margin_db", Usual: 20.5, Now: 8.5}}
+	for name, c := range map[string]struct {
+		blamed      []wire.Baseline
+		dead        bool
+		others, own float64
+		want        string
+	}{
+		"blamed":                    {blamed, false, 8.5, 8.5, `A{0,9}\?+`},
+		"worse than all others":     {nil, false, 20.5, 8.5, `A{0,9}\?+`},
+		"blamed, on a dead line":    {blamed, true, 8.5, 8.5, `A{0,9}\?+`},
+		"blamed, and well again":    {blamed, false, 20.5, 20.5, `.{30}\.+`},
+		"well again on a dead line": {blamed, true, 20.5, 20.5, `.{90}\.+`},
+		"like the others":           {nil, false, 8.5, 8.5, `.{30}\.+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				start := func() *bench {
+					b := newBenchOn(t, data, nil)
+					b.tell(troubleOf(l3, l3))
+					b.answering(wire.Expected{Blamed: c.blamed})
+					return b
+				}
+				b, healthy := start(), levels{"snr_margin_db": c.others, "percent_packet_loss": 0}
+				if c.dead {
+					wantStory(t, b.feedLevels(12, healthy, levels{"percent_packet_loss": 100}), 3, `\?+`)
+				} else {
+					wantStory(t, b.feedLevels(12, healthy, levels{"snr_margin_db": c.own, "percent_packet_loss": 80}), 3, `\?*A+`)
+					b.stop()
+					b = start()
+				}
+				wantStory(t, b.feedLevels(120, healthy, levels{"snr_margin_db": c.own, "percent_packet_loss": 0}), 3, c.want)
+				wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 20.5, "percent_packet_loss": 0}), 3, `.*\.{10}`)
+			})
+		})
+	}
+}
+
+// Nobody else can judge the lines that come, and each has fallen by 12 dB.
+func TestNewLinesThatAreAllFaultyDoNotOutvoteTheirReserves(t *testing.T) {
+	for name, c := range map[string]struct {
+		metric string
+		coming []uint32
+	}{
+		"one line":                   {"snr_margin_db", l3},
+		"a port's lines":             {"snr_margin_db", []uint32{3, 4, 5, 6, 7, 8}},
+		"the only lines of its kind": {"rx_power_dbm", []uint32{3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchKeeping(t, "", wire.Expected{})
+				all, coming := b.currentLineTable().assignment, names(3, 3+len(c.coming))
+				others := *all
+				others.Lines = slices.Delete(names(0, 20), 3, 3+len(coming))
+				b.assign(&others)
+				model := func(line string, _ int64) levels {
+					if slices.Contains(coming, line) {
+						return levels{c.metric: 8.5}
+					}
+					return levels{"snr_margin_db": 20.5}
+				}
+				b.feedModel(40, model)
+				b.keeping(wire.Expected{Baselines: []wire.Baseline{{Metric: c.metric, Usual: 20.5, Noise: 0.02}}})
+				b.assign(all)
+				b.tell(troubleOf(nil, c.coming))
+				reports := b.feedModel(60, model)
+				wantStory(t, reports, 3, `.{25}A+`)
+				if i := slices.IndexFunc(reports, func(r wire.Report) bool { return !slices.Contains(slices.Concat(r.Lines, r.NoData), 3) }); i >= 0 {
+					t.Errorf("report %d calls it healthy", i)
+				}
+			})
+		})
+	}
+}
+
+// What was handed over covered only an outage. The line then came back slower, and that was stored later.
+func TestAnHeirThatSeesNoFaultAsksAgain(t *testing.T) {
+	for delay, want := range map[float64]string{110.5: `.{12}A+`, 10.5: `\.+`} {
+		synctest.Test(t, func(t *testing.T) {
+			b, healthy := newBenchOn(t, "", nil), levels{"rtt_ms": 10.5}
+			b.tell(troubleOf(l3, nil))
+			b.answering(wire.Expected{Complete: true})
+			b.feedLevels(25, healthy, levels{"rtt_ms": delay})
+			b.answering(wire.Expected{Baselines: []wire.Baseline{{Metric: "rtt_ms", Usual: 12, Now: 112, Noise: 2, Wander: 2, Alerting: true}}})
+			wantStory(t, b.feedLevels(80, healthy, levels{"rtt_ms": delay}), 3, want)
+			wantStory(t, b.feedLevels(40, healthy, healthy), 3, `.{8}\.+`)
+		})
+	}
+}
