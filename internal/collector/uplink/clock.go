@@ -17,6 +17,27 @@ const agreement = 100 * time.Millisecond
 type clock struct {
 	origin time.Time
 	offset atomic.Int64 // a time.Duration
+
+	// These need the Uplink's lock. lower is an offset that was first seen at lowerAt, and is not believed yet.
+	set     bool
+	lower   time.Duration
+	lowerAt time.Time
+}
+
+// follow takes an offset, and the reading that has just come. It reports whether it believes them.
+// A Status that waited out this machine's own stall looks like a time that was set back. So a later one must say the same.
+func (c *clock) follow(offset, reading time.Duration) bool {
+	if c.set && time.Duration(c.offset.Load())-offset > wire.StatusDelay {
+		if c.lowerAt.IsZero() || (offset-c.lower).Abs() > wire.StatusDelay/2 {
+			c.lower, c.lowerAt = offset, time.Now()
+		}
+		if time.Since(c.lowerAt) < wire.StatusDelay/2 || (reading-offset).Abs() > wire.StatusDelay/2 {
+			return false
+		}
+	}
+	c.set, c.lowerAt = true, time.Time{}
+	c.offset.Store(int64(offset))
+	return true
 }
 
 func (c *clock) local() time.Time { return c.origin.Round(0).Add(time.Since(c.origin)) }
@@ -40,7 +61,7 @@ type offsets struct {
 }
 
 func (o *offsets) add(offset time.Duration) {
-	if o.n > 0 && o.best()-offset > wire.LinkTimeout { // No delay explains that: time was set back.
+	if o.n > 0 && o.best()-offset > wire.LinkTimeout { // The network does not explain that, so time may have been set back.
 		o.n = 0
 	}
 	o.recent[o.n%len(o.recent)] = offset
@@ -68,12 +89,12 @@ func (u *Uplink) setClock(answered *link) {
 			chosen = vote
 		}
 	}
-	u.clock.offset.Store(int64(chosen))
-	if answered != u.preferred() || (answered.offsets.best()-chosen).Abs() <= agreement {
+	doubted := !u.clock.follow(chosen, answered.offsets.best())
+	if !doubted && (answered != u.preferred() || (answered.offsets.best()-chosen).Abs() <= agreement) {
 		return
 	}
 	for l := range u.links {
-		if l != answered && !l.awaiting {
+		if (doubted || l != answered) && !l.awaiting {
 			l.send(pingFrame)
 		}
 	}
