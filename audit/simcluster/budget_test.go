@@ -1,6 +1,7 @@
 package simcluster_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -21,8 +22,8 @@ var refusals = regexp.MustCompile(`(?m)^quorvet_(connections_refused_total\{.*|r
 // A spare link that it has kept waiting until the leader is back counts as "busy".
 var whileCutOff = regexp.MustCompile(`reason="(closed|handshake|abandoned|busy)"`)
 
-// expectNoRefusals reads each aggregator's metrics.
-func expectNoRefusals(t *testing.T, c *simcluster.Cluster, when string) {
+// refusalCounts returns the rows of each aggregator's metrics that count a refusal.
+func refusalCounts(t *testing.T, c *simcluster.Cluster) (rows []string) {
 	t.Helper()
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, c.CollectorNames()[0])))
 	web := http.Client{Transport: &http.Transport{
@@ -31,11 +32,14 @@ func expectNoRefusals(t *testing.T, c *simcluster.Cluster, when string) {
 	for _, a := range c.Aggregators {
 		response := must.Get(web.Get("https://" + a.Address + "/metrics")) //nolint:bodyclose // It is closed below.
 		metrics := must.Get(io.ReadAll(response.Body))
-		found := slices.DeleteFunc(refusals.FindAll(metrics, -1), whileCutOff.Match)
-		if response.Body.Close(); response.StatusCode != http.StatusOK || len(found) > 0 {
-			t.Errorf("%s, aggregator %d: %s %s", when, a.Index, response.Status, found)
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Errorf("aggregator %d: %s", a.Index, response.Status)
+		}
+		for _, row := range refusals.FindAll(metrics, -1) {
+			rows = append(rows, fmt.Sprintf("aggregator %d: %s", a.Index, row))
 		}
 	}
+	return rows
 }
 
 // Every line is faulty throughout.
@@ -50,7 +54,9 @@ func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
 		})
 		first := c.Schedule.At(time.Now())
 		time.Sleep(30 * time.Second)
-		expectNoRefusals(t, c, "in a storm")
+		if rows := refusalCounts(t, c); len(rows) > 0 {
+			t.Errorf("in a storm: %q", rows)
+		}
 
 		for _, outage := range []time.Duration{200, 6, 6, 6} {
 			heals := []func(){c.Isolate(0, 1), c.Isolate(2, 3)}
@@ -60,11 +66,16 @@ func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		expectSets(t, c, first, c.Schedule.At(time.Now()), lines)
-		expectNoRefusals(t, c, "in a backlog")
+		excused := refusalCounts(t, c)
+		if rows := slices.DeleteFunc(slices.Clone(excused), whileCutOff.MatchString); len(rows) > 0 {
+			t.Errorf("in a backlog: %q", rows)
+		}
 
 		must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, Force: true, WarmUpMS: 20_000}))
 		c.Await("the move", func() bool { return must.Get(c.Operator().Status(t.Context())).Epoch > 1 })
 		expectSets(t, c, first, c.Schedule.At(time.Now())+1, lines)
-		expectNoRefusals(t, c, "in a move")
+		if rows := refusalCounts(t, c); !slices.Equal(rows, excused) {
+			t.Errorf("in a move: %q, after %q", rows, excused)
+		}
 	})
 }
