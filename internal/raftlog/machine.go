@@ -32,6 +32,9 @@ type Tx interface {
 	Append(stream Stream, seq uint64, value []byte)
 	// Trim drops a stream's items below seq.
 	Trim(stream Stream, seq uint64)
+	// Tidy runs work that only trims. A corrupt block ends that work, but not the command,
+	// so the replica keeps those items, and its disk until the peers can spare it.
+	Tidy(work func(Tx) error) error
 }
 
 // Machine gives the log's commands their meaning. Its methods are never called concurrently.

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -121,4 +123,38 @@ func TestWhatThisBuildHasWrittenIsNotLabelledVersion1(t *testing.T) {
 	if backup.header.Version == 1 || bytes.Contains(folder, []byte(`"version":1,`)) {
 		t.Errorf("the backup has version %d, and the folder %s", backup.header.Version, folder)
 	}
+}
+
+func TestTidyingThatMeetsACorruptBlockCostsNoDisk(t *testing.T) {
+	c := startWithHistory(t, 1)
+	n := c.nodes[1]
+	n.rotHistory()
+	n.machine.hook.Store(new(func(tx Tx, _ []byte) error {
+		return tx.Tidy(func(tx Tx) error { return tx.Items(history, 0, 10, false, func(uint64, []byte) bool { return true }) })
+	}))
+	l := n.raftLog.Load()
+	check(t, c.proposeTo(t.Context(), l, []byte("a command that tidies")))
+	if damaged := l.replica.Load().store.damaged.Load(); !damaged || l.Rebuilds() > 0 {
+		t.Errorf("damaged is %v, and the store was set aside %d times", damaged, l.Rebuilds())
+	}
+}
+
+func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
+	c := startWithHistory(t, 1)
+	n := c.nodes[1]
+	n.rotHistory()
+	n.stop()
+	n.start()
+	c.eventually("it serves", func() bool { return n.status().Serving })
+	if err := n.readAll(); !errors.Is(err, ErrDamaged) || n.raftLog.Load().Rebuilds() > 0 {
+		t.Errorf("reading the block gave %v, and the store was set aside %d times", err, n.raftLog.Load().Rebuilds())
+	}
+}
+
+// Every copy must be whole, and none is.
+func TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups(t *testing.T) {
+	c := startWithHistory(t, 1)
+	c.nodes[1].rotHistory()
+	err := c.nodes[1].raftLog.Load().Backup(t.Context(), io.Discard)
+	knownbug.Shows(t, errors.Is(err, ErrDamaged), "a backup gave: %v", err)
 }

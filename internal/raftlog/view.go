@@ -180,3 +180,11 @@ func (t *tx) Trim(s Stream, seq uint64) {
 		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next}.encode(), nil)
 	}
 }
+
+func (t *tx) Tidy(work func(Tx) error) error {
+	apart := &tx{view: view{store: t.store, source: t.batch}, batch: t.batch}
+	if err := apart.outcome(work(apart)); !errors.Is(err, ErrDamaged) {
+		return t.fail(err)
+	}
+	return nil
+}

@@ -87,6 +87,7 @@ type pass struct {
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
 	abandoned int              // the last windows taken that were so
+	damaged   bool             // it has waited in vain for a sound voter to take over
 }
 
 func (p *pass) follow(ctx context.Context) error {
@@ -104,7 +105,7 @@ func (p *pass) follow(ctx context.Context) error {
 		if err := p.yield(ctx); err != nil {
 			return err
 		}
-		if window, err = p.skipAbandoned(p.skipLost(window)); err != nil {
+		if window, err = p.skipAbandoned(p.skipLost(window)); p.withoutDamaged(ctx, err) != nil {
 			return err
 		}
 		if err := p.step(ctx, window); err != nil {
@@ -165,16 +166,16 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	p.fetches.Go(func() { p.explainAgain(ctx, recent) })
 
 	windows, err := p.memory()
-	if err != nil {
+	if err = p.withoutDamaged(ctx, err); err != nil {
 		return err
 	}
 	for _, window := range slices.Backward(windows) {
-		if err := cmp.Or(p.recall(window), p.yield(ctx)); err != nil {
+		if err := cmp.Or(p.withoutDamaged(ctx, p.recall(window)), p.yield(ctx)); err != nil {
 			return err
 		}
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved)
-	return p.remember(ctx, head.Current.Inventory)
+	return p.withoutDamaged(ctx, p.remember(ctx, head.Current.Inventory))
 }
 
 func (p *pass) recall(window int64) error {
@@ -266,7 +267,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	began := time.Now()
 	w, err := p.read(window)
 	if w.Record == nil || err != nil {
-		return err
+		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
 	changes, err := p.tracker.Step(w, p.epoch)

@@ -30,7 +30,10 @@ func (p *pass) followLate(ctx context.Context, until int64) error {
 func (p *pass) stepLate(ctx context.Context, head *state.Head) (err error) {
 	if len(p.late) == 0 && head.LateSeq > p.lateSeq {
 		if p.late, err = p.Store.LateAfter(p.lateSeq); err != nil {
-			return err
+			if p.late = nil; p.withoutDamaged(ctx, err) != nil {
+				return err
+			}
+			return p.commit(ctx, head.LateSeq, nil)
 		}
 	}
 	var changes []incident.Change

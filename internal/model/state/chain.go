@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 var chainCommands = []func() Command{
@@ -190,7 +191,7 @@ func (c *change) extend(record *wire.Record, expire func(window int64) error) er
 	}
 	if h.Oldest-h.Trimmed >= trimStep {
 		h.Trimmed = h.Oldest
-		if err := trimRecords(c.tx, h.Oldest); err != nil {
+		if err := c.tx.Tidy(func(tx raftlog.Tx) error { return trimRecords(tx, h.Oldest) }); err != nil {
 			return err
 		}
 	}

@@ -87,7 +87,8 @@ func (t *Track) apply(c *change) ([]byte, error) {
 		}
 	}
 	if !t.Expire.IsZero() {
-		if err := errors.Join(c.expireIncidents(t.Expire), c.expireEvents(t.Expire), c.expireSilences(t.Expire)); err != nil {
+		trimEvents := func(tx raftlog.Tx) error { return expireEvents(tx, t.Expire) }
+		if err := errors.Join(c.expireIncidents(t.Expire), c.tx.Tidy(trimEvents), c.expireSilences(t.Expire)); err != nil {
 			return nil, err
 		}
 	}
@@ -217,9 +218,9 @@ func (c *change) expireIncidents(before time.Time) error {
 	return nil
 }
 
-func (c *change) expireEvents(before time.Time) (err error) {
+func expireEvents(tx raftlog.Tx, before time.Time) (err error) {
 	var last uint64
-	scanErr := c.tx.Items(streamEvents, 0, math.MaxUint64, false, func(seq uint64, value []byte) bool {
+	scanErr := tx.Items(streamEvents, 0, math.MaxUint64, false, func(seq uint64, value []byte) bool {
 		var event incident.Event
 		if err = decodeRow(value, &event); err != nil || !event.At.Before(before) {
 			return false
@@ -228,7 +229,7 @@ func (c *change) expireEvents(before time.Time) (err error) {
 		return true
 	})
 	if last > 0 {
-		c.tx.Trim(streamEvents, last+1)
+		tx.Trim(streamEvents, last+1)
 	}
 	return errors.Join(scanErr, err)
 }

@@ -3,6 +3,7 @@ package statetest
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -17,8 +18,9 @@ type Disk struct {
 }
 
 type item struct {
-	seq   uint64
-	value []byte
+	seq    uint64
+	value  []byte
+	rotten bool
 }
 
 // NewDisk returns an empty Disk.
@@ -45,18 +47,26 @@ func (d *Disk) span(stream raftlog.Stream, from, to uint64) []item {
 
 func (d *Disk) Item(stream raftlog.Stream, seq uint64) ([]byte, error) {
 	if found := d.span(stream, seq, seq+1); len(found) == 1 {
+		if found[0].rotten {
+			return nil, raftlog.ErrDamaged
+		}
 		return bytes.Clone(found[0].value), nil
 	}
 	return nil, nil
 }
 
-func (d *Disk) Items(stream raftlog.Stream, from, to uint64, reverse bool, visit func(uint64, []byte) bool) error {
-	each(d.span(stream, from, to), reverse, func(i item) bool { return visit(i.seq, i.value) })
-	return nil
+func (d *Disk) Items(stream raftlog.Stream, from, to uint64, reverse bool, visit func(uint64, []byte) bool) (err error) {
+	each(d.span(stream, from, to), reverse, func(i item) bool {
+		if i.rotten {
+			err = raftlog.ErrDamaged
+		}
+		return err == nil && visit(i.seq, i.value)
+	})
+	return err
 }
 
 func (d *Disk) Append(stream raftlog.Stream, seq uint64, value []byte) {
-	d.streams[stream] = append(d.streams[stream], item{seq, bytes.Clone(value)})
+	d.streams[stream] = append(d.streams[stream], item{seq: seq, value: bytes.Clone(value)})
 }
 
 func (d *Disk) Trim(stream raftlog.Stream, seq uint64) {
@@ -64,6 +74,13 @@ func (d *Disk) Trim(stream raftlog.Stream, seq uint64) {
 		d.trimmed[stream] = max(d.trimmed[stream], min(seq, items[len(items)-1].seq+1))
 	}
 	d.streams[stream] = d.streams[stream][len(d.span(stream, 0, seq)):]
+}
+
+func (d *Disk) Tidy(work func(raftlog.Tx) error) error {
+	if err := work(d); !errors.Is(err, raftlog.ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 func (d *Disk) Trimmed(stream raftlog.Stream) (uint64, error) { return d.trimmed[stream], nil }

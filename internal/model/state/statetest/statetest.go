@@ -68,6 +68,16 @@ func (r *Replica) AlterKey(key string, alter func([]byte) []byte) {
 	r.disk.keys[key] = alter(r.disk.keys[key])
 }
 
+// Rot makes a stream's items in [from, to) unreadable, as a corrupt block does.
+func (r *Replica) Rot(stream raftlog.Stream, from, to uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	items := r.disk.span(stream, from, to)
+	for i := range items {
+		items[i].rotten = true
+	}
+}
+
 // Commit applies a command, and returns its result or its refusal.
 func (r *Replica) Commit(command state.Command) ([]byte, error) {
 	encoded, err := state.Encode(command)
