@@ -13,5 +13,6 @@ The tester's script showed the loss in 4 of 4 runs before, and in none of 4 afte
 
 **What failed on the way.** Putting the rest of the log into the backup was rejected. It could bring back a change that was refused, or a window that another leader decided differently.
 Syncing before a window is served would let one slow disk delay readers. So a window of the last 20 ms can be gone, and then answers 410.
+The first version waited for every voter that answered about the time. One disk that took 1.5 s to sync then added 1 s to every change, which the case `core-slow-disk-delays-readers` showed.
 
-**Cost.** One more sync after each burst of commands. An operator's change takes about two more round trips and a sync. A voter that hangs adds 1 s to it for the first 4 s, or for as long as only its disk hangs.
+**Cost.** One more sync after each burst of commands. An operator's change takes about two more round trips and a sync. A voter that hangs adds 1 s to the first change on each aggregator, and is then not waited for until it is quick again.

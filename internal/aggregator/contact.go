@@ -28,8 +28,8 @@ type contact struct {
 	aloneFile string
 	// superseded has when each peer of an older lineage was last refused, by id.
 	superseded sync.Map
-	// silent has the ids of the peers that let the last question about the time go unanswered.
-	silent sync.Map
+	// slow has the ids of the voters that operators' changes do not wait for.
+	slow sync.Map
 }
 
 // keep passes a barrier now and then, until ctx ends.

@@ -123,11 +123,6 @@ func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
 	defer cancel()
 	asked := time.Now()
 	h, err := healthCall.Call(ctx, s.mesh, m.ID, checkup{})
-	if ctx.Err() != nil {
-		s.contact.silent.Store(m.ID, true)
-	} else {
-		s.contact.silent.Delete(m.ID)
-	}
 	if err != nil {
 		return
 	}

@@ -139,7 +139,6 @@ func open(config Config) (*Server, error) {
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	keepCall.Serve(s.mesh, func(ctx context.Context, _ keeping) (keeping, error) { return keeping{}, s.raftLog.Keep(ctx) })
 	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead}
 	if s.PaceGarbage {
 		s.chores = append(s.chores, s.paceGarbage)
@@ -149,6 +148,7 @@ func open(config Config) (*Server, error) {
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, s.decideWindows)
 	s.clock.Logged = s.logged
+	s.wireKeeping()
 	s.wireRevocations()
 	s.wireReasons()
 	s.wireIncidents()

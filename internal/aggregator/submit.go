@@ -56,26 +56,6 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 	return nil, errors.New("the cluster has no leader")
 }
 
-const keepCall peer.Method[keeping, keeping] = "keep"
-
-type keeping struct{ peer.Small }
-
-// keepWait bounds what a voter that hangs adds to an operator's change, which most voters hold in any case.
-const keepWait = time.Second
-
-// Keep implements api.Cluster. Windows can be lost with most disks, but nobody can recompute an operator's change.
-func (s *Server) Keep(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, keepWait)
-	defer cancel()
-	var voters []uint64
-	for _, m := range s.raftLog.Status().Members {
-		if _, silent := s.contact.silent.Load(m.ID); m.Voter && !silent {
-			voters = append(voters, m.ID)
-		}
-	}
-	keepCall.CallAll(ctx, s.mesh, voters, keeping{})
-}
-
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
 	outcome, err := s.propose(ctx, sub.Kind, sub.Command)
 	if errors.Is(err, raftlog.ErrNotLeader) {

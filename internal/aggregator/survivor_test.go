@@ -40,7 +40,16 @@ func restoreFromSurvivor(t *testing.T, c *simcluster.Cluster, index int) {
 	time.Sleep(5 * time.Second)
 }
 
-var works = client.SilenceRequest{Everything: true, Seconds: 3600, Reason: "works"}
+func expectSurvivorToHaveAChange(t *testing.T, c *simcluster.Cluster, operator *client.Client, survivor int) {
+	added := must.Get(operator.AddSilence(t.Context(), client.SilenceRequest{Everything: true, Seconds: 3600, Reason: "works"}))
+	restoreFromSurvivor(t, c, survivor)
+	for silence, err := range c.Operator().Silences(t.Context(), false) {
+		if must.Do(err); silence.ID == added.ID {
+			return
+		}
+	}
+	t.Error("the silence is gone")
+}
 
 func TestAnySurvivorHasTheChangeThatWasJustConfirmed(t *testing.T) {
 	for after, role := range []string{"the leader", "the one that answered", "a third"} {
@@ -50,14 +59,7 @@ func TestAnySurvivorHasTheChangeThatWasJustConfirmed(t *testing.T) {
 					leader := c.Leader()
 					survivor := (leader + after) % 3
 					c.Aggregators[survivor].SetSyncTime(syncTime)
-					added := must.Get(c.Operator((leader+1)%3).AddSilence(t.Context(), works))
-					restoreFromSurvivor(t, c, survivor)
-					for silence, err := range c.Operator().Silences(t.Context(), false) {
-						if must.Do(err); silence.ID == added.ID {
-							return
-						}
-					}
-					t.Error("the silence is gone")
+					expectSurvivorToHaveAChange(t, c, c.Operator((leader+1)%3), survivor)
 				})
 			})
 		}
@@ -79,16 +81,30 @@ func TestASurvivorHasTheWindowThatItServedAMomentAgo(t *testing.T) {
 }
 
 func TestAVoterThatHangsDelaysChangesOnlyAtFirst(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		leader := c.Leader()
-		defer c.Aggregators[(leader+1)%3].Freeze()()
-		for _, limit := range []time.Duration{1200 * time.Millisecond, 200 * time.Millisecond} {
-			began := time.Now()
-			must.Get(c.Operator(leader).AddSilence(t.Context(), works))
-			if took := time.Since(began); took > limit {
-				t.Errorf("a change took %v, and should take under %v", took, limit)
-			}
-			time.Sleep(5 * time.Second)
-		}
-	})
+	for name, hang := range map[string]func(*simcluster.Aggregator) (end func()){
+		"its process": (*simcluster.Aggregator).Freeze,
+		"its disk": func(a *simcluster.Aggregator) func() {
+			a.SetSyncTime(1500 * time.Millisecond)
+			return func() { a.SetSyncTime(100 * time.Millisecond) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				operator, slow := c.Operator(c.Leader()), (c.Leader()+1)%3
+				end, limit := hang(c.Aggregators[slow]), 1200*time.Millisecond
+				for range 10 {
+					began := time.Now()
+					must.Do(operator.Retain(t.Context(), client.Retention{}))
+					if took := time.Since(began); took > limit {
+						t.Errorf("a change took %v, and should take under %v", took, limit)
+					}
+					limit = 200 * time.Millisecond
+					time.Sleep(700 * time.Millisecond)
+				}
+				end()
+				time.Sleep(30 * time.Second)
+				expectSurvivorToHaveAChange(t, c, operator, slow)
+			})
+		})
+	}
 }
