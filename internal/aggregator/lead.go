@@ -87,6 +87,9 @@ func (s *Server) bootstrap(ctx context.Context) error {
 				return err
 			}
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
+			if members := s.members(head); !slices.EqualFunc(members, head.Aggregators, state.Aggregator.SamePlace) {
+				step = &state.SetAggregators{Aggregators: members} // Or collectors would be sent to the backup's, which may all be gone.
+			}
 		case head.Faults == nil && head.Cluster != "":
 			step = &state.TrackFaults{}
 		case head.Current != nil:

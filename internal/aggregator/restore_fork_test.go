@@ -143,3 +143,25 @@ func TestARestoredClusterDecidesNothingAgainByTheSlowerOfTwoClocks(t *testing.T)
 		})
 	}
 }
+
+func TestARestoreSendsNoCollectorToTheBackupsAggregators(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(simcluster.Faulty())
+		var backup bytes.Buffer
+		must.Get(c.Operator().Backup(t.Context(), &backup, false))
+		changeMembers(t, c, client.Membership{Action: "promote", Index: addAggregator(t, c)})
+		time.Sleep(time.Minute) // The collectors hear of it.
+		must.Do(c.Operator(1).ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: 0}))
+		time.Sleep(time.Minute)
+		wipe(c.Aggregators)
+		must.Do(c.Aggregators[1].Restore(backup.Bytes()))
+		c.Aggregators[1].SetSyncTime(200 * time.Millisecond)
+		c.Aggregators[1].Start()
+		time.Sleep(time.Minute)
+		for name, collector := range collectors {
+			if collector.Linked() == 0 {
+				t.Errorf("%s has no link, and was sent to %v", name, collector.Assignment().Aggregators)
+			}
+		}
+	})
+}

@@ -52,3 +52,8 @@ func (h *Head) RemovedIndexes() (indexes []int) {
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
 }
+
+// SamePlace says that collectors need not be told of the difference.
+func (a Aggregator) SamePlace(b Aggregator) bool {
+	return a.ID == b.ID && a.Address == b.Address && a.NonVoter == b.NonVoter
+}

@@ -132,8 +132,7 @@ type SetAggregators struct {
 func (*SetAggregators) Kind() Kind { return 19 }
 
 func (s *SetAggregators) apply(c *change) ([]byte, error) {
-	samePlace := func(a, b Aggregator) bool { return a.ID == b.ID && a.Address == b.Address && a.NonVoter == b.NonVoter }
-	if !slices.EqualFunc(c.head.Aggregators, s.Aggregators, samePlace) {
+	if !slices.EqualFunc(c.head.Aggregators, s.Aggregators, Aggregator.SamePlace) {
 		c.head.Revision++
 	}
 	c.head.Aggregators = s.Aggregators
