@@ -40,10 +40,10 @@ func (f *revocationFile) counts(key string, r revocation, head *state.Head) bool
 	return r.Cluster != "" || r.AtMS >= founded.Add(-time.Minute).UnixMilli()
 }
 
-// readmitted says that an entry is of an aggregator which 4fb5333 removed, and then made a member again by a restore.
+// readmitted says that an entry is of an aggregator which was removed, and which a restore by 4fb5333 then made a member again.
 // That cluster has run with it since, and may need its vote. This build resumes no restore before it has removed such a one.
 func readmitted(key string, r revocation, head *state.Head) bool {
-	return r.Cluster == "" && head.Lineage != 0 && !head.Restored && r.AtMS < raftlog.LineageTime(head.Lineage).UnixMilli() &&
+	return (r.Cluster == "" || !head.KeptRemovals) && head.Lineage != 0 && !head.Restored && r.AtMS < raftlog.LineageTime(head.Lineage).UnixMilli() &&
 		slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool { return state.RevocationKey(peerIdentity(a.ID)) == key })
 }
 

@@ -246,3 +246,27 @@ func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
 		}
 	})
 }
+
+func TestARemovalThatARestoreHearsOfLateStillCounts(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		var file []byte
+		restoreBefore(t, c, false, func() {
+			changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+			file = must.Get(os.ReadFile(revokedPath(c, 0)))
+			for index, a := range c.Aggregators {
+				a.PowerOff()
+				must.Do(errors.Join(os.RemoveAll(revokedPath(c, index)), os.RemoveAll(filepath.Join(folder.AggregatorDir(c.Dir, index), "members.json"))))
+			}
+		})
+		start(c.Aggregators)
+		c.Await("the cluster to be whole", c.Whole)
+		time.Sleep(10 * time.Second)
+		c.Aggregators[0].Stop()
+		must.Do(os.WriteFile(revokedPath(c, 0), file, 0o600))
+		c.Aggregators[0].Start()
+		time.Sleep(10 * time.Second)
+		if text := must.Get(os.ReadFile(revokedPath(c, 1))); !bytes.Contains(text, []byte("aggregator/2")) {
+			t.Errorf("the removal was dropped: %s", text)
+		}
+	})
+}

@@ -55,6 +55,8 @@ type Setup struct {
 	// Lineage is 0 until the cluster is restored from a backup. Each restore draws
 	// another, so aggregators whose lineages differ do not share a history.
 	Lineage uint64 `json:"lineage,omitempty"`
+	// KeptRemovals says that the last restore left out the aggregators that had been removed, which 4fb5333 did not.
+	KeptRemovals bool `json:"kept_removals,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
 	Tenures [2]Tenure `json:"tenures"`
 }

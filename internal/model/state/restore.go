@@ -32,7 +32,7 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	h := c.head
-	h.Restored, h.Lineage, h.Retention = true, r.Lineage, 0
+	h.Restored, h.Lineage, h.Retention, h.KeptRemovals = true, r.Lineage, 0, true
 	h.Removals = maps.Clone(h.Removals) // One that is still a member was refused, and the restore may now leave it out.
 	maps.DeleteFunc(h.Removals, func(id uint64, _ Mark) bool { return h.Address(id) != "" })
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
