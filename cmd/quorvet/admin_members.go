@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -21,6 +22,8 @@ type membership struct {
 	cluster *client.Client
 	// leftOut are those that the folder lists and the cluster lacks, as after a restore or an interrupted removal.
 	leftOut []folder.Member
+	// answered is the address that last gave the members.
+	answered []string
 }
 
 // withMembership runs a change on the cluster's present members, then says who they are.
@@ -35,10 +38,7 @@ func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger
 		return err
 	}
 	r.leftOut = slices.DeleteFunc(home.Aggregators, func(m folder.Member) bool { _, member := status.Aggregator(m.Index); return member })
-	home.Aggregators = nil
-	for _, a := range status.Aggregators {
-		home.Aggregators = append(home.Aggregators, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter})
-	}
+	home.Aggregators = membersOf(status)
 	if err := change(r); err != nil {
 		return err
 	}
@@ -47,16 +47,28 @@ func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger
 	return nil
 }
 
+func membersOf(status client.Status) (members []folder.Member) {
+	for _, a := range status.Aggregators {
+		members = append(members, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter})
+	}
+	return members
+}
+
 // leaderStatus avoids the view of an aggregator that was removed, is cut off or is behind.
 func (r *membership) leaderStatus(ctx context.Context) (client.Status, error) {
 	failure := errors.New("no aggregator knows of a leader")
-	for _, address := range r.cluster.Addresses() {
+	addresses := slices.Concat(r.answered, r.cluster.Addresses(), r.home.Addresses())
+	for i, address := range addresses {
+		if slices.Index(addresses, address) < i {
+			continue
+		}
 		var status client.Status
 		_, err := r.cluster.Pin(address).Retention(ctx) // Unlike the status, this is answered only once it has caught up.
 		if err == nil {
 			status, err = r.cluster.Pin(address).Status(ctx)
 		}
 		if self, _ := status.Aggregator(status.Self); err == nil && self.Serving && status.Leader != client.NoLeader {
+			r.answered = []string{address}
 			return status, nil
 		}
 		failure = errors.Join(failure, err)
@@ -132,7 +144,6 @@ func (r *membership) promote(ctx context.Context, member folder.Member) error {
 	if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "promote", Index: member.Index}); err != nil {
 		return err
 	}
-	r.home.Aggregators[slices.Index(r.home.Aggregators, member)].Voter = true
 	return r.record(ctx, r.home.Aggregators)
 }
 
@@ -144,10 +155,36 @@ func (r *membership) remove(ctx context.Context, member folder.Member) error {
 	if !slices.Contains(r.leftOut, member) {
 		r.leftOut = append(r.leftOut, member)
 	}
+	if err := r.awaitOtherLinks(ctx, member); err != nil {
+		return err
+	}
 	return r.record(ctx, rest)
 }
 
-// record writes the members into the folder. It first removes all that the folder would forget, so that no certificate stays valid unlisted.
+// awaitOtherLinks gives collectors time to hear of the others, if some are linked only to the one that leaves. Afterwards nobody could tell them.
+func (r *membership) awaitOtherLinks(ctx context.Context, leaver folder.Member) error {
+	for began := time.Now(); time.Since(began) < 2*wire.PingInterval; {
+		status, _ := r.leaderStatus(ctx) // The removal reports an outage.
+		surplus := 0
+		for _, a := range status.Aggregators {
+			if a.Index == leaver.Index {
+				surplus += a.Links
+			} else {
+				surplus -= a.Links
+			}
+		}
+		if surplus <= 0 {
+			break
+		}
+		if err := clock.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// record writes the cluster's members into the folder. It first asks some that stay to remove all that the
+// folder would forget, so that no certificate stays valid unlisted.
 func (r *membership) record(ctx context.Context, members []folder.Member) error {
 	for ; len(r.leftOut) > 0; r.leftOut = r.leftOut[1:] {
 		var err error
@@ -165,7 +202,23 @@ func (r *membership) record(ctx context.Context, members []folder.Member) error 
 		}
 		fmt.Printf("Removed aggregator %d. Stop it and wipe its folder, which holds the cluster's secrets. Give readers the new ca.pem and cluster.json.\n", index)
 	}
-	return r.home.SetAggregators(members)
+	return r.home.RefreshAggregators(func() ([]folder.Member, error) { return r.present(ctx) })
+}
+
+// electionWait allows for the election that a change of members may cause.
+const electionWait = 15 * time.Second
+
+// present asks for the members again, since another command may have changed them while this one waited.
+func (r *membership) present(ctx context.Context) ([]folder.Member, error) {
+	for began := time.Now(); ; {
+		status, err := r.leaderStatus(ctx)
+		if err == nil {
+			return membersOf(status), nil
+		}
+		if time.Since(began) > electionWait || clock.Sleep(ctx, 100*time.Millisecond) != nil {
+			return nil, fmt.Errorf("the change was made, but the folder does not show it; run the same command again: %w", err)
+		}
+	}
 }
 
 type addAggregatorCommand struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -178,4 +179,32 @@ func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	d.refused("revoked", "alerts")
 	d.refused("revoked", "changes", "--token-file", token)
 	d.sound(d.first)
+}
+
+func TestTwoReplacementsAtOnceLeaveTheFolderRight(t *testing.T) {
+	d := newDrill(t, 100, 5, 5)
+	var done []chan error
+	for old, address := range must.Get(cluster.FreeAddresses(2)) {
+		replaced := make(chan error)
+		done = append(done, replaced)
+		go func() {
+			_, err := d.try("admin", "replace-aggregator", fmt.Sprint(old), address)
+			replaced <- err
+		}()
+		d.until("the new folder is made", func(*client.Window) bool {
+			_, err := folder.LoadAggregator(folder.AggregatorDir(d.Dir, 3+old))
+			return err == nil
+		})
+	}
+	must.Do(errors.Join(d.Start(4), <-done[1], d.Start(3), <-done[0]))
+	var voters []int
+	for _, member := range must.Get(folder.LoadCluster(d.Dir)).Aggregators {
+		if member.Voter {
+			voters = append(voters, member.Index)
+		}
+	}
+	removed := identity.RemovedIn(must.Get(os.ReadFile(filepath.Join(d.Dir, identity.CAFile))))
+	if slices.Sort(removed); !slices.Equal(voters, []int{2, 3, 4}) || !slices.Equal(removed, []int{0, 1}) {
+		t.Errorf("the folder has the voters %v, and %v as removed", voters, removed)
+	}
 }

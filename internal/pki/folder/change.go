@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -97,8 +98,36 @@ func (o *Operator) NextIndex() (next int) {
 
 // Distrust lists an aggregator as removed in ca.pem, and so in every folder that is made or renewed from now on.
 func (o *Operator) Distrust(index int) error {
-	o.authority.Cert = identity.WithRemoved(o.authority.Cert, index)
-	return replaceFile(o.Dir, file{identity.CAFile, o.authority.Cert, public})
+	return o.exclusively(func() error {
+		ca, err := os.ReadFile(filepath.Join(o.Dir, identity.CAFile))
+		if err != nil {
+			return err
+		}
+		o.authority.Cert = identity.WithRemoved(ca, index)
+		return replaceFile(o.Dir, file{identity.CAFile, o.authority.Cert, public})
+	})
+}
+
+// RefreshAggregators is SetAggregators with what ask returns. Of two commands, the one that asks later also writes later.
+func (o *Operator) RefreshAggregators(ask func() ([]Member, error)) error {
+	return o.exclusively(func() error {
+		members, err := ask()
+		if err != nil {
+			return err
+		}
+		return o.SetAggregators(members)
+	})
+}
+
+// exclusively holds off other commands' work on the folder, on any file system that has locks.
+func (o *Operator) exclusively(work func() error) error {
+	dir, err := os.Open(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX) // Without it, only two writes in the same moment can clash.
+	return work()
 }
 
 // SetAggregators records a running cluster's members, here and in those of
