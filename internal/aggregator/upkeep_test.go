@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -195,5 +196,34 @@ func TestStatusAndVouchEndALongOutage(t *testing.T) {
 		}
 		must.Do(c.Operator(0).Vouch(t.Context(), c.Aggregators[0].Address))
 		c.Await("the cluster to be whole", c.Whole)
+	})
+}
+
+// The aggregators check a token with the key that signs it.
+func TestKnownIssueARemovedAggregatorsFolderSignsTokensUntilARekey(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		token := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).Tokens.Issue(identity.Identity{Role: identity.Operator, Name: "thief"})
+		ca := must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA
+		thief := must.Get(client.New(client.Config{Addresses: []string{c.Aggregators[0].Address}, CA: ca, Token: token, Dial: c.Network.Start("thief").Dial}))
+		_, err := thief.Raw(t.Context(), "/v1/committees")
+		knownbug.Shows(t, err == nil, "a token that its folder signed asked who sits where, and got the error %v", err)
+	})
+}
+
+// A node uses the old one until its copy arrives, and the cluster knows it by its name alone.
+func TestKnownIssueARenewedCertificateStaysValid(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		name, stolen := c.CollectorNames()[0], t.TempDir()
+		must.Do(os.CopyFS(stolen, os.DirFS(folder.CollectorDir(c.Dir, name))))
+		must.Do(must.Get(folder.LoadOperator(c.Dir)).WriteCollectors([]string{name}))
+		renewed := c.StartCollector(name, nil)
+		c.Await("the new certificate to be used", func() bool { return renewed.Assignment() != nil })
+		thief := &http.Transport{TLSClientConfig: must.Get(identity.Load(stolen)).ClientTLS(""), DialContext: c.Network.Start("thief").Dial, DisableKeepAlives: true}
+		answer, err := thief.RoundTrip(must.Get(http.NewRequest(http.MethodGet, "https://"+c.Aggregators[0].Address+"/v1/assignment", nil)))
+		if err == nil {
+			defer answer.Body.Close()
+		}
+		knownbug.Shows(t, err == nil && answer.StatusCode == http.StatusOK, "the old certificate asked for its assignment, and got the error %v", err)
 	})
 }
