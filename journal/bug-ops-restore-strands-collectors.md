@@ -8,7 +8,7 @@
 
 **Fix.** It is committed first.
 
-The test showed a second way to the same end. A collector hears of new aggregators only with its next report or ping, so replacing a sole aggregator within a window stranded it.
+The test showed a second way to the same end. A collector hears of new aggregators only with its next report or ping, so replacing a sole aggregator within a window stranded it. Real processes showed that too.
 The commands now wait, for 30 s at most, while the aggregator that leaves has more links than all the others.
 
 **Test.** `TestARestoreSendsNoCollectorToTheBackupsAggregators` and `TestARemovalWaitsUntilCollectorsKnowAnotherAggregator`.
