@@ -47,9 +47,9 @@ func (s status) routing() (route, error) {
 	return config.Route, err
 }
 
-// leadingTo returns the routes that an alert may have taken, with what they inherit.
+// leadingTo returns the routes that an alert may have taken, with what they inherit. One that is not shown may have taken any.
 func (r route) leadingTo(a shownAlert) (routes []route) {
-	if r.Receiver == "" || slices.Contains(a.Receivers, named{r.Receiver}) {
+	if r.Receiver == "" || a.Receivers == nil || slices.Contains(a.Receivers, named{r.Receiver}) {
 		routes = append(routes, r)
 	}
 	for _, child := range r.Routes {
@@ -60,8 +60,8 @@ func (r route) leadingTo(a shownAlert) (routes []route) {
 }
 
 // wait returns how much longer an alert must fire, for a page to follow a silence
-// under which the last may have been forgotten.
-func (r route) wait(a shownAlert, silences []ackSilence, now time.Time) (wait time.Duration) {
+// under which the last may have been forgotten. No such page went out before since.
+func (r route) wait(a shownAlert, silences []ackSilence, since, now time.Time) (wait time.Duration) {
 	for _, h := range silences {
 		if !h.covers(a.alert) {
 			continue
@@ -74,7 +74,7 @@ func (r route) wait(a shownAlert, silences []ackSilence, now time.Time) (wait ti
 			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
 			flush := time.Duration(taken.Group)
 			if lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
-				wait = max(wait, lifted.Sub(now)+flush+min(flush, slack))
+				wait = max(wait, max(lifted.Sub(now), since.Sub(now))+flush+min(flush, slack))
 			}
 		}
 	}
@@ -84,12 +84,7 @@ func (r route) wait(a shownAlert, silences []ackSilence, now time.Time) (wait ti
 // delayResolves puts off, in place, the ends that would reach no pager yet. It returns
 // how soon the first of them is due, or 0. What it cannot find out, it ends.
 func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []shownAlert, now time.Time) (due time.Duration) {
-	ending := map[labels]*alert{}
-	for i := range ends {
-		ending[ends[i].Labels] = &ends[i]
-	}
-	shown = slices.DeleteFunc(shown, func(a shownAlert) bool { return ending[a.Labels] == nil || a.Labels.Name == outageName })
-	if len(shown) == 0 || r.cannotLift {
+	if len(ends) == 0 || r.cannotLift {
 		return 0
 	}
 	silences, err := r.ackSilences(ctx)
@@ -98,10 +93,20 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	}
 	routing, err := r.status.routing()
 	r.note(ctx, "reading its intervals", err)
+	receivers, delayed := map[labels][]named{}, map[labels]bool{}
 	for _, a := range shown {
-		if wait := routing.wait(a, silences, now); wait > 0 {
-			ending[a.Labels].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
+		receivers[a.Labels] = a.Receivers
+	}
+	for i, end := range ends {
+		var since time.Time
+		if r.delayed[end.Labels] { // A restart may have cut its wait short.
+			since = r.status.Started
+		}
+		wait := routing.wait(shownAlert{alert: end, Receivers: receivers[end.Labels]}, silences, since, now)
+		if wait > 0 && end.Labels.Name != outageName {
+			ends[i].EndsAt, due, delayed[end.Labels] = now.Add(lifetime), min(wait, cmp.Or(due, wait)), true
 		}
 	}
+	r.delayed = delayed
 	return due
 }

@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,33 @@ func TestALongAcknowledgedAlertFiresForOneMoreFlushEvenThroughAFailover(t *testi
 
 func TestAnAlertEndsThoughItsSilenceCannotBeLifted(t *testing.T) {
 	longAcknowledged(t, true, func(m *manager, _ func()) { m.expect(t, nil, critical) })
+}
+
+func TestALongAcknowledgedAlertFiresOnceMoreThoughAlertmanagerIsAwayAtItsEnd(t *testing.T) {
+	for _, heard := range []int{10, 22} { // It goes before the incident resolves, or just after.
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			n, managers := newNotifier(t, c, "a")
+			m := managers["a"]
+			c.Lead()
+			c.Go(n.Lead)
+			c.Play(1, port...)
+			c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+			c.Play(4*360, port...)
+			c.Play(heard)
+			m.answer(http.StatusServiceUnavailable)
+			c.Play(70 - heard)
+			m.restart()
+			m.answer(0)
+			c.Play(30)
+			m.expectSilences(t)
+			m.expect(t, []string{critical}, critical, critical)
+			c.Play(8)
+			m.expect(t, nil, critical, critical)
+
+			m.restart() // Now it has been told, and is only reminded.
+			c.Play(3)
+			m.expect(t, nil, critical, critical)
+		})
+	}
 }
