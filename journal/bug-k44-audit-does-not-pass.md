@@ -31,7 +31,7 @@ It was needed in 0.6% of the windows of one `audit all`.
 **Tests.** `excuses_test.go` has a case for each excuse and its limit. `TestRareActsKeepThePromises` plays the long outages, a split and a stranded majority.
 It fails on a build whose lists always say that they are complete. It does not fail on one that only forgets the horizon.
 
-**Not in CI.** The scenarios and `audit all` run in real time, and break `not-deferred` on an overloaded machine. The tests with Telegraf and Prometheus 3 need programs that neither Debian nor conda-forge gave us, and were not run.
+**Not in CI.** The scenarios and `audit all` run in real time, and break `not-deferred` on an overloaded machine. The tests with Telegraf and Prometheus 3 need programs that neither Debian nor conda-forge has. They passed at 5cf24f8 with Telegraf 1.39 and the Prometheus module v0.316.0, both built from their Go modules.
 The simulator's collectors still have no baselines. The drills and the tests of `handover` have.
 
 ## The runs
