@@ -160,3 +160,28 @@ func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
 		}
 	})
 }
+
+// One collector of three is dead, so every aggregator asks for each window of the backlog at once.
+func TestRequestsForAStormsBacklogClogNoLink(t *testing.T) {
+	const lines = 3500
+	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(func(_ string, _ int64, own []string) (report fdr.Report, send bool) {
+			for position := range uint32(len(own)) {
+				report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong)
+			}
+			return report, true
+		})
+		collectors[committees(t, c)[0][0]].Stop()
+		time.Sleep(5 * time.Second)
+		first := c.Schedule.At(time.Now())
+		for _, a := range c.Aggregators[:3] {
+			a.Kill()
+		}
+		time.Sleep(275 * time.Second)
+		for _, a := range c.Aggregators[:3] {
+			a.Start()
+		}
+		time.Sleep(time.Minute)
+		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,11 @@ type backlog struct {
 	schedule wire.Schedule
 	first    int64
 	// conn is the aggregator's end of the newest link.
-	conn atomic.Value
+	conn   atomic.Value
+	server *Server
+	uplink *uplink.Uplink
+	// noRoom counts the reports that were refused for want of it.
+	noRoom atomic.Int64
 }
 
 // newBacklog starts a collector that cannot connect before a moment.
@@ -40,7 +45,11 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 	b.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "only"}}})
 	b.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	b.own, b.reports = epoch.Inventory.Name(0), reports.New(b.replica.Head, time.Now)
-	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
+	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(code int) {
+		if code == http.StatusTooManyRequests {
+			b.noRoom.Add(1)
+		}
+	}})
 	server := b.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}).ServerTLS(wire.ReportProtocol)
 	link := uplink.New(uplink.Config{Credentials: b.credentials(b.me), Seeds: []string{"only"}, Dial: func(context.Context, string, string) (net.Conn, error) {
 		if time.Now().Before(reachable) {
@@ -51,20 +60,24 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 		go in.ServeLink(tls.Server(far, server), b.me)
 		return near, nil
 	}})
+	b.server, b.uplink = in, link
 	go link.Run(t.Context())
 	go b.report(link, len(epoch.Committees[0].Lines))
 	t.Cleanup(func() { time.Sleep(time.Minute) })
 	return b
 }
 
-func (b *backlog) report(link *uplink.Uplink, lines int) {
-	var storm fdr.Report
+func storm(lines int) (report fdr.Report) {
 	for line := range uint32(lines) {
-		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+		report.Lines, report.P = append(report.Lines, line), append(report.P, fdr.Strong)
 	}
+	return report
+}
+
+func (b *backlog) report(link *uplink.Uplink, lines int) {
 	for w := b.first; b.t.Context().Err() == nil; w++ {
 		time.Sleep(time.Until(b.schedule.Close(w)))
-		link.Send(wire.Report{Epoch: 1, Window: w, Report: storm})
+		link.Send(wire.Report{Epoch: 1, Window: w, Report: storm(lines)})
 	}
 }
 
@@ -104,6 +117,48 @@ func TestABacklogThatIsSentAgainOnEachLinkDelaysNoNewReport(t *testing.T) {
 			if !b.await(w, b.schedule.Close(w).Add(time.Second)) {
 				t.Fatalf("the report on window %d is over a second late", w-b.first)
 			}
+		}
+	})
+}
+
+// The aggregator asks for every window of the outage, newest first.
+func TestRequestedReportsWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog(t, time.Now())
+		last := b.first + 85
+		time.Sleep(time.Until(b.schedule.Close(last).Add(time.Second)))
+		id, _ := b.replica.Head().Current.CollectorID(b.me.Name)
+		for w := last; w >= b.first; w-- {
+			b.server.Request(w, []uint32{id})
+			synctest.Wait()
+		}
+		for w, cutoff := b.first, time.Now().Add(wire.Cutoff); w <= last; w++ {
+			if !b.await(w, cutoff) {
+				t.Fatalf("window %d had no report by the cutoff", w-b.first)
+			}
+			b.replica.Must(t, &state.Lose{Through: w})
+		}
+		if refused := b.noRoom.Load(); refused > 0 {
+			t.Errorf("%d reports were sent when there was no room", refused)
+		}
+	})
+}
+
+// Another link was quicker with a backlog, whose windows are final when it arrives here.
+func TestABacklogThatComesTooLateDelaysNoNewReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog(t, time.Now())
+		last := b.first + 60
+		time.Sleep(time.Until(b.schedule.Close(last - 1)))
+		b.replica.Must(t, &state.Lose{Through: last - 1})
+		time.Sleep(time.Until(b.schedule.Close(last).Add(-2 * time.Second)))
+		b.conn.Load().(net.Conn).Close()
+		time.Sleep(time.Second)
+		for w := b.first; w < last-2; w++ {
+			b.uplink.SendTo(0, wire.Report{Epoch: 1, Window: w, Report: storm(3500)})
+		}
+		if !b.await(last, b.schedule.Close(last).Add(time.Second)) {
+			t.Fatal("the new report is over a second late")
 		}
 	})
 }

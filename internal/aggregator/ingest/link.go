@@ -27,7 +27,7 @@ type link struct {
 	// limit is the size of the largest frame that it may send.
 	limit  int
 	unlist func()
-	// newest is the last window of which it has carried a report that is held.
+	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
 	newest int64
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
@@ -135,6 +135,7 @@ func (l *link) serveFrame() error {
 	case wire.KindReport, wire.KindCopy:
 		// An outage's backlog must not delay the next report. So a new one is free, as is
 		// one that is held already, if this link has yet to carry it: each new link sends them all.
+		// Nor can a collector know that another link has been quicker, or that this aggregator lags.
 		taken, newest := l.Reports.Taken(c.id), l.newest
 		if err = l.take(c, kind, body); l.Reports.Taken(c.id) > taken {
 			price, acknowledge = 0, kind == wire.KindReport
@@ -185,9 +186,12 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 		take = l.Reports.TakeCopy
 	}
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
-	if refusal == nil {
+	schedule := c.head.Schedule
+	lately := window > schedule.LastClosed(l.Now())-2*schedule.Horizon()
+	if refusal == nil || lately && (refusal.Code == http.StatusConflict || refusal.Code == http.StatusTooManyRequests) {
 		l.newest = max(l.newest, window)
-	} else if refusal.Code != http.StatusConflict {
+	}
+	if refusal != nil && refusal.Code != http.StatusConflict {
 		l.refuse(refusal)
 	}
 	return nil

@@ -95,12 +95,18 @@ func (u *Uplink) oweHolders(window int64) {
 }
 
 // onRequest sends a window's report to an aggregator that has asked for it, now or once there is one.
+// One that the aggregator has no room for waits its turn, or it would hold up those that it has room for.
 func (u *Uplink) onRequest(l *link, window int64) {
 	l.requested = max(l.requested, window)
-	for _, p := range u.pending {
-		if p.window == window {
-			p.sendOn(l)
-		}
+	switch at := slices.IndexFunc(u.pending, func(p *pending) bool { return p.window == window }); {
+	case at < 0:
+	case at < u.withinAllowance():
+		u.pending[at].sendOn(l)
+	case l.resendFrom == 0:
+		l.send(pingFrame)
+		fallthrough
+	default:
+		l.owe(window)
 	}
 }
 
