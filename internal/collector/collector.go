@@ -43,6 +43,7 @@ type Collector struct {
 	uplink   *uplink.Uplink
 	disk     disk
 	assigned chan struct{} // signals a new assignment
+	adopted  chan struct{} // and that it has been taken in
 	tally    tally
 	reasons  reasons
 	started  time.Time
@@ -84,6 +85,7 @@ func New(config Config) (*Collector, error) {
 		logger:   config.Uplink.Logger,
 		disk:     disk(config.Data),
 		assigned: make(chan struct{}, 1),
+		adopted:  make(chan struct{}, 1),
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
 
@@ -126,6 +128,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	if c.disk != "" {
 		background.Go(func() { c.saveRegularly(ctx) })
+		background.Go(func() { c.keepLinesFile(ctx) })
 	}
 	return c.reportWindows(ctx)
 }

@@ -39,6 +39,7 @@ func TestOffersItsLines(t *testing.T) {
 	if err := c.adopt(a); err != nil {
 		t.Fatal(err)
 	}
+	c.writeLinesFile()
 	file, _ := os.ReadFile(c.disk.path(linesFile))
 	if got, want := request(h, http.MethodGet, "/lines", "").Body.String(), "n1/0/7\nn2/8\n"; got != want || string(file) != want {
 		t.Errorf("served %q and wrote %q, want %q", got, file, want)

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -87,10 +88,29 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 
 	c.logger.Info("assigned", "epoch", a.Epoch, "lines", len(a.Lines), "coming_lines", len(r.lines)-len(a.Lines))
-	if err := c.disk.write(linesFile, r.text()); err != nil {
-		c.logger.Error("cannot write the list of lines", "error", err)
+	select {
+	case c.adopted <- struct{}{}:
+	default:
 	}
 	return nil
+}
+
+// keepLinesFile writes each new list of lines until ctx ends. It runs apart from the reports, which a slow disk must not hold up.
+func (c *Collector) keepLinesFile(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.adopted:
+			c.writeLinesFile()
+		}
+	}
+}
+
+func (c *Collector) writeLinesFile() {
+	if err := c.disk.write(linesFile, c.currentLineTable().text()); err != nil {
+		c.logger.Error("cannot write the list of lines", "error", err)
+	}
 }
 
 // coming reports whether a line is only in the coming epoch.
