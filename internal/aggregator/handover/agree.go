@@ -16,7 +16,7 @@ const (
 	fewStrays = 0.01
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
 	levelShare = 0.001
-	// rateShare is the share of a rate of errors by which they may differ on it.
+	// rateShare is the share of a rate of errors, or of a beat, by which they may differ on it.
 	rateShare = 0.25
 )
 
@@ -96,14 +96,12 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
 	m.Evidence = fdr.Ascending(offered, func(b wire.Baseline) float64 { return b.Evidence })[len(offered)-majority]
-	rate, _ := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Rate })
-	alerting, stopped, rated, readings := 0, 0, 0, map[string]int{}
+	rate, rated := commonRate(offered, majority, func(b wire.Baseline) float64 { return b.Rate })
+	m.Rate = rate
+	m.Beat, _ = commonRate(offered, majority, func(b wire.Baseline) float64 { return b.Beat })
+	m.Leap, _ = fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Leap })
+	alerting, stopped, readings := 0, 0, map[string]int{}
 	for _, b := range offered {
-		if math.Abs(b.Rate-rate) <= rateShare*rate {
-			if rated++; rated == majority {
-				m.Rate = rate
-			}
-		}
 		if b.Alerting {
 			alerting++
 		}
@@ -116,5 +114,20 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	}
 	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
 	// Only its rate may show a fault in rare errors.
-	return m, agreed && spread <= near && (rated >= majority || !m.Alerting && m.Evidence == 0)
+	return m, agreed && spread <= near && (rated || !m.Alerting && m.Evidence == 0)
+}
+
+// commonRate returns the median of a rate if a majority is within rateShare of it, or else 0.
+func commonRate(offered []wire.Baseline, majority int, value func(wire.Baseline) float64) (_ float64, agreed bool) {
+	rate, _ := fdr.Median(offered, majority, value)
+	near := 0
+	for _, b := range offered {
+		if math.Abs(value(b)-rate) <= rateShare*rate {
+			near++
+		}
+	}
+	if near < majority {
+		return 0, false
+	}
+	return rate, true
 }

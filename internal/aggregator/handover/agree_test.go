@@ -93,6 +93,20 @@ func TestARateOfErrorsIsPassedOnOnlyIfAMajorityIsNearIt(t *testing.T) {
 	}
 }
 
+func TestACountersBeatIsPassedOnOnlyIfAMajorityIsNearIt(t *testing.T) {
+	for beats, want := range map[[3]float64]float64{{1, 30, 31}: 30, {0, 2, 30}: 0} {
+		var answers []wire.Expected
+		for _, beat := range beats {
+			answer := says(0, 0.2)
+			answer.Baselines[0].Beat, answer.Baselines[0].Leap = beat, 1000
+			answers = append(answers, answer)
+		}
+		if got := agree(answers, 2).Baselines[0]; got.Beat != want || got.Leap != 1000 {
+			t.Errorf("%v give %+v, want a beat of %g", beats, got, want)
+		}
+	}
+}
+
 // A reserve is close to what honest members say, or is what it was. Liars cannot erase it, nor have its metric not waited for.
 func TestLiarsCannotChooseAReserve(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -75,7 +75,7 @@ func alike(a, b wire.Baseline) bool {
 	noise := min(a.Noise, b.Noise)
 	return a.Metric == b.Metric && a.Reading == b.Reading && a.Alerting == b.Alerting && a.Spare == b.Spare && a.Stopped == b.Stopped &&
 		(a.Evidence > 0) == (b.Evidence > 0) &&
-		math.Abs(a.Rate-b.Rate) <= rateShare/2*a.Rate &&
+		math.Abs(a.Rate-b.Rate) <= rateShare/2*a.Rate && math.Abs(a.Beat-b.Beat) <= rateShare*a.Beat &&
 		max(math.Abs(a.Usual-b.Usual), math.Abs(a.Noise-b.Noise), math.Abs(a.Wander-b.Wander)) <= noise/4 && math.Abs(a.Now-b.Now) <= 4*noise
 }
 

@@ -98,9 +98,12 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			told, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
 		}
 	}
+	if stalled := b.Beat.chance(s.Reader.Interval); warm && stalled < told {
+		p, told, s.Value, s.Expected = min(p, stalled), stalled, 0, b.Beat.perSecond()
+	}
 	s.Inherited = s.Inherited && p <= suspectAt
 	s.Alerts *= 1 - 1.0/restlessMemory
-	if told, doubtful = t.follow(p, told, elapsed); told < p && read {
+	if told, doubtful = t.follow(p, told, elapsed); told < p && read && !s.stalled() {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell

@@ -8,7 +8,7 @@
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
-//   - counter.go turns a counter's totals into rates.
+//   - counter.go turns a counter's totals into rates, and beat.go notices when a cached one stops.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.

@@ -125,6 +125,9 @@ func (t *sideTest) outsideNow() bool {
 	if t.m.role != noRole { // Its limit tells how many probes are lost.
 		return false
 	}
+	if t.series.stalled() {
+		return true
+	}
 	distance, last := t.distance(), t.series.Baseline.Last
 	for _, side := range t.m.sides {
 		t.side = side
@@ -152,7 +155,7 @@ func (t *sideTest) nearerTheFault() bool {
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
 func (t *sideTest) drifted(silent bool) bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
-	if t.unread() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+	if t.unread() || s.stalled() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step
@@ -188,7 +191,7 @@ func (s *series) overdue(m *metric, at moment) bool {
 		return false
 	}
 	b, reading := &s.Baseline, s.Reader.LastValue
-	dead := b.Last == 0 && b.Level > 0 && !m.signed || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
+	dead := b.Last == 0 && b.Level > 0 && !m.signed || s.stalled() || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
 	return !dead && !(m.limited() && m.pastLimit(b.Last) > 0)
 }
 

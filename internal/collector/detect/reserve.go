@@ -137,6 +137,9 @@ func (d *Detector) Remember(line int, l Baseline) {
 		b.Rate = inheritedRate(l.Rate, false)
 		b.Rate.catchUp(own)
 	}
+	if l.Beat > 0 && s.Reader.Counter && m.config.Bad != High && !b.Beat.known(s.Reader.Interval) {
+		b.Beat = inheritedBeat(l, b.Beat.Still)
+	}
 	if start := min(max(b.Anchor, least), most); !m.local(l) && !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0
 	}

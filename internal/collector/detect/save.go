@@ -18,7 +18,7 @@ import (
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 4
+	saveVersion = 5
 	saveBatch   = 128
 )
 

@@ -96,6 +96,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
+	if r.Counter && m.config.Bad != High {
+		s.Baseline.Beat.follow(previous, before, samples, at, r.Interval)
+	}
 	trains := buffers.findTrains(m, r, previous, samples, at)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
 		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped || lapsed {

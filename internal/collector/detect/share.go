@@ -23,6 +23,8 @@ type Baseline struct {
 	Rate float64
 	// Evidence is the logarithm of the evidence that they have become more frequent, once that is a sign of a fault.
 	Evidence float64
+	// Beat is the seconds between the leaps of a cached counter, and Leap their size, or else both are 0.
+	Beat, Leap float64
 	// Below and Above are how far from Usual it has been while it was healthy.
 	Below, Above float64
 	// Alerting says that the metric has left its baseline.
@@ -78,6 +80,9 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
 			level.Below, level.Above = s.reach(m, level.Usual)
+			if b.Beat.known(s.Reader.Interval) {
+				level.Beat, level.Leap = float64(b.Beat.Period)/1e9, float64(b.Beat.Leap)
+			}
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -156,6 +161,9 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 		b.Rate.Fault = max(b.Rate.Fault, own.Fault, float32(min(l.Evidence, mostEvidence)))
 	} else if own.Vouched { // The others may have learnt unlike parts of a fault.
 		b.Rate = own
+	}
+	if b.Beat = was.Baseline.Beat; l.Beat > 0 && s.Reader.Counter && m.config.Bad != High {
+		b.Beat = inheritedBeat(l, b.Beat.Still)
 	}
 	s.inherit(m, b, l.Alerting)
 	for _, side := range m.sides {

@@ -98,6 +98,9 @@ type Baseline struct {
 	Rate float64 `json:"rate,omitempty"`
 	// Evidence is the logarithm of the evidence so far that they have become more frequent.
 	Evidence float64 `json:"evidence,omitempty"`
+	// Beat is the seconds between the leaps of a cached counter, and Leap their size.
+	Beat float64 `json:"beat,omitempty"`
+	Leap float64 `json:"leap,omitempty"`
 	// Below and Above are how far from Usual the line has been while it was healthy. Only a reserve has them.
 	Below float64 `json:"below,omitempty"`
 	Above float64 `json:"above,omitempty"`
@@ -117,8 +120,8 @@ type Baseline struct {
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate, b.Evidence, b.Below, b.Above) >= 0 && b.Strays <= 1 &&
-		max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate, b.Evidence, b.Below, b.Above) <= math.MaxFloat32
+	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above) >= 0 && b.Strays <= 1 &&
+		max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above) <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.
