@@ -81,12 +81,14 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
 	if t.drifted(s.silence(elapsed, at)) {
-		s.endDeparture()
+		if doubtful = s.Departed && s.Fault.Unsteady && int(b.Rejoined+1)*len(values) < backAfter; !doubtful {
+			s.endDeparture()
+		}
 		s.endExcursions()
 		if b.rejoin() {
 			s.Fault, s.Inherited = fault{}, false
 		}
-		return oneIf(warm && !s.habitual(m)), false
+		return oneIf(warm && !s.habitual(m)), doubtful
 	}
 	b.Rejoined = 0
 	for _, side := range m.sides {
@@ -151,6 +153,7 @@ type sideTest struct {
 	side, outside int
 	doubtful      float64 // samples past the nearer bound
 	glitch        bool    // a value may stand for no reading
+	rare          bool    // its errors come one by one, and are outside the bound all the time, so only a burst of them is bad
 }
 
 // test joins the count and the size test of one side.
@@ -172,6 +175,7 @@ func (t *sideTest) test(side int) float64 {
 	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
 	}
+	t.rare = t.events && s.Baseline.Rate.steady(t.m)
 	t.grade()
 	found := s.Sides[side].Recent.add(t.buffers.rungs)
 	if s.Baseline.Age < WarmUp/2 {
@@ -191,8 +195,8 @@ func (t *sideTest) test(side int) float64 {
 	if back && 5*t.outside < len(t.values) {
 		counted = 1
 	}
-	if s.Baseline.Rate.steady(t.m) { // Rare errors are bad samples all the time, so only their rate counts.
-		counted = min(max(counted, oneIf(t.events)), rated)
+	if s.Baseline.Rate.steady(t.m) {
+		counted = min(counted, rated)
 	}
 	if sized <= grossAt {
 		c.withdraw()
@@ -322,17 +326,20 @@ func (t *sideTest) grade() {
 			t.outside, moved = t.outside+1, moved+sign*(v-t.level)
 			harmful += int(oneIf(move > t.harm[t.side]+t.least || t.dead(v)))
 		}
+		if t.rare && !s.Baseline.Rate.burst(s, v) {
+			bad = 0
+		}
 		badness, rungs, t.doubtful = append(badness, bad), append(rungs, rungOf(z)), t.doubtful+doubt
 	}
 	if t.buffers.badness, t.buffers.rungs = badness, rungs; t.outside > 0 {
-		s.Sides[t.side].Harmful, s.Sides[t.side].Move = 2*harmful >= t.outside, float32(moved/float64(t.outside))
+		s.Sides[t.side].Harmful, s.Sides[t.side].Move = t.rare || 2*harmful >= t.outside, float32(moved/float64(t.outside))
 	}
 }
 
 // law is the stated one, loosened to the series' own share of samples outside its bound.
 func (t *sideTest) law() law {
 	share, h := t.m.allowed(), &t.series.Counts[t.side].History
-	if t.m.habits[t.side].strays || h.Healthy.Bad > 0 || t.m.passing(t.series) > 0 {
+	if !t.rare && (t.m.habits[t.side].strays || h.Healthy.Bad > 0 || t.m.passing(t.series) > 0) {
 		share = max(share, h.share())
 	}
 	null := t.m.law(t.side, share, t.series.Reader.Interval)

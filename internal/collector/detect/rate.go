@@ -53,6 +53,16 @@ func (r *errorRate) steady(m *metric) bool {
 	return r.held() || (m.even || r.Vouched) && r.known() && r.even()
 }
 
+// burst reports whether a value has more errors than even faultTimes the usual rate would bring one by one.
+func (r *errorRate) burst(s *series, v float64) bool {
+	interval := float64(s.Reader.Interval) / 1e9
+	if s.Reader.Counter {
+		v *= interval
+	}
+	raised := faultTimes * float64(r.Errors/max(r.Seconds, 1)) * interval
+	return v > raised+3*math.Sqrt(raised)+1.5
+}
+
 // suspect reports whether the errors show a sign of a fault.
 func (r *errorRate) suspect() bool { return r.Fault >= signEvidence }
 

@@ -77,3 +77,41 @@ func TestUpToThreeTimesTheUsualErrorsAreHealthy(t *testing.T) {
 	b, times := erring(t)
 	b.quiet(1000, times(2.5))
 }
+
+// Each burst counts for little against the rate, and the quiet polls between them took that back.
+func TestBurstsAmongRareErrorsAlertAndAreHeld(t *testing.T) {
+	for _, c := range [][2]int{{1, 3}, {1, 5}, {10, 3}, {10, 5}} {
+		poll, each, bursting := c[0], c[1], false
+		b := newBench(t, 20, Config{})
+		b.metric, b.alert = "crc_errors_total", alertAt
+		s := every(poll, running(func(line, second int) float64 {
+			return b.poisson(0.05*float64(poll)) + 5000*oneIf(bursting && line == 0 && second/poll%each == 0)
+		}))
+		b.quiet(300, s)
+		bursting = true
+		b.within(20*poll, s)
+		b.alertsOf(10, s)
+		b.alerting(600, s)
+		bursting = false
+		b.alertsOf(30, s)
+		b.sighted(100, s)
+	}
+}
+
+// One quiet poll that was a little off the baseline passed for a repair at a level that had drifted.
+func TestALineIsNotHealthyBetweenItsBurstsOfErrors(t *testing.T) {
+	b, bursting := newBench(t, 20, Config{}), false
+	b.metric = "crc_errors_total"
+	s := polled(running(func(line, second int) float64 {
+		return b.poisson(20) + 5000*oneIf(bursting && line == 0 && second/10%3 == 0)
+	}))
+	b.quiet(300, s)
+	bursting = true
+	b.alertsOf(4, s)
+	if healthy := b.healthyOf(400, s); healthy > 0 {
+		t.Errorf("%d of 400 windows are healthy", healthy)
+	}
+	bursting = false
+	b.alertsOf(backAfter+1, s)
+	b.sighted(100, s)
+}
