@@ -12,6 +12,7 @@ And a quiet poll that was a little off the baseline passed for a repair at a dri
 
 **Test.** `TestBurstsAmongRareErrorsAlertAndAreHeld`, `TestALineIsNotHealthyBetweenItsBurstsOfErrors`.
 
-**On the way.** Three everyday errors in a poll were within the tolerance, and so wiped the count's evidence. On such a line they no longer do.
+**On the way.** The same supposed drift wiped the count's evidence, so a level is not taken to have drifted while a count may be between bursts.
+And one burst made the fault's rate seem so high that a quiet second proved its repair, so it now counts for no more than the least burst.
 
 **Cost.** Like partial loss, such an alert outlasts its repair by four of its gaps.

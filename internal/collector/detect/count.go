@@ -156,6 +156,11 @@ func (c *count) learnGap() {
 	}
 }
 
+// pausing reports whether a fault that comes in short bursts may only be between two of them.
+func (c *count) pausing() bool {
+	return c.Gap > 0 && float32(c.Clean) <= heldGaps*c.Gap && c.Run < backAfter
+}
+
 func (c *count) idle() bool { return c.Steady+c.Bursty == 0 && c.state() == calm }
 
 func (c *count) state() int {

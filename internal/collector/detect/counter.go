@@ -41,10 +41,11 @@ type reader struct {
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
-type kinds struct{ all, gauges, counters, sureCounters int }
+type kinds struct{ all, gauges, counters, sureCounters, readAsCounters int }
 
 func (k *kinds) add(r *reader) {
 	k.all++
+	k.readAsCounters += int(oneIf(r.Counter))
 	k.gauges += int(oneIf(r.wanders()))
 	k.counters += int(oneIf(r.climbs()))
 	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
@@ -59,9 +60,13 @@ func (m *metric) amongCounters() bool {
 	return k.counters >= 2 && k.counters > 3*k.gauges && (m.counterName || k.sureCounters >= 2 && 50*k.counters > k.all || 10*k.counters > k.all)
 }
 
+// gaugesByName reports whether the metric's name suggests a gauge, and no more than a third of its lines have overruled that.
+func (m *metric) gaugesByName() bool { return m.likelyGauge && 3*m.kinds.readAsCounters <= m.kinds.all }
+
 // warnOfKind names, once, a metric that is taken for a counter only because it rises. No test can tell it from a rising gauge.
 func (m *metric) warnOfKind(warnings []string) []string {
-	if m.warnedOfKind || m.config.Kind == Gauge || m.config.Kind == Counter || m.kinds.sureCounters == 0 && !m.amongCounters() || m.counterName {
+	if m.warnedOfKind || m.config.Kind == Gauge || m.config.Kind == Counter || m.kinds.sureCounters == 0 && !m.amongCounters() || m.counterName ||
+		m.likelyGauge && m.kinds.readAsCounters == 0 {
 		return warnings
 	}
 	m.warnedOfKind = true
@@ -74,6 +79,10 @@ func (m *metric) warnOfKind(warnings []string) []string {
 func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bool) {
 	if m.config.Kind == Gauge || m.config.Kind == Counter {
 		return m.config.Kind == Counter
+	}
+	byName := m.gaugesByName() && !r.Counter
+	if byName && !warming {
+		return false
 	}
 	peers, last := m.kinds, r.LastValue
 	known := peers.counters+peers.gauges >= 2
@@ -103,6 +112,9 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 		if r.Rested, last = one.value >= last && last > 0, one.value; warming {
 			r.FirstValue = min(r.FirstValue, last)
 		}
+	}
+	if byName { // Only a climb through most of its warm-up overrules the name.
+		return r.Falls == 0 && r.Rises >= sureRises
 	}
 	if !r.Counter && (amongCounters && r.Streak >= settledRises || !known && m.counterName && r.Streak >= 2*settledRises) {
 		r.Rises, r.Falls = r.Streak, 0

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -147,4 +148,21 @@ func TestTwoLinesThatRiseMakeNoCounterOfTheRest(t *testing.T) {
 	})
 	b.quiet(100, s)
 	b.within(3, with(polled(constant(10_000)), s))
+}
+
+func TestACounterWithAGaugesNameMayRestart(t *testing.T) {
+	for name, rate := range map[string]float64{"registered_onts": 1, "io_time_ms": 50, "deregistered_onts": 0.02, "new_subscribers": 0.02, "rebooted_modems": 0.02} {
+		t.Run(name, func(t *testing.T) {
+			b, totals := newBench(t, 20, Config{}), slices.Repeat([]float64{5000}, 20)
+			b.metric = name
+			s := polled(func(line, _ int) float64 {
+				totals[line] += b.poisson(rate * (1 - 0.9*oneIf(line == 1)))
+				return totals[line]
+			})
+			b.quiet(400, s)
+			totals[0], totals[1] = 0, 0
+			b.quiet(5, s)
+			b.sighted(200, s)
+		})
+	}
 }

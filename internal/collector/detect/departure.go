@@ -332,7 +332,7 @@ func (t *sideTest) grade() {
 		badness, rungs, t.doubtful = append(badness, bad), append(rungs, rungOf(z)), t.doubtful+doubt
 	}
 	if t.buffers.badness, t.buffers.rungs = badness, rungs; t.outside > 0 {
-		s.Sides[t.side].Harmful, s.Sides[t.side].Move = t.rare || 2*harmful >= t.outside, float32(moved/float64(t.outside))
+		s.Sides[t.side].Harmful, s.Sides[t.side].Move = 2*harmful >= t.outside, float32(moved/float64(t.outside))
 	}
 }
 

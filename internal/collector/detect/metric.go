@@ -41,6 +41,7 @@ type metric struct {
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
 	sides               []int
 	counterName, status bool
+	likelyGauge         bool // see suggestsGauge
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
@@ -62,7 +63,7 @@ func (d *Detector) newMetric(fullName string) *metric {
 	m.config = config.completed(name, m.role)
 	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
 	m.liveness, m.result = livenessOf(name, m.role), resultName.MatchString(name)
-	m.status = statusName.MatchString(name)
+	m.status, m.likelyGauge = statusName.MatchString(name), suggestsGauge(name)
 	m.quantity = quantityOf(name, m.config.Bad)
 	switch {
 	case m.setup:

@@ -15,8 +15,12 @@ var (
 	rateName    = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
 	// gaugeName is of quantities that are never added up, however steadily they rise.
 	gaugeName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv|celsius|volts|amperes|ber|[kmg]?bps|ms)$|snr|attenuation|temperature`)
-	// censusName is of things that come and go, though for days they may only come.
-	censusName = regexp.MustCompile(`(?i)(^|[^a-z])(on[tu]s|modems|subscribers|stations|peers|neighbou?rs)(_(online|active|registered|connected))?$|` +
+	// Of those, a time may be the sum of many.
+	timeName = regexp.MustCompile(`(?i)(^|[^a-z])ms$`)
+	// censusName is of things that come and go, though for days they may only come. With eventName it counts what has happened to them.
+	eventName   = regexp.MustCompile(`(?i)(^|[^a-z])(new|lost|[a-z]+ed)_`)
+	presentName = regexp.MustCompile(`(?i)(^|[^a-z])(registered|connected|established|associated|activated|provisioned|configured)_`)
+	censusName  = regexp.MustCompile(`(?i)(^|[^a-z])(on[tu]s|modems|subscribers|stations|peers|neighbou?rs)(_(online|active|registered|connected))?$|` +
 		`(active|current|connected|online)_(calls|sessions|clients|users|connections)$`)
 	decibelName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv)$`)
 
@@ -131,10 +135,16 @@ func (r role) failure(v float64) float64 {
 	return min(max(v, 0), 1)
 }
 
+// suggestsGauge reports whether a name is more often a gauge's than a counter's. A series' own moves can overrule it.
+func suggestsGauge(name string) bool {
+	census := censusName.MatchString(name) && !eventName.MatchString(presentName.ReplaceAllString(name, "_"))
+	return (census || timeName.MatchString(name)) && !counterName.MatchString(name)
+}
+
 // completed fills in what a metric's name settles and its config leaves open.
 func (c MetricConfig) completed(name string, r role) MetricConfig {
 	isGauge := gaugeName.MatchString(name) && !counterName.MatchString(name) || delayName.MatchString(name) && !strings.HasSuffix(name, "_total")
-	if c.Kind != Counter && (isGauge || r != noRole || censusName.MatchString(name) && !counterName.MatchString(name)) {
+	if c.Kind != Counter && (isGauge && (!timeName.MatchString(name) || delayName.MatchString(name)) || r != noRole) {
 		c.Kind = Gauge
 	}
 	switch {

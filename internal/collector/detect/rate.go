@@ -59,8 +59,11 @@ func (r *errorRate) burst(s *series, v float64) bool {
 	if s.Reader.Counter {
 		v *= interval
 	}
-	raised := faultTimes * float64(r.Errors/max(r.Seconds, 1)) * interval
-	return v > raised+3*math.Sqrt(raised)+1.5
+	return v > mostOneByOne(float64(r.Errors/max(r.Seconds, 1))*interval)
+}
+
+func mostOneByOne(usual float64) float64 {
+	return faultTimes*usual + 3*math.Sqrt(faultTimes*usual) + 1.5
 }
 
 // suspect reports whether the errors show a sign of a fault.
@@ -93,8 +96,8 @@ func (r *errorRate) hold(count, usual float64) {
 	if !r.held() && r.chance() > alertAt {
 		return
 	}
-	if r.Back == 0 {
-		r.Seen, r.Expected = r.Seen+float32(count), r.Expected+float32(usual)
+	if r.Back == 0 { // A burst says nothing of how soon the next error is due.
+		r.Seen, r.Expected = r.Seen+float32(min(count, mostOneByOne(usual))), r.Expected+float32(usual)
 	}
 	times := max(heldTimes, float64(r.Seen/(r.Expected+1))/2)
 	if r.Back = max(r.Back+float32((times-1)*usual-count*math.Log(times)), 0); r.Back >= backEvidence {

@@ -90,7 +90,7 @@ func TestBurstsAmongRareErrorsAlertAndAreHeld(t *testing.T) {
 		b.quiet(300, s)
 		bursting = true
 		b.within(20*poll, s)
-		b.alertsOf(10, s)
+		b.alertsOf(40, s)
 		b.alerting(600, s)
 		bursting = false
 		b.alertsOf(30, s)

@@ -158,6 +158,9 @@ func (t *sideTest) drifted(silent bool) bool {
 	if t.unread() || s.stalled() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
+	if s.Counts[high].pausing() || s.Counts[low].pausing() {
+		return false
+	}
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step
 	if b.Rejoined == 0 && (math.Abs(distance) <= noise || t.m.improves(distance) && !s.Inherited) {
 		return false

@@ -97,7 +97,11 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
 	if r.Counter && m.config.Bad != High {
-		s.Baseline.Beat.follow(previous, before, samples, at, r.Interval)
+		stalled := s.stalled()
+		if s.Baseline.Beat.follow(previous, before, samples, at, r.Interval); stalled && !s.stalled() {
+			s.endDeparture()
+			s.Fault.Seconds = 0 // That time was no change of level, for accept_after.
+		}
 	}
 	trains := buffers.findTrains(m, r, previous, samples, at)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
