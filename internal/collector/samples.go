@@ -60,21 +60,21 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 		}
 	}
 	line, metric, sample := int(s.Slot.Line), detect.MetricID(s.Slot.Metric), seriesSample{s.Series, t, s.Value}
-	var inUse bool
+	right := noClaim
 	if s.Slot.Stray {
-		metric, inUse = c.placeStray(sample, line, metric, uptime)
-	} else {
-		inUse = c.sources.of(metric).inUse[line].sends(sample)
+		metric, right = c.placeStray(sample, line, metric, uptime)
+	} else if c.sources.of(metric).inUse[line].sends(sample) {
+		right = inUse
 	}
-	if s.Value == 0 && (!inUse || c.detector.Ranked(metric)) {
+	if s.Value == 0 && (right != inUse || c.detector.Ranked(metric)) {
 		c.detector.NoteZero(line, metric, t)
 	}
-	if !inUse {
-		result, apart := c.sources.of(metric).hold(line, metric, sample, uptime)
+	if right != inUse {
+		result, apart := c.sources.of(metric).hold(line, metric, sample, right, uptime)
 		if apart {
-			metric, inUse = c.split(s.Series, line, metric)
+			metric, apart = c.split(s.Series, line, metric)
 		}
-		if !inUse {
+		if !apart {
 			return result
 		}
 	}

@@ -76,17 +76,23 @@ func (c *Collector) route(s *feed.Series, line int, metric detect.MetricID) (_ d
 	return metric, siblings != nil && !matched
 }
 
-// placeStray returns the sibling that a stray is most likely to stand for. One with no selector is its own, if nothing else feeds that.
-func (c *Collector) placeStray(sample seriesSample, line int, metric detect.MetricID, uptime time.Duration) (_ detect.MetricID, inUse bool) {
-	siblings, best := c.detector.Siblings(line, metric), 0
+// placeStray returns the sibling that a stray is most likely to stand for, and its claim to that.
+// One with no selector is its own, if nothing else feeds that.
+func (c *Collector) placeStray(sample seriesSample, line int, metric detect.MetricID, uptime time.Duration) (detect.MetricID, claim) {
+	siblings, best := c.detector.Siblings(line, metric), -1
 	for _, sibling := range siblings {
 		s := &c.sources.of(sibling.ID).inUse[line]
 		if sibling.Selector == "" && (s.heard == 0 || s.Series == sample.Source) {
 			c.reselect(line, sibling.ID, selectorOf(sample.Labels, selecting(siblings)))
-			return sibling.ID, true
+			return sibling.ID, inUse
 		}
+		names := feed.Lasting(slices.Collect(maps.Keys(pairsOf(sibling.Selector))))
+		if len(names) > 0 && selectorOf(sample.Labels, names) == selectorOf(sibling.Selector, names) {
+			return sibling.ID, named
+		}
+		gone := len(names) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
 		score := 0
-		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, s.heard != 0 && s.like(sample), s.overdue(uptime)} {
+		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, !gone, s.heard != 0 && s.like(sample), s.overdue(uptime)} {
 			if score *= 2; sign {
 				score++
 			}
@@ -95,7 +101,7 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 			metric, best = sibling.ID, score
 		}
 	}
-	return metric, false
+	return metric, noClaim
 }
 
 // takeOver tests the held sample of a series that replaces an overdue one.

@@ -46,7 +46,17 @@ type source struct {
 	missed  bool          // it has left out a poll since the last vote
 	crowded bool          // a series that differs only in its result has come in the same poll
 	heard   time.Duration // when it was last heard, by the collector's uptime; 0 for never
+	since   time.Duration // and since when without a long silence
 }
+
+// A claim is a series' right to feed a line's metric, besides how it reads.
+type claim uint8
+
+const (
+	noClaim claim = iota
+	named         // its labels name the same part as those of the series in use
+	inUse
+)
 
 // A seriesSample is a sample of a series.
 type seriesSample struct {
@@ -63,7 +73,8 @@ type reserve struct {
 	since    time.Duration // when
 	repeated bool          // that series has come again, in another write
 
-	like bool // the held sample reads like the series in use
+	like  bool  // the held sample reads like the series in use
+	claim claim // that it had
 
 	rival    bool // a series came that is unlike it, of another part, or a stray
 	together bool // and was of the same poll
@@ -76,6 +87,8 @@ const (
 	oneWrite = 50 * time.Millisecond
 	// A series is overdue after so many gaps, which is before its verdict lapses.
 	overdueGaps = 1.25
+	// It has stopped after so many.
+	stoppedGaps = 4
 	// One hearing makes Gap at most so many times as long.
 	mostSlowing = 4
 	// A value is like the series in use if it is within so many of its steps.
@@ -93,6 +106,15 @@ const (
 
 func (s *source) overdue(uptime time.Duration) bool {
 	return (uptime - s.heard).Seconds() > overdueGaps*float64(cmp.Or(s.Gap, firstGap))
+}
+
+func (s *source) stopped(uptime time.Duration) bool {
+	return (uptime - s.heard).Seconds() > stoppedGaps*float64(cmp.Or(s.Gap, firstGap))
+}
+
+// outlived reports whether a series has run on for long without another. That one has then not just changed its labels.
+func (s *source) outlived(other *source) bool {
+	return other.heard != 0 && other.stopped(s.heard) && (s.heard-s.since).Seconds() > stoppedGaps*float64(cmp.Or(other.Gap, firstGap))
 }
 
 func (s *source) contested() bool { return s.Strife >= contestedStrife }
@@ -143,17 +165,17 @@ func (s *source) sends(sample seriesSample) bool {
 }
 
 // hold takes a sample of a series that is not in use. It reports whether that has proved to measure something else.
-func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, uptime time.Duration) (_ outcome, apart bool) {
+func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, right claim, uptime time.Duration) (_ outcome, apart bool) {
 	if m.held == nil {
 		m.held = make([]reserve, len(m.inUse))
 	}
 	s, r := &m.inUse[line], &m.held[line]
 	like := s.like(sample)
-	if like || !s.contested() && (!r.like || r.Source == sample.Source) {
+	if right > r.claim || right == r.claim && (like || (right != noClaim || !s.contested()) && (!r.like || r.Source == sample.Source)) {
 		if r.time.IsZero() {
 			r.first, r.since = sample.Source, uptime
 		}
-		r.seriesSample, r.like = sample, like
+		r.seriesSample, r.like, r.claim = sample, like, right
 		r.repeated = r.repeated || sample.Source == r.first && uptime-r.since >= oneWrite
 	}
 	s.compare(sample, id, like)
@@ -195,6 +217,9 @@ func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration
 	s.notePoll(sample.time.UnixMilli(), m.held != nil && (m.held[line].rival || m.held[line].like))
 	if s.heard != 0 && uptime-s.heard < oneWrite {
 		return
+	}
+	if s.stopped(uptime) {
+		s.since = uptime
 	}
 	value := finite(sample.value)
 	if s.heard != 0 {
@@ -257,7 +282,7 @@ func (all *sources) replace(uptime time.Duration, take func(line int, metric det
 		for line, held := range m.held {
 			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
 				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held.seriesSample) {
-					s.Series, s.Traits, s.heard = held.Source, held.Traits, uptime
+					s.Series, s.Traits, s.heard, s.since = held.Source, held.Traits, uptime, uptime
 				}
 			}
 		}

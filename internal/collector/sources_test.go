@@ -49,6 +49,11 @@ func (b *bench) play(polls int, pollers ...poller) (alerting, blind int) {
 		}
 		time.Sleep(time.Second)
 	}
+	return b.troubled(before)
+}
+
+// troubled counts the reports after so many that had strong p-values, and those that had lines without data.
+func (b *bench) troubled(before int) (alerting, blind int) {
 	for _, r := range b.sent()[before:] {
 		if slices.ContainsFunc(r.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
 			alerting++

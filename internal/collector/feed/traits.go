@@ -37,6 +37,18 @@ func isPart(label string) bool {
 	return false
 }
 
+// Lasting returns those of a selector's labels that say which part it is. A device may renumber its interfaces, and an operator describe them anew.
+func Lasting(labels []string) []string {
+	is := func(names ...string) func(string) bool {
+		return func(label string) bool { return slices.Contains(names, strings.ToLower(label)) }
+	}
+	labels = slices.DeleteFunc(slices.Clone(labels), is("ifindex", "if_index"))
+	if slices.ContainsFunc(labels, is("ifname", "if_name", "interface")) {
+		return slices.DeleteFunc(labels, is("ifdescr"))
+	}
+	return labels
+}
+
 // isTotal reports whether a name is of series that count each result, and so run side by side.
 func isTotal(name []byte) bool {
 	switch string(name[bytes.LastIndexByte(name, '_')+1:]) {

@@ -1,0 +1,84 @@
+package collector
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// send writes rows, of line L0 once a second for so many windows.
+func (b *bench) send(windows int, rows func(second int) []string) (alerting, blind int) {
+	before := len(b.sent())
+	for second := range windows * int(window/time.Second) {
+		var text strings.Builder
+		for _, row := range rows(second) {
+			measurement, rest, _ := strings.Cut(row, ",")
+			fmt.Fprintf(&text, "%s,line=L0,%s %d\n", measurement, rest, time.Now().UnixMilli())
+		}
+		if text.Len() > 0 {
+			b.write("%s", text.String())
+		}
+		time.Sleep(time.Second)
+	}
+	return b.troubled(before)
+}
+
+func always(rows ...string) func(int) []string { return func(int) []string { return rows } }
+
+func link(index int, name string, status int) string {
+	return fmt.Sprintf("if,ifIndex=%d,ifName=%s ifOperStatus=%d", index, name, status)
+}
+
+func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
+	light := func(index int, name string, level float64) string {
+		return fmt.Sprintf("optic,ifIndex=%d,ifName=%s rx_power_dbm=%g", index, name, level)
+	}
+	for name, c := range map[string]struct {
+		before, after []string
+		alerting      int
+	}{
+		"one stays down":   {[]string{link(1, "dsl0", 1), link(2, "eth0", 1), link(3, "eth1", 2)}, []string{link(11, "dsl0", 2), link(12, "eth0", 1), link(13, "eth1", 2)}, 10},
+		"they swap":        {[]string{link(1, "dsl0", 1), link(2, "eth0", 1), link(3, "eth1", 2)}, []string{link(3, "dsl0", 2), link(2, "eth0", 1), link(1, "eth1", 2)}, 10},
+		"one more comes":   {[]string{link(1, "dsl0", 1), link(2, "eth0", 1)}, []string{link(11, "dsl0", 1), link(12, "eth0", 1), link(13, "eth1", 2)}, 0},
+		"light is weaker":  {[]string{light(1, "pon0", -22), light(2, "sfp1", -8)}, []string{light(12, "sfp1", -8.4), light(11, "pon0", -22.4)}, 0},
+		"in another order": {[]string{light(1, "sfp1", -8), light(2, "pon0", -22)}, []string{light(11, "sfp1", -8.4), light(12, "pon0", -22.4)}, 0},
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", restart), func(t *testing.T) {
+				data := t.TempDir()
+				synctest.Test(t, func(t *testing.T) {
+					b := newBench(t, data, assignment(0, names(0, 1)))
+					b.send(30, always(c.before...))
+					if restart {
+						b.stop()
+						b = newBench(t, data, assignment(0, names(0, 1)))
+					}
+					b.send(5, always())
+					b.send(3, always(c.after...))
+					if alerting, blind := b.send(10, always(c.after...)); alerting != c.alerting || blind > 0 {
+						t.Errorf("%d of 10 windows alerted and %d were blind, want %d and 0", alerting, blind, c.alerting)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved(t *testing.T) {
+	for _, first := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b, dsl, tunnel := newBench(t, "", assignment(0, names(0, 1))), link(1, "dsl0", 1), link(2, "tun0", 1)
+			if first {
+				b.send(30, always(tunnel, dsl))
+			} else {
+				b.send(30, always(dsl, tunnel))
+			}
+			b.send(15, always(dsl))
+			if alerting, blind := b.send(10, always(dsl, link(3, "eth3", 2))); alerting+blind > 0 {
+				t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
+			}
+		})
+	}
+}
