@@ -69,12 +69,18 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	if s.Value == 0 && (right != inUse || c.detector.Ranked(metric)) {
 		c.detector.NoteZero(line, metric, t)
 	}
+	if right == noClaim && c.sources.of(metric).inUse[line].awaitsHeir(sample, uptime) && c.detector.Admits(line, metric, s.Value, sample.moved()) {
+		right = admitted
+	}
 	if right != inUse {
 		result, apart := c.sources.of(metric).hold(line, metric, sample, right, uptime)
 		if apart {
 			metric, apart = c.split(s.Series, line, metric)
 		}
 		if !apart {
+			if result == ambiguous {
+				c.detector.NoteUntested(line, metric, t)
+			}
 			return result
 		}
 	}

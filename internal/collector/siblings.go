@@ -105,13 +105,16 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 }
 
 // takeOver tests the held sample of a series that replaces an overdue one.
-func (c *Collector) takeOver(line int, metric detect.MetricID, held seriesSample) bool {
+func (c *Collector) takeOver(line int, metric detect.MetricID, held reserve) bool {
 	if siblings := c.detector.Siblings(line, metric); siblings != nil {
 		selector := selectorOf(held.Labels, selecting(siblings))
 		if slices.ContainsFunc(siblings, func(s detect.Sibling) bool { return s.Selector == selector && s.ID != metric }) {
 			return false // It was held for two siblings, and has become the other.
 		}
 		c.reselect(line, metric, selector)
+	}
+	if !held.like {
+		c.detector.Switch(line, metric, held.claim == admitted)
 	}
 	c.detector.Observe(line, metric, held.time, held.value)
 	return true

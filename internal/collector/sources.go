@@ -16,7 +16,8 @@ import (
 // The newest sample of another series is held. If the series in use becomes
 // overdue, that sample and its series take over, so no verdict lapses. But where
 // unlike series have run side by side, the metric is contested, and only a
-// series that reads like the one in use is held. Contests outlive a restart.
+// series that reads like the one in use is held, or one that the test admits once
+// that has stopped. Until then the line is blind. Contests outlive a restart.
 // Most soon end, since the rival is then tested too: see siblings.go.
 type sources struct {
 	lines    int
@@ -44,6 +45,7 @@ type source struct {
 	newest  int64         // and that of its newest sample
 	pace    float32       // the shortest of the recent times between its samples, in milliseconds
 	missed  bool          // it has left out a poll since the last vote
+	still   bool          // its last two values were the same
 	crowded bool          // a series that differs only in its result has come in the same poll
 	heard   time.Duration // when it was last heard, by the collector's uptime; 0 for never
 	since   time.Duration // and since when without a long silence
@@ -53,8 +55,9 @@ type source struct {
 type claim uint8
 
 const (
-	noClaim claim = iota
-	named         // its labels name the same part as those of the series in use
+	noClaim  claim = iota
+	admitted       // the series in use has stopped, and the test can go on with this one
+	named          // its labels name the same part as those of the series in use
 	inUse
 )
 
@@ -64,6 +67,9 @@ type seriesSample struct {
 	time  time.Time
 	value float64
 }
+
+// moved reports whether a series that is not in use has changed since its last sample.
+func (s seriesSample) moved() bool { return s.Past.Heard > 0 && s.value != s.Past.Last }
 
 // A reserve is what other series have sent since the one in use was last heard.
 type reserve struct {
@@ -164,6 +170,11 @@ func (s *source) sends(sample seriesSample) bool {
 	return !s.crowded
 }
 
+// awaitsHeir reports whether a contested series has stopped, and another may be the same measurement. One that is stuck is not.
+func (s *source) awaitsHeir(sample seriesSample, uptime time.Duration) bool {
+	return s.contested() && s.stopped(uptime) && sample.Part == s.Part && (sample.moved() || s.still || s.Step == 0)
+}
+
 // hold takes a sample of a series that is not in use. It reports whether that has proved to measure something else.
 func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, right claim, uptime time.Duration) (_ outcome, apart bool) {
 	if m.held == nil {
@@ -194,6 +205,7 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 // compare notes in another series' past how its sample compares.
 func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
 	past := &sample.Past
+	past.Last = sample.value
 	if like && past.Likes == 0 {
 		past.Least, past.Most = sample.value, sample.value
 	} else if like {
@@ -253,6 +265,7 @@ func (s *source) follow(gap float32, change float64) {
 		s.Gap, s.Step = max(habit, s.Gap+(habit-s.Gap)/memory), s.Step+(step-s.Step)/memory
 	}
 	s.longest = max(gap, s.longest+(gap-s.longest)/memory)
+	s.still = change == 0
 	if s.rises = min(s.rises+1, memory); change < 0 {
 		s.rises = 0
 	}
@@ -277,11 +290,11 @@ func (s *source) vote(r reserve) {
 
 // replace puts held series in place of overdue ones, if take accepts their samples.
 // A series whose gap is not yet known may just be slow, so another must first come twice without it.
-func (all *sources) replace(uptime time.Duration, take func(line int, metric detect.MetricID, held seriesSample) bool) {
+func (all *sources) replace(uptime time.Duration, take func(line int, metric detect.MetricID, held reserve) bool) {
 	for metric, m := range all.byMetric {
 		for line, held := range m.held {
 			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
-				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held.seriesSample) {
+				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held) {
 					s.Series, s.Traits, s.heard, s.since = held.Source, held.Traits, uptime, uptime
 				}
 			}

@@ -65,6 +65,8 @@ type series struct {
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
+	// untestedUntil is when another series, which is not tested, is no longer taken to be coming: see NoteUntested.
+	untestedUntil int64
 }
 
 // noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.

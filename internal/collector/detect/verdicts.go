@@ -10,7 +10,7 @@ type verdict struct {
 	cause // the one with the least p-value
 	tests int32
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
-	// has never worked, has only failed since a gap, or is withheld.
+	// has never worked, has only failed since a gap, is withheld, or comes only from a series that is not tested.
 	unknown bool
 	// A line is dark if it has never had light, and flat if a signal has only been 0. Either may be an unused input.
 	// That is so if the line answers or, for a flat one, if it has another signal.
@@ -82,7 +82,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.awake = to.awake || !first && s.Selector != "" && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0
+		to.unknown = to.unknown || s.HeldSince != 0 || !current && end <= s.untestedUntil
 		return
 	}
 	v.count(line, cause{s.tell(), id, s.Value, s.Expected})

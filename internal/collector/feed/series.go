@@ -34,6 +34,7 @@ type Slot struct {
 // A Past is what a sink remembers of a series that it does not test.
 type Past struct {
 	Heard uint8 // samples, up to a few
+	Last  float64
 	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
 	Likes  uint8
 	Twin   int32

@@ -1,0 +1,48 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+// These serve a collector that has two series for one metric of a line, and tests only one.
+
+// NoteUntested says that a metric had a sample which could not be tested. If its own samples have stopped, its line is then not called healthy.
+func (d *Detector) NoteUntested(line int, id MetricID, t time.Time) {
+	if all := d.metrics[id].series; line < len(all) {
+		s := &all[line]
+		s.untestedUntil = max(s.untestedUntil, t.UnixNano()+2*(int64(min(s.Reader.Interval, float32(longestPeriod)))+d.buffer.length))
+	}
+}
+
+// Admits reports whether another series, with this value, can stand in for one that has stopped without ending a fault or raising one.
+// A counter can, whatever its total, since only its rate is tested. But one that has not moved may be stuck, and ends no fault.
+// Any series can once the line has been accepted without the first.
+func (d *Detector) Admits(line int, id MetricID, v float64, moved bool) bool {
+	m := d.metrics[id]
+	if line >= len(m.series) {
+		return false
+	}
+	switch s := &m.series[line]; {
+	case s.Retired || s.Reader.Counter && (moved || s.HeldSince == 0):
+		return true
+	case s.HeldSince != 0 || s.faulty() || m.limited() && m.pastLimit(v) >= cleanShare:
+		return false
+	case len(m.sides) == 0 || s.Baseline.Age < seeds:
+		return true
+	default:
+		y := s.lastReference(m)
+		return math.Abs(v-y.anchor) <= max(y.bound, min(y.tolerance[high], y.tolerance[low]))
+	}
+}
+
+// Switch says that a metric's next sample is of another series, which does not read like the last.
+func (d *Detector) Switch(line int, id MetricID, admitted bool) {
+	d.beforeChange()
+	if all := d.metrics[id].series; line < len(all) {
+		s := &all[line]
+		if s.Reader.Fell = s.Reader.Counter; admitted && s.Retired { // The step between two totals is no rate.
+			s.forgetBaseline()
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package collector
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+)
+
+// A prober sends a line's link, and one more metric, under its own name.
+type prober struct {
+	tags, metric string
+	value        float64
+	next         func(last float64) float64
+}
+
+func probing(probers ...*prober) func(int) []string {
+	return func(int) (rows []string) {
+		for _, p := range probers {
+			p.value = p.next(p.value)
+			rows = append(rows, fmt.Sprintf("link,%s up=1", p.tags), fmt.Sprintf("dsl,%s %s=%f", p.tags, p.metric, p.value))
+		}
+		return rows
+	}
+}
+
+func (b *bench) counting(rate int) func(float64) float64 {
+	return func(last float64) float64 { return last + float64(rate+b.random.IntN(rate)) }
+}
+
+func (b *bench) around(level float64) func(float64) float64 {
+	return func(float64) float64 { return level * (1 + 0.002*b.random.NormFloat64()) }
+}
+
+func (b *bench) wantSent(windows, alerting, blind int, probers ...*prober) {
+	b.t.Helper()
+	if a, n := b.send(windows, probing(probers...)); a != alerting || n != blind {
+		b.t.Errorf("%d of %d windows alerted and %d were blind, want %d and %d", a, windows, n, alerting, blind)
+	}
+}
+
+func TestAPollerWithOtherTotalsOrAnotherDelayTakesOver(t *testing.T) {
+	for _, c := range []struct {
+		metric        string
+		first, second float64
+	}{{"crc_errors_total", 1e6, 0}, {"crc_errors_total", 0, 1e6}, {"probe_duration_seconds", 0.010, 0.012}} {
+		for _, overlap := range []int{0, 1, 10} {
+			t.Run(fmt.Sprint(c, overlap), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					b := newBench(t, "", assignment(0, names(0, 1)))
+					old, heir, fault := &prober{"pod=a", c.metric, c.first, b.counting(3)}, &prober{"pod=b", c.metric, c.second, b.counting(3)}, b.counting(300)
+					if c.metric != "crc_errors_total" {
+						old.next, heir.next, fault = b.around(c.first), b.around(c.second), b.around(0.3)
+					}
+					b.send(40, probing(old))
+					b.send(overlap, probing(old, heir))
+					if alerting, _ := b.send(3, probing(heir)); alerting > 0 {
+						t.Errorf("%d windows alerted at the change", alerting)
+					}
+					b.wantSent(10, 0, 0, heir)
+					heir.next = fault
+					b.send(3, probing(heir))
+					b.wantSent(10, 10, 0, heir)
+				})
+			})
+		}
+	}
+}
+
+// The line's link goes on, and once made it healthy.
+func TestALineIsBlindWhileAMetricComesOnlyFromAStandbyThatCannotBeTrusted(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			old, standby := &prober{"pod=a", "snr", 0, b.around(28)}, &prober{"pod=b", "snr", 0, b.around(8)}
+			if stuck {
+				old.metric, standby.metric = "crc_errors_total", "crc_errors_total"
+				old.next, standby.next = b.counting(3), func(last float64) float64 { return last }
+			}
+			b.send(40, probing(old, standby))
+			b.wantSent(10, 0, 0, old, standby)
+			b.send(3, probing(standby))
+			b.wantSent(10, 0, 10, standby)
+			b.send(3, probing(old, standby))
+			b.wantSent(10, 0, 0, old, standby)
+		})
+	}
+}
+
+func TestAnAcceptanceLetsAnUnlikeStandbyTakeOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		old, standby := &prober{"pod=a", "snr", 0, b.around(28)}, &prober{"pod=b", "snr", 0, b.around(18)}
+		b.send(40, probing(old, standby))
+		b.send(5, probing(standby))
+		b.mu.Lock()
+		b.acceptLine(0, false)
+		b.mu.Unlock()
+		b.send(25, probing(standby))
+		b.wantSent(10, 0, 0, standby)
+		standby.next = b.around(8)
+		b.send(3, probing(standby))
+		b.wantSent(10, 10, 0, standby)
+	})
+}
