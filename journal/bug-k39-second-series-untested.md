@@ -24,8 +24,4 @@ An unused link once copied the state of a twin that had just come up, and alerte
 **Cost.** Each further series takes the memory and time of a metric. Speed was not measured.
 A standby whose label is not known for a poller's is tested once it differs, so its failure alerts.
 
-**Still open.** Under an unknown label, that two series read alike is forgotten at a restart or a move. A fault that parts them before they have done so for 24 polls again is learnt as normal:
-`TestKnownIssueAFaultThatPartsTwoLikeSeriesDuringARestartIsLearntAsNormal`. Testing every such pair apart would cure it. But the label may be a poller's, and then a failover during a fault would blind the line for good.
-
-Two pollers disagree for long, and the tested one stops. Either the standby is broken, or it was right, and the samples are the same.
-A warm-up on its values could make a dead line normal, so the line is blind: `TestKnownIssueALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed`.
+Like series under an unknown label were [mended later](bug-clients-probe-displaced-by-other-job.md), and so was [a standby that had disagreed](bug-clients-contested-metric-dropped.md), in part.

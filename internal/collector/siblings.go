@@ -11,7 +11,8 @@ import (
 )
 
 // A series that keeps running beside the one in use, and measures something else, becomes its sibling and is tested too.
-// It measures something else if a label such as a direction says so, or if its values differ and so does a label that is not a poller's.
+// It measures something else if a label such as a direction says so, or if a label that is not a poller's differs, and it is no successor:
+// its values differ, the two began together, or they have overlapped for long.
 //
 // From then on each series of that line and metric goes to the sibling whose selector it matches. One that matches none is a stray.
 // A stray may be a sibling under a changed label, so it contends for one as any other series does.
@@ -129,15 +130,17 @@ func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) 
 	if !done {
 		return metric, false
 	}
-	inUse.Strife, c.sources.of(metric).held[line] = 0, reserve{}
+	inUse.Strife, inUse.beside, c.sources.of(metric).held[line] = 0, 0, reserve{}
 	c.sources.of(added).forget(line)
 	for _, sibling := range c.detector.Siblings(line, metric) {
 		if s := &c.sources.of(sibling.ID).inUse[line]; s.heard != 0 {
 			c.reselect(line, sibling.ID, selectorOf(s.Labels, names))
 		}
 	}
-	if past := rival.Past; past.Likes >= twinAfter {
-		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset, past.Least, past.Most)
+	past := rival.Past
+	c.detector.NoteWorked(line, added, past.Least, past.Most)
+	if past.Likes >= twinAfter {
+		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset, rival.Part == inUse.Part)
 	}
 	return added, true
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
@@ -284,15 +283,14 @@ func TestAMoveDoesNotWaitForASiblingThatPassesForAStandby(t *testing.T) {
 	})
 }
 
-// The second then comes as a new series would, at its faulty level.
-func TestKnownIssueAFaultThatPartsTwoLikeSeriesDuringARestartIsLearntAsNormal(t *testing.T) {
+func TestAFaultThatPartsTwoLikeSeriesDuringARestartAlerts(t *testing.T) {
 	near, data := poller{"end=near", 28, 0}, t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 3)))
 		b.play(400, near, poller{"end=far", 28, 0})
 		b.stop()
 		b = newBench(t, data, assignment(0, names(0, 3)))
-		alerting, blind := b.play(400, near, poller{"end=far", 8, 0})
-		knownbug.Shows(t, alerting+blind < 10, "%d of 40 windows alerted and %d were blind", alerting, blind)
+		b.play(20, near, poller{"end=far", 8, 0})
+		b.want(10, 0, near, poller{"end=far", 8, 0})
 	})
 }

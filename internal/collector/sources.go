@@ -49,6 +49,15 @@ type source struct {
 	crowded bool          // a series that differs only in its result has come in the same poll
 	heard   time.Duration // when it was last heard, by the collector's uptime; 0 for never
 	since   time.Duration // and since when without a long silence
+	beside  uint8         // rises with each gap in which a series with other labels ran beside it, and falls if none did
+
+	own, former extent // of itself, and of the series that it took over from
+}
+
+// An extent bounds the values of a series.
+type extent struct {
+	series      uint32
+	least, most float64
 }
 
 // A claim is a series' right to feed a line's metric, besides how it reads.
@@ -83,7 +92,8 @@ type reserve struct {
 	claim claim // that it had
 
 	rival    bool // a series came that is unlike it, of another part, or a stray
-	together bool // and was of the same poll
+	other    bool // one came that has other labels
+	together bool // either was of the same poll
 }
 
 const (
@@ -104,7 +114,9 @@ const (
 	// A series has left out a poll if so many times its pace pass between two samples.
 	missedPaces = 1.5
 	// A series that has read like another twinAfter times in a row is its twin.
-	twinAfter = 24
+	twinAfter = 3
+	// One with other labels is no successor once it has run beside it for longestOverlap gaps.
+	longestOverlap = 24
 	// Gap and Step follow about so many hearings.
 	memory                                  = 8
 	contestedStrife, splitStrife, maxStrife = 2, 3, 8
@@ -190,27 +202,32 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 		r.repeated = r.repeated || sample.Source == r.first && uptime-r.since >= oneWrite
 	}
 	s.compare(sample, id, like)
-	result := ambiguous
+	result, other := ambiguous, sample.Labels != s.Labels
 	if like {
-		if result = standby; sample.Part == s.Part && !sample.Slot.Stray {
-			return result, false
-		}
+		result = standby
 	}
-	r.rival, r.together = true, r.together || s.samePoll(sample)
-	proved := s.Strife >= splitStrife && sample.Past.Heard == splitStrife || sample.Part != s.Part && s.samePoll(sample) && sample.Past.Heard > 1
+	rival := !like || sample.Part != s.Part || sample.Slot.Stray
+	if rival || other {
+		r.rival, r.other, r.together = r.rival || rival, r.other || other, r.together || s.samePoll(sample)
+	}
+	lasting := rival && s.Strife >= splitStrife || s.beside >= longestOverlap || s.beside >= splitStrife && s.young()
+	proved := lasting && sample.Past.Heard == splitStrife || sample.Part != s.Part && s.samePoll(sample) && sample.Past.Heard > 1
 	running := s.newest != 0 && !s.overdue(uptime) // What was saved does not show that.
-	return result, proved && running && sample.Labels != s.Labels
+	return result, proved && running && other
 }
+
+// young reports whether a series has only just begun, so that one which runs beside it is not its successor.
+func (s *source) young() bool { return (s.heard - s.since).Seconds() < memory*float64(s.Gap) }
 
 // compare notes in another series' past how its sample compares.
 func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
 	past := &sample.Past
-	past.Last = sample.value
-	if like && past.Likes == 0 {
+	if s.former.series == sample.Source { // The baseline was its own.
+		*past, s.former = feed.Past{Heard: 1, Likes: twinAfter, Twin: int32(id), Least: s.former.least, Most: s.former.most}, extent{}
+	} else if past.Heard == 0 {
 		past.Least, past.Most = sample.value, sample.value
-	} else if like {
-		past.Least, past.Most = min(past.Least, sample.value), max(past.Most, sample.value)
 	}
+	past.Last, past.Least, past.Most = sample.value, min(past.Least, sample.value), max(past.Most, sample.value)
 	if past.Heard = min(past.Heard+1, splitStrife); past.Likes == twinAfter {
 		return
 	}
@@ -230,10 +247,14 @@ func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration
 	if s.heard != 0 && uptime-s.heard < oneWrite {
 		return
 	}
-	if s.stopped(uptime) {
+	if s.heard == 0 || s.stopped(uptime) {
 		s.since = uptime
 	}
 	value := finite(sample.value)
+	if s.own.series != sample.Source {
+		s.own = extent{sample.Source, value, value}
+	}
+	s.own.least, s.own.most = min(s.own.least, value), max(s.own.most, value)
 	if s.heard != 0 {
 		s.follow(float32((uptime - s.heard).Seconds()), value-s.Value)
 	}
@@ -285,6 +306,11 @@ func (s *source) vote(r reserve) {
 	} else if !r.rival && !r.time.IsZero() {
 		s.Strife = max(s.Strife-1, 0)
 	}
+	if r.other && (r.together || !s.missed) {
+		s.beside = min(s.beside+1, longestOverlap)
+	} else {
+		s.beside = max(s.beside, 1) - 1
+	}
 	s.missed = false
 }
 
@@ -295,7 +321,7 @@ func (all *sources) replace(uptime time.Duration, take func(line int, metric det
 		for line, held := range m.held {
 			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
 				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held) {
-					s.Series, s.Traits, s.heard, s.since = held.Source, held.Traits, uptime, uptime
+					s.Series, s.Traits, s.heard, s.since, s.former = held.Source, held.Traits, uptime, uptime, s.own
 				}
 			}
 		}

@@ -102,3 +102,66 @@ func TestAnAcceptanceLetsAnUnlikeStandbyTakeOver(t *testing.T) {
 		b.wantSent(10, 10, 0, standby)
 	})
 }
+
+func job(name string, success int) string {
+	return fmt.Sprintf("probe,job=%s success=%d", name, success)
+}
+
+// A probe that fails is late by its timeout, and the other job once took its place and its history.
+func TestAProbeThatFailsLateIsNotDisplacedByAnotherJob(t *testing.T) {
+	for _, overlap := range []int{1, 30} { // windows
+		for _, dead := range []string{"data", "voice"} {
+			synctest.Test(t, func(t *testing.T) {
+				b, live := newBench(t, "", assignment(0, names(0, 1))), job(map[string]string{"data": "voice", "voice": "data"}[dead], 1)
+				b.send(30-overlap, always(job("data", 1)))
+				b.send(overlap, always(job("data", 1), job("voice", 1)))
+				b.send(2, always(live))
+				b.send(3, always(job(dead, 0), live))
+				if alerting, _ := b.send(10, always(job(dead, 0), live)); alerting < 10 {
+					t.Errorf("%s, after %d windows together: %d of 10 alerted", dead, overlap, alerting)
+				}
+				b.send(2, always(job(dead, 1), live))
+				if alerting, blind := b.send(10, always(job(dead, 1), live)); alerting+blind > 0 {
+					t.Errorf("%s, after its repair: %d of 10 windows alerted and %d were blind", dead, alerting, blind)
+				}
+			})
+		}
+	}
+}
+
+func TestPartialLossInASecondJobAlerts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(10, always(job("data", 1), job("voice", 1)))
+		lossy := func(second int) []string { return []string{job("data", 1), job("voice", min(second%5, 1))} }
+		b.send(20, lossy)
+		if alerting, _ := b.send(10, lossy); alerting < 10 {
+			t.Errorf("%d of 10 windows alerted", alerting)
+		}
+	})
+}
+
+func TestAReplicaUnderAnUnknownLabelMayStopDuringAFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 3)))
+		b.play(400, poller{"site=a", 28, 0}, poller{"site=b", 28, 0})
+		b.play(50, poller{"site=a", 8, 0}, poller{"site=b", 8, 0})
+		b.want(10, 0, poller{"site=b", 8, 0})
+		b.play(20, poller{"site=b", 28, 0})
+		b.want(0, 0, poller{"site=b", 28, 0})
+	})
+}
+
+func TestASuccessorThatOverlapsBrieflyGetsNoNameOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(30, always(job("old", 1)))
+		b.send(2, always(job("old", 1), job("new", 1)))
+		b.send(2, always(job("new", 1)))
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if worked := b.detector.Worked(0); len(worked) != 1 || worked[0] != "probe_success" {
+			t.Errorf("the line has %q", worked)
+		}
+	})
+}

@@ -158,6 +158,7 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 	}
 	d.countPlaces()
 	d.expireZeros()
+	d.relieveReplicas((window + 1) * d.buffer.length)
 	v := &d.verdicts
 	v.resize(len(d.lines))
 	for line := range d.lines {

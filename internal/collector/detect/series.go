@@ -61,6 +61,7 @@ type series struct {
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up is to show whether an improvement lasts, so it learns a relapse too
 	Retired   bool    // it had stopped when its line was accepted
+	Replica   bool    // it may be the same measurement as a sibling, from another poller
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.

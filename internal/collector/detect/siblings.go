@@ -125,19 +125,24 @@ func (d *Detector) AddSibling(line int, of MetricID, selector string) (_ MetricI
 	return id, true
 }
 
+// NoteWorked takes the least and the most of a new sibling's values from before it was tested. A probe or a link that has been up can fail.
+func (d *Detector) NoteWorked(line int, id MetricID, least, most float64) {
+	if m := d.metrics[id]; m.role != noRole && min(m.role.failure(least), m.role.failure(most)) < 1 {
+		m.series[line].Reach = reached
+	}
+}
+
 // CopyBaseline starts a new sibling from the baseline of one that it used to read like, though higher by offset.
 // A fault may be why they now differ, so a warm-up could learn it. But so may the other's first signs of life.
-// So it takes no young baseline, and has worked only if the least or the most of its values then says so.
-func (d *Detector) CopyBaseline(line int, from, to MetricID, offset, least, most float64) {
+// So it takes no young baseline. Replica says that the two may be one measurement from two pollers.
+func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64, replica bool) {
 	d.beforeChange()
 	if line >= len(d.metrics[from].series) {
 		return
 	}
 	m := d.metrics[to]
 	twin, s := &d.metrics[from].series[line], &m.series[line]
-	if m.role != noRole && min(m.role.failure(least), m.role.failure(most)) < 1 {
-		s.Reach, s.OneProbe = reached, twin.OneProbe
-	}
+	s.OneProbe, s.Replica, twin.Replica = twin.OneProbe, replica, twin.Replica || replica
 	if twin.Baseline.Age < WarmUp {
 		return
 	}
@@ -148,6 +153,39 @@ func (d *Detector) CopyBaseline(line int, from, to MetricID, offset, least, most
 	s.Reader.LastTime, s.Reader.Zeros = 0, 0
 	if b := &s.Baseline; !s.Reader.Counter && b.Noise > 0 {
 		b.Level, b.Anchor, b.Least, b.Most = b.Level+offset, b.Anchor+offset, b.Least+offset, b.Most+offset
+	}
+}
+
+// relieveReplicas lets a sibling that is alerting answer for a replica which stopped during the same fault.
+// Otherwise the failure of one poller would leave the line blind after its repair.
+func (d *Detector) relieveReplicas(now int64) {
+	for _, second := range d.metrics {
+		if second.rank != 1 {
+			continue
+		}
+		for line := range second.series {
+			if second.series[line].Selector != "" {
+				d.relieve(line, second.name, now)
+			}
+		}
+	}
+}
+
+func (d *Detector) relieve(line int, name string, now int64) {
+	var stopped *series
+	alerting := false
+	for _, m := range d.ranks(name) {
+		if line >= len(m.series) || !m.series[line].Replica || m.series[line].HeldSince == 0 {
+			continue
+		}
+		s := &m.series[line]
+		if alerting = alerting || s.Until >= now; float32(now-s.Until) > longestStep*s.Reader.Interval {
+			stopped = s
+		}
+	}
+	if alerting && stopped != nil {
+		stopped.endDeparture()
+		stopped.HeldSince, stopped.Retired, stopped.Fault.Unsteady, stopped.Baseline.Rate.Expected = 0, true, false, 0
 	}
 }
 

@@ -39,7 +39,7 @@ type Past struct {
 	Likes  uint8
 	Twin   int32
 	Offset float64
-	// Least and Most bound the values that have read alike.
+	// Least and Most bound its values.
 	Least, Most float64
 }
 
