@@ -56,6 +56,7 @@ type source struct {
 
 // An extent bounds the values of a series.
 type extent struct {
+	known       bool
 	series      uint32
 	least, most float64
 }
@@ -222,7 +223,7 @@ func (s *source) young() bool { return (s.heard - s.since).Seconds() < memory*fl
 // compare notes in another series' past how its sample compares.
 func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
 	past := &sample.Past
-	if s.former.series == sample.Source { // The baseline was its own.
+	if s.former.known && s.former.series == sample.Source { // The baseline was its own.
 		*past, s.former = feed.Past{Heard: 1, Likes: twinAfter, Twin: int32(id), Least: s.former.least, Most: s.former.most}, extent{}
 	} else if past.Heard == 0 {
 		past.Least, past.Most = sample.value, sample.value
@@ -251,8 +252,8 @@ func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration
 		s.since = uptime
 	}
 	value := finite(sample.value)
-	if s.own.series != sample.Source {
-		s.own = extent{sample.Source, value, value}
+	if !s.own.known || s.own.series != sample.Source {
+		s.own = extent{true, sample.Source, value, value}
 	}
 	s.own.least, s.own.most = min(s.own.least, value), max(s.own.most, value)
 	if s.heard != 0 {
