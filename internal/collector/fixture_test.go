@@ -27,3 +27,20 @@ func TestAFaultSurvivesAnUpgrade(t *testing.T) {
 		b.wantLast(nil, nil)
 	})
 }
+
+// That release did not save which of a line's series it tested.
+func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
+	tested, other := poller{"way=down", 30, 0}, poller{"way=up", 15, 0}
+	for _, pollers := range [][]poller{{tested, other}, {other, tested}} {
+		data := t.TempDir()
+		must.Do(os.CopyFS(data, os.DirFS("testdata/9e89247")))
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(630 * time.Second)
+			b := newBench(t, data, assignment(0, names(0, 20)))
+			b.polled = names(4, 20)
+			if alerting, _ := b.play(300, pollers...); alerting > 0 {
+				t.Errorf("%v: %d of 30 windows alerted", pollers, alerting)
+			}
+		})
+	}
+}

@@ -65,6 +65,9 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 		metric, right = c.placeStray(sample, line, metric, uptime)
 	} else if c.sources.of(metric).inUse[line].sends(sample) {
 		right = inUse
+	} else if first := &c.sources.of(metric).inUse[line]; first.yields(sample) && !c.detector.Selected(line, metric) {
+		*first, right = source{saved: first.saved}, inUse
+		c.detector.DropWaiting(line, metric)
 	}
 	if s.Value == 0 && (right != inUse || c.detector.Ranked(metric)) {
 		c.detector.NoteZero(line, metric, t)

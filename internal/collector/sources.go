@@ -51,6 +51,9 @@ type source struct {
 	since   time.Duration // and since when without a long silence
 	beside  uint8         // rises with each gap in which a series with other labels ran beside it, and falls if none did
 
+	// saved is the metric's last value from before the collector started, if nothing says which series that was of.
+	saved *float64
+
 	own, former extent // of itself, and of the series that it took over from
 }
 
@@ -215,6 +218,12 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 	proved := lasting && sample.Past.Heard == splitStrife || sample.Part != s.Part && s.samePoll(sample) && sample.Past.Heard > 1
 	running := s.newest != 0 && !s.overdue(uptime) // What was saved does not show that.
 	return result, proved && running && other
+}
+
+// yields reports whether a series has only come first after a start, and the saved baseline is more likely another's.
+func (s *source) yields(sample seriesSample) bool {
+	return s.saved != nil && sample.Labels != s.Labels && (s.Gap == 0 || s.young()) &&
+		likeSteps*math.Abs(finite(sample.value)-*s.saved) < math.Abs(s.Value-*s.saved)
 }
 
 // young reports whether a series has only just begun, so that one which runs beside it is not its successor.
@@ -390,6 +399,8 @@ func (all *sources) restore(saved contests, d *detect.Detector) {
 			if s, ok := saved[key][name]; ok {
 				s.heard = 1
 				all.of(id).inUse[line] = s
+			} else if last, unnamed := d.UnnamedLast(line, id); unnamed {
+				all.of(id).inUse[line].saved = new(finite(last))
 			}
 		}
 	}

@@ -45,6 +45,7 @@ type metric struct {
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
+	unnamed             bool // see UnnamedLast
 	result              bool // it is a probe's result code
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 

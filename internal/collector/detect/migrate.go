@@ -34,6 +34,7 @@ func (d *Detector) migrateMetric(decoder *gob.Decoder, count int) (*metric, erro
 	}
 	all, err := decodeSeries[seriesV2](decoder, count)
 	m := d.newMetric(saved.Name)
+	m.unnamed = true
 	for i := range all {
 		m.series = append(m.series, all[i].migrate(m, saved.Config.Bad))
 	}

@@ -194,6 +194,12 @@ func (d *Detector) Clear(line int, id MetricID) {
 	d.beforeChange()
 	d.Select(line, id, "")
 	d.metrics[id].series[line] = series{}
+	d.DropWaiting(line, id)
+}
+
+// DropWaiting drops the samples of a line's metric that have yet to be tested.
+func (d *Detector) DropWaiting(line int, id MetricID) {
+	d.beforeChange()
 	for _, open := range d.buffer.open {
 		if int(id) < len(open.samples) {
 			had := len(open.samples[id])

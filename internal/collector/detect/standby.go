@@ -15,6 +15,14 @@ func (d *Detector) NoteUntested(line int, id MetricID, t time.Time) {
 	}
 }
 
+// UnnamedLast returns the last value of a series that was saved in version 2. Its collector did not note which of a line's series that was.
+func (d *Detector) UnnamedLast(line int, id MetricID) (_ float64, unnamed bool) {
+	if m := d.metrics[id]; m.unnamed && line < len(m.series) && m.series[line].Reader.LastTime != 0 {
+		return m.series[line].Reader.LastValue, true
+	}
+	return 0, false
+}
+
 // Admits reports whether another series, with this value, can stand in for one that has stopped without ending a fault or raising one.
 // A counter can, whatever its total, since only its rate is tested. But one that has not moved may be stuck, and ends no fault.
 // Any series can once the line has been accepted without the first.
