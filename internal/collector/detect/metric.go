@@ -70,7 +70,7 @@ func (d *Detector) newMetric(fullName string) *metric {
 	case m.setup:
 		m.config.Kind, m.config.Limit = Gauge, nil
 	case m.role == success || m.role == linkState:
-	case m.config.Bad == High:
+	case m.config.Bad == High, m.config.Bad == "" && m.result: // A code of 0 is never a fault.
 		m.sides = []int{high}
 	case m.config.Bad == Low:
 		m.sides = []int{low}

@@ -105,6 +105,9 @@ const (
 	linkState        // 1 for up, and any other number for a way of being down
 )
 
+// connectionResult is 0 if Telegraf could connect to a line, and 1 or more if it could not.
+const connectionResult = "net_response_result_code"
+
 // roleOf returns the role that a name suggests, unless the config says otherwise.
 func roleOf(name string, c MetricConfig) role {
 	switch {
@@ -114,6 +117,8 @@ func roleOf(name string, c MetricConfig) role {
 		return linkState
 	case successName.MatchString(name) && c.Bad != High:
 		return success
+	case strings.HasSuffix(name, connectionResult) && c.Bad != Low:
+		return lossRatio
 	case !lossName.MatchString(name) || c.Bad == Low || strings.Contains(name, "return_loss") || strings.Contains(name, "path_loss"):
 		return noRole
 	case ratioName.MatchString(name):

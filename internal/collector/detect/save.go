@@ -175,6 +175,9 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		if err != nil {
 			return h, nil, err
 		}
+		if data[start-1] == 4 {
+			m.takeRole()
+		}
 		metrics = append(metrics, m)
 	}
 	h.waiting, err = decodeWaiting(decoder, len(h.Lines))

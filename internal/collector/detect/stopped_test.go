@@ -73,3 +73,23 @@ func TestAProbeThatWasStoppedOnPurposeIsNotAwaitedForGood(t *testing.T) {
 		t.Error("the line is blind a day after all probes stopped")
 	}
 }
+
+func TestAResultCodeOfZeroIsNeverAFault(t *testing.T) {
+	for _, name := range []string{"net_response_result_code", "ping_result_code", "http_response_result_code"} {
+		b := newBench(t, 20, Config{})
+		b.metric = name
+		b.blind(60, with(constant(1), constant(0)))
+		b.quiet(2, constant(0))
+		b.sighted(100, constant(0))
+	}
+}
+
+func TestALineThatRefusesTelegrafsConnectionsAlerts(t *testing.T) {
+	for _, code := range []float64{1, 2} {
+		b := newBench(t, 20, Config{})
+		b.metric = "net_response_result_code"
+		b.quiet(30, constant(0))
+		b.alerting(20, with(constant(code), constant(0)))
+		b.sighted(20, constant(0))
+	}
+}
