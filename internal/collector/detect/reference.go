@@ -46,6 +46,9 @@ type reference struct {
 func (y *reference) measure(m *metric, s *series, values []float64) {
 	b := &s.Baseline
 	size, tolerance, unit := math.Abs(b.Level), m.tolerance(b.Level), oneIf(!b.Fractional)
+	if s.Departed && m.quantity == corrections && !m.config.Tolerance.Stated { // Once it has alerted, it must fall as far as other errors.
+		tolerance = errorsTolerance * size
+	}
 	if s.Reader.Counter {
 		unit = 1e9 / float64(s.Reader.Interval)
 	} else if m.role != noRole {

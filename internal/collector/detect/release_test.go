@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -41,4 +42,21 @@ func TestFaultsKeepAlertingThroughAnUpgrade(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The release 4fb5333 called four times the usual corrected errors a fault. An heir is handed such a fault as an upgrade is.
+func TestAFaultOfCorrectedErrorsLastsUntilTheyAreUnderFourTimesTheUsual(t *testing.T) {
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric = "fec_corrected_total"
+	s := running(func(line, _ int) float64 {
+		return math.Round((1000 + 20*b.random.NormFloat64()) * (1 + (times-1)*oneIf(line == 0)))
+	})
+	b.quiet(100, s)
+	times = 6
+	b.quiet(1, s)
+	b.Inherit(0, Baseline{Metric: b.metric, Usual: 1000, Noise: 20, Now: 6000, Alerting: true, Reading: asCounter})
+	b.alerting(100, s)
+	times = 2
+	b.alertsOf(1, s)
+	b.sighted(100, s)
 }

@@ -13,6 +13,7 @@ import (
 const (
 	defaultTolerance = 0.1 // of the level
 	defaultDecibels  = 2
+	errorsTolerance  = 3 // times the level
 	// probeSlack is for the delays of a probe's own host, in seconds.
 	probeSlack = 0.01
 	// impulseRate is how many errors a second an appliance may cause while it runs.
@@ -72,7 +73,7 @@ func (m *metric) tolerance(level float64) float64 {
 	case m.quantity == corrections:
 		return 9 * math.Abs(level)
 	case m.errors():
-		return 3 * math.Abs(level)
+		return errorsTolerance * math.Abs(level)
 	}
 	return defaultTolerance * math.Abs(level)
 }
