@@ -46,7 +46,8 @@ type common struct {
 	latest  int64   // the time of their last sample
 	slowest float32 // the longest polling interval that any has confirmed
 
-	poor    float64 // see poorLevel
+	good, poor float64 // see usualLevels
+
 	step    float64 // the smallest that they are known to take
 	shifts  float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
 	slow    float64 // the mean share of their noise that is slow
@@ -68,7 +69,8 @@ func (m *metric) advance() {
 	var lines, restless, shifting, live, still, moving, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
-	c := common{poor: m.poorLevel()}
+	var c common
+	c.good, c.poor = m.usualLevels()
 	outage := m.sharedOutage()
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline

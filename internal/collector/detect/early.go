@@ -4,6 +4,7 @@ import "math"
 
 // A line that settles after it is switched on changes its level too. So a change during the warm-up is
 // taken for a fault only if it is large, is for the worse, and leaves the line worse than its neighbours.
+// Nor is it one if the line is known to have just come up, or began far better than they are: that first level is the odd one.
 const (
 	// Large is so many tolerances.
 	earlyTolerances = 2
@@ -14,10 +15,10 @@ const (
 	mostNeighbours = 256
 )
 
-// poorLevel returns the level that only poorShare of the lines are worse than, or NaN if no young series could use it.
-func (m *metric) poorLevel() float64 {
+// usualLevels returns those that only poorShare of the lines are better than, and worse than, or NaN if no young series could use them.
+func (m *metric) usualLevels() (good, poor float64) {
 	if len(m.sides) != 1 || m.role != noRole || m.errors() {
-		return math.NaN()
+		return math.NaN(), math.NaN()
 	}
 	young := false
 	for i := 0; i < len(m.series) && !young; i++ {
@@ -32,10 +33,11 @@ func (m *metric) poorLevel() float64 {
 		}
 	}
 	if len(levels) < fewestNeighbours {
-		return math.NaN()
+		return math.NaN(), math.NaN()
 	}
 	sortValues(levels)
-	return sign * levels[len(levels)-1-int(poorShare*float64(len(levels)))]
+	few := int(poorShare * float64(len(levels)))
+	return sign * levels[few], sign * levels[len(levels)-1-few]
 }
 
 // settling is the tolerance of a series whose noise is not known yet. A stated one may be within that noise, so it is at least the guessed one.
@@ -63,7 +65,7 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 	}
 	for _, level := range before {
 		least := max(earlyTolerances*m.settling(level), math.Abs(level)*oneIf(m.quantity == delay), 2*noiseMargin*b.Noise)
-		if level == 0 || milder-sign*level <= least || math.Abs(level-before[0]) > m.settling(level) || milder-sign*m.poor <= m.settling(m.poor) {
+		if level == 0 || sign*(m.good-level) > earlyTolerances*m.settling(m.good) || milder-sign*level <= least || math.Abs(level-before[0]) > m.settling(level) || milder-sign*m.poor <= m.settling(m.poor) {
 			return false
 		}
 	}

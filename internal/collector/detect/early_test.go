@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"testing"
 )
@@ -57,5 +58,25 @@ func TestNoiseInTheWarmUpIsNoFallWhateverTheTolerance(t *testing.T) {
 				t.Fatalf("window %d: line %d has p = %g", b.window, line, p)
 			}
 		}
+	}
+}
+
+func TestALineThatSettlesFarBelowItsNeighboursIsHealthy(t *testing.T) {
+	for _, windows := range []int{2, 5, 10} {
+		t.Run(fmt.Sprint("from an odd level/", windows), func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			b.metric = "snr_margin_db"
+			b.blind(windows, b.margin(31))
+			b.quiet(200, b.margin(10))
+			b.sighted(10, b.margin(10))
+		})
+		t.Run(fmt.Sprint("after its first answer/", windows), func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			b.metric = "snr_margin_db"
+			b.blind(30, b.probed(0, b.margin(0)))
+			b.quiet(1+windows, b.probed(1, b.margin(20)))
+			b.quiet(200, b.probed(1, b.margin(10)))
+			b.sighted(10, b.probed(1, b.margin(10)))
+		})
 	}
 }

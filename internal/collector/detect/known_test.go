@@ -35,6 +35,15 @@ func TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline(t *testing.T) {
 	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a fall of 10 dB in the third", healthy)
 }
 
+// A line that fails in its third window gives the very same samples.
+func TestKnownIssueALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "snr_margin_db"
+	b.blind(2, b.margin(20))
+	alerts := b.alertsOf(100, b.margin(10))
+	knownbug.Shows(t, alerts > 0, "%d of 100 windows alert", alerts)
+}
+
 // A household that starts a download gives the same samples.
 func TestKnownIssueARiseOfAnErraticMetricIsMissed(t *testing.T) {
 	b := newBench(t, 20, Config{})

@@ -218,6 +218,7 @@ func (s *series) acceptOverdue(m *metric, at moment) {
 // But it may be only the probe that did not work, so a baseline is kept if it shows a fault, or was a live line's.
 func (s *series) wake(m *metric, start int64) {
 	if !m.limited() && s.Reach == justReached { // It is the light that woke the line, and has only now begun to learn.
+		s.Retried = true
 		return
 	}
 	b := &s.Baseline
@@ -226,6 +227,7 @@ func (s *series) wake(m *metric, start int64) {
 	cameAlive := math.Abs(move) > max(m.tolerance(b.Level), clip*b.Noise) && (len(m.sides) == 2 || m.improves(move))
 	if unlit := b.Level == 0 && b.Noise == 0 && m.live && !m.errors(); unlit || !held && (b.Noise == 0 || cameAlive) {
 		s.forgetBaseline()
+		s.Retried = true
 	}
 }
 

@@ -59,7 +59,7 @@ type series struct {
 	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
-	Retried   bool    // its warm-up is to show whether an improvement lasts, so it learns a relapse too
+	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Retired   bool    // it had stopped when its line was accepted
 	Replica   bool    // it may be the same measurement as a sibling, from another poller
 
