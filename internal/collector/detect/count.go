@@ -49,6 +49,7 @@ type count struct {
 	Run                    uint16  // samples of a burst in a row
 	Near                   uint8   // samples left in the state of that name
 	Going                  bool    // the episode was a fault before the latest burst
+	Lull                   lull    // only of a limit
 	History                history
 }
 
@@ -107,6 +108,7 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 		if after == near {
 			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
 		}
+		c.Lull.follow(c, bad, w)
 		c.follow(bad)
 		if c.Run > 0 {
 			c.Outage = min(c.Outage+float32(math.Log(bad/w.null[after])), mostEvidence)
@@ -161,7 +163,7 @@ func (c *count) pausing() bool {
 	return c.Gap > 0 && float32(c.Clean) <= heldGaps*c.Gap && c.Run < backAfter
 }
 
-func (c *count) idle() bool { return c.Steady+c.Bursty == 0 && c.state() == calm }
+func (c *count) idle() bool { return c.Steady+c.Bursty == 0 && c.state() == calm && !c.Lull.Doubt }
 
 func (c *count) state() int {
 	switch {

@@ -12,6 +12,7 @@
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
+//     lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.

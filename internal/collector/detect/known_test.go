@@ -91,14 +91,14 @@ func TestKnownIssueShortOutagesOfOtherLinesDelayAFault(t *testing.T) {
 	knownbug.Shows(t, clear == 0, "a fall from 100 to 2 is clear in %d of its first 6 polls", clear)
 }
 
-// Between its bursts, the line gives the samples of one that has been repaired.
+// Between its outages, the line gives the samples of one that has been repaired.
 func TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(20, constant(1))
-	bursts := with(b.gilbert(0.018, 0.9), constant(1))
-	b.within(100, bursts)
+	bursts := with(func(_, second int) float64 { return oneIf(second%70 >= 10) }, constant(1))
+	b.within(10, bursts)
 	healthy := b.healthyOf(1000, bursts)
-	knownbug.Shows(t, healthy > 0, "%d of 1,000 windows are healthy at 15%% loss", healthy)
+	knownbug.Shows(t, healthy > 0, "%d of 1,000 windows are healthy at 14%% loss", healthy)
 }
 
 func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {

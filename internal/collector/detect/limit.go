@@ -81,6 +81,9 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 		}
 		return m.law(limit, m.allowed(), cmp.Or(s.Reader.Interval, math.MaxFloat32))
 	})
+	if p <= alertAt {
+		c.Lull.alert()
+	}
 	if c.History.Fresh.Past[1] > bursts {
 		s.BurstEnd = s.Reader.LastTime - int64(c.Clean)*int64(s.Reader.Interval)
 	}

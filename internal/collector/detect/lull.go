@@ -1,0 +1,78 @@
+package detect
+
+import "math"
+
+const (
+	// A line that has alerted on partial loss is healthy again once a lull has repairedEvidence against its fault.
+	repairedEvidence = 10
+	// Where healthy lines are so noisy that this may never come, the doubt ends mostPauses after the last alert.
+	mostPauses = 30
+	// Loss is partial once it has had partialAfter bad samples in bursts that were no outages.
+	partialAfter = 3
+	// The usual pause follows about pauseMemory of them.
+	pauseMemory = 16
+)
+
+// A lull weighs a count's samples since its last alert: is the line repaired, or only between two bursts?
+// An alert must end soon, or it would be a false one after a repair. But the line is not called healthy until this can tell.
+type lull struct {
+	Pause   float32 // usual number of clean samples between the episode's bursts
+	Owed    float32 // evidence of a repair that is still missing
+	Left    float32 // samples until the doubt ends anyway
+	Latest  uint16  // clean samples before the latest burst, or 0 if that began the episode
+	Pauses  uint8
+	Partial uint8 // up to partialAfter
+	Alerted bool
+	Doubt   bool // the evidence has not been given since it last alerted
+}
+
+// follow takes a sample before its count does.
+func (l *lull) follow(c *count, bad float64, w *wager) {
+	switch {
+	case bad < cleanShare && c.Clean == 0:
+		l.endBurst(c.Run, c.Outage >= faultEvidence)
+	case bad < cleanShare || c.Clean == 0:
+	case !l.Doubt && max(c.Steady, c.Bursty) < episodeEvidence:
+		*l = lull{}
+	default:
+		l.Latest = c.Clean
+	}
+	if l.Left > 0 {
+		l.Left, l.Owed = max(l.Left-1, 0), min(max(l.Owed+float32(l.weigh(bad, c.Run > 0, w)), 0), repairedEvidence)
+		l.Doubt = l.Doubt && l.Left > 0 && l.Owed > 0
+	}
+}
+
+// weigh returns a sample's evidence that the fault goes on.
+func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
+	if inBurst {
+		return bad * w.bursty[bursting].bad
+	}
+	onset := 1 / max(float64(l.Pause), 2)
+	return bad*betOn(onset, w.null[calm]).bad + (1-bad)*math.Log1p(-onset)
+}
+
+func (l *lull) endBurst(length uint16, outage bool) {
+	pause := float32(l.Latest)
+	if !outage {
+		l.Partial = uint8(min(int(l.Partial)+max(int(length), 1), partialAfter))
+	}
+	if chance := l.Alerted && length < 2 && pause > heldGaps*l.Pause; pause == 0 || chance { // A repaired line loses a probe now and then.
+		return
+	}
+	l.Pauses = min(l.Pauses+1, pauseMemory)
+	if l.Pause += (pause - l.Pause) / float32(l.Pauses); l.Alerted && length > partialAfter {
+		l.alert()
+	}
+}
+
+// alert notes that the count has alerted.
+func (l *lull) alert() {
+	if l.Alerted = true; l.Partial < partialAfter || l.Pauses == 0 {
+		return
+	}
+	if l.Left == 0 {
+		l.Owed = repairedEvidence
+	}
+	l.Doubt, l.Left = l.Owed > 0, mostPauses*l.Pause
+}
