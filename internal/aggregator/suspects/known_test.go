@@ -48,17 +48,22 @@ func TestKnownIssueALiarThatHidesOnlyTwoFaultsIsNotNamed(t *testing.T) {
 	knownbug.Shows(t, len(named) == 0, "named %v", named)
 }
 
-// Each fault that a seat reports starts the count of its misses anew, or partial faults would add up against honest collectors.
-func TestKnownIssueALiarThatReportsAStandingFaultIsNotNamedForHidingOthers(t *testing.T) {
-	hidesSix := func(standing int) map[string]int {
-		return newBench(t, 0).hear(6*suspects.Span, func(window, seat int) *fdr.Report {
+func TestALiarThatReportsAStandingFaultIsNamedForHidingOthers(t *testing.T) {
+	for standing := range 2 {
+		named := newBench(t, 0).hear(6*suspects.Span, func(window, seat int) *fdr.Report {
 			report, hidden := listing(0, standing, certain), listing(1+window/suspects.Span, 1+window/suspects.Span+min(1, seat), certain)
 			return &fdr.Report{Lines: append(report.Lines, hidden.Lines...), P: append(report.P, hidden.P...)}
 		})
+		if _, is := named["0"]; !is || len(named) > 1 {
+			t.Errorf("with %d standing faults, named %v", standing, named)
+		}
 	}
-	if _, is := hidesSix(0)["0"]; !is {
-		t.Fatal("one that reports no fault is not named either")
-	}
-	named := hidesSix(1)
+}
+
+// An honest collector sends the same reports if the others' path to ever more lines fails.
+func TestKnownIssueALiarThatReportsAStandingFaultIsNotNamedForHidingOthers(t *testing.T) {
+	named := newBench(t, 0).hear(6*suspects.Span, func(window, seat int) *fdr.Report {
+		return listing(0, 1+(1+window/suspects.Span)*min(1, seat), certain)
+	})
 	knownbug.Shows(t, len(named) == 0, "named %v", named)
 }

@@ -4,12 +4,13 @@ import "github.com/quorvet/quorvet/internal/model/lineset"
 
 // A collector that passes a faulty line may only be able to reach it when most
 // of its committee cannot. Its reports then look just like a hider's. So hiding
-// takes several separate faults passed, and none reported in between.
+// takes several separate faults passed, and no new one reported in between.
 const separateFaults = 3
 
-// misses is the faults that a seat has passed since it last reported one.
+// misses is the faults that a seat has passed since it last reported a new one.
 type misses struct {
 	lines, counted lineset.Bitmap // all, and those that are among the separate
+	reported       lineset.Bitmap // the faults that it has reported itself
 	separate       int
 	// untilSeparate is the windows for which a further fault is taken for part of the last.
 	untilSeparate int
@@ -23,16 +24,22 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 	if p.total.faulty == 0 {
 		return
 	}
-	if common(past.faulty, past.lists[seat]) > 0 {
-		*m = misses{}
+	if len(m.lines) != len(past.faulty) {
+		empty(p.lines, &m.lines, &m.counted, &m.reported)
+	}
+	standing, fresh := m.noteReported(past.faulty, past.lists[seat])
+	if fresh {
+		clear(m.lines)
+		clear(m.counted)
+		m.separate, m.untilSeparate = 0, 0
 		return
 	}
-	if len(m.lines) != len(past.faulty) {
-		m.lines, m.counted = make(lineset.Bitmap, len(past.faulty)), make(lineset.Bitmap, len(past.faulty))
+	if standing && common(m.lines, past.faulty) > 0 { // It sees faults, so more misses may be one path that gets worse.
+		return
 	}
 	for _, line := range past.hide(seat, noData).lines.IDs() {
 		strong := p.strong(line)
-		if strong-flooders < p.rule.Need() {
+		if strong-flooders < p.rule.Need() || standing && m.reported.Has(line) {
 			continue
 		}
 		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && strong >= p.most() {
@@ -41,4 +48,14 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		}
 		m.lines.Add(line)
 	}
+}
+
+// noteReported takes the lines that a seat lists. It returns whether any is faulty, and whether it lists one of those for the first time.
+func (m *misses) noteReported(faulty, lists lineset.Bitmap) (some, fresh bool) {
+	for i := range m.reported {
+		both := faulty[i] & lists[i]
+		some, fresh = some || both != 0, fresh || both&^m.reported[i] != 0
+		m.reported[i] |= both
+	}
+	return some, fresh
 }
