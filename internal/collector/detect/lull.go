@@ -26,6 +26,9 @@ type lull struct {
 	Doubt   bool // the evidence has not been given since it last alerted
 }
 
+// unknownLull is for a fault of which only its alert was saved. It takes the pauses of 15% loss.
+var unknownLull = lull{Pause: 7, Pauses: 1, Partial: partialAfter, Owed: repairedEvidence, Left: 7 * mostPauses, Alerted: true, Doubt: true}
+
 // follow takes a sample before its count does.
 func (l *lull) follow(c *count, bad float64, w *wager) {
 	switch {

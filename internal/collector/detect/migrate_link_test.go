@@ -25,3 +25,18 @@ func TestALinkThatWasDownInVersion2HasWorked(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialLossThatAlertedInVersion2IsNotHealthy(t *testing.T) {
+	for _, last := range []float64{40, 0} {
+		b := newBench(t, 1, Config{})
+		b.metric = "percent_packet_loss"
+		m, old := b.newMetric(b.metric), seriesV2{LastTime: timeOf(-10).UnixNano(), Until: timeOf(5).UnixNano(), LastValue: last, Latest: 40, Interval: 1e10, Age: 100, Held: true}
+		m.series = append(m.series, old.migrate(m, High))
+		b.register(m)
+		if healthy := b.healthyOf(100, polled(func(_, second int) float64 { return max(last, 40*float64(second/10%2)) })); healthy > 0 {
+			t.Errorf("with a last value of %g, %d of 100 windows are healthy", last, healthy)
+		}
+		b.alertsOf(60, polled(constant(0)))
+		b.sighted(20, polled(constant(0)))
+	}
+}
