@@ -139,7 +139,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	if s.Withheld = p <= suspectAt && s.tooEarly(m); s.Withheld {
 		tests = 0
 	}
-	doubtful = doubtful || s.Counts[limit].Lull.Doubt && p > alertAt
+	doubtful = doubtful || s.Counts[limit].Lull.Doubt
 	s.Withheld = s.Withheld || doubtful
 	if tests > 0 {
 		s.P = float32(max(p*float64(tests), leastChance))
