@@ -107,6 +107,8 @@ const (
 	oneWrite = 50 * time.Millisecond
 	// A series is overdue after so many gaps, which is before its verdict lapses.
 	overdueGaps = 1.25
+	// But a probe that is lost comes late by its timeout, which may be a whole gap.
+	timeoutGaps = overdueGaps + 1
 	// It has stopped after so many.
 	stoppedGaps = 4
 	// One hearing makes Gap at most so many times as long.
@@ -126,13 +128,12 @@ const (
 	contestedStrife, splitStrife, maxStrife = 2, 3, 8
 )
 
-func (s *source) overdue(uptime time.Duration) bool {
-	return (uptime - s.heard).Seconds() > overdueGaps*float64(cmp.Or(s.Gap, firstGap))
+func (s *source) silent(gaps float64, uptime time.Duration) bool {
+	return (uptime - s.heard).Seconds() > gaps*float64(cmp.Or(s.Gap, firstGap))
 }
 
-func (s *source) stopped(uptime time.Duration) bool {
-	return (uptime - s.heard).Seconds() > stoppedGaps*float64(cmp.Or(s.Gap, firstGap))
-}
+func (s *source) overdue(uptime time.Duration) bool { return s.silent(overdueGaps, uptime) }
+func (s *source) stopped(uptime time.Duration) bool { return s.silent(stoppedGaps, uptime) }
 
 // outlived reports whether a series has run on for long without another. That one has then not just changed its labels.
 func (s *source) outlived(other *source) bool {
@@ -326,10 +327,13 @@ func (s *source) vote(r reserve) {
 
 // replace puts held series in place of overdue ones, if take accepts their samples.
 // A series whose gap is not yet known may just be slow, so another must first come twice without it.
-func (all *sources) replace(uptime time.Duration, take func(line int, metric detect.MetricID, held reserve) bool) {
+func (all *sources) replace(uptime time.Duration, d *detect.Detector, take func(line int, metric detect.MetricID, held reserve) bool) {
 	for metric, m := range all.byMetric {
 		for line, held := range m.held {
 			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
+				if !s.silent(timeoutGaps, uptime) && d.AwaitProbe(line, detect.MetricID(metric), held.value) {
+					continue
+				}
 				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held) {
 					s.Series, s.Traits, s.heard, s.since, s.former = held.Source, held.Traits, uptime, uptime, s.own
 				}

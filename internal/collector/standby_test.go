@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -162,6 +163,50 @@ func TestASuccessorThatOverlapsBrieflyGetsNoNameOfItsOwn(t *testing.T) {
 		defer b.mu.Unlock()
 		if worked := b.detector.Worked(0); len(worked) != 1 || worked[0] != "probe_success" {
 			t.Errorf("the line has %q", worked)
+		}
+	})
+}
+
+// pingTwice has two replicas probe L0 once a window. A lost probe's sample comes 9 s late.
+func (b *bench) pingTwice(windows int, loss float64, replicas ...string) (alerting, blind int) {
+	before, late := len(b.sent()), map[int][]string{}
+	for second := range 10*windows - 1 {
+		for _, replica := range replicas {
+			if time.Now().Unix()%10 != map[string]int64{"a": 4, "b": 8}[replica] {
+				continue
+			}
+			row, due := "probe,line=L0,replica=%s success=1 %d", second
+			if b.random.Float64() < loss {
+				row, due = "probe,line=L0,replica=%s success=0 %d", second+9
+			}
+			late[due] = append(late[due], fmt.Sprintf(row, replica, time.Now().UnixMilli()))
+		}
+		for _, row := range late[second] {
+			b.write("%s", row)
+		}
+		time.Sleep(time.Second)
+	}
+	time.Sleep(time.Second)
+	return b.troubled(before)
+}
+
+func TestAReplicasAnswerDoesNotReplaceALostProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pingTwice(30, 0, "a", "b")
+		b.pingTwice(100, 0.25, "a", "b")
+		if alerting, _ := b.pingTwice(100, 0.25, "a", "b"); alerting < 80 {
+			t.Errorf("%d of 100 windows alerted", alerting)
+		}
+	})
+}
+
+func TestAProbesChangeOfReplicaCostsNoVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pingTwice(30, 0, "a", "b")
+		if alerting, blind := b.pingTwice(10, 0, "b"); alerting+blind > 0 {
+			t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
 		}
 	})
 }

@@ -159,6 +159,6 @@ func (c *Collector) forecastEarly(window int64) {
 func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sources.replace(c.uptime(), c.takeOver)
+	c.sources.replace(c.uptime(), c.detector, c.takeOver)
 	c.detector.Forecast(window)
 }

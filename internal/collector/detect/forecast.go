@@ -9,7 +9,7 @@ type forecast struct {
 	batch *batch // nil if there is no forecast
 	seen  []int  // by metric, how many of the batch's samples it covers
 	stale []bool // by line
-	// voided lists the lines of the zeros that have come since.
+	// voided lists the lines that have changed since without a sample, as by a zero.
 	voided []int
 }
 

@@ -112,14 +112,8 @@ func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 
 // It has too few lines to learn from within the time for which a dead line may wait.
 func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
-	b := newProbes(t, 50)
-	bursty, alerts := b.gilbert(0.002, 0.75), 0
-	for range 100 {
-		for _, p := range b.next(bursty) {
-			alerts += int(oneIf(p <= 1e-9))
-		}
-	}
-	knownbug.Shows(t, alerts > 0, "%d of 5,000 verdicts alert on bursts that all the lines have", alerts)
+	alerts := alertsOnCommonBursts(t, 10)
+	knownbug.Shows(t, alerts > 0, "%d of 20,000 verdicts alert on bursts that all the lines have", alerts)
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -354,5 +355,26 @@ func TestSteadyLossAlertsAtAnyPaceOfPolls(t *testing.T) {
 				t.Errorf("%g%% loss at %d polls a window has p = %g after a minute", percent, polls, p)
 			}
 		}
+	}
+}
+
+// alertsOnCommonBursts counts the alerts of 20 new collectors, whose lines all lose probes in bursts of 4 s.
+func alertsOnCommonBursts(t *testing.T, lines int) (alerts int) {
+	for seed := range uint64(20) {
+		b := newProbes(t, lines)
+		b.random = rand.New(rand.NewPCG(seed, 7))
+		bursty := b.gilbert(0.002, 0.75)
+		for range 100 {
+			for _, p := range b.next(bursty) {
+				alerts += int(oneIf(p <= 1e-9))
+			}
+		}
+	}
+	return alerts
+}
+
+func TestANewCollectorOfUnderAHundredLinesLearnsTheirBurstsFirst(t *testing.T) {
+	if alerts := alertsOnCommonBursts(t, 80); alerts > 0 {
+		t.Errorf("%d verdicts alert", alerts)
 	}
 }

@@ -44,6 +44,21 @@ func (d *Detector) Admits(line int, id MetricID, v float64, moved bool) bool {
 	}
 }
 
+// AwaitProbe reports whether a value is a probe's answer. That must not take the place of an overdue sample, which may be a loss that
+// waited for its timeout. The last verdict then stands for one more poll.
+func (d *Detector) AwaitProbe(line int, id MetricID, v float64) bool {
+	m := d.metrics[id]
+	if m.liveness != proves || m.role.failure(v) >= cleanShare || line >= len(m.series) {
+		return false
+	}
+	d.Learn()
+	s := &m.series[line]
+	if until := s.Reader.LastTime + int64(2.5*min(s.Reader.Interval, float32(longestPeriod))); until > s.Until {
+		s.Until, d.forecast.voided = until, append(d.forecast.voided, line)
+	}
+	return true
+}
+
 // Switch says that a metric's next sample is of another series, which does not read like the last.
 func (d *Detector) Switch(line int, id MetricID, admitted bool) {
 	d.beforeChange()
