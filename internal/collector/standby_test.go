@@ -172,7 +172,7 @@ func (b *bench) pingTwice(windows int, loss float64, replicas ...string) (alerti
 	before, late := len(b.sent()), map[int][]string{}
 	for second := range 10*windows - 1 {
 		for _, replica := range replicas {
-			if time.Now().Unix()%10 != map[string]int64{"a": 4, "b": 8}[replica] {
+			if time.Now().Unix()%10 != map[string]int64{"a": 4, "b": 5}[replica] {
 				continue
 			}
 			row, due := "probe,line=L0,replica=%s success=1 %d", second

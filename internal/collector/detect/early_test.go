@@ -27,7 +27,7 @@ func TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt(t *testing.T) {
 }
 
 func TestALineThatSettlesInItsWarmUpIsHealthy(t *testing.T) {
-	for _, levels := range [][2]float64{{30, 20}, {20, 17}, {10, 20}} {
+	for _, levels := range [][2]float64{{30, 20}, {24, 18.7}, {20, 17}, {10, 20}} {
 		b := newBench(t, 20, Config{})
 		b.metric = "snr_margin_db"
 		b.blind(2, b.margin(levels[0]))
