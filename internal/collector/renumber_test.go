@@ -82,3 +82,45 @@ func TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
+	for name, rows := range map[string]func(up int) []string{
+		"a set": func(up int) []string {
+			return []string{fmt.Sprint("link,state=down state=", 1-up), fmt.Sprint("link,state=up state=", up), "link,state=testing state=0"}
+		},
+		"a set for each interface": func(up int) []string {
+			return []string{
+				fmt.Sprint("if,ifName=a,ifOperStatus=down ifOperStatus=", 1-up), fmt.Sprint("if,ifName=a,ifOperStatus=up ifOperStatus=", up),
+				"if,ifName=b,ifOperStatus=down ifOperStatus=0", "if,ifName=b,ifOperStatus=up ifOperStatus=1",
+			}
+		},
+		"a label that changes": func(up int) []string {
+			return []string{fmt.Sprintf("link,state=%s state=%d", []string{"down", "up"}[up], up)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 1)))
+				for _, up := range []int{1, 0, 1, 0, 1} {
+					b.send(2, always())
+					b.send(3, always(rows(up)...))
+					if alerting, blind := b.send(10, always(rows(up)...)); alerting != 10*(1-up) || blind > 0 {
+						t.Errorf("up=%d: %d of 10 windows alerted and %d were blind", up, alerting, blind)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOneDirectionDoesNotTakeTheBaselineOfTheOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 3)))
+		b.play(400, poller{"way=down", 28, 0})
+		if alerting, _ := b.play(300, poller{"way=up", 18, 0}); alerting > 0 {
+			t.Errorf("%d of 30 windows alerted", alerting)
+		}
+		b.want(0, 0, poller{"way=up", 18, 0})
+		b.want(10, 0, poller{"way=up", 8, 0})
+	})
+}

@@ -60,6 +60,9 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 		}
 	}
 	line, metric, sample := int(s.Slot.Line), detect.MetricID(s.Slot.Metric), seriesSample{s.Series, t, s.Value}
+	if s.Slot.OtherState && !c.standsForUp(sample, line, metric, uptime) {
+		return ignored
+	}
 	right := noClaim
 	if s.Slot.Stray {
 		metric, right = c.placeStray(sample, line, metric, uptime)
@@ -110,6 +113,7 @@ func (c *Collector) locate(s *feed.Series, generation int32) outcome {
 	}
 	metric, stray := c.route(s, line, metric)
 	s.Slot = feed.Slot{Generation: generation, Line: int32(line), Metric: int32(metric), Stray: stray}
+	s.Slot.OtherState = c.detector.IsLink(metric) && feed.NamesOtherState(s.Metric, s.Labels)
 	return taken
 }
 

@@ -92,6 +92,7 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 			return sibling.ID, named
 		}
 		gone := len(names) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
+		gone = gone || feed.Opposite(sample.Labels, strings.Trim(sibling.Selector, "{}"))
 		score := 0
 		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, !gone, s.heard != 0 && s.like(sample), s.overdue(uptime)} {
 			if score *= 2; sign {
@@ -103,6 +104,22 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 		}
 	}
 	return metric, noClaim
+}
+
+// standsForUp reports whether the series of a link's other state comes in place of the one for up, and not beside it.
+// Its label then changes with its value, so it is the same measurement.
+func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.MetricID, uptime time.Duration) bool {
+	if sample.Slot.Stray {
+		metric, _ = c.placeStray(sample, line, metric, uptime)
+	}
+	s := &c.sources.of(metric).inUse[line]
+	if sample.value == 1 || s.heard != 0 && s.Series != sample.Source && !s.overdue(uptime) {
+		sample.Past.Alone = false
+		return false
+	}
+	again := sample.Past.Alone // Once, it may only have come first after a gap.
+	sample.Past.Alone = true
+	return again || s.Series == sample.Source
 }
 
 // takeOver tests the held sample of a series that replaces an overdue one.

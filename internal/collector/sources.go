@@ -199,6 +199,9 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 	}
 	s, r := &m.inUse[line], &m.held[line]
 	like := s.like(sample)
+	if sample.Part != s.Part && s.overdue(uptime) && feed.Opposite(sample.Labels, s.Labels) { // It has taken the other's place, and is no successor.
+		return ambiguous, true
+	}
 	if right > r.claim || right == r.claim && (like || (right != noClaim || !s.contested()) && (!r.like || r.Source == sample.Source)) {
 		if r.time.IsZero() {
 			r.first, r.since = sample.Source, uptime

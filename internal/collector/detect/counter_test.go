@@ -166,3 +166,23 @@ func TestACounterWithAGaugesNameMayRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestALineIsNotHealthyWhileItsCounterRestartsTooOftenForARate(t *testing.T) {
+	b, totals, looping := newBench(t, 20, Config{}), make([]float64, 20), false
+	b.metric = "crc_errors_total"
+	s := b.probed(1, polled(func(line, second int) float64 {
+		if totals[line] += b.poisson(20); looping && line == 0 {
+			totals[0] = 3000 * float64(1+second/10%2)
+		}
+		return totals[line]
+	}))
+	b.quiet(300, s)
+	looping = true
+	b.alertsOf(mostSkipped+1, s)
+	if healthy := b.healthyOf(100, s); healthy > 0 {
+		t.Errorf("%d of 100 windows are healthy", healthy)
+	}
+	looping = false
+	b.alertsOf(5, s)
+	b.sighted(100, s)
+}

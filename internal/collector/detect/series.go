@@ -158,6 +158,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 }
 
+// unreadable reports whether a counter that has a baseline keeps giving no rate, as when it restarts at every other poll.
+func (s *series) unreadable() bool { return s.Skipped > mostSkipped && s.Baseline.Age >= WarmUp }
+
 // quickened reports whether a healthy counter's last poll came far sooner than those that its baseline was learnt from.
 // Its rate over so short a time has a noise that is unknown: a cache that was hidden may show.
 func (s *series) quickened(m *metric, samples []sample, at moment) bool {

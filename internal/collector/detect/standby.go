@@ -59,6 +59,9 @@ func (d *Detector) AwaitProbe(line int, id MetricID, v float64) bool {
 	return true
 }
 
+// IsLink reports whether a metric is the state of a link.
+func (d *Detector) IsLink(id MetricID) bool { return d.metrics[id].role == linkState }
+
 // Switch says that a metric's next sample is of another series, which does not read like the last.
 func (d *Detector) Switch(line int, id MetricID, admitted bool) {
 	d.beforeChange()

@@ -82,7 +82,7 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 		to.awake = to.awake || !first && s.Selector != "" && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0 || !current && end <= s.untestedUntil
+		to.unknown = to.unknown || s.HeldSince != 0 || !current && end <= s.untestedUntil || current && s.unreadable()
 		return
 	}
 	v.count(line, cause{s.tell(), id, s.Value, s.Expected})

@@ -29,12 +29,14 @@ type Series struct {
 type Slot struct {
 	Generation, Line, Metric int32
 	Stray                    bool // the metric is only a first guess
+	OtherState               bool // it says whether a link is in some state other than up
 }
 
 // A Past is what a sink remembers of a series that it does not test.
 type Past struct {
 	Heard uint8 // samples, up to a few
 	Last  float64
+	Alone bool // its last sample came while no other series fed its metric
 	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
 	Likes  uint8
 	Twin   int32

@@ -49,6 +49,32 @@ func Lasting(labels []string) []string {
 	return labels
 }
 
+// Opposite reports whether two series' labels name different directions.
+func Opposite(a, b string) bool {
+	direction := func(labels string) string {
+		for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
+			if name, value, _ := strings.Cut(pair, "="); name == "way" || name == "dir" || name == "direction" {
+				return value
+			}
+		}
+		return ""
+	}
+	first, second := direction(a), direction(b)
+	return !strings.HasPrefix(first, second) && !strings.HasPrefix(second, first)
+}
+
+// NamesOtherState reports whether a label that is named like the end of a metric's name gives a state other than up.
+// Exporters send such a set of series for a link, in which the one for its present state is 1.
+func NamesOtherState(metric, labels string) bool {
+	for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
+		name, value, _ := strings.Cut(pair, "=")
+		if (strings.HasSuffix(name, "state") || strings.HasSuffix(name, "status")) && strings.HasSuffix(strings.ToLower(metric), name) {
+			return value != "up" && value != "1"
+		}
+	}
+	return false
+}
+
 // isTotal reports whether a name is of series that count each result, and so run side by side.
 func isTotal(name []byte) bool {
 	switch string(name[bytes.LastIndexByte(name, '_')+1:]) {
