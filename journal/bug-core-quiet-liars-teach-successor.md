@@ -38,3 +38,9 @@ Each window checks one bit a line, and the store keeps those bits. Full size was
 After most of a committee has lost its disks, a flooder blinds its lines for about 52 windows, or until its quarantine if they have no reserve.
 
 **What is left.** A fault that begins in a learner's warm-up can read healthy until its next answer, if it has verdicts from another metric and liars hide the fault: `TestKnownIssueAFaultThatLiarsHideInALearnersWarmUpReadsHealthyAtFirst`.
+A learner sends its report when the accuser does, so it cannot know in the first window. To hold back all its verdicts until it is warm would blind lines that a link or a probe can judge, after each loss of disks.
+To ask in every window would only shorten the gap, at four times the questions.
+
+A fault that liars hide on a line with no reserve is learnt once its witnesses have lost their disks or are retired: `TestKnownIssueAFaultThatLiarsHideIsLearntOnceItsWitnessesAreGone`.
+Take five members, of which two accuse a line and then act as if they had lost their disks, and two pass it. Either pair may be the liars, and a learner gets the same samples and reports in both cases.
+If the log kept such an accusation, two liars could blind any line for good whenever one honest member learns it, and retiring them would not help.

@@ -28,3 +28,6 @@ Adopting the reserve did not by itself find a flapping fault: a young test takes
 **Cost.** A collector whose reserve of a line is out of date gives no verdict on it until the others have renewed that, which takes up to two hours at full size.
 
 **Still open.** If only a faulty line is further from its new collectors, its delay looks just like a second fault: `TestKnownIssueAMovedLineThatAloneIsFurtherAwayAlertsAfterItsRepair`.
+The heir could drop a delay that does not fit, and leave a second fault to the old committee's next answer. But that takes up to 96 windows, and never comes if the committee is dead. It would trade a false alert for a lost fault.
+
+**A bound that was raised.** Three tests allow 24 blind windows, and once allowed 14. In traces, the reserve always came in the fourth window. The young test then needed 8 to 13 samples to call the fault clear, by their noise. The most in 22 runs was 16 windows.

@@ -33,7 +33,7 @@ func (c *Collector) checkBorrowed(name string, k *comparison, m *compared, st de
 	if f.lines < fewestFits { // A faulty line often moves a step after the others.
 		f = c.earlierFits[m.Metric]
 	}
-	if m.sampled = true; k.own || !k.answered || f.lines < fewestFits || 10*f.unlike <= f.lines {
+	if m.sampled = true; k.own || !k.answered || !f.elsewhere() {
 		return k.own || k.windows > detect.WarmUp && f.lines >= fewestFits || k.windows > kindWindows
 	}
 	if m.Alerting {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -62,6 +63,29 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 					}), 3, c.want[i])
 					b.stop()
 				}
+			})
+		})
+	}
+}
+
+// The old collectors were 20 ms from every line. The first sample of L3 is low by chance, and nobody else can judge it.
+func TestOneSampleThatFitsAReserveHoldsNoLineToAnothersDelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		others, own float64
+		want        string
+	}{
+		"a little further": {20.5, 24.3, `[^A]{25}\.+`},
+		"all further":      {30.5, 30.5, `[^A]{25}\.+`},
+		"a fault":          {20.5, 35.5, `\?+A+`},
+		"a fault, further": {30.5, 90.5, `\?+A+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBenchWith(t, "", keepingReserves(), rules{"rtt_ms": {Bad: detect.High, Tolerance: detect.Tolerance{Stated: true, Size: 2}}})
+				b.tell(troubleOf(nil, l3))
+				b.keeping(wire.Expected{Baselines: []wire.Baseline{{Metric: "rtt_ms", Usual: 20.5, Noise: 0.1}}})
+				b.feedLevels(1, levels{"rtt_ms": c.others}, levels{"rtt_ms": 21.5})
+				wantStory(t, b.feedLevels(80, levels{"rtt_ms": c.others}, levels{"rtt_ms": c.own}), 3, c.want)
 			})
 		})
 	}

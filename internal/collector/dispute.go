@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -168,7 +169,7 @@ func (c *Collector) settleDispute(window int64, line int, s *dispute, news *faul
 		s.fitted = 0
 	}
 	outvoted := news.recovered(line) && news.window >= s.warmIn && (c.lineTable.coming(line) || s.holds && news.window > s.heldIn+c.answerLife())
-	return s.warmIn != 0 && (!s.stands() && s.final >= s.warmIn || outvoted || s.fitted > c.calmWindows(line))
+	return s.warmIn != 0 && (!s.stands() && s.final >= s.warmIn || outvoted || s.fitted > c.calmWindows(line, calmPolls))
 }
 
 func (c *Collector) sampled(line int) bool {
@@ -200,12 +201,12 @@ func (c *Collector) fits(line int, s *dispute) bool {
 	return same == len(levels)
 }
 
-// calmWindows is for how long a line must fit its reserve. A fault that needs counting would have shown by then.
-func (c *Collector) calmWindows(line int) int64 {
+// calmWindows is the length of a trial, or of so many polls of a metric whose faults need counting.
+func (c *Collector) calmWindows(line int, polls time.Duration) int64 {
 	windows := int64(trialWindows)
 	for poll := range c.detector.Polls(line) {
 		if poll.Counted {
-			windows = max(windows, int64(calmPolls*poll.Interval/c.config.Window))
+			windows = max(windows, int64(polls*poll.Interval/c.config.Window))
 		}
 	}
 	return windows

@@ -104,3 +104,13 @@ func TestALinkThatIsDownIsReportedWhateverTheDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestABriefAccusationThatIsWithdrawnBlindsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newLearner(t, "", accusingL3)
+		b.poll(2 * askAgain * window)
+		b.hearing(passingL3)
+		b.poll(warmUp/2 - 2*askAgain*window)
+		b.wantLast(nil, nil)
+	})
+}

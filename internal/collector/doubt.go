@@ -73,7 +73,10 @@ type doubt struct {
 	// For an unsure line:
 	baselines  []detect.Baseline // its baselines
 	blamed     []wire.Baseline   // the metrics that its fault is said to be in
-	limited    bool              // it was dead or past a limit before it had baselines, and that may be all of its fault
+	limited    bool              // it was dead or past a limit when it was met, and that may be all of its fault
+	calmed     bool              // it has since been calm for long, so any loss is a new fault
+	calm       int64             // windows in a row towards that
+	lifeless   int               // how many of its levels had had no true reading, in the last window
 	relearning bool              // it looked better, and new baselines will show whether it is
 	worse      bool              // the last window was an outlier, and not for the better
 	unreached  int               // windows for which it has never answered
@@ -223,6 +226,7 @@ func (c *Collector) stillDeparted(line int, d *doubt) bool {
 func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired bool) {
 	levels := slices.DeleteFunc(c.detector.Baselines(line), overflowed)
 	d.worse = d.worse && !judge.mayBeRepair(d.baselines, levels, c.detector.Why(line))
+	c.noteLimits(line, d, len(levels)+len(d.baselines) > 0)
 	switch {
 	case c.detector.Unreached(line) && !clearFault(d.p):
 		d.unreached++
@@ -231,8 +235,6 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 			d.stage, d.limited = unsure, true
 		}
 		c.recheckUnseen(line)
-	case !d.limited && clearFault(d.p) && len(levels)+len(d.baselines) == 0:
-		d.limited, d.verdicts = true, 0
 	case d.limited && c.onlyLimited(line, d, levels, judge):
 		d.stage, d.limited, d.verdicts = witnessing, false, 0
 	case d.relearning && judge.improved(d, levels, usual) && !c.detector.Learning(line, longestPoll):
@@ -244,6 +246,22 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 		d.baselines, d.relearning = levels, false
 	}
 	return false
+}
+
+// noteLimits looks for a fault that an unsure line had when it was met, and whose end moves no baseline:
+// it is past a limit, or a level has had no true reading until now. learnt says that the line has baselines.
+func (c *Collector) noteLimits(line int, d *doubt, learnt bool) {
+	lifeless := c.detector.Lifeless(line)
+	failing := clearFault(d.p) && (!learnt || !d.calmed && len(c.detector.Failing(line)) > 0)
+	if !d.limited && (failing || lifeless < d.lifeless) {
+		d.limited, d.verdicts = true, 0
+	}
+	if d.lifeless = lifeless; !c.detector.Calm(line) {
+		d.calm = 0
+	} else if d.p > 0 {
+		d.calm++
+	}
+	d.calmed = d.calmed || d.calm > c.calmWindows(line, detect.WarmUp)
 }
 
 // onlyLimited reports whether a line's fault needs no baseline: none of its levels is known to be faulty, or far worse than all others.

@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo. Version 2 has no Limited.
+// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo. Version 2 has no Limited or Calmed.
 const doubtsVersion = 3
 
 // savedDoubts says how far one file of baselines can be trusted. A line that is not named in it is trusted.
@@ -46,6 +46,7 @@ type savedDoubt struct {
 	Blamed     []wire.Baseline   `json:"blamed,omitempty"`
 	Relearning bool              `json:"relearning,omitempty"`
 	Limited    bool              `json:"limited,omitempty"`
+	Calmed     bool              `json:"calmed,omitempty"`
 }
 
 type savedDispute struct {
@@ -80,7 +81,7 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning, d.limited}
+			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning, d.limited, d.calmed}
 		}
 	}
 	s.Disputes = map[string]savedDispute{}
@@ -160,7 +161,7 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 }
 
 func (s *savedDoubt) restored() *doubt {
-	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning, limited: s.Limited}
+	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning, limited: s.Limited, calmed: s.Calmed}
 	if s.Witness {
 		d.stage = witnessing
 	} else if s.Trying {

@@ -108,6 +108,10 @@ func (c *Collector) inherit(name string, expected wire.Expected) {
 		return
 	}
 	wasUnsure := d.stage == unsure
+	// Totals that were tested against a rate would spoil its baseline. The line is asked about again.
+	if wasUnsure && slices.ContainsFunc(expected.Baselines, func(b wire.Baseline) bool { return b.Alerting && c.detector.Unplaced(line, fromWire(b)) }) {
+		return
+	}
 	if wasUnsure {
 		*d = doubt{stage: trying, heard: true, returned: d.returned}
 	}
@@ -191,7 +195,7 @@ func fromWire(b wire.Baseline) detect.Baseline {
 func toWire(b detect.Baseline) wire.Baseline {
 	return wire.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped,
+		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped, Delay: b.Delay,
 	}
 }
 

@@ -1,6 +1,9 @@
 package collector
 
 import (
+	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -97,5 +100,102 @@ func TestAnHeirThatSeesNoFaultAsksAgain(t *testing.T) {
 			wantStory(t, b.feedLevels(80, healthy, levels{"rtt_ms": delay}), 3, want)
 			wantStory(t, b.feedLevels(40, healthy, healthy), 3, `.{8}\.+`)
 		})
+	}
+}
+
+// traffic returns a model in which each line counts 1,000 packets a window, and L3 some share of that.
+func traffic(metric string, share *float64) func(string, int64) levels {
+	totals := map[string]float64{}
+	return func(line string, window int64) levels {
+		if step := float64(970 + window*37%61); line == "L3" {
+			totals[line] += math.Round(*share * step)
+		} else {
+			totals[line] += step
+		}
+		return levels{metric: 1e6 + totals[line], "probe_success": 1}
+	}
+}
+
+func TestALineWithNoBaselinesRecoversFromAFaultThatHasNoLevel(t *testing.T) {
+	for name, fault := range map[string]func(window int64) levels{
+		"partial loss": func(window int64) levels { return levels{"probe_success": float64(min(1, window%5%3))} },
+		"zero":         func(int64) levels { return levels{"snr_margin_db": 0} },
+		"no reading":   func(int64) levels { return levels{"snr_margin_db": 65535} },
+		"no traffic":   nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, share, faulty := newBenchOn(t, "", nil), 1.0, true
+				if fault == nil {
+					share = 0
+				}
+				counting := traffic("ifHCInOctets", &share)
+				model := func(line string, window int64) levels {
+					all := counting(line, window)
+					if all["snr_margin_db"] = 20.5; line == "L3" && faulty && fault != nil {
+						maps.Copy(all, fault(window))
+					}
+					return all
+				}
+				b.tell(troubleOf(l3, l3))
+				wantStory(t, b.feedModel(150, model), 3, `[?A]+`)
+				share, faulty = 1, false
+				wantStory(t, b.feedModel(100, model), 3, `.{80}\.+`)
+			})
+		})
+	}
+}
+
+// The line is as bad as some healthy ones, and nobody knows which metric its fault is in.
+func TestALaterOutageEndsNoFaultWhoseBaselinesAreLost(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		up, down := levels{"snr_margin_db": 8.5, "probe_success": 1}, levels{"snr_margin_db": 8.5, "probe_success": 0}
+		for _, windows := range []int{60, 1} {
+			b := newBenchOn(t, data, nil)
+			b.tell(troubleOf(l3, l3))
+			b.feedLevels(windows, up, up)
+			wantStory(t, b.feedLevels(20, up, down), 3, `\?*A+`)
+			wantStory(t, b.feedLevels(100, up, up), 3, `A*\?+`)
+			b.stop()
+		}
+	})
+}
+
+// Collectors of 4fb5333 do not say whether a baseline is a counter's, and nor does this name.
+func TestACountersFaultIsHandedOverWithoutItsUnits(t *testing.T) {
+	for _, share := range []float64{0, 0.1} {
+		synctest.Test(t, func(t *testing.T) {
+			b, rate := newBenchOn(t, "", nil), 1000/window.Seconds()
+			b.tell(troubleOf(l3, nil))
+			b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "ifHCInUcastPkts", Usual: rate, Now: share * rate, Noise: rate / 50, Wander: rate / 100, Alerting: true}}})
+			model := traffic("ifHCInUcastPkts", &share)
+			b.feedModel(5, func(string, int64) levels { return nil })
+			wantStory(t, b.feedModel(100, model), 3, `\?{0,30}A+`)
+			share = 1
+			wantStory(t, b.feedModel(60, model), 3, `.{10}\.+`)
+		})
+	}
+}
+
+// The old collectors are dead.
+func TestASuccessorHoldsCountersAndSignalsToTheirReserves(t *testing.T) {
+	for _, share := range []float64{0, 0.1} {
+		for _, metric := range []string{"ifHCInOctets", "ifHCInUcastPkts", "dsl_snr"} {
+			t.Run(fmt.Sprint(metric, share), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					reserve, model := wire.Baseline{Metric: metric, Usual: 1000 / window.Seconds(), Noise: 20 / window.Seconds(), Reading: "counter"}, traffic(metric, &share)
+					if metric == "dsl_snr" {
+						reserve = wire.Baseline{Metric: metric, Usual: 20.5, Noise: 0.02, Reading: "gauge"}
+						model = func(line string, _ int64) levels {
+							return levels{metric: 20.5 * map[bool]float64{false: 1, true: share}[line == "L3"]}
+						}
+					}
+					b := newBenchKeeping(t, "", wire.Expected{Baselines: []wire.Baseline{reserve}})
+					b.tell(troubleOf(nil, l3))
+					wantStory(t, b.feedModel(80, model), 3, `.{40}A+`)
+				})
+			})
+		}
 	}
 }

@@ -68,6 +68,9 @@ type fit struct {
 	least, most float64
 }
 
+// elsewhere reports whether over a tenth of the lines are unlike their reserves.
+func (f fit) elsewhere() bool { return f.lines >= fewestFits && 10*f.unlike > f.lines }
+
 // foreign reports whether most of the other lines, beside one that is unlike its reserve, are so too.
 // Lines that come together may share a fault. So unless somebody sees this one well, those that were here before count as alike.
 func (f fit) foreign(seenWell bool) bool {
@@ -208,6 +211,9 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	k, st := c.comparisons[name], c.detector.Compare(line, reserve)
 	if m.borrowed {
 		return c.checkBorrowed(name, k, m, st)
+	}
+	if st.Local && !k.own && !m.adopted && !m.resumed { // Its first samples may have fitted by chance, from a little further away.
+		st.Away = st.Away && (st.Gross || st.Far && !c.metricFits[m.Metric].elsewhere())
 	}
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
 		c.metricFits[m.Metric] = m.countIn(c.fitOf(m.Metric), st, !news.stale && !news.faulty.Has(uint32(line)))

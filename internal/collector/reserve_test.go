@@ -15,12 +15,16 @@ func newBenchBy(t *testing.T, data string, reserve wire.Baseline) *bench {
 
 // newBenchKeeping starts a collector whose cluster has one reserve for every line.
 func newBenchKeeping(t *testing.T, data string, reserve wire.Expected) *bench {
-	a := assignment(0, names(0, 20))
-	a.Reserves = true
-	b := newBenchWith(t, data, a, nil)
+	b := newBenchWith(t, data, keepingReserves(), nil)
 	b.tell(troubleOf(nil, nil))
 	b.keeping(reserve)
 	return b
+}
+
+func keepingReserves() *wire.Assignment {
+	a := assignment(0, names(0, 20))
+	a.Reserves = true
+	return a
 }
 
 func (b *bench) keeping(reserve wire.Expected) {

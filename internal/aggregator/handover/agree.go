@@ -12,10 +12,12 @@ import (
 const (
 	// variationRatio is how far the members' estimates of a metric's variation may differ and still agree.
 	variationRatio = 4
-	// fewStrays is a share of stray samples under which they need not agree.
-	fewStrays = 0.01
+	// fewStrays is a share of stray samples under which they need not agree. One more stray in a young baseline makes that much.
+	fewStrays = 0.04
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
 	levelShare = 0.001
+	// spreadsApart is how many times their difference on a delay that delay must be, or else its fault.
+	spreadsApart = 4
 	// rateShare is the share of a rate of errors, or of a beat, by which they may differ on it.
 	rateShare = 0.25
 )
@@ -88,7 +90,7 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		return most, least
 	}
 	usual, spread := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Usual })
-	now, _ := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Now })
+	now, nowSpread := fdr.Median(offered, majority, func(b wire.Baseline) float64 { return b.Now })
 	m := wire.Baseline{Metric: offered[0].Metric, Usual: usual, Now: now}
 	noise, near := variation(levelShare*math.Abs(m.Usual), func(b wire.Baseline) float64 { return b.Noise })
 	wander, _ := variation(near, func(b wire.Baseline) float64 { return b.Wander })
@@ -113,6 +115,12 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		}
 	}
 	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
+	// A delay need only be agreed well enough to tell a fault from health.
+	if count(offered, func(b wire.Baseline) bool { return b.Delay }) >= majority {
+		if near = max(near, usual/spreadsApart); m.Alerting {
+			near = max(near, (now-usual)/spreadsApart-nowSpread)
+		}
+	}
 	// Only its rate may show a fault in rare errors.
 	return m, agreed && spread <= near && (rated || !m.Alerting && m.Evidence == 0)
 }

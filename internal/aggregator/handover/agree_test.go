@@ -132,3 +132,14 @@ func TestLiarsCannotChooseAReserve(t *testing.T) {
 		}
 	})
 }
+
+// A newcomer would wait for good for a third series, which has no selector.
+func TestAReserveAddsNoSeriesThatAFaultHasSincePartedInTwo(t *testing.T) {
+	parted := []string{"link_up{name=lan}", "link_up{name=wan}"}
+	got := withReserve(wire.Expected{Worked: parted, Failing: parted[1:], Baselines: []wire.Baseline{{Metric: "snr{end=far}"}}}, wire.Expected{
+		Worked: []string{"link_up", "probe"}, Baselines: []wire.Baseline{{Metric: "link_up", Unknown: true}, {Metric: "snr"}, {Metric: "rtt"}},
+	})
+	if !slices.Equal(got.Worked, append(parted, "probe")) || !slices.Equal(got.Failing, parted[1:]) || len(got.Baselines) != 2 || got.Baselines[1].Metric != "rtt" {
+		t.Errorf("%+v", got)
+	}
+}

@@ -338,3 +338,19 @@ func TestKnownIssueAFaultThatLiarsHideInALearnersWarmUpReadsHealthyAtFirst(t *te
 		knownbug.Shows(p.t, healthy > 0, "%d windows read healthy", healthy)
 	})
 }
+
+// The fault never alerts: two members report it, two hide it, and one is down. Then all three honest ones start on empty disks.
+func TestKnownIssueAFaultThatLiarsHideIsLearntOnceItsWitnessesAreGone(t *testing.T) {
+	onPlot(t, 5, 1, false, always(hides), func(p *plot) {
+		p.skip(detect.WarmUp + 8)
+		p.stops[p.honest[0]]()
+		p.dropReserves(lineNames(0, plotLines))
+		p.levels.Store("line-1", 15.0)
+		p.skip(3)
+		p.neverHealthy(5, "line-1")
+		p.restart(p.honest...)
+		p.skip(detect.WarmUp + 15)
+		got := p.stories(10, "line-1")["line-1"]
+		knownbug.Shows(p.t, got == "..........", "a line that has fallen by 15 dB reads %s", got)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -206,10 +207,18 @@ func withReserve(expected, reserve wire.Expected) wire.Expected {
 		return expected
 	}
 	expected.Earlier, expected.Complete, expected.Own = true, reserve.Complete, reserve.Own
-	expected.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(expected.Worked, reserve.Worked))))
+	later := slices.Concat(expected.Worked, expected.Failing)
+	for _, b := range expected.Baselines {
+		later = append(later, b.Metric)
+	}
+	// Series that read alike have one name, until a fault parts them.
+	parted := func(metric string) bool {
+		return slices.ContainsFunc(later, func(name string) bool { return strings.HasPrefix(name, metric+"{") })
+	}
+	expected.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(expected.Worked, slices.DeleteFunc(reserve.Worked, parted)))))
 	for _, b := range reserve.Baselines {
 		switch {
-		case slices.ContainsFunc(expected.Baselines, func(later wire.Baseline) bool { return later.Metric == b.Metric }):
+		case parted(b.Metric), slices.ContainsFunc(expected.Baselines, func(own wire.Baseline) bool { return own.Metric == b.Metric }):
 		case !b.Unknown:
 			expected.Baselines = append(expected.Baselines, b)
 		case !b.Stopped && !slices.Contains(expected.Failing, b.Metric): // The fault may be past this metric's limit.

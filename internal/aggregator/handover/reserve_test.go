@@ -95,7 +95,7 @@ func (s *signals) levels(line string, _ int64) map[string]float64 {
 	return map[string]float64{"snr_margin_db": snr.(float64), "rtt_ms": 10.5}
 }
 
-// A reserve can come with a collector's third question, 9 windows after its start. A young test may then need as many again.
+// A reserve comes with a collector's second question, 4 windows after its start. A young test then needs 8 samples or more, by their noise, to call a fault clear.
 // So these tests allow a fault to be blind for 24 windows.
 var three = simcluster.Config{Lines: 20, Collectors: 3}
 
@@ -177,32 +177,76 @@ func TestAFaultWhoseBaselinesAreLostIsJudgedByItsReserve(t *testing.T) {
 	})
 }
 
-// No two members agree on a delay, so no line's reserve has one that counts.
+// The old collectors are some way apart. If that is far, no line's reserve has a delay that counts.
 func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
-	var slower atomic.Int64
-	from := func(distance float64) levels {
-		return func(line string, _ int64) map[string]float64 {
-			if line == "line-3" {
-				return map[string]float64{"rtt_ms": distance + float64(slower.Load())}
+	for name, story := range map[string]struct {
+		apart, heirs float64
+		metric       string
+	}{"far apart": {10, 290.5, "rtt_ms"}, "near": {2, 70.5, "rtt_ms"}, "beside another fault": {2, 40.5, "snr_margin_db"}} {
+		t.Run(name, func(t *testing.T) {
+			var faulty atomic.Bool
+			from := func(distance float64) levels {
+				return func(line string, _ int64) map[string]float64 {
+					all := map[string]float64{"rtt_ms": distance, "snr_margin_db": 20.5}
+					if line == "line-3" && faulty.Load() {
+						all[story.metric] += map[string]float64{"rtt_ms": 900, "snr_margin_db": -12}[story.metric]
+					}
+					return all
+				}
 			}
-			return map[string]float64{"rtt_ms": distance}
-		}
+			onCarrier(t, three, oneMetric, 1, 0, func(c *carrier) {
+				c.forget(three.Lines)
+				c.faulty, c.config = nil, detect.Config{}
+				var change client.ChangeRequest
+				for i, name := range c.CollectorNames() {
+					c.model = c.polled(from(10.5 + story.apart*float64(i)))
+					c.restart(name)
+					change.Enrol = append(change.Enrol, client.Enrolment{Name: name + "b", Replaces: name})
+				}
+				c.skip(50)
+				faulty.Store(true)
+				c.skip(10)
+				c.faulty, c.model = []string{"line-3"}, c.polled(from(story.heirs))
+				c.change(change, 300)
+				faulty.Store(false)
+				c.wantStories(40, map[string]string{"line-3": `.{8}\.+`, "line-4": `\.+`})
+			})
+		})
 	}
+}
+
+// One line has a fault in its delay, which is repaired unseen. Another's signal has dipped twice, too briefly to be handed over.
+func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart(t *testing.T) {
+	var snr signals
+	var slower sync.Map
 	onCarrier(t, three, oneMetric, 1, 0, func(c *carrier) {
+		wipe := func() {
+			for i, name := range c.CollectorNames() {
+				c.model = c.polled(func(line string, window int64) map[string]float64 {
+					all := snr.levels(line, window)
+					more, _ := slower.LoadOrStore(line, 0.0)
+					all["rtt_ms"] += 2*float64(i) + more.(float64)
+					return all
+				})
+				c.restart(name)
+			}
+		}
 		c.forget(three.Lines)
 		c.faulty, c.config = nil, detect.Config{}
-		var change client.ChangeRequest
-		for i, name := range c.CollectorNames() {
-			c.model = c.polled(from(10.5 + 2*float64(i)))
-			c.restart(name)
-			change.Enrol = append(change.Enrol, client.Enrolment{Name: name + "b", Replaces: name})
-		}
+		wipe()
 		c.skip(50)
-		slower.Store(200)
-		c.skip(40)
-		c.faulty, c.model = []string{"line-3"}, c.polled(from(90.5))
-		c.change(change, 300)
-		slower.Store(0)
-		c.wantStories(60, map[string]string{"line-3": `.{8}\.+`, "line-4": `\.+`})
+		slower.Store("line-1", 100.0)
+		slower.Store("line-2", 100.0)
+		c.skip(20)
+		for _, level := range []float64{8.5, 20.5, 8.5} {
+			snr.Store("line-3", level)
+			c.skip(1)
+		}
+		snr.Clear()
+		slower.Delete("line-1")
+		slower.Store("line-4", 100.0)
+		wipe()
+		c.skip(1)
+		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?{0,24}A+`, "line-3": `\?+\.+`, "line-4": `\?{0,24}A+`, "line-5": `\?*\.+`})
 	})
 }

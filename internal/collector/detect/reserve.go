@@ -18,6 +18,8 @@ type Standing struct {
 	Comparable bool
 	// Learnt says that its own baseline is worse than the other allows. Away says that this or its last level is, or that it has no reading.
 	Away, Learnt bool
+	// Far says that a level is twice as far off as that, and Gross that it is also further from the other than that is from zero.
+	Far, Gross bool
 	// Fits says that its last level is well within what the other allows.
 	Fits bool
 	// Began says that its first levels were like the other baseline.
@@ -56,6 +58,9 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	if y.tolerance[low] <= clip*y.wander { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
 		drift = max(drift, mostDrift*2*wanderMargin*y.wander, driftShare*math.Abs(l.Usual))
 	}
+	if m.quantity == delay { // Its wander may be how far its collectors were apart.
+		drift = min(drift, math.Abs(l.Usual))
+	}
 	// past returns how far a level is outside the other's range, as a share of what is allowed.
 	past := func(level float64, side int) float64 {
 		reach := [2]float64{high: l.Above, low: l.Below}[side]
@@ -72,7 +77,7 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 		})
 	}
 	if unread = unread && !(apart(s.Reader.LastValue) <= 1); b.Age == 0 {
-		st.Away = unread
+		st.Away, st.Far, st.Gross = unread, unread, unread
 		return st
 	}
 	first := b.Level
@@ -82,6 +87,9 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	st.Began, st.Learnt = apart(first) <= 1, b.Age >= seeds && worse(b.Level)
 	// Errors come in bursts, so one window of them says little.
 	st.Away = unread || st.Learnt || worse(b.Last) && !y.events && !m.errors()
+	lost := unread || b.Last == 0 && l.Usual > 0
+	st.Far = lost || max(apart(b.Last), apart(b.Level)*oneIf(st.Learnt)) > 2
+	st.Gross = lost || st.Far && max(math.Abs(b.Last-l.Usual), math.Abs(b.Level-l.Usual)*oneIf(st.Learnt)) > math.Abs(l.Usual)
 	st.Fits = !unread && apart(b.Last) <= 0.5
 	return st
 }
@@ -90,7 +98,8 @@ func (m *metric) local(l Baseline) bool {
 	if m.role != noRole {
 		return m.role != linkState
 	}
-	return m.quantity != decibels && !m.errors() && (m.quantity != usage || l.Reading == asGauge)
+	counts := m.quantity != delay && l.Reading != asGauge && (l.Reading != "" || m.quantity == usage)
+	return m.quantity != decibels && !m.errors() && !counts && !signalName.MatchString(m.name)
 }
 
 // Disown keeps a series' present excursion from teaching what healthy lines do.

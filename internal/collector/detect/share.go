@@ -29,6 +29,8 @@ type Baseline struct {
 	Below, Above float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
+	// Delay says that its name is that of a delay.
+	Delay bool
 	// Stopped says that it has had no sample for longer than its verdict stands.
 	Stopped bool
 	// Reading says how its samples are read. It is empty if that is not known.
@@ -79,6 +81,7 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 			level := Baseline{Metric: s.name(m), Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
+			level.Delay = m.quantity == delay
 			level.Below, level.Above = s.reach(m, level.Usual)
 			if b.Beat.known(s.Reader.Interval) {
 				level.Beat, level.Leap = float64(b.Beat.Period)/1e9, float64(b.Beat.Leap)
@@ -203,8 +206,34 @@ func (d *Detector) Learning(line, windows int) bool {
 // warming reports whether more samples like its last will give a series its first verdict against a baseline.
 func (s *series) warming(m *metric) bool {
 	r, age := &s.Reader, s.Baseline.Age
-	useless := !r.Counter && noReading(r.LastValue) || s.Skipped > mostSkipped || s.Reach == unreached || age >= seeds && s.neverLive(m)
+	useless := s.lifeless(m) || s.Skipped > mostSkipped || s.Reach == unreached
 	return len(m.sides) > 0 && r.LastTime != 0 && !useless && (age < WarmUp || s.P == 0 && (age == WarmUp || s.Inherited))
+}
+
+// lifeless reports whether a series' samples can start no baseline: they stand for no reading, or have always been a dead line's.
+func (s *series) lifeless(m *metric) bool {
+	return !s.Reader.Counter && noReading(s.Reader.LastValue) || s.Baseline.Age >= seeds && s.neverLive(m)
+}
+
+// Lifeless counts the levels of a line that have had nothing but such samples.
+func (d *Detector) Lifeless(line int) (levels int) {
+	d.Learn()
+	for m, s := range d.seriesOf(line) {
+		if m.role == noRole && (s.Baseline.Age == 0 || s.neverLive(m)) && s.lifeless(m) {
+			levels++
+		}
+	}
+	return levels
+}
+
+// Unplaced reports whether a baseline does not say if it is a counter's, while neither the config, the name nor the line's samples have shown that yet.
+func (d *Detector) Unplaced(line int, l Baseline) bool {
+	d.Learn()
+	m, s := d.find(line, l.Metric)
+	if m == nil || l.Reading != "" || m.physical || m.role != noRole || m.config.Kind == Gauge || m.config.Kind == Counter {
+		return false
+	}
+	return s.Reader.LastTime == 0 || s.warming(m)
 }
 
 // Relearn drops all of a line's baselines, so that it warms up again.

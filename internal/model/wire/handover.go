@@ -114,6 +114,8 @@ type Baseline struct {
 	Spare bool `json:"spare,omitempty"`
 	// Stopped says that the metric has no samples now or, in a reserve, too few to wait for.
 	Stopped bool `json:"stopped,omitempty"`
+	// Delay says that collectors in different places may well differ on it. Only a collector's answer has it.
+	Delay bool `json:"delay,omitempty"`
 	// Reading says how the samples were read, and so what the units are: "gauge", "counter" or "cached". It is empty if unknown.
 	Reading string `json:"reading,omitempty"`
 }
