@@ -93,6 +93,6 @@ func (x *Exchange) withSecondFault(head *state.Head, line uint32, fresh wire.Exp
 			fresh.Baselines = append(fresh.Baselines, b)
 		}
 	}
-	fresh.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(fresh.Worked, kept.Worked))))
+	fresh.Worked = union(fresh.Worked, kept.Worked)
 	return fresh, worthwhile
 }

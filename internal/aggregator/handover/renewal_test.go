@@ -45,8 +45,12 @@ func (r *rig) renew(alerts []wire.Alert, answers member) []wire.Baseline {
 			}
 		}
 	}
+	return r.healthyReserve().Baselines
+}
+
+func (r *rig) healthyReserve() state.Reserve {
 	head := r.replica.Head()
-	return must.Get(r.Store.Reserve(head, head.Current.Inventory.Name(head.Current.Committees[0].Lines[1]))).Baselines
+	return must.Get(r.Store.Reserve(head, head.Current.Inventory.Name(head.Current.Committees[0].Lines[1])))
 }
 
 func TestReservesAreRenewedWhileAMemberIsDead(t *testing.T) {
@@ -74,6 +78,29 @@ func TestCollectorsThatKnowNoReservesSetNone(t *testing.T) {
 		})
 		if len(got) > 0 {
 			t.Errorf("the reserve is %+v", got)
+		}
+	})
+}
+
+// Two members say that the probe has worked, two liars that it has not, and one is dead.
+func TestLiarsCannotEraseThatAProbeHasWorked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, saying := range []struct{ members, want int }{{4, 1}, {2, 1}, {1, 0}} {
+			r.renew(nil, func(seat int, question *wire.Handover) *wire.Handover {
+				answer := measuring(20)(seat, question)
+				for _, position := range question.Asked {
+					if seat < saying.members {
+						expected := answer.Answers[position]
+						expected.Worked = []string{"probe"}
+						answer.Answers[position] = expected
+					}
+				}
+				return answer
+			})
+			if got := r.healthyReserve().Worked; len(got) != saying.want {
+				t.Errorf("when %d members say so, the reserve has %v", saying.members, got)
+			}
 		}
 	})
 }

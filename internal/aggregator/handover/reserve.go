@@ -81,6 +81,7 @@ func (x *Exchange) closeReserves(head *state.Head) *state.KeepReserves {
 			last, known = position, known+1
 			kept, ok := x.reserve(head, p.head.Current, lines[position])
 			fresh := state.Reserve{Expected: agreeOnReserve(answers, majority, len(answers) == len(p.answers), kept.Baselines), Members: checksum(committee.Members)}
+			fresh.Worked = stillWorked(fresh.Worked, kept.Worked, answers, majority)
 			for seat, said := range p.answers {
 				if measuresAlike(said[position], fresh.Expected) {
 					fresh.Seats |= 1 << seat
@@ -141,6 +142,20 @@ func agreeOnReserve(answers []wire.Expected, majority int, everyone bool, before
 		result.Baselines = append(result.Baselines, kept[metric])
 	}
 	return result
+}
+
+// stillWorked adds, to the probes and links that a majority say have worked, the earlier ones that no majority denies.
+func stillWorked(agreed, before []string, answers []wire.Expected, majority int) []string {
+	votes := map[string]int{}
+	for _, answer := range answers {
+		vote(votes, answer.Worked)
+	}
+	before = slices.DeleteFunc(slices.Clone(before), func(metric string) bool { return len(answers)-votes[metric] >= majority })
+	return union(agreed, before)
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // agreedLevel is middle for healthy levels. A majority must also agree on how far the line drifts, which could hide any fault.
@@ -215,7 +230,7 @@ func withReserve(expected, reserve wire.Expected) wire.Expected {
 	parted := func(metric string) bool {
 		return slices.ContainsFunc(later, func(name string) bool { return strings.HasPrefix(name, metric+"{") })
 	}
-	expected.Worked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(expected.Worked, slices.DeleteFunc(reserve.Worked, parted)))))
+	expected.Worked = union(expected.Worked, slices.DeleteFunc(reserve.Worked, parted))
 	for _, b := range reserve.Baselines {
 		switch {
 		case parted(b.Metric), slices.ContainsFunc(expected.Baselines, func(own wire.Baseline) bool { return own.Metric == b.Metric }):
