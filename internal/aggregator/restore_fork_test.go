@@ -165,3 +165,28 @@ func TestARestoreSendsNoCollectorToTheBackupsAggregators(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAggregatorThatARestoreLeftOutPagesNobody(t *testing.T) {
+	for name, keepsData := range map[string]bool{"emptied": false, "with its old data": true} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				c.StartCollectors(simcluster.Faulty())
+				var old *simcluster.Disk
+				restoreBefore(t, c, false, func() {
+					added := addAggregator(t, c)
+					time.Sleep(5 * time.Second)
+					old = c.Aggregators[added].Disk.Copy()
+				})
+				if keepsData {
+					c.Aggregators[3].Disk = old
+				}
+				start(c.Aggregators)
+				if time.Sleep(2 * time.Minute); len(c.Alertmanager.Firing()) > 0 {
+					t.Errorf("a healthy cluster raised %+v", c.Alertmanager.Firing())
+				}
+				wipe(c.Aggregators[:2])
+				c.Await("a member to page for a real outage", func() bool { return len(c.Alertmanager.Firing()) > 0 })
+			})
+		})
+	}
+}

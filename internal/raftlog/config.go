@@ -69,6 +69,8 @@ type Status struct {
 	// WaitingFor lists the voters whose silence holds up recovery.
 	WaitingFor []uint64
 	Members    []Member
+	// Apart says that the cluster is known to be other replicas: this one is no member, or has just heard from a later restore.
+	Apart bool
 	// Damaged says that a corrupt block was found and is not yet repaired.
 	Damaged bool
 }

@@ -159,6 +159,7 @@ func (r *replica) report(node core.Status) {
 	default:
 		status.Phase, status.Serving = PhaseServing, true
 	}
+	status.Apart = node.Succeeded || status.Phase == PhaseOutside
 	if was := r.serving.Swap(status.Serving); status.Serving && !was {
 		r.raftLog.mesh.SetMembers(membership.Members) // This hangs up on the seeds that are not members.
 		r.work(r.recovered)

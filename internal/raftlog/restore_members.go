@@ -24,6 +24,11 @@ func restoredMembers(backup core.Head, record membersRecord, options RestoreOpti
 	case highestID(options.Listed) > max(highestID(last), record.Listed):
 		last = options.Listed
 	}
+	for i, m := range members { // A restore since the backup may have moved it.
+		if latest, found := (core.Membership{Members: last}).Member(m.ID); found {
+			members[i].Address = latest.Address
+		}
+	}
 	choices := slices.DeleteFunc([][]Member{members, present(last)}, func(choice []Member) bool {
 		return core.Membership{Members: last}.MajorityWithout(core.Membership{Members: choice}.Voters()) != nil
 	})

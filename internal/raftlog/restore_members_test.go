@@ -100,3 +100,14 @@ func TestARestoreWithoutMostOfTheLastVotersTakesTheOperatorsOwnList(t *testing.T
 	restore(c.members[:2])
 	c.eventually("they serve", func() bool { return first.status().Serving && second.status().Serving })
 }
+
+func TestARestoreKeepsTheAddressesThatTheClusterMovedTo(t *testing.T) {
+	at := func(host string) []Member {
+		return []Member{{ID: 1, Address: host + ":1", Voter: true}, {ID: 2, Address: host + ":2", Voter: true}}
+	}
+	record := membersRecord{Remembered: core.Remembered{Lineage: 7, Membership: core.Membership{Index: 1, Members: at("new")}}}
+	got, err := restoredMembers(core.Head{Membership: core.Membership{Index: 1, Members: at("old")}}, record, RestoreOptions{})
+	if err != nil || !slices.Equal(got, at("new")) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -30,6 +30,8 @@ type Notifier struct {
 	Commit func(context.Context, state.Command) ([]byte, error)
 	// Peers, if set, lend their paths to Alertmanager.
 	Peers Peers
+	// Apart, if set, says that this aggregator is no part of the cluster, and so cannot see its windows.
+	Apart func() bool
 	// Now is the cluster's time.
 	Now       func() time.Time
 	Transport http.RoundTripper // from NewTransport

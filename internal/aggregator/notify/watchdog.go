@@ -52,6 +52,9 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 			}
 			last = window
 		}
+		if n.Apart != nil && n.Apart() { // The members have watchdogs of their own.
+			overdue, stuck.since = time.Now().Add(patience+startup), time.Now()
+		}
 		if missed++; time.Now().Before(overdue) {
 			missed = 0
 		}

@@ -205,8 +205,10 @@ func (g *guard) sameLineage(m Message) bool {
 }
 
 // superseded says that the disk is outlived, or that a replica of a later lineage has answered lately.
-func (g *guard) superseded() bool {
-	return g.outlived || g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
+func (g *guard) superseded() bool { return g.outlived || g.succeeded() }
+
+func (g *guard) succeeded() bool {
+	return g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
 }
 
 func (g *guard) advance() {

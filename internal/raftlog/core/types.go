@@ -148,6 +148,8 @@ type Status struct {
 	Polling bool
 	// Superseded says that the cluster has been restored without this disk.
 	Superseded bool
+	// Succeeded says that a replica of that later cluster has answered lately.
+	Succeeded bool
 	// Contested says that this is by a restore of an older backup, and that neither has run.
 	Contested bool
 	// Outnumbered says that the log is a restored one, and that most voters of the last cluster could go on beside it.
