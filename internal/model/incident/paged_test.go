@@ -1,10 +1,14 @@
 package incident_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAYoungIncidentOutlivesTheWindowsThatARestoreLoses(t *testing.T) {
@@ -209,6 +213,28 @@ func TestPartOfAStormThatFailsAgainPages(t *testing.T) {
 			s.play(40, seen{clear: span(0, smallCarrier)})
 			if s.play(8, seen{}); !s.pagesFor(span(0, size), poll, func() seen { return seen{} }) {
 				t.Errorf("%d lines, polled every %d windows: %q", size, poll, s.titles())
+			}
+		}
+	}
+}
+
+func TestANodeOfSmallPortsThatFailsInARecoveringStormPages(t *testing.T) {
+	for _, perPort := range []uint32{1, 8} {
+		for _, nodes := range []int{3, 5} {
+			for _, poll := range []int{1, 6, 15} {
+				s, builder := newScene(t, 10*node), placement.NewBuilder(nil)
+				for line := range uint32(10 * node) {
+					place := s.epoch.Inventory.Place(line)
+					place.Port = fmt.Sprint("port-", line/perPort)
+					must.Get(builder.Add(s.epoch.Inventory.Name(line), place))
+				}
+				s.epoch = epochOf(t, builder.Build())
+				s.play(40, seen{clear: span(0, nodes*node)})
+				s.play(8, seen{})
+				modems := every(node/2, node, 2*nodes-2)
+				if !s.pagesFor(span(0, node), poll, func() seen { return seen{clear: modems} }) {
+					t.Errorf("%d lines a port, %d nodes, polled every %d windows: %q", perPort, nodes, poll, s.titles())
+				}
 			}
 		}
 	}

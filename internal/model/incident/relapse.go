@@ -1,6 +1,9 @@
 package incident
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // If polls are minutes apart, a storm comes back a few lines at a time, and looks at first like what is left of
 // one. It differs from a new fault in part of its place in that those lines are spread over all of it.
@@ -33,14 +36,25 @@ func (t *Tracker) revive(fresh []*trace) []*trace {
 	return fresh
 }
 
-// spreadOver reports whether some of an incident's lines are in over half as many of its ports as they could be.
+// spreadOver reports whether some of an incident's lines could be a random draw from all that it has had, by
+// Pearson's statistic over its ports, its nodes and its regions. It allows for a slight unevenness among many lines.
 func (t *Tracker) spreadOver(lines []*trace, c *tracked) bool {
-	some, all := map[site]bool{}, map[site]bool{}
-	for _, line := range lines {
-		some[t.topology.from(tierPort, line.line)] = true
+	had, drawn := without(c.ever, c.onlyBlind), float64(len(lines))
+	for level := tierRegion; level >= tierPort; level-- {
+		some, all := map[site]float64{}, map[site]float64{}
+		for _, line := range had {
+			all[t.topology.from(level, line)]++
+		}
+		sum := 0.0 // It is taken in the lines' order, so that every leader rounds alike.
+		for _, line := range lines {
+			s := t.topology.from(level, line.line)
+			sum += (2*some[s] + 1) / all[s]
+			some[s]++
+		}
+		freedom := float64(len(all) - 1)
+		if sum*float64(len(had))/drawn-drawn > freedom+4*math.Sqrt(2*freedom)+drawn/10 {
+			return false
+		}
 	}
-	for _, line := range c.ever {
-		all[t.topology.from(tierPort, line)] = true
-	}
-	return 2*len(some) > min(len(lines), len(all))
+	return true
 }
