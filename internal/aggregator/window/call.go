@@ -152,17 +152,23 @@ func (t *tally) lastCall(m moment) time.Time {
 	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
 }
 
+// owner returns what a committee's owner has told, or nil. That is the first owner, unless
+// it failed so long before that the next has asked for the reports ahead.
+func (t *tally) owner(m moment, committee int) *account {
+	id := t.committees[committee].firstOwner
+	if m.silent(id) && m.start.Sub(m.lostAt) > Outage+idleBeat {
+		owners := t.head.Owners(committee)
+		id = owners[max(0, slices.IndexFunc(owners, func(id uint64) bool { return !m.silent(id) }))]
+	}
+	return t.holders[id]
+}
+
 // notePace notes mostAt and turnedOutAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
-// That is the first owner, unless it failed so long before that the next has asked for the reports ahead.
 func (t *tally) notePace(m moment) {
 	var all, deserted, viewed, accounted, seats, merged int
 	for i := range t.committees {
 		c := &t.committees[i]
-		owner := t.holders[c.firstOwner]
-		if m.silent(c.firstOwner) && m.start.Sub(m.lostAt) > Outage+idleBeat {
-			owners := t.head.Owners(i)
-			owner = t.holders[owners[max(0, slices.IndexFunc(owners, func(id uint64) bool { return !m.silent(id) }))]]
-		}
+		owner := t.owner(m, i)
 		if c.counted == 0 {
 			continue
 		} else if c.merged == 0 && owner != nil && owner.deserted {

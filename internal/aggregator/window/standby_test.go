@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Most of a committee has moved to the standby. Two collectors report to the first owner, and one line needs their verdicts.
@@ -121,5 +122,26 @@ func TestAStandbyAsksAheadWhileMostVotersAreUp(t *testing.T) {
 				t.Errorf("%v asked ahead, of the owners %v", askers, all)
 			}
 		})
+	})
+}
+
+// The first owner fails at the close. The second has just come back, so two collectors' copies still go to the third. Two liars flood line 7.
+func TestASetAsksForCopiesThatAreSplitWhenTheFirstOwnerFails(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		all := r.Head().Owners(0)
+		r.elect(all[4])
+		r.freeze(-ms, all[0])
+		for i := seats; i < seats*committees; i++ {
+			r.post(i/seats, i%seats, 0, normal, r.owners(i/seats)...)
+		}
+		for seat, report := range []fdr.Report{strong(7), strong(7), normal, normal, normal, normal, normal} {
+			collector, holder := r.activeEpoch.Committees[0].Members[seat], all[1+seat/5]
+			r.at(hop, func() {
+				_ = r.nodes[holder].Reports.TakeCopy(collector, keyOf(r.Head(), r.window), wire.AppendFindings(nil, &report))
+			})
+		}
+		if got := r.result(); got.BlindLines > 0 || got.took > 600*ms {
+			t.Errorf("%d blind lines after %v", got.BlindLines, got.took)
+		}
 	})
 }

@@ -265,6 +265,8 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 			if c.merged != 0 && held != c.counted && m.now.Before(lastCall) {
 				continue
 			}
+		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
+			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && !c.view.provisional:
 			// The rest may be just behind, or its holder may not have told of it yet.
 			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
