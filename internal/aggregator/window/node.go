@@ -93,7 +93,7 @@ type Node struct {
 	peers   map[uint64]heartbeat
 	// leaderless is how long this node has listened in vain for a leader that hears it too.
 	leaderless time.Duration
-	// announced has when each epoch's first window became known here. It is zero for those that were known at the start.
+	// announced has when each epoch's first window became known, here or to a peer. It is zero for those that were known at the start.
 	announced map[uint64]time.Time
 }
 
@@ -103,9 +103,9 @@ type sender interface {
 }
 
 type heartbeat struct {
-	at, started time.Time
-	decided     int64
-	epoch       uint64
+	at, started, epochAt time.Time
+	decided              int64
+	epoch                uint64
 	// unheard says that its sender did not hear this node.
 	unheard bool
 }
@@ -194,7 +194,7 @@ func (n *Node) Isolated() bool {
 func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	n.mu.Lock()
-	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.Decided, note.Epoch, note.Unheard}); from == leader && !note.Unheard {
+	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Unheard}); from == leader && !note.Unheard {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
@@ -217,6 +217,9 @@ func offer[T any](queue chan<- T, item T) {
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
+	if at, known := n.announced[note.Epoch]; known {
+		note.EpochAt = later(at, n.started)
+	}
 	now, last := n.Clock.Now(), n.peers[to]
 	note.Unheard = to != n.self && (now.Sub(last.at) > 3*idleBeat/2 || last.missed(head, head.Decided()+1, now))
 	n.mu.Unlock()
@@ -261,6 +264,13 @@ func (n *Node) noteEpochs(head *state.Head, now time.Time) map[uint64]time.Time 
 			announced[active.Number] = at
 		} else if active.First != 0 {
 			announced[active.Number] = now
+		}
+	}
+	for _, last := range n.peers { // This node may have been the last to hear.
+		for epoch, at := range announced {
+			if last.epoch >= epoch && !last.epochAt.IsZero() {
+				announced[epoch] = earlier(at, last.epochAt)
+			}
 		}
 	}
 	n.announced = announced

@@ -16,8 +16,9 @@ import (
 type note struct {
 	// Decided is the last window whose set the sender has applied.
 	Decided int64
-	// Epoch is the newest whose first window the sender knows.
-	Epoch uint64
+	// Epoch is the newest whose first window the sender knows. It has known that since EpochAt, unless that is zero.
+	Epoch   uint64
+	EpochAt time.Time
 	// Started is when the sender began to take reports.
 	Started time.Time
 	// Spells are the earlier uptimes that count for windows which are not final.

@@ -189,3 +189,17 @@ func TestKnownIssueStarvedAggregatorsDeferWindows(t *testing.T) {
 		knownbug.Shows(t, got.Status == wire.Deferred, "the window is %v after %v, with every aggregator running", got.Status, got.took)
 	})
 }
+
+// Aggregator 2 hears of the epoch long after the others and the collectors, and then leads. No report comes.
+func TestALeaderThatHeardOfAnEpochLateKeepsItsCutoffs(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.hung[2].Store(r.Head())
+		r.prompt(0, normal)
+		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
+		r.window++
+		r.at(8*time.Second, func() { r.hung[2].Store(nil); r.elect(2) })
+		if got := r.result(); got.Status != wire.Published || got.late.Status != wire.Published {
+			t.Errorf("the set is %v after %v, and the list %v", got.Status, got.took, got.late.Status)
+		}
+	})
+}
