@@ -170,8 +170,9 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		honest := len(slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return d.Lies }))
 		owners := ownersOf(p, byCollector)
 		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
+		revoked := max(0, e.perLine-len(p.members)) // Such a member keeps its seat, and is told of no new epoch.
 		for i, t := range c.hear(w, p, byCollector) {
-			t.abstained += max(0, e.perLine-len(p.members)) // A revoked member keeps its seat, and is told of no new epoch.
+			t.abstained, t.unrefuted = t.abstained+revoked, t.unrefuted+revoked
 			h.judge(p.lines[i], t, honest)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,4 +200,17 @@ func TestASeatThatWasNeverToldOfItsEpochGivesNoVerdict(t *testing.T) {
 		"the others agree": {after: both(simulated(true, 1, 2), revoked)},
 		"they differ":      {after: both(both(simulated(true, 1, 2), revoked), reportsOf(flooded, "a")), holds: true},
 	})
+}
+
+// With a's clear fault, the revoked seat would have made a majority.
+func TestASeatThatWasNeverToldOfItsEpochRefutesNoFault(t *testing.T) {
+	r := tellOfVictim(t, func(*told) {})
+	r.Duties = slices.DeleteFunc(r.Duties, func(d record.Duty) bool { return d.Collector == "c" })
+	reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 2}, []float64{1e-12, 1e-12} }, "a")(r)
+	found := Check(r, 100*time.Millisecond).Violations
+	if !slices.ContainsFunc(found, func(v Violation) bool {
+		return strings.Contains(v.Detail, "could have made ok a clear fault, and it reads as healthy")
+	}) {
+		t.Errorf("got %v", found)
+	}
 }
