@@ -100,10 +100,10 @@ func (s *server) findLatest(c *call, wait time.Duration, latest func(*state.Head
 		number = latest(h)
 		return number != 0
 	})
-	switch {
+	switch head := s.Store.Head(); {
 	case err != nil || found:
 		return number, err
-	case s.Store.Head().Latest != 0:
+	case head.Latest != 0 || len(head.Lost) > 0:
 		return 0, unavailable("the cluster was restored, and has decided no window since")
 	}
 	return 0, refuse(http.StatusNotFound, "no window is decided yet")

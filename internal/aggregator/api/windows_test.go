@@ -168,6 +168,16 @@ func TestWindowsThatAreGoneSayWhereToGoOn(t *testing.T) {
 	same(t, "latest after a restore", curl.get(200, "/v1/windows/latest"), curl.get(200, windowPath(first+6)))
 }
 
+// The cluster that was backed up may have decided windows since, and readers may have had them.
+func TestARestoreFromBeforeTheFirstWindowDoesNotSayThatThereWasNone(t *testing.T) {
+	c := start(t, apitest.Options{})
+	curl := newCaller(t, c, 0, identity.Reader)
+	curl.get(404, "/v1/windows/latest")
+	c.Commit(&state.Lose{Through: first + 5})
+	curl.get(503, "/v1/windows/latest")
+	curl.get(503, "/v1/windows/latest/set")
+}
+
 func TestPagesOfWindowsAndAlerts(t *testing.T) {
 	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(2500), Replicas: 1})
 	for range 1100 {
