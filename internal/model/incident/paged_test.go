@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -77,6 +78,30 @@ func TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWideOutageThatReturnsOnSlowPollsPagesUnderItsNumber(t *testing.T) {
+	for name, storm := range storms {
+		s, lines := newSmallCarrier(t), slices.Clone(storm)
+		s.play(150, seen{clear: lines})
+		s.play(30, seen{})
+		before := len(s.saved)
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(lines), reflect.Swapper(lines))
+		if !s.pagesFor(lines, 30, func() seen { return seen{} }) || len(s.saved) != before || s.saved[0].Lines != len(lines) {
+			t.Errorf("%s: the incidents are %q", name, s.titles())
+		}
+	}
+}
+
+// Its first node is just like a new outage of that node, which must page.
+func TestKnownIssueAWideRelapseThatIsPolledNodeByNodePagesAgain(t *testing.T) {
+	s := newSmallCarrier(t)
+	s.play(150, seen{clear: span(0, smallRegion)})
+	s.play(8, seen{})
+	for nodes := range 5 {
+		s.play(6, seen{clear: span(0, (nodes+1)*node)})
+	}
+	knownbug.Shows(t, s.holder(0).ID != 1, "the incidents are %q", s.titles())
 }
 
 func TestTenSlowlyPolledLinesPageWithinAnOldOutage(t *testing.T) {
@@ -237,5 +262,14 @@ func TestANodeOfSmallPortsThatFailsInARecoveringStormPages(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAFewFaultsBringNoResolvedStormBack(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(40, seen{clear: span(0, 3*port)})
+	s.play(30, seen{})
+	if s.pagesFor(every(port-10, 0, 4), 1, func() seen { return seen{} }) {
+		t.Errorf("the incidents are %q", s.titles())
 	}
 }

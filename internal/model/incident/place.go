@@ -78,10 +78,10 @@ func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
 	return seeds
 }
 
-// rejoin gives each incident that has just flapped its own lines back, and returns the others.
+// rejoin gives each incident that has just flapped, or is coming back, its own lines back, and returns the others.
 func (t *Tracker) rejoin(kind Kind, fresh []*trace) []*trace {
 	for _, c := range t.cases {
-		if t.growing(c) && t.justFlapped(c) && (c.Kind == Fault || c.Kind == kind) {
+		if t.growing(c) && (t.justFlapped(c) || t.comingBack(c)) && (c.Kind == Fault || c.Kind == kind) {
 			c.take(slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.hadAs(kind, line.line) }))
 			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
 		}

@@ -18,17 +18,18 @@ func keepsPace(storm *tracked, lines int, windows int64) bool {
 
 // comingBack reports whether a storm has just relapsed, and is growing again.
 func (t *Tracker) comingBack(c *tracked) bool {
-	return c.State == Open && c.Relapsed > c.Window && keepsPace(c, c.Lines, max(1, t.window-c.Since))
+	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines, max(1, t.window-c.Since))
 }
 
-// revive opens again each recovering storm that has new clear faults all over it. It returns the other lines.
+// revive opens again each storm that had looked well, and has new clear faults all over it. It returns the other lines.
 func (t *Tracker) revive(fresh []*trace) []*trace {
 	for _, c := range t.cases {
-		if c.State != Recovering || !c.storm() || !keepsPace(c, len(fresh), 1) {
+		if c.State != Recovering && c.State != Resolved || !c.storm() || !keepsPace(c, len(fresh), 1) {
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !t.clear(line) || !c.hadAs(Fault, line.line) })
-		if keepsPace(c, len(own), 1) && t.spreadOver(own, c) {
+		mayPage := c.State == Recovering || len(own) >= t.policy.PageLines
+		if mayPage && keepsPace(c, len(own), 1) && t.spreadOver(own, c) {
 			t.join(c, &cluster{site: c.Scope.site(), kind: Fault, lines: own})
 			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
 		}
