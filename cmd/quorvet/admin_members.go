@@ -37,6 +37,11 @@ func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger
 	if err != nil {
 		return err
 	}
+	for _, index := range status.Removed { // An older build, another folder or a call of the API may have removed it.
+		if err := home.Distrust(index); err != nil {
+			return err
+		}
+	}
 	r.leftOut = slices.DeleteFunc(home.Aggregators, func(m folder.Member) bool { _, member := status.Aggregator(m.Index); return member })
 	home.Aggregators = membersOf(status)
 	if err := change(r); err != nil {

@@ -3,11 +3,15 @@ package main
 import (
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -34,4 +38,22 @@ func TestARemovalWaitsUntilCollectorsKnowAnotherAggregator(t *testing.T) {
 		})
 	}}), t}
 	c.expect("admin remove-aggregator 0 "+c.Dir, "", "Removed aggregator 0")
+}
+
+func TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten(t *testing.T) {
+	c := terminal{apitest.New(t, apitest.Options{Wrap: func(api http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/aggregators" {
+				must.Do(json.NewEncoder(w).Encode(struct{}{}))
+			} else {
+				api.ServeHTTP(w, r)
+			}
+		})
+	}}), t}
+	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "3"})
+	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "4"})
+	c.expect("admin remove-aggregator 4 "+c.Dir, "", "Removed aggregator 4")
+	if removed := identity.RemovedIn(must.Get(os.ReadFile(filepath.Join(c.Dir, identity.CAFile)))); len(removed) != 2 {
+		t.Errorf("it lists %v", removed)
+	}
 }

@@ -1038,6 +1038,7 @@ components:
         capture_probability: {type: number, description: "The chance that some committee has a lying majority."}
         compromised: {type: number, description: "The share of liars that it assumes."}
         aggregators: {type: array, items: {$ref: '#/components/schemas/Aggregator'}}
+        removed: {type: array, items: {type: integer}, description: The indexes of the aggregators that have left for good.}
         warnings: {type: array, items: {type: string}}
     Aggregator:
       type: object

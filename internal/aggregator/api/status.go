@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -46,6 +47,7 @@ func (s *server) mayDescribe(c *call, status client.Status) error {
 func describe(status *client.Status, head *state.Head) {
 	epoch := head.Current
 	status.Cluster = head.Cluster
+	status.Removed = slices.DeleteFunc(head.RemovedIndexes(), func(index int) bool { _, member := status.Aggregator(index); return member })
 	status.WindowMS, status.LagMS = head.Schedule.Window.Milliseconds(), head.Schedule.Lag.Milliseconds()
 	if head.Latest != 0 {
 		status.FirstWindow, status.LastWindow = nextHeld(head, 0), head.Latest
