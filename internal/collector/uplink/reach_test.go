@@ -34,3 +34,15 @@ func TestABusyClusterIsTriedAFewAggregatorsAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestAReportHasItsCopyThoughFourOfTheFirstFiveAreDown(t *testing.T) {
+	scenario(t, func(c *cluster) { c.resize(9) }, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		c.kill("a", "b", "d", "e", "f")
+		time.Sleep(time.Minute)
+		c.wantLinks("cg")
+		c.locked(func() { c.nodes["a"].down, c.nodes["b"].down = false, false })
+		time.Sleep(time.Minute)
+		c.wantLinks("abc")
+	})
+}

@@ -55,8 +55,11 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	if !u.stranded.IsZero() {
 		wait = min(wait, wire.LinkTimeout)
 	}
-	linked, expected := 0, 0
+	linked, expected, busy := 0, 0, false
 	for rank, r := range u.routes {
+		// A report's copy needs a second link. It is sought further off if the nearer aggregators are down, and not just busy.
+		lone := linked == 1 && expected == 0 && !busy
+		busy = busy || r.rebuffs > 0
 		switch {
 		case linked >= wanted:
 			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
@@ -66,7 +69,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 			if !r.link.unheard {
 				linked++
 			}
-		case rank >= reach:
+		case rank >= reach && !lone:
 			if u.stranded.IsZero() { // It was dialled for want of any link.
 				r.close()
 			}
