@@ -167,3 +167,21 @@ func TestTwoImpulsesInARowAreNoFaultOnALineThatHadNone(t *testing.T) {
 	b.quiet(10, polled(constant(0)))
 	b.within(4, polled(constant(2000)))
 }
+
+func TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow(t *testing.T) {
+	b, found := newBench(t, 200, Config{}), map[int]bool{}
+	b.quiet(400, polled(func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }))
+	for range 100 {
+		for line, p := range b.next(polled(func(line, _ int) float64 { return 100 - 20*oneIf(line < 20) + 5*b.random.NormFloat64() })) {
+			if p <= alertAt {
+				found[line] = true
+			}
+			if p <= alertAt && line >= 20 {
+				t.Fatalf("window %d: line %d has p = %g", b.window, line, p)
+			}
+		}
+	}
+	if len(found) < 19 {
+		t.Errorf("%d of 20 lines alerted", len(found))
+	}
+}

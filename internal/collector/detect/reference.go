@@ -9,6 +9,8 @@ const (
 	wanderMargin = 7
 	// From walkingAt, the share of their noise that is slow, lines may be on random walks.
 	walkingAt = 0.7
+	// Under whiteUnder for an hour, a line and its neighbours have shown that they are on none.
+	whiteUnder = 0.45
 	// A whole number of which nothing is known may be a count of calls, which grows from nothing every
 	// morning. Its tolerance is at least fewCounts, and countMargin standard deviations of a Poisson count.
 	fewCounts   = 10
@@ -94,7 +96,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
 	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
-		noisy = max(noisy, 2*wanderMargin*y.wander)
+		if white := b.Age == patience && m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise; !white {
+			noisy = max(noisy, 2*wanderMargin*y.wander)
+		}
 		y.roam = noisy * oneIf(m.slow > walkingAt)
 		if b.Age < patience { // It has not seen much of a day yet.
 			y.harm = [2]float64{max(y.harm[high], noisy), max(y.harm[low], noisy)}
