@@ -12,9 +12,9 @@ Found by the project's own trials, and the review of weakened tests.
 | A fault in a line's first windows | [Fixed in part](bug-k15-fault-in-warm-up.md) | A line that settles after it is switched on gives the same samples. | `TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline` |
 | Rare errors that are learnt before they alert | [Fixed from six times up](bug-rare-errors-learnt-before-alert.md) | Three times is healthy, and the usual rate is an estimate. | `TestKnownIssueASlightRiseOfRareErrorsIsMissed` |
 | An outage of three slow polls | Open | A healthy line that loses 1% does that once in a million polls, which is twice a minute in a fleet of 2 million. | `TestKnownIssueAShortOutageAtSlowPollsIsMissed` |
-| A step of three times the noise, at one sample a window | Open, and not tried | Slow noise looks the same for a long time, but not for ever. | `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed` |
-| A fall after short outages of a third of the lines | Open, and not tried | Those were too short to alert, and so were learnt. It is clear at its tenth poll. | `TestKnownIssueShortOutagesOfOtherLinesDelayAFault` |
-| Loss in long bursts lapses, and partial loss lingers | Open | A pause and a repair are the same samples until the next loss, so curing one worsens the other. | `TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem`, `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair` |
+| A step of three times the noise, at one sample a window | [Fixed from four times up](bug-k16-small-steps.md) | The baseline follows it before it is certain. | `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed` |
+| A fall after short outages of a third of the lines | [Open](bug-k16-small-steps.md) | Those were too short to alert, and so were learnt. It is clear at its tenth poll. | `TestKnownIssueShortOutagesOfOtherLinesDelayAFault` |
+| Loss in long bursts lapses, and partial loss lingers | [Fixed in part](bug-k17-healthy-between-bursts.md) | A pause and a repair are the same samples until the next loss, so curing one worsens the other. | `TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem`, `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair` |
 
 ## The tests that had been loosened (W29)
 

@@ -52,6 +52,8 @@ type baseline struct {
 	Seeds       [seeds]float64
 	Zeros       float32 // share of the values that are exactly 0
 	Fractional  bool    // some value was not a whole number
+	Idle        bool    // it has had a healthy window at zero since it was last seen at Level
+	Between     bool    // and then one far above, so Level only lies between its two levels
 	Varied      bool    // some value was neither 0 nor 1
 	Rejoined    uint8   // windows in Seeds since the series came back near Level
 	Steps       uint8   // windows that had a step, up to trustedSteps
@@ -97,6 +99,8 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 		return b.goBack(y)
 	}
 	improved, usual, far := m.improves(move), y.usual, math.Abs(move) > y.far
+	b.Idle = m.config.Bad != High && (b.Last == 0 || b.Idle && far)
+	b.Between = b.Idle && (b.Between || far && move > 0)
 	tolerated = tolerated && !(improved && math.Abs(move) > max(m.tolerance(b.Last), y.far)) // Its end would not be.
 	if lead := b.Level - b.Anchor; y.leash > 0 && math.Abs(lead) > y.leash && lead*move > 0 && !improved {
 		b.pullAnchor(elapsed)

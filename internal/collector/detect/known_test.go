@@ -71,12 +71,10 @@ func TestKnownIssueAShortOutageAtSlowPollsIsMissed(t *testing.T) {
 	knownbug.Shows(t, healthy == 18, "%d of the 18 windows of an outage are healthy", healthy)
 }
 
+// The baseline has followed such a step before it is certain.
 func TestKnownIssueASmallStepAtOneSampleAWindowIsMissed(t *testing.T) {
-	b := newBench(t, 20, Config{})
-	s := polled(func(int, int) float64 { return 100 + 5*b.random.NormFloat64() })
-	b.quiet(400, s)
-	healthy := b.healthyOf(100, with(plus(s, -15), s))
-	knownbug.Shows(t, healthy > 50, "%d of 100 windows are healthy after a step of three times the noise", healthy)
+	found := stepsFound(t, 15)
+	knownbug.Shows(t, found < 15, "%d of 20 lines alert on a step of three times the noise", found)
 }
 
 // Outages that were too short to alert have been learnt as noise.

@@ -168,11 +168,12 @@ func TestTwoImpulsesInARowAreNoFaultOnALineThatHadNone(t *testing.T) {
 	b.within(4, polled(constant(2000)))
 }
 
-func TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow(t *testing.T) {
+// stepsFound counts how many of 20 lines alert within 100 polls of a fall, where the noise is 5.
+func stepsFound(t *testing.T, fall float64) int {
 	b, found := newBench(t, 200, Config{}), map[int]bool{}
 	b.quiet(400, polled(func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }))
 	for range 100 {
-		for line, p := range b.next(polled(func(line, _ int) float64 { return 100 - 20*oneIf(line < 20) + 5*b.random.NormFloat64() })) {
+		for line, p := range b.next(polled(func(line, _ int) float64 { return 100 - fall*oneIf(line < 20) + 5*b.random.NormFloat64() })) {
 			if p <= alertAt {
 				found[line] = true
 			}
@@ -181,7 +182,35 @@ func TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow(t *testing.T) {
 			}
 		}
 	}
-	if len(found) < 19 {
-		t.Errorf("%d of 20 lines alerted", len(found))
+	return len(found)
+}
+
+func TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow(t *testing.T) {
+	if found := stepsFound(t, 20); found < 19 {
+		t.Errorf("%d of 20 lines alerted", found)
+	}
+}
+
+// Such a line's baseline lies between its two levels, so it once stayed in one departure for good, and was never found restless.
+func TestTrafficThatGoesOnAndOffStopsAlerting(t *testing.T) {
+	for _, c := range []struct {
+		poll    int
+		on, off float64
+	}{{1, 0.01, 0.01}, {10, 0.02, 0.05}} {
+		b, on, alerts := newBench(t, 60, Config{}), make([]bool, 60), 0
+		b.metric = "ifHCInOctets"
+		s := every(c.poll, running(func(line, _ int) float64 {
+			on[line] = b.random.Float64() < map[bool]float64{false: c.on, true: 1 - c.off}[on[line]]
+			return math.Round(1e5 * oneIf(on[line]) * math.Exp(0.3*b.random.NormFloat64()))
+		}))
+		b.alertsOf(900, s)
+		for range 300 {
+			for _, p := range b.next(s) {
+				alerts += int(oneIf(p <= 1e-9))
+			}
+		}
+		if alerts > 180 {
+			t.Errorf("%+v: %d of 18,000 verdicts alert", c, alerts)
+		}
 	}
 }

@@ -42,6 +42,7 @@ type fault struct {
 	Seconds       float32 // for which it has been seen since the series last departed
 	Probation     uint8   // windows left
 	Within, Again uint8   // windows in a row within the bound, and near the fault again
+	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
 }
 
@@ -74,6 +75,10 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 
 	switch {
 	case told <= alertAt:
+		if outside && f.Under != (distance < 0) { // It has swung through its baseline, so this is another departure.
+			s.endDeparture()
+			f.Under = !f.Under
+		}
 		if !s.Departed {
 			f.Unsteady, f.Seconds = f.Probation > 0, 0
 			s.Alerts = min(s.Alerts+1, restlessAlerts+1)
@@ -97,7 +102,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 }
 
 func (t *sideTest) beginFault(distance float64) {
-	t.series.Fault = fault{Onset: distance, Stands: distance, Bounds: [2]float64{t.reach(high), t.reach(low)}}
+	t.series.Fault = fault{Onset: distance, Stands: distance, Under: distance < 0, Bounds: [2]float64{t.reach(high), t.reach(low)}}
 }
 
 // reach returns how far a healthy level may be from the baseline, on one side.

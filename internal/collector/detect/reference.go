@@ -64,7 +64,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	} else if b.Steps < trustedSteps && (size > b.Step/10 || unit+m.step > 0) { // Its only steps so far may have been a fault's.
 		y.step = max(unit, min(b.Step, max(m.step, size/10)))
 	}
-	y.mostlyZero = b.Zeros > 0.3 && !m.signed && size < 3*max(y.step, b.Noise)
+	y.mostlyZero = !m.signed && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
 	youth := 1 + 8/float64(b.Age)
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
 
