@@ -124,3 +124,29 @@ func TestOneDirectionDoesNotTakeTheBaselineOfTheOther(t *testing.T) {
 		b.want(10, 0, poller{"way=up", 8, 0})
 	})
 }
+
+func TestAnInterfaceOfAnotherNameNeverTakesOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(10, 0, 0, link(1, "dsl0", 1), link(2, "ppp0", 1))
+		b.wantRows(10, 0, 0, link(1, "dsl0", 1), link(3, "eth9", 2))
+	})
+	for _, after := range [][]string{{link(11, "dsl0", 2), link(12, "eth0", 1)}, {link(12, "eth0", 1), link(11, "dsl0", 2)}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			b.wantRows(10, 0, 0, link(1, "dsl0", 1))
+			b.send(1, always())
+			b.wantRows(10, 10, 0, after...)
+		})
+	}
+}
+
+func TestInterfacesWhoseNamesComeAndGoAreStillTested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for session := range 20 {
+			b.wantRows(1, 0, 0, link(1, "dsl0", 1), link(2+session, fmt.Sprint("ppp", session), 1))
+		}
+		b.wantRows(5, 5, 0, link(1, "dsl0", 1), link(21, "ppp19", 2))
+	})
+}

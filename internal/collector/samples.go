@@ -75,11 +75,11 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	if s.Value == 0 && (right != inUse || c.detector.Ranked(metric)) {
 		c.detector.NoteZero(line, metric, t)
 	}
-	if right == noClaim && c.sources.of(metric).inUse[line].awaitsHeir(sample, uptime) && c.detector.Admits(line, metric, s.Value, sample.moved()) {
+	if right == noClaim && c.sources.of(metric).inUse[line].awaitsHeir(sample, uptime) && c.detector.Admits(line, metric, s.Value, s.Past.Mean, sample.moved()) {
 		right = admitted
 	}
 	if right != inUse {
-		result, apart := c.sources.of(metric).hold(line, metric, sample, right, uptime)
+		result, apart := c.sources.of(metric).hold(line, metric, sample, right, c.detector.Alerting(line, metric), uptime)
 		if apart {
 			metric, apart = c.split(s.Series, line, metric)
 		}

@@ -92,9 +92,10 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 			return sibling.ID, named
 		}
 		gone := len(names) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
-		gone = gone || feed.Opposite(sample.Labels, strings.Trim(sibling.Selector, "{}"))
+		foreign := feed.Foreign(sample.Labels, strings.Trim(sibling.Selector, "{}"))
+		gone = gone || foreign
 		score := 0
-		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, !gone, s.heard != 0 && s.like(sample), s.overdue(uptime)} {
+		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, !gone, !foreign && s.heard != 0 && s.like(sample), s.overdue(uptime)} {
 			if score *= 2; sign {
 				score++
 			}
@@ -138,14 +139,19 @@ func (c *Collector) takeOver(line int, metric detect.MetricID, held reserve) boo
 	return true
 }
 
-// split makes a series the sibling of the one in use, unless there is no room.
+// split makes a series the sibling of the one in use. If there is no room, it may start afresh in the place of one that has stopped.
 func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) (_ detect.MetricID, done bool) {
 	inUse := &c.sources.of(metric).inUse[line]
 	siblings := c.detector.Siblings(line, metric)
 	names := selecting(siblings, differing(inUse.Labels, rival.Labels)...)
 	added, done := c.detector.AddSibling(line, metric, selectorOf(rival.Labels, names))
-	if !done {
+	if !done && (!inUse.overdue(c.uptime()) || c.detector.Alerting(line, metric)) {
 		return metric, false
+	} else if !done { // Names may come and go, as those of sessions do.
+		c.detector.Clear(line, metric)
+		c.reselect(line, metric, selectorOf(rival.Labels, names))
+		c.sources.of(metric).forget(line)
+		return metric, true
 	}
 	inUse.Strife, inUse.beside, c.sources.of(metric).held[line] = 0, 0, reserve{}
 	c.sources.of(added).forget(line)
@@ -157,7 +163,10 @@ func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) 
 	past := rival.Past
 	c.detector.NoteWorked(line, added, past.Least, past.Most)
 	if past.Likes >= twinAfter {
-		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset, rival.Part == inUse.Part)
+		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset)
+	}
+	if rival.Part == inUse.Part {
+		c.detector.NoteReplicas(line, metric, added)
 	}
 	return added, true
 }

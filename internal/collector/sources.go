@@ -54,7 +54,8 @@ type source struct {
 	// saved is the metric's last value from before the collector started, if nothing says which series that was of.
 	saved *float64
 
-	own, former extent // of itself, and of the series that it took over from
+	standby     *feed.Series // the last other one that came
+	own, former extent       // of itself, and of the series that it took over from
 }
 
 // An extent bounds the values of a series.
@@ -193,16 +194,18 @@ func (s *source) awaitsHeir(sample seriesSample, uptime time.Duration) bool {
 }
 
 // hold takes a sample of a series that is not in use. It reports whether that has proved to measure something else.
-func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, right claim, uptime time.Duration) (_ outcome, apart bool) {
+func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, right claim, alerting bool, uptime time.Duration) (_ outcome, apart bool) {
 	if m.held == nil {
 		m.held = make([]reserve, len(m.inUse))
 	}
 	s, r := &m.inUse[line], &m.held[line]
 	like := s.like(sample)
-	if sample.Part != s.Part && s.overdue(uptime) && feed.Opposite(sample.Labels, s.Labels) { // It has taken the other's place, and is no successor.
+	foreign := sample.Part != s.Part && feed.Foreign(sample.Labels, s.Labels) // Then it is no successor.
+	if foreign && s.overdue(uptime) {
+		s.compare(sample, id, false)
 		return ambiguous, true
 	}
-	if right > r.claim || right == r.claim && (like || (right != noClaim || !s.contested()) && (!r.like || r.Source == sample.Source)) {
+	if !foreign && (right > r.claim || right == r.claim && (like || (right != noClaim || !s.contested()) && (!r.like || r.Source == sample.Source))) {
 		if r.time.IsZero() {
 			r.first, r.since = sample.Source, uptime
 		}
@@ -210,7 +213,7 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 		r.repeated = r.repeated || sample.Source == r.first && uptime-r.since >= oneWrite
 	}
 	s.compare(sample, id, like)
-	result, other := ambiguous, sample.Labels != s.Labels
+	result, other := ambiguous, sample.Labels != s.Labels && (sample.Subject != s.Subject || sample.Probe == s.Probe)
 	if like {
 		result = standby
 	}
@@ -218,7 +221,8 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 	if rival || other {
 		r.rival, r.other, r.together = r.rival || rival, r.other || other, r.together || s.samePoll(sample)
 	}
-	lasting := rival && s.Strife >= splitStrife || s.beside >= longestOverlap || s.beside >= splitStrife && s.young()
+	// A successor that began during a fault has never been seen to work, so it stays a standby.
+	lasting := rival && s.Strife >= splitStrife || s.beside >= longestOverlap && !alerting || s.beside >= splitStrife && s.young()
 	proved := lasting && sample.Past.Heard == splitStrife || sample.Part != s.Part && s.samePoll(sample) && sample.Past.Heard > 1
 	running := s.newest != 0 && !s.overdue(uptime) // What was saved does not show that.
 	return result, proved && running && other
@@ -238,9 +242,15 @@ func (s *source) compare(sample seriesSample, id detect.MetricID, like bool) {
 	past := &sample.Past
 	if s.former.known && s.former.series == sample.Source { // The baseline was its own.
 		*past, s.former = feed.Past{Heard: 1, Likes: twinAfter, Twin: int32(id), Least: s.former.least, Most: s.former.most}, extent{}
+	} else if past.Heard == 0 && s.standby != nil && s.standby.Probe == sample.Probe && sample.Probe != 0 { // Only its result has changed.
+		*past = s.standby.Past
 	} else if past.Heard == 0 {
 		past.Least, past.Most = sample.value, sample.value
 	}
+	if s.standby = sample.Series; past.Heard <= 1 {
+		past.Mean = finite(sample.value)
+	}
+	past.Mean += (finite(sample.value) - past.Mean) / memory
 	past.Last, past.Least, past.Most = sample.value, min(past.Least, sample.value), max(past.Most, sample.value)
 	if past.Heard = min(past.Heard+1, splitStrife); past.Likes == twinAfter {
 		return

@@ -210,3 +210,68 @@ func TestAProbesChangeOfReplicaCostsNoVerdict(t *testing.T) {
 		}
 	})
 }
+
+func (b *bench) wantRows(windows, alerting, blind int, rows ...string) {
+	b.t.Helper()
+	b.send(3, always(rows...))
+	if a, n := b.send(windows, always(rows...)); a != alerting || n != blind {
+		b.t.Errorf("%q: %d of %d windows alerted and %d were blind, want %d and %d", rows, a, windows, n, alerting, blind)
+	}
+}
+
+func netResponse(host, server string, code int) string {
+	return fmt.Sprintf("net_response,host=%s,server=%s,result=%s result_code=%d", host, server, []string{"success", "timeout"}[code], code)
+}
+
+func TestAStandbysTimeoutsMakeNoSeriesOfFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for _, code := range []int{0, 1, 0} {
+			b.wantRows(5, 0, 0, netResponse("a", "x", 0), netResponse("b", "x", code))
+		}
+		b.wantRows(10, 10, 0, netResponse("a", "x", 1), netResponse("b", "x", 1))
+	})
+}
+
+func TestAServerThatAnsweredAsAStandbyCanFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(30, always(netResponse("a", "x", 0)))
+		b.send(1, always(netResponse("a", "x", 0), netResponse("a", "y", 0)))
+		b.wantRows(10, 10, 0, netResponse("a", "x", 0), netResponse("a", "y", 1))
+	})
+}
+
+func TestADeadLinesJobMayBeRenamedWithALongOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, job("old", 1))
+		b.wantRows(5, 5, 0, job("old", 0))
+		b.wantRows(5, 5, 0, job("old", 0), job("new", 0))
+		b.wantRows(5, 5, 0, job("new", 0))
+		b.wantRows(5, 0, 0, job("new", 1))
+	})
+}
+
+func TestAReplicaUnderAnUnknownLabelMayStopJustBeforeARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 3)))
+		b.play(400, poller{"site=a", 28, 0}, poller{"site=b", 28, 0})
+		b.play(55, poller{"site=a", 8, 0}, poller{"site=b", 8, 0})
+		b.play(2, poller{"site=b", 8, 0})
+		b.play(33, poller{"site=b", 28, 0})
+		b.want(0, 0, poller{"site=b", 28, 0})
+	})
+}
+
+func TestOneLuckySampleAdmitsNoStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		jittery := func(float64) float64 { return 0.022 + 0.001*b.random.NormFloat64() }
+		old, standby := &prober{"pod=a", "probe_duration_seconds", 0, b.around(0.01)}, &prober{"pod=b", "probe_duration_seconds", 0, jittery}
+		b.send(40, probing(old, standby))
+		if alerting, _ := b.send(100, probing(standby)); alerting > 0 {
+			t.Errorf("%d of 100 windows alerted", alerting)
+		}
+	})
+}

@@ -53,7 +53,8 @@ type series struct {
 	Value, Expected float64
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
 	HeldSince int64
-	Departed  bool // it is alerting because of its baseline
+	AlertedAt int64 // the time of its last sample while it was
+	Departed  bool  // it is alerting because of its baseline
 	Fault     fault
 	Alerts    float32 // how often it has left its baseline lately
 	Longest   float32 // seconds of its longest departure that has ended
@@ -147,7 +148,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	alerting := tests > 0 && p <= alertAt
 	s.unwatched = unwatched && !alerting && int(s.Counts[limit].Run) >= len(values)
 	if alerting || doubtful {
-		s.HeldSince = cmp.Or(s.HeldSince, at.start)
+		s.HeldSince, s.AlertedAt = cmp.Or(s.HeldSince, at.start), r.LastTime
 	} else if p > suspectAt || tests == 0 && s.habitual(m) {
 		s.HeldSince = 0
 	}

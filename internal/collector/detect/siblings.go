@@ -134,15 +134,15 @@ func (d *Detector) NoteWorked(line int, id MetricID, least, most float64) {
 
 // CopyBaseline starts a new sibling from the baseline of one that it used to read like, though higher by offset.
 // A fault may be why they now differ, so a warm-up could learn it. But so may the other's first signs of life.
-// So it takes no young baseline. Replica says that the two may be one measurement from two pollers.
-func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64, replica bool) {
+// So it takes no young baseline.
+func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64) {
 	d.beforeChange()
 	if line >= len(d.metrics[from].series) {
 		return
 	}
 	m := d.metrics[to]
 	twin, s := &d.metrics[from].series[line], &m.series[line]
-	s.OneProbe, s.Replica, twin.Replica = twin.OneProbe, replica, twin.Replica || replica
+	s.OneProbe = twin.OneProbe
 	if twin.Baseline.Age < WarmUp {
 		return
 	}
@@ -156,7 +156,14 @@ func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64, rep
 	}
 }
 
-// relieveReplicas lets a sibling that is alerting answer for a replica which stopped during the same fault.
+// NoteReplicas says that some of a line's siblings may be one measurement from several pollers.
+func (d *Detector) NoteReplicas(line int, ids ...MetricID) {
+	for _, id := range ids {
+		d.metrics[id].series[line].Replica = true
+	}
+}
+
+// relieveReplicas lets a sibling answer for a replica which stopped while both were alerting.
 // Otherwise the failure of one poller would leave the line blind after its repair.
 func (d *Detector) relieveReplicas(now int64) {
 	for _, second := range d.metrics {
@@ -173,17 +180,18 @@ func (d *Detector) relieveReplicas(now int64) {
 
 func (d *Detector) relieve(line int, name string, now int64) {
 	var stopped *series
-	alerting := false
+	alerted := int64(0)
 	for _, m := range d.ranks(name) {
-		if line >= len(m.series) || !m.series[line].Replica || m.series[line].HeldSince == 0 {
+		if line >= len(m.series) || !m.series[line].Replica {
 			continue
 		}
-		s := &m.series[line]
-		if alerting = alerting || s.Until >= now; float32(now-s.Until) > longestStep*s.Reader.Interval {
+		if s := &m.series[line]; s.Until >= now {
+			alerted = max(alerted, s.AlertedAt)
+		} else if s.HeldSince != 0 && float32(now-s.Until) > longestStep*s.Reader.Interval {
 			stopped = s
 		}
 	}
-	if alerting && stopped != nil {
+	if stopped != nil && alerted != 0 && float32(stopped.Reader.LastTime-alerted) <= 2*stopped.Reader.Interval {
 		stopped.endDeparture()
 		stopped.HeldSince, stopped.Retired, stopped.Fault.Unsteady, stopped.Baseline.Rate.Expected = 0, true, false, 0
 	}

@@ -23,10 +23,10 @@ func (d *Detector) UnnamedLast(line int, id MetricID) (_ float64, unnamed bool) 
 	return 0, false
 }
 
-// Admits reports whether another series, with this value, can stand in for one that has stopped without ending a fault or raising one.
+// Admits reports whether another series, with this value and mean, can stand in for one that has stopped without ending a fault or raising one.
 // A counter can, whatever its total, since only its rate is tested. But one that has not moved may be stuck, and ends no fault.
 // Any series can once the line has been accepted without the first.
-func (d *Detector) Admits(line int, id MetricID, v float64, moved bool) bool {
+func (d *Detector) Admits(line int, id MetricID, v, mean float64, moved bool) bool {
 	m := d.metrics[id]
 	if line >= len(m.series) {
 		return false
@@ -40,7 +40,8 @@ func (d *Detector) Admits(line int, id MetricID, v float64, moved bool) bool {
 		return true
 	default:
 		y := s.lastReference(m)
-		return math.Abs(v-y.anchor) <= max(y.bound, min(y.tolerance[high], y.tolerance[low]))
+		reach := max(y.bound, min(y.tolerance[high], y.tolerance[low]))
+		return math.Abs(v-y.anchor) <= reach && math.Abs(mean-y.anchor) <= reach/2
 	}
 }
 
@@ -57,6 +58,12 @@ func (d *Detector) AwaitProbe(line int, id MetricID, v float64) bool {
 		s.Until, d.forecast.voided = until, append(d.forecast.voided, line)
 	}
 	return true
+}
+
+// Alerting reports whether a line's metric is alerting, or has yet to be found back.
+func (d *Detector) Alerting(line int, id MetricID) bool {
+	all := d.metrics[id].series
+	return line < len(all) && all[line].HeldSince != 0
 }
 
 // IsLink reports whether a metric is the state of a link.

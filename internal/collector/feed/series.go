@@ -36,7 +36,8 @@ type Slot struct {
 type Past struct {
 	Heard uint8 // samples, up to a few
 	Last  float64
-	Alone bool // its last sample came while no other series fed its metric
+	Mean  float64 // of its last few
+	Alone bool    // its last sample came while no other series fed its metric
 	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
 	Likes  uint8
 	Twin   int32

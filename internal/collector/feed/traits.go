@@ -17,6 +17,8 @@ type Traits struct {
 	Part uint32 `json:"part,omitempty"`
 	// Probe fingerprints every label but those that give a poll's result.
 	Probe uint32 `json:"probe,omitempty"`
+	// Subject fingerprints Labels, without those that give a poll's result.
+	Subject uint32 `json:"-"`
 }
 
 // isPoller reports whether a label, in lower case, names who measures.
@@ -43,25 +45,30 @@ func Lasting(labels []string) []string {
 		return func(label string) bool { return slices.Contains(names, strings.ToLower(label)) }
 	}
 	labels = slices.DeleteFunc(slices.Clone(labels), is("ifindex", "if_index"))
-	if slices.ContainsFunc(labels, is("ifname", "if_name", "interface")) {
+	if slices.ContainsFunc(labels, is(interfaceNames...)) {
 		return slices.DeleteFunc(labels, is("ifdescr"))
 	}
 	return labels
 }
 
-// Opposite reports whether two series' labels name different directions.
-func Opposite(a, b string) bool {
-	direction := func(labels string) string {
+// Foreign reports whether two series' labels name different directions or interfaces. A direction may be spelt short.
+func Foreign(a, b string) bool {
+	valueOf := func(labels string, names ...string) string {
 		for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
-			if name, value, _ := strings.Cut(pair, "="); name == "way" || name == "dir" || name == "direction" {
+			if name, value, _ := strings.Cut(pair, "="); slices.Contains(names, name) {
 				return value
 			}
 		}
 		return ""
 	}
-	first, second := direction(a), direction(b)
+	if first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...); first != second && first != "" && second != "" {
+		return true
+	}
+	first, second := valueOf(a, "way", "dir", "direction"), valueOf(b, "way", "dir", "direction")
 	return !strings.HasPrefix(first, second) && !strings.HasPrefix(second, first)
 }
+
+var interfaceNames = []string{"ifname", "if_name", "interface"}
 
 // NamesOtherState reports whether a label that is named like the end of a metric's name gives a state other than up.
 // Exporters send such a set of series for a link, in which the one for its present state is 1.
@@ -102,7 +109,7 @@ func isResult(label string) bool {
 // traits leaves out the labels that name the series' line and metric.
 func (ls labels) traits(naming Naming) Traits {
 	var pairs []string
-	var parts, steady labels
+	var parts, steady, subject labels
 	total := isTotal(ls.get(NameLabel))
 	for _, l := range ls {
 		name := string(l.name)
@@ -116,13 +123,17 @@ func (ls labels) traits(naming Naming) Traits {
 		lower := strings.ToLower(name)
 		if !isPoller(lower) {
 			pairs = append(pairs, name+"="+plain(l.value))
+			if !isResult(name) || total {
+				subject = append(subject, l)
+			}
 		}
 		if isPart(lower) {
 			parts = append(parts, l)
 		}
 	}
 	slices.Sort(pairs)
-	return Traits{Labels: strings.Join(pairs, ","), Part: uint32(parts.fingerprint() >> 32), Probe: uint32(steady.fingerprint() >> 32)}
+	return Traits{Labels: strings.Join(pairs, ","), Part: uint32(parts.fingerprint() >> 32), Probe: uint32(steady.fingerprint() >> 32),
+		Subject: uint32(subject.fingerprint() >> 32)}
 }
 
 // repeats reports whether a label of an Influx point says only what others do.

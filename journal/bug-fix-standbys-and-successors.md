@@ -1,0 +1,14 @@
+# What the fixes for standbys and second series broke or missed
+
+Found by the tester of those fixes.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A standby Telegraf timed out six times. Later a dead line was blind, and 30% loss read as healthy. | Its `result` label set it apart, so all failures went to a series that had never worked. | A result sets no series apart, unless one poll has several. | `TestAStandbysTimeoutsMakeNoSeriesOfFailures` |
+| A second server answered as a standby, died, and read as unused. | Under another result it had no past. | It keeps that of the same probe. | `TestAServerThatAnsweredAsAStandbyCanFail` |
+| A dead line's job was renamed with a long overlap. It stopped alerting, and was blind for good. A regression. | The new job became a series that had never worked. | A like series stays a standby during a fault. | `TestADeadLinesJobMayBeRenamedWithALongOverlap` |
+| One of two pollers under an unknown label stopped just before a repair, and the line was blind for good. A regression. | The other had to be alerting eight polls later. | It is enough that it was when the first stopped. | `TestAReplicaUnderAnUnknownLabelMayStopJustBeforeARepair` |
+| A standby past the tolerance took over, and healthy lines alerted. A regression. | One lucky sample admitted it. | Its mean must be within half the tolerance. | `TestOneLuckySampleAdmitsNoStandby` |
+| An interface took the baseline of one with another name. | Its name only made that less likely. | It never does. | `TestAnInterfaceOfAnotherNameNeverTakesOver` |
+
+**Cost.** An interface that is renamed warms up again. If it was alerting under its old name, its line is blind after the repair until it is accepted.
