@@ -6,7 +6,7 @@ Found by the project's own trials.
 
 **Cause.** The stated bursts are a quarter of a second.
 
-**Fix.** With 50 lines or more it withholds such verdicts for up to 6 windows. The drills' healthy windows at 1e-9 went from 6 to none. 
+**Fix.** With 100 lines or more it withholds such verdicts for up to 6 windows. The drills' healthy windows at 1e-9 went from 6 to none. 
 These are the alerts of 40 new collectors in 100 windows, where every line has a burst of 4 s once in 500 s:
 
 | lines | no wait | a wait once two lines have had a burst | a wait of 6 windows |
@@ -15,9 +15,10 @@ These are the alerts of 40 new collectors in 100 windows, where every line has a
 | 50 | 59 | 58 | 2 |
 | 99 | 54 | 49 | 0 |
 
-So the wait, which first began at 100 lines, now begins at 50. It is still open below that. The false alerts are a collector's first long bursts, and nine lost probes are also all that a dead line has shown by then.
+A wait from 50 lines was tried, and undone. In `TestCrashesHideNoFaultAndBlindNoLineForGood`, with 60 lines, a line that died after a wipe then read as healthy for ten windows.
+The likely cause is that real faults during the wait were learnt as usual bursts. So it is still open under 100 lines. The false alerts are a collector's first long bursts, and nine lost probes are also all that a dead line has shown by then.
 Ten lines need about seven minutes to show their bursts. Such lines are not healthy by the stated law, and stating `burst` makes them so.
 
-**Test.** `TestANewCollectorWithholdsLossUntilItKnowsTheUsualBursts`, `TestANewCollectorOfUnderAHundredLinesLearnsTheirBurstsFirst`, `TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault`.
+**Test.** `TestANewCollectorWithholdsLossUntilItKnowsTheUsualBursts`, `TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault`.
 
 **Cost.** A line that dies in that minute is blind until it is over. It also [taught the wrong lesson](bug-clients-early-outage-deafens.md) at first.

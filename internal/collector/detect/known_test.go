@@ -110,8 +110,8 @@ func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 
 // It has too few lines to learn from within the time for which a dead line may wait.
 func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
-	alerts := alertsOnCommonBursts(t, 10)
-	knownbug.Shows(t, alerts > 0, "%d of 20,000 verdicts alert on bursts that all the lines have", alerts)
+	alerts := alertsOnCommonBursts(t, 50)
+	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.

@@ -32,7 +32,7 @@ const (
 	// Meanwhile a burst of outageRun probes is an outage, and teaches nothing.
 	outageRun = 15
 	// Under fewestLines, waiting so long would teach nothing.
-	fewestLines = 50
+	fewestLines = 100
 
 	// noLight is the least power that an optical module can report, in dBm.
 	noLight = -40

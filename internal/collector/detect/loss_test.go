@@ -372,9 +372,3 @@ func alertsOnCommonBursts(t *testing.T, lines int) (alerts int) {
 	}
 	return alerts
 }
-
-func TestANewCollectorOfUnderAHundredLinesLearnsTheirBurstsFirst(t *testing.T) {
-	if alerts := alertsOnCommonBursts(t, 80); alerts > 0 {
-		t.Errorf("%d verdicts alert", alerts)
-	}
-}
