@@ -18,4 +18,6 @@ If the old collectors differed on a delay, its reserve now keeps their median, f
 
 **Cost.** If the lines' distances have changed by different amounts, a repair that leaves less than that spread can pass for a whole one.
 
-**What is left.** The other lines are the only measure of the new place. So this does nothing for a line that alone is further away, which is a known issue.
+**What failed on the way.** A fault that had ended unseen was recognised only if the move was under half its size. The tester of this fix found that. It now is unless the line is still at its old faulty level.
+
+**What is left.** A move of about the fault's own size looks like a fault that all lines share, so the line goes on alerting if it was repaired unseen. The other lines are the only measure of the new place. So this does nothing for a line that alone is further away, which is a known issue.

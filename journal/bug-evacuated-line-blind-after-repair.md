@@ -12,3 +12,6 @@ The line is healthy once they end, unless another level looks faulty.
 **Test.** `TestALineWithNoBaselinesRecoversFromAFaultThatHasNoLevel`, and `TestALaterOutageEndsNoFaultWhoseBaselinesAreLost` for the other side.
 
 **Cost.** If nobody knows which metric a fault is in, and its level is like some healthy line's, an outage in those first windows can pass for the fault. It used to in the first 20.
+
+**Errors that varied.** The tester of this fix found that they stayed blind too. An improvement had to be five times the faulty level's noise, which even a fall to zero was not.
+A fall to a tenth now counts, for what is bad when high: `TestTheEndOfErrorsThatVariedIsARepair`.

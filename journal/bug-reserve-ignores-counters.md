@@ -6,8 +6,10 @@ Found by the tester of the moves.
 
 **Cause.** Only counters of calls or requests, and signals whose names end in a unit, were taken to be the line's own. All else could depend on who measures it.
 
-**Fix.** Any counter is the line's own, unless it sums delays. So is anything that is named as a signal.
+**Fix.** A counter that is named as traffic is the line's own, unless it is named as a prober's. So is anything that is named as a signal.
 
-**Test.** `TestASuccessorHoldsCountersAndSignalsToTheirReserves`.
+**What failed on the way.** At first every counter was, unless it was named as a delay. The tester of that fix showed that a prober's sum of round trips then stalled a replacement, or alerted.
+
+**Test.** `TestASuccessorHoldsCountersAndSignalsToTheirReserves` and `TestASuccessorHoldsNoProbersCounterToItsReserve`.
 
 **Cost.** A newcomer gives no verdict on a line whose traffic is far outside its reserve's range, until that is renewed.

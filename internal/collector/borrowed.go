@@ -80,9 +80,10 @@ func (m *compared) offset(f fit, level float64) float64 {
 	worse := math.Copysign(1, m.Now-m.Usual) // All that follows counts in the fault's direction.
 	size, away := worse*(m.Now-m.Usual), worse*(level-m.Usual)
 	// The other lines may share the fault, and not have alerted yet. So it is always possible that nothing has moved.
-	least, most := min(worse*f.least, worse*f.most, 0), max(worse*f.least, worse*f.most)
+	nearest, most := min(worse*f.least, worse*f.most), max(worse*f.least, worse*f.most)
+	least := min(nearest, 0)
 	switch {
-	case m.mended || away < least+size/2:
+	case m.mended || away < nearest+size/2 && math.Abs(away-size) > size/4:
 		size = 0
 	case size > 2*(most-least): // It shows from any of those places. Only the worst is sure to let its repair show too.
 		size /= 2

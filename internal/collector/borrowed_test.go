@@ -40,6 +40,7 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 		"milder than it was":       {440, false, 50, 100, []float64{400, 100}, []string{alerts, recovers}},
 		"worse, and half repaired": {230, false, 90, 90, []float64{900, 280, 90}, []string{alerts, `A+`, recovers}},
 		"repaired unseen":          {230, false, 90, 90, []float64{90}, []string{`.{10}\?*\.+`}},
+		"repaired, far away":       {100, false, 80, 80, []float64{80}, []string{`.{10}\?*\.+`}},
 		"seen to be repaired":      {85, true, 140, 140, []float64{140}, []string{`.{10}\?*\.+`}},
 		"in a good spell":          {40, false, 90, 95, []float64{280, 90}, []string{alerts, recovers}},
 		"on every line":            {85, false, 85, 85, []float64{85, 40}, []string{alerts, recovers}},

@@ -61,7 +61,7 @@ func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(dete
 		from, to := old.Usual, value(level)
 		switch {
 		case !ok || !sameUnits(old, level):
-		case math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
+		case !ceased(old, level.Bad, to) && math.Abs(to-from) <= max(movedNoises*max(old.Noise, level.Noise), movedShare*max(math.Abs(from), math.Abs(to))):
 			if old.Bad = level.Bad; j.looksFaulty(d, old) {
 				return false
 			}
@@ -74,6 +74,11 @@ func (j *levelJudge) improved(d *doubt, after []detect.Baseline, value func(dete
 		}
 	}
 	return better
+}
+
+// ceased reports whether something that is bad when high has all but stopped. Errors can vary too much for any fall to stand out from their noise.
+func ceased(old detect.Baseline, bad detect.Direction, to float64) bool {
+	return bad == detect.High && old.Usual > old.Noise/2 && math.Abs(to) < movedShare*old.Usual
 }
 
 // looksFaulty reports whether a baseline is far worse than all other lines', or is blamed and nearer to its faulty level than

@@ -55,3 +55,27 @@ func TestKnownIssueAFaultIsLearntIfNoReserveOfItsLineCounts(t *testing.T) {
 		})
 	}
 }
+
+// Its fault was too brief to be handed over, and its reserve only names the delay.
+func TestKnownIssueALineStaysBlindAfterLostDisksIfItsCollectorsDifferOnADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}
+		b.tell(troubleOf(l3, l3))
+		b.answering(wire.Expected{Earlier: true, Own: true, Failing: []string{"rtt_ms"}, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 20.5, Now: 20.5, Noise: 0.02}}})
+		got := story(b.feedLevels(150, healthy, healthy), 3)
+		knownbug.Shows(t, !strings.Contains(got, "."), "a healthy line reads %s", got)
+	})
+}
+
+// The old collectors were 20 ms from every line, and this one is 60 ms further. That is just what the fault added.
+func TestKnownIssueADelayThatIsRepairedUnseenAlertsAfterAMoveOfItsOwnSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rtt, healthy := wire.Baseline{Metric: "rtt_ms", Usual: 20.5, Now: 20.5, Noise: 0.02}, levels{"rtt_ms": 80.5}
+		b := newBenchKeeping(t, "", wire.Expected{Baselines: []wire.Baseline{rtt}})
+		rtt.Alerting, rtt.Now = true, 80.5
+		b.tell(troubleOf(l3, nil))
+		b.handing(wire.Expected{Complete: true, Baselines: []wire.Baseline{rtt}})
+		got := story(b.feedLevels(100, healthy, healthy), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, "AAAAAAAAAA"), "a line that measures like all others reads %s", got)
+	})
+}

@@ -199,3 +199,32 @@ func TestASuccessorHoldsCountersAndSignalsToTheirReserves(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEndOfErrorsThatVariedIsARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, total, mean := newBenchOn(t, "", nil), 100.0, 500.0
+		model := func(line string, _ int64) levels {
+			if line != "L3" {
+				return levels{"ifInErrors": 100, "snr_margin_db": 20.5}
+			}
+			total += math.Round(mean * b.random.ExpFloat64())
+			return levels{"ifInErrors": total, "snr_margin_db": 20.5}
+		}
+		b.tell(troubleOf(l3, l3))
+		b.answering(wire.Expected{Blamed: []wire.Baseline{{Metric: "ifInErrors", Now: 50}}})
+		wantStory(t, b.feedModel(400, model), 3, `[?A]+`)
+		mean = 0
+		wantStory(t, b.feedModel(100, model), 3, `.{60}\.+`)
+	})
+}
+
+// The old collectors are dead, and their probes of L3 took a third as long, or came a third as often.
+func TestASuccessorHoldsNoProbersCounterToItsReserve(t *testing.T) {
+	for _, metric := range []string{"ping_time_us_total", "smokeping_response_duration_seconds_sum", "ping_packets_transmitted_total"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", wire.Expected{Baselines: []wire.Baseline{{Metric: metric, Usual: 1000 / window.Seconds(), Noise: 20 / window.Seconds(), Reading: "counter"}}})
+			b.tell(troubleOf(nil, l3))
+			wantStory(t, b.feedModel(80, traffic(metric, new(3.0))), 3, `[^A]{30}\.+`)
+		})
+	}
+}

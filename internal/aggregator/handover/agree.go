@@ -16,8 +16,8 @@ const (
 	fewStrays = 0.04
 	// levelShare is the share of a level by which they may differ on it, however small the noise.
 	levelShare = 0.001
-	// spreadsApart is how many times their difference on a delay that delay must be, or else its fault.
-	spreadsApart = 4
+	// spreadsApart is how many times their difference on a delay its fault must be. A young test sees nothing under about half of that.
+	spreadsApart = 32
 	// rateShare is the share of a rate of errors, or of a beat, by which they may differ on it.
 	rateShare = 0.25
 )
@@ -115,11 +115,9 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 		}
 	}
 	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
-	// A delay need only be agreed well enough to tell a fault from health.
-	if count(offered, func(b wire.Baseline) bool { return b.Delay }) >= majority {
-		if near = max(near, usual/spreadsApart); m.Alerting {
-			near = max(near, (now-usual)/spreadsApart-nowSpread)
-		}
+	// They need not agree on a delay whose fault is clear in spite of that noise.
+	if m.Alerting && count(offered, func(b wire.Baseline) bool { return b.Delay }) >= majority && now-usual >= spreadsApart*max(spread, nowSpread) {
+		near = max(near, spread)
 	}
 	// Only its rate may show a fault in rare errors.
 	return m, agreed && spread <= near && (rated || !m.Alerting && m.Evidence == 0)

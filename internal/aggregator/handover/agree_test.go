@@ -143,3 +143,16 @@ func TestAReserveAddsNoSeriesThatAFaultHasSincePartedInTwo(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+// Its noise would hide the fault, or the next one.
+func TestADelayOnWhichMembersDifferIsCompleteOnlyIfItsFaultDwarfsThat(t *testing.T) {
+	for fault, want := range map[float64]bool{0: false, 10: false, 60: false, 300: true} {
+		var answers []wire.Expected
+		for _, usual := range []float64{32, 40, 48} {
+			answers = append(answers, wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "rtt", Usual: usual, Now: usual + fault, Noise: 0.3, Alerting: fault > 0, Delay: true}}})
+		}
+		if got := agree(answers, 2); got.Complete != want {
+			t.Errorf("a fault of %v ms gives %+v", fault, got)
+		}
+	}
+}

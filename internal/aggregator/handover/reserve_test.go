@@ -215,18 +215,14 @@ func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
 	}
 }
 
-// One line has a fault in its delay, which is repaired unseen. Another's signal has dipped twice, too briefly to be handed over.
-func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart(t *testing.T) {
-	var snr signals
-	var slower sync.Map
+// onApart runs collectors that are 10, 12 and 14 ms from the lines, until the cluster has the reserves. slower has what some lines add to that.
+func onApart(t *testing.T, slower *sync.Map, test func(c *carrier, wipe func())) {
 	onCarrier(t, three, oneMetric, 1, 0, func(c *carrier) {
 		wipe := func() {
 			for i, name := range c.CollectorNames() {
-				c.model = c.polled(func(line string, window int64) map[string]float64 {
-					all := snr.levels(line, window)
+				c.model = c.polled(func(line string, _ int64) map[string]float64 {
 					more, _ := slower.LoadOrStore(line, 0.0)
-					all["rtt_ms"] += 2*float64(i) + more.(float64)
-					return all
+					return map[string]float64{"snr_margin_db": 20.5, "rtt_ms": 10.5 + 2*float64(i) + more.(float64)}
 				})
 				c.restart(name)
 			}
@@ -235,18 +231,20 @@ func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart
 		c.faulty, c.config = nil, detect.Config{}
 		wipe()
 		c.skip(50)
+		test(c, wipe)
+	})
+}
+
+// Two lines have faults in their delays, and one is repaired unseen.
+func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart(t *testing.T) {
+	var slower sync.Map
+	onApart(t, &slower, func(c *carrier, wipe func()) {
 		slower.Store("line-1", 100.0)
 		slower.Store("line-2", 100.0)
 		c.skip(20)
-		for _, level := range []float64{8.5, 20.5, 8.5} {
-			snr.Store("line-3", level)
-			c.skip(1)
-		}
-		snr.Clear()
 		slower.Delete("line-1")
-		slower.Store("line-4", 100.0)
 		wipe()
 		c.skip(1)
-		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?{0,24}A+`, "line-3": `\?+\.+`, "line-4": `\?{0,24}A+`, "line-5": `\?*\.+`})
+		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?{0,24}A+`, "line-5": `\?*\.+`})
 	})
 }

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"regexp"
 	"slices"
 )
 
@@ -9,6 +10,12 @@ import (
 
 // Where nothing else bounds it, a series may have drifted by driftShare of its level. A rate or a signal has not fallen by over mostFall.
 const driftShare, mostFall = 0.1, 2.0 / 3
+
+// A counter's name says whether it counts a line's traffic, and whether a prober keeps it.
+var (
+	trafficName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|frames|traffic`)
+	proberName  = regexp.MustCompile(`(?i)ping|probe|icmp`)
+)
 
 // A Standing says how a series compares with such a baseline.
 type Standing struct {
@@ -98,7 +105,8 @@ func (m *metric) local(l Baseline) bool {
 	if m.role != noRole {
 		return m.role != linkState
 	}
-	counts := m.quantity != delay && l.Reading != asGauge && (l.Reading != "" || m.quantity == usage)
+	traffic := l.Reading != "" && trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
+	counts := l.Reading != asGauge && (traffic || m.quantity == usage)
 	return m.quantity != decibels && !m.errors() && !counts && !signalName.MatchString(m.name)
 }
 
