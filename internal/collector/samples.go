@@ -63,10 +63,13 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	if s.Slot.OtherState && !c.standsForUp(sample, line, metric, uptime) {
 		return ignored
 	}
-	right := noClaim
+	right, probe := noClaim, c.detector.IsProbe(metric)
+	if probe && s.Probe != s.Source && c.detector.Fails(metric, s.Value) { // Of two samples with one time, only one would count.
+		t = t.Add(time.Millisecond)
+	}
 	if s.Slot.Stray {
 		metric, right = c.placeStray(sample, line, metric, uptime)
-	} else if c.sources.of(metric).inUse[line].sends(sample) {
+	} else if c.sources.of(metric).inUse[line].sends(sample, probe) {
 		right = inUse
 	} else if first := &c.sources.of(metric).inUse[line]; first.yields(sample) && !c.detector.Selected(line, metric) {
 		*first, right = source{saved: first.saved}, inUse

@@ -87,11 +87,10 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 			c.reselect(line, sibling.ID, selectorOf(sample.Labels, selecting(siblings)))
 			return sibling.ID, inUse
 		}
-		names := feed.Lasting(slices.Collect(maps.Keys(pairsOf(sibling.Selector))))
-		if len(names) > 0 && selectorOf(sample.Labels, names) == selectorOf(sibling.Selector, names) {
+		if renumbered(sample.Labels, sibling.Selector) {
 			return sibling.ID, named
 		}
-		gone := len(names) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
+		gone := len(lastingNames(sibling.Selector)) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
 		foreign := feed.Foreign(sample.Labels, strings.Trim(sibling.Selector, "{}"))
 		gone = gone || foreign
 		score := 0
@@ -105,6 +104,16 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 		}
 	}
 	return metric, noClaim
+}
+
+func lastingNames(labels string) []string {
+	return feed.Lasting(slices.Collect(maps.Keys(pairsOf(labels))))
+}
+
+// renumbered reports whether labels match earlier ones, or a selector, in all that says which part it is.
+func renumbered(labels, earlier string) bool {
+	names := lastingNames(earlier)
+	return len(names) > 0 && selectorOf(labels, names) == selectorOf(earlier, names)
 }
 
 // standsForUp reports whether the series of a link's other state comes in place of the one for up, and not beside it.

@@ -177,20 +177,21 @@ func (s *source) samePoll(sample seriesSample) bool {
 }
 
 // sends reports whether a sample is of the series in use. A tag for the poll's result makes no other series, unless one poll has several.
-func (s *source) sends(sample seriesSample) bool {
+// A probe has only one: a timeout may share its stamp with the next poll.
+func (s *source) sends(sample seriesSample, probe bool) bool {
 	if s.heard == 0 || s.Series == sample.Source {
 		return true
 	}
 	if s.Probe != sample.Probe || s.Probe == 0 {
 		return false
 	}
-	s.crowded = s.crowded || s.samePoll(sample)
+	s.crowded = !probe && (s.crowded || s.samePoll(sample))
 	return !s.crowded
 }
 
 // awaitsHeir reports whether a contested series has stopped, and another may be the same measurement. One that is stuck is not.
 func (s *source) awaitsHeir(sample seriesSample, uptime time.Duration) bool {
-	return s.contested() && s.stopped(uptime) && sample.Part == s.Part && (sample.moved() || s.still || s.Step == 0)
+	return s.contested() && s.stopped(uptime) && (sample.Part == s.Part || renumbered(sample.Labels, s.Labels)) && (sample.moved() || s.still || s.Step == 0)
 }
 
 // hold takes a sample of a series that is not in use. It reports whether that has proved to measure something else.

@@ -275,3 +275,33 @@ func TestOneLuckySampleAdmitsNoStandby(t *testing.T) {
 		}
 	})
 }
+
+// Telegraf stamps a timeout when it ends.
+func TestATimeoutThatSharesItsStampWithTheNextPollCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, netResponse("a", "x", 0))
+		lossy := func(second int) []string {
+			return [][]string{nil, {netResponse("a", "x", 1), netResponse("a", "x", 0)}, {netResponse("a", "x", 0)}}[min(second%4, 2)]
+		}
+		b.send(15, lossy)
+		if alerting, _ := b.send(10, lossy); alerting < 10 {
+			t.Errorf("%d of 10 windows alerted", alerting)
+		}
+		b.send(5, always(netResponse("a", "x", 0)))
+		b.wantRows(10, 0, 0, netResponse("a", "x", 0))
+	})
+}
+
+func TestAContestedCounterMayBeRenumbered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		first, second := &prober{"ifIndex=1,ifName=dsl0,ha=a", "crc_errors_total", 1e6, b.counting(3)}, &prober{"ifIndex=1,ifName=dsl0,ha=b", "crc_errors_total", 0, b.counting(3)}
+		b.send(40, probing(first, second))
+		b.send(2, always())
+		first.tags, second.tags = "ifIndex=11,ifName=dsl0,ha=a", "ifIndex=11,ifName=dsl0,ha=b"
+		first.value, second.value = 5e5, 2e5
+		b.send(3, probing(first, second))
+		b.wantSent(10, 0, 0, first, second)
+	})
+}

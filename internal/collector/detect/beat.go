@@ -37,7 +37,7 @@ func (b *beat) follow(last int64, before float64, samples []sample, at moment, i
 
 // learn takes a leap. A stall is a fault, and teaches nothing, unless the leap makes up for it.
 func (b *beat) learn(leap, interval float32) {
-	switch onTime := math.Abs(float64(b.Still-b.Period)) <= 1.1*float64(interval)+0.1*float64(b.Period); {
+	switch onTime := math.Abs(float64(b.Still-b.Period)) <= 1.1*float64(interval)+0.25*float64(b.Period); {
 	case b.stalled(interval) && leap/b.Leap < b.Still/b.Period/2:
 	case onTime && leap >= leastLeap:
 		b.Period, b.Leap = b.Period+(b.Still-b.Period)/knownBeats, b.Leap+(leap-b.Leap)/knownBeats

@@ -100,3 +100,15 @@ func TestACounterThatLeapsAtRandomHasNoBeat(t *testing.T) {
 	b.metric = "ifHCInOctets"
 	b.quiet(2000, polled(running(func(line, _ int) float64 { return b.chance(0.05+0.1*float64(line%8), 1500) })))
 }
+
+func TestACacheWithSomeJitterHasABeat(t *testing.T) {
+	b, stopped := newBench(t, 20, Config{}), false
+	b.metric, b.alert = "ifHCInOctets", alertAt
+	s := polled(running(func(line, second int) float64 {
+		poll := second / 10 % 18 // It leaps after 5, 7 and 6 polls.
+		return 1e6 * oneIf((poll == 0 || poll == 5 || poll == 12) && !(stopped && line == 0))
+	}))
+	b.quiet(400, s)
+	stopped = true
+	b.within(80, s)
+}

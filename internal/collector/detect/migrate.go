@@ -101,6 +101,11 @@ func (m *metric) takeRole() {
 		if m.role == noRole || s.Reach != untried || s.Baseline.Age < seeds || s.Reader.Counter {
 			continue
 		}
+		if m.result && s.Reader.LastValue == 0 { // It answers, and may have alerted for doing so.
+			s.forgetBaseline()
+			s.Reach = reached
+			continue
+		}
 		if s.reachFrom(m, s.Baseline.Level); len(m.sides) == 0 { // Nothing would end a departure from its baseline.
 			held := s.HeldSince
 			s.forgetBaseline()

@@ -40,3 +40,13 @@ func TestPartialLossThatAlertedInVersion2IsNotHealthy(t *testing.T) {
 		b.sighted(20, polled(constant(0)))
 	}
 }
+
+func TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade(t *testing.T) {
+	b := newBench(t, 1, Config{})
+	b.metric = connectionResult
+	m := b.newMetric(b.metric)
+	m.series = []series{{Reader: reader{LastTime: timeOf(-1).UnixNano(), Interval: 1e9}, Baseline: baseline{Level: 0.3, Age: 100}, Departed: true, HeldSince: 1}}
+	m.takeRole()
+	b.register(m)
+	b.sighted(30, constant(0))
+}

@@ -66,6 +66,12 @@ func (d *Detector) Alerting(line int, id MetricID) bool {
 	return line < len(all) && all[line].HeldSince != 0
 }
 
+// IsProbe reports whether a metric is a probe's success or loss.
+func (d *Detector) IsProbe(id MetricID) bool { return d.metrics[id].liveness == proves }
+
+// Fails reports whether a value is that of a probe which was wholly lost.
+func (d *Detector) Fails(id MetricID, v float64) bool { return d.metrics[id].role.failure(v) == 1 }
+
 // IsLink reports whether a metric is the state of a link.
 func (d *Detector) IsLink(id MetricID) bool { return d.metrics[id].role == linkState }
 
