@@ -52,3 +52,27 @@ All were on a shared machine of 32 cores. **`audit all` did not pass in either r
 - **`not-blinded`** was the checker's error. A revoked collector keeps its seat and is told of no new epoch, so the checker had not counted it as a seat without a verdict. It does now.
 - **Seed 412004.** Three collectors that the script had kept silent for 80 s had not heard of an epoch 27 s after its activation. Their first owner had lost power meanwhile, so their idle links were probably dead. They reported again 10 s later.
 - **Seed 440031.** A set then waited up to 5 s for a committee that had just lost all its owners, and the rule allows 3 s. The wait was cut to fit.
+
+## On cores of its own
+
+| commit | cores | run | result |
+| --- | --- | --- | --- |
+| 63919c3 | 4 | `all` | All clusters but one failed to start in 40 s. |
+| 57cbd38 | 3, shared with builds and tests | three scenarios | `not-deferred` 147 times. In the logs that we read, commits took up to 1 s. |
+| 743b0bd | 13 | `all`, seed 590004 | No rule about time was broken. `latest` was, by [a real bug](bug-latest-after-an-early-backup.md). |
+| 58237ec | 13 | `all`, seed 154271 | **Passed,** in 18 minutes and 186 minutes of processor time. |
+| 57cbd38 | 1 | `simulate --seed 910001`, 26 hours | Two breaks, both bugs: [split copies](bug-split-copies-leave-lines-undecided.md) and [a renewed cutoff](bug-late-hearer-renews-a-cutoff.md). |
+| 58237ec | 1 | `simulate --seed 920001`, 16 hours | None |
+
+**The seven windows of `members`** are explained by its logs. An outage had left 30 sets that could still be on time, and each of those needs a commit of its own before its label.
+Commits took about as long as a window, so the queue stayed 14.5 s old for 15 s. An election of 2.3 s then deferred its head. That is [K23](bug-k23-starved-aggregators.md).
+
+**Why that stays.** Several sets in one commit need a state in which several wait for their labels. That changes the store, the backups and the rule that decides a window once.
+With windows of 10 s at most two sets can be on time together, so it would gain nothing there. To label a set in its own commit would make the label a guess.
+
+**`TestEveryActKeepsThePromises`** deferred three late lists once, at a load near 200. It kept no logs. Another test's show that machine stalling for 2 s just at those lists' cutoff, which leaves them 5 s. It did not fail again, so that is not proven.
+
+**Seed 412004** passed when replayed. Its record shows no dead link that would explain it: the three owners had all been up for 50 s. It is not explained.
+
+**A second reading of 9d76ea9.** It excuses a blind line only where a revoked seat leaves fewer than a majority against a fault, as was already so for a revoked seat that knew its epoch.
+Any other member that is missing breaks `seated` or `whole-record`. But it did not hold that seat against a line that reads healthy. It does now: `TestASeatThatWasNeverToldOfItsEpochRefutesNoFault`.

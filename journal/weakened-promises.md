@@ -32,4 +32,4 @@ A review of 4fb5333 found 29 promises that its manual had narrowed. This is what
 | Revocations survive a restore | Restored while any folder survives. With none, nothing knows of them. |
 | A revocation acts at once | An aggregator that is cut off cannot hear of it. Listed. |
 | The install steps work | The five-machine steps ran with `--probe` in network namespaces. Docker, real arm64 and Grafana were not tried. |
-| The audit passes as documented | [Not shown](bug-k44-audit-does-not-pass.md). Listed. |
+| The audit passes as documented | [It does](bug-k44-audit-does-not-pass.md#on-cores-of-its-own), on 13 cores. |
