@@ -15,4 +15,6 @@ Found by the tester of those fixes.
 | A line that had alerted for a result code of 0 was blind after the upgrade. | Its alert was kept as one for loss. | If its last code was 0, it starts afresh. | `TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade` |
 | A cache that was refreshed after 5, 6 or 7 polls stopped unseen. | It never had a beat. | A leap may be a quarter of the beat off, not a tenth. | `TestACacheWithSomeJitterHasABeat` |
 
+**Still open.** A second server that was already dead at an upgrade reads as unused. So do the samples of one that never existed, and alerting on those would page for every spare port: `TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused`.
+
 **Cost.** An interface that is renamed warms up again. If it was alerting under its old name, its line is blind after the repair until it is accepted.

@@ -16,6 +16,8 @@ Found by the project's own trials, and the review of weakened tests. One was men
 
 The last was not kept: the level would lag behind a daily cycle, and it still misses two in five.
 
+**Cost.** Obvious faults are clear in fewer of their windows in two of `lab/trial`'s stories: `lte-cqi` 78.8% for 80.6%, and `wifi-rssi` 91.7% for 92.0%. 4fb5333 had 73.6% and 90.4%. The real traces were not run again.
+
 **Test.** `TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow`. Still open: `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed`.
 
 ## What no valid test can find sooner

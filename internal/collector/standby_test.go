@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -303,5 +305,15 @@ func TestAContestedCounterMayBeRenumbered(t *testing.T) {
 		first.value, second.value = 5e5, 2e5
 		b.send(3, probing(first, second))
 		b.wantSent(10, 0, 0, first, second)
+	})
+}
+
+// An address that was never in use gives the same samples.
+func TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(3, always(job("data", 1), job("voice", 0)))
+		alerting, blind := b.send(10, always(job("data", 1), job("voice", 0)))
+		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind", alerting, blind)
 	})
 }
