@@ -106,7 +106,7 @@ func TestACacheWithSomeJitterHasABeat(t *testing.T) {
 	b.metric, b.alert = "ifHCInOctets", alertAt
 	s := polled(running(func(line, second int) float64 {
 		poll := second / 10 % 18 // It leaps after 5, 7 and 6 polls.
-		return 1e6 * oneIf((poll == 0 || poll == 5 || poll == 12) && !(stopped && line == 0))
+		return 1e6 * oneIf((poll == 0 || poll == 5 || poll == 12) && (!stopped || line > 0))
 	}))
 	b.quiet(400, s)
 	stopped = true
