@@ -149,6 +149,24 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 	}
 }
 
+// fedMembers counts, for each line, the members that stay and say that they can judge it. It may be blind only because their reports are late.
+func (r *reviewer) fedMembers(committee placement.Committee) []int {
+	fed := make([]int, len(committee.Lines))
+	for seat, id := range committee.Members {
+		if committee.Newcomers>>seat&1 == 1 || !r.heard[id].Rehearses {
+			continue
+		}
+		for position := range fed {
+			fed[position]++
+		}
+		unfed, _ := r.unready(id, len(fed))
+		for _, position := range unfed {
+			fed[position]--
+		}
+	}
+	return fed
+}
+
 // seats notes the unready newcomers that would make a committee worse: one from
 // outside the table that displaces a working member, or any who would leave it degraded.
 // A member is unready if it cannot judge a tenth of the lines that the committee can now.
@@ -158,9 +176,9 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	}
 	before := r.current.Committees[c].Members
 	judged := make([]bool, len(committee.Lines))
-	total := 0
+	total, fed := 0, r.fedMembers(committee)
 	for position, line := range committee.Lines {
-		if was, _, had := r.current.Position(line); had && was == c && !r.dark(line) {
+		if was, _, had := r.current.Position(line); had && was == c && (!r.dark(line) || 2*fed[position] > len(committee.Members)) {
 			judged[position] = true
 			total++
 		}

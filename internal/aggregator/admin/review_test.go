@@ -215,6 +215,12 @@ func TestAMomentsBlindnessEndsNoWarmUp(t *testing.T) {
 				&state.AppendRecord{Window: window, NowMS: head.Schedule.Close(window).UnixMilli()})
 			head = d.store.Head()
 			heard := append(answers(head, func(id, _ uint32) bool { return id >= 14 }), Readiness{Collector: 0})
+			if name == "a seat" {
+				if !reviewStaged(head, placement.Constraints{}, heard).mustWait(head) {
+					t.Fatalf("after %d blind windows, a newcomer need not have the samples that the others have", blindFor)
+				}
+				heard = append(answers(head, func(_, _ uint32) bool { return true }), Readiness{Collector: 0})
+			}
 			if got, want := reviewStaged(head, placement.Constraints{}, heard).mustWait(head), blindFor < state.RecoveryWindows; got != want {
 				t.Fatalf("%s: after %d blind windows, it waits for collectors without samples: %v", name, blindFor, got)
 			}
