@@ -215,7 +215,7 @@ func (c *Collector) stillDeparted(line int, d *doubt) bool {
 	own := c.detector.Baselines(line)
 	return slices.ContainsFunc(d.expected, func(b wire.Baseline) bool {
 		level, ok := levelOf(own, b.Metric)
-		if d.earlier {
+		if d.earlier && !b.Alerting { // A reserve does not say where a fault is.
 			b.Now = level.Now
 		}
 		return ok && sameUnits(level, fromWire(b)) && departed(b, level.Bad) && nearerTheFault(level.Now, b)

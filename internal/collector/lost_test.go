@@ -228,3 +228,13 @@ func TestASuccessorHoldsNoProbersCounterToItsReserve(t *testing.T) {
 		})
 	}
 }
+
+// The hand-over was early, so it comes with the reserve. The line has drifted a little during its fault.
+func TestARepairNearAnAlertingBaselineCountsBesideAReserveToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.2}
+		b.tell(troubleOf(l3, l3))
+		b.answering(wire.Expected{Complete: true, Early: true, Earlier: true, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 20.5, Now: 8.5, Noise: 0.0001, Alerting: true}}})
+		wantStory(t, b.feedLevels(trialWindows+10, healthy, healthy), 3, `\?{30,36}\.+`)
+	})
+}
