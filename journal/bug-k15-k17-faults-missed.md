@@ -41,3 +41,21 @@ These are one run each, with the default seeds.
 | Windows that alarmed after a repair, and those that were overdue | 27,182, 2,524 | 27,194, 2,523 |
 
 The trial has one more healthy window at 1e-5. The drills' healthy windows are as before.
+
+## Beside 4fb5333, after the fixes for caches, bursts and small steps
+
+These are one run each, with the default seeds.
+
+| | 4fb5333 | 63919c3 | now |
+| --- | --- | --- | --- |
+| `lab/trial`: cases that fail, of 2,510 | 827 | 745 | 745 |
+| Those that are invalid, and those that alarm after a repair | 51, 33 | 0, 21 | 0, 25 |
+| Healthy windows at 1e-7, and at 1e-9 | 12,305, 12,073 | 1, 0 | 1, 0 |
+| Faults that are clear by their fourth window, at ten samples a window | 92.7% | 96.1% | 96.1% |
+| The same, at one | 81.7% | 84.0% | 83.8% |
+| `drills --all`: faults found in time, of 18,900 | 17,960 | 17,941 | 17,941 |
+| Later windows that held | 415,679 | 428,685 | 428,685 |
+| Windows that alarmed after a repair, and those that were overdue | 30,584, 4,135 | 27,194, 2,523 | 27,199, 2,523 |
+| Healthy windows at 1e-7, and at 1e-9 | 15, 6 | 0, 0 | 0, 0 |
+
+The drills find 19 fewer faults in time than 4fb5333. `born-flapping` has 226 fewer: its outages in a new collector's first minute are blind, which is [what ended the false alerts](bug-k13-new-collector-bursts.md). The other drills have 207 more.
