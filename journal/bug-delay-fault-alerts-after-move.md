@@ -21,3 +21,5 @@ If the old collectors differed on a delay, its reserve now keeps their median, f
 **What failed on the way.** A fault that had ended unseen was recognised only if the move was under half its size. The tester of this fix found that. It now is unless the line is still at its old faulty level.
 
 **What is left.** A move of about the fault's own size looks like a fault that all lines share, so the line goes on alerting if it was repaired unseen. The other lines are the only measure of the new place. So this does nothing for a line that alone is further away, which is a known issue.
+
+Which baselines are borrowed is not saved, so a restart before the move of one leaves it where it was. That was seen late, and no fix was tried.

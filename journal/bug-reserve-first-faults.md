@@ -31,3 +31,5 @@ Adopting the reserve did not by itself find a flapping fault: a young test takes
 The heir could drop a delay that does not fit, and leave a second fault to the old committee's next answer. But that takes up to 96 windows, and never comes if the committee is dead. It would trade a false alert for a lost fault.
 
 **A bound that was raised.** Three tests allow 24 blind windows, and once allowed 14. In traces, the reserve always came in the fourth window. The young test then needed 8 to 13 samples to call the fault clear, by their noise. The most in 22 runs was 16 windows.
+
+A line that dies while its dead committee is replaced is blind, since only the successors may lack a route to it: `TestKnownIssueALineThatDiesWithItsCommitteeIsOnlyBlind`. Its samples are the same in both cases.
