@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -112,6 +113,24 @@ func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 	alerts := alertsOnCommonBursts(t, 50)
 	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
+}
+
+// Lines that are faulty, and have yet to alert, look like healthy lines with bursts.
+func TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts(t *testing.T) {
+	worst := 0
+	for seed := range uint64(6) {
+		b := newProbes(t, 120)
+		b.random = rand.New(rand.NewPCG(seed, 3))
+		s := every(5, func(line, second int) float64 {
+			if line%20 == 1 && second/10 < 3+line%29 {
+				return 1 - b.chance(0.3, 1)
+			}
+			return 1
+		})
+		b.alertsOf(34, s)
+		worst = max(worst, b.healthyOf(60, with(every(5, constant(0)), s)))
+	}
+	knownbug.Shows(t, worst > 10, "a line that dies five minutes later is healthy for up to %d windows", worst)
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
