@@ -19,8 +19,8 @@ A wait from 50 lines was tried, and undone. In `TestCrashesHideNoFaultAndBlindNo
 The likely cause is that real faults during the wait were learnt as usual bursts. So it is still open under 100 lines. The false alerts are a collector's first long bursts, and nine lost probes are also all that a dead line has shown by then.
 Ten lines need about seven minutes to show their bursts. Such lines are not healthy by the stated law, and stating `burst` makes them so.
 
-Larger collectors have that weakness too. With 120 lines, a poll in 5 s, and six lines that lost 30% at first, a line that died five minutes later read as healthy for up to 27 windows. With `burst` stated, which ends the wait, it was 1.
-With 1,000 lines and a poll in 10 s it was 16 either way, for the usual 3. No fix has been tried: `TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts`.
+Larger collectors have that weakness too. With 120 lines, a poll in 5 s, and six lines that lost 30% at first, a line that died five minutes later read as healthy for up to 27 windows. Loss that would have alerted but for the wait now teaches nothing, which makes it 1: `TestLossThatIsWithheldTeachesNoBursts`.
+With 1,000 lines and a poll in 10 s it is 16, for the usual 3, with or without the wait. Those lines have yet to alert when their bursts are learnt. That is still open, and no fix has been tried: `TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts`.
 
 **Test.** `TestANewCollectorWithholdsLossUntilItKnowsTheUsualBursts`, `TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault`.
 

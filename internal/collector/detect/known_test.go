@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -117,19 +116,7 @@ func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 
 // Lines that are faulty, and have yet to alert, look like healthy lines with bursts.
 func TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts(t *testing.T) {
-	worst := 0
-	for seed := range uint64(6) {
-		b := newProbes(t, 120)
-		b.random = rand.New(rand.NewPCG(seed, 3))
-		s := every(5, func(line, second int) float64 {
-			if line%20 == 1 && second/10 < 3+line%29 {
-				return 1 - b.chance(0.3, 1)
-			}
-			return 1
-		})
-		b.alertsOf(34, s)
-		worst = max(worst, b.healthyOf(60, with(every(5, constant(0)), s)))
-	}
+	worst := healthyAfterEarlyLoss(t, 1000, 10)
 	knownbug.Shows(t, worst > 10, "a line that dies five minutes later is healthy for up to %d windows", worst)
 }
 

@@ -372,3 +372,26 @@ func alertsOnCommonBursts(t *testing.T, lines int) (alerts int) {
 	}
 	return alerts
 }
+
+// healthyAfterEarlyLoss returns the most windows for which a dead line reads as healthy, after a twentieth of a new collector's lines lost 30%.
+func healthyAfterEarlyLoss(t *testing.T, lines, poll int) (worst int) {
+	for seed := range uint64(6) {
+		b := newProbes(t, lines)
+		b.random = rand.New(rand.NewPCG(seed, 3))
+		s := every(poll, func(line, second int) float64 {
+			if line%20 == 1 && second/10 < 3+line%29 {
+				return 1 - b.chance(0.3, 1)
+			}
+			return 1
+		})
+		b.alertsOf(34, s)
+		worst = max(worst, b.healthyOf(60, with(every(poll, constant(0)), s)))
+	}
+	return worst
+}
+
+func TestLossThatIsWithheldTeachesNoBursts(t *testing.T) {
+	if worst := healthyAfterEarlyLoss(t, 120, 5); worst > 1 {
+		t.Errorf("a dead line is healthy for %d windows", worst)
+	}
+}

@@ -152,6 +152,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	} else if p > suspectAt || tests == 0 && s.habitual(m) {
 		s.HeldSince = 0
 	}
+	if c := &s.Counts[limit]; p <= alertAt && !alerting { // It is withheld, but may be a fault, so it teaches no bursts.
+		c.History.Fresh, c.History.Spoilt = tally{Samples: c.History.Fresh.Samples}, c.Run > 0
+	}
 	for check := range s.Counts {
 		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
 			c.History.advance(alerting || check != limit && s.Fault.Probation > 0, c.Run > 0)
