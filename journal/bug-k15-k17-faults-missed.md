@@ -53,9 +53,10 @@ These are one run each, with the default seeds.
 | Healthy windows at 1e-7, and at 1e-9 | 12,305, 12,073 | 1, 0 | 1, 0 |
 | Faults that are clear by their fourth window, at ten samples a window | 92.7% | 96.1% | 96.1% |
 | The same, at one | 81.7% | 84.0% | 83.8% |
-| `drills --all`: faults found in time, of 18,900 | 17,960 | 17,941 | 17,941 |
+| `drills --all`: faults found in time, of 18,900 | 17,960 | 17,941 | 18,039 |
 | Later windows that held | 415,679 | 428,685 | 428,685 |
-| Windows that alarmed after a repair, and those that were overdue | 30,584, 4,135 | 27,194, 2,523 | 27,199, 2,523 |
-| Healthy windows at 1e-7, and at 1e-9 | 15, 6 | 0, 0 | 0, 0 |
+| Windows that alarmed after a repair, and those that were overdue | 30,584, 4,135 | 27,194, 2,523 | 27,287, 2,523 |
+| Healthy windows at 1e-7, and at 1e-9 | 15, 6 | 0, 0 | 1, 0 |
 
-The drills find 19 fewer faults in time than 4fb5333. `born-flapping` has 226 fewer: its outages in a new collector's first minute are blind, which is [what ended the false alerts](bug-k13-new-collector-bursts.md). The other drills have 207 more.
+`born-flapping` still has 128 fewer faults in time than with 4fb5333: its outages in a new collector's first minute are blind, which is [what ended the false alerts](bug-k13-new-collector-bursts.md). The other drills have 207 more.
+The one window at 1e-7 is in `harmless-long-bursts`, and came when withheld loss stopped teaching bursts.
