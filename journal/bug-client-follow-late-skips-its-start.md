@@ -11,3 +11,6 @@ Found by the tester of the clients.
 **Test.** `TestAnOutageAtAFollowersStartSkipsNoWindow`.
 
 **Cost.** None.
+
+**The tester's script** needs a changed copy. It stages a late report three windows after the cluster's start, when a set now waits for collectors that are still coming back.
+With `now_window() + 9` in place of `+ 3`, it shows the bug on 4fb5333 and passes on the fix.
