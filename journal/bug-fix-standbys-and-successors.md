@@ -9,7 +9,7 @@ Found by the tester of those fixes.
 | A dead line's job was renamed with a long overlap. It stopped alerting, and was blind for good. A regression. | The new job became a series that had never worked. | A like series stays a standby during a fault. | `TestADeadLinesJobMayBeRenamedWithALongOverlap` |
 | One of two pollers under an unknown label stopped just before a repair, and the line was blind for good. A regression. | The other had to be alerting eight polls later. | It is enough that it was when the first stopped. | `TestAReplicaUnderAnUnknownLabelMayStopJustBeforeARepair` |
 | A standby past the tolerance took over, and healthy lines alerted. A regression. | One lucky sample admitted it. | Its mean must be within half the tolerance. | `TestOneLuckySampleAdmitsNoStandby` |
-| An interface took the baseline of one with another name. | Its name only made that less likely. | It never does. | `TestAnInterfaceOfAnotherNameNeverTakesOver` |
+| An interface took the baseline of one with another name. | Its name only made that less likely. | It never does, on a line with several. | `TestAnInterfaceOfAnotherNameNeverTakesOver` |
 | With one Telegraf at a poll a second, some lines with 30% loss read as healthy. | A timeout shared its stamp with the next poll, and so passed for another series. | A probe's results are always one series, and its timeouts count a millisecond later. | `TestATimeoutThatSharesItsStampWithTheNextPollCounts` |
 | With a standby of other totals, a renumbered interface was blind for good. | Only a series of the same `ifIndex` could be admitted. | Its name is enough. | `TestAContestedCounterMayBeRenumbered` |
 | A line that had alerted for a result code of 0 was blind after the upgrade. | Its alert was kept as one for loss. | If its last code was 0, it starts afresh. | `TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade` |
@@ -17,4 +17,4 @@ Found by the tester of those fixes.
 
 **Still open.** A second server that was already dead at an upgrade reads as unused. So do the samples of one that never existed, and alerting on those would page for every spare port: `TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused`.
 
-**Cost.** An interface that is renamed warms up again. If it was alerting under its old name, its line is blind after the repair until it is accepted.
+**Cost.** One of several interfaces that is renamed warms up again. If it was alerting under its old name, its line is blind after the repair until it is accepted.

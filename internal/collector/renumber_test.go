@@ -150,3 +150,21 @@ func TestInterfacesWhoseNamesComeAndGoAreStillTested(t *testing.T) {
 		b.wantRows(5, 5, 0, link(1, "dsl0", 1), link(21, "ppp19", 2))
 	})
 }
+
+func TestALinesOnlyInterfaceMayBeRenamedDuringAFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, link(1, "ppp0", 1))
+		b.wantRows(5, 5, 0, link(1, "ppp0", 2))
+		b.wantRows(5, 5, 0, link(1, "ppp1", 2))
+		b.wantRows(5, 0, 0, link(1, "ppp1", 1))
+	})
+}
+
+func TestAConstantLabelNamedStatusHidesNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, "if,status=active ifOperStatus=1")
+		b.wantRows(5, 5, 0, "if,status=active ifOperStatus=2")
+	})
+}

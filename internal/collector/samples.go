@@ -74,6 +74,8 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	} else if first := &c.sources.of(metric).inUse[line]; first.yields(sample) && !c.detector.Selected(line, metric) {
 		*first, right = source{saved: first.saved}, inUse
 		c.detector.DropWaiting(line, metric)
+	} else if !first.contested() && s.Part != first.Part && renumbered(s.Labels, first.Labels) {
+		right = named
 	}
 	if s.Value == 0 && (right != inUse || c.detector.Ranked(metric)) {
 		c.detector.NoteZero(line, metric, t)

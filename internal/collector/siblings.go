@@ -91,7 +91,7 @@ func (c *Collector) placeStray(sample seriesSample, line int, metric detect.Metr
 			return sibling.ID, named
 		}
 		gone := len(lastingNames(sibling.Selector)) > 0 && s.Part != 0 && slices.ContainsFunc(siblings, func(other detect.Sibling) bool { return c.sources.of(other.ID).inUse[line].outlived(s) })
-		foreign := feed.Foreign(sample.Labels, strings.Trim(sibling.Selector, "{}"))
+		foreign := feed.Foreign(sample.Labels, strings.Trim(sibling.Selector, "{}"), true)
 		gone = gone || foreign
 		score := 0
 		for _, sign := range []bool{s.Part == sample.Part && s.Part != 0, !gone, !foreign && s.heard != 0 && s.like(sample), s.overdue(uptime)} {

@@ -201,7 +201,7 @@ func (m *metricSources) hold(line int, id detect.MetricID, sample seriesSample, 
 	}
 	s, r := &m.inUse[line], &m.held[line]
 	like := s.like(sample)
-	foreign := sample.Part != s.Part && feed.Foreign(sample.Labels, s.Labels) // Then it is no successor.
+	foreign := sample.Part != s.Part && feed.Foreign(sample.Labels, s.Labels, sample.Slot.Stray) // Then it is no successor.
 	if foreign && s.overdue(uptime) {
 		s.compare(sample, id, false)
 		return ambiguous, true

@@ -28,6 +28,8 @@ const (
 	// tolerated. An improvement waits up to patience, so that its end does not look like a fault.
 	settleAfter = 3
 	patience    = 360
+	// A level lies between two if a series goes from zero to betweenTimes as much. The poll after a stale one has only twice.
+	betweenTimes = 5
 	// meanToSigma turns a Gaussian's mean distance from its centre into its standard deviation.
 	meanToSigma = 1.2533
 )
@@ -100,7 +102,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	}
 	improved, usual, far := m.improves(move), y.usual, math.Abs(move) > y.far
 	b.Idle = m.config.Bad != High && (b.Last == 0 || b.Idle && far)
-	b.Between = b.Idle && (b.Between || far && move > 0)
+	b.Between = b.Idle && (b.Between || far && b.Last > betweenTimes*b.Level)
 	tolerated = tolerated && !(improved && math.Abs(move) > max(m.tolerance(b.Last), y.far)) // Its end would not be.
 	if lead := b.Level - b.Anchor; y.leash > 0 && math.Abs(lead) > y.leash && lead*move > 0 && !improved {
 		b.pullAnchor(elapsed)

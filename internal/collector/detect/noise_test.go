@@ -214,3 +214,17 @@ func TestTrafficThatGoesOnAndOffStopsAlerting(t *testing.T) {
 		}
 	}
 }
+
+func TestTrafficThatStopsJustAfterAStalePollAlerts(t *testing.T) {
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric, b.alert = "ifHCInOctets", alertAt
+	s := polled(running(func(line, _ int) float64 {
+		return math.Round((1e6 + 3e4*b.random.NormFloat64()) * (1 + (times-1)*oneIf(line == 0)))
+	}))
+	b.quiet(68, s)
+	for _, times = range []float64{0, 2} {
+		b.next(s)
+	}
+	times = 0
+	b.within(30, s)
+}

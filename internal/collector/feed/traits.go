@@ -52,7 +52,8 @@ func Lasting(labels []string) []string {
 }
 
 // Foreign reports whether two series' labels name different directions or interfaces. A direction may be spelt short.
-func Foreign(a, b string) bool {
+// Several says that the line has several interfaces. Its only one may have been renamed.
+func Foreign(a, b string, several bool) bool {
 	valueOf := func(labels string, names ...string) string {
 		for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
 			if name, value, _ := strings.Cut(pair, "="); slices.Contains(names, name) {
@@ -61,7 +62,7 @@ func Foreign(a, b string) bool {
 		}
 		return ""
 	}
-	if first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...); first != second && first != "" && second != "" {
+	if first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...); several && first != second && first != "" && second != "" {
 		return true
 	}
 	first, second := valueOf(a, "way", "dir", "direction"), valueOf(b, "way", "dir", "direction")
@@ -76,7 +77,7 @@ func NamesOtherState(metric, labels string) bool {
 	for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
 		name, value, _ := strings.Cut(pair, "=")
 		if (strings.HasSuffix(name, "state") || strings.HasSuffix(name, "status")) && strings.HasSuffix(strings.ToLower(metric), name) {
-			return value != "up" && value != "1"
+			return slices.Contains([]string{"down", "testing", "unknown", "dormant", "notpresent", "lowerlayerdown"}, value)
 		}
 	}
 	return false
