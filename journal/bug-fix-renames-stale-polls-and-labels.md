@@ -9,3 +9,6 @@ Found by the last tester of those fixes.
 | With a label such as `status=active`, a dead link never alerted. | Any value but `up` was taken for another state. | Only the standard states are. | `TestAConstantLabelNamedStatusHidesNoLink` |
 
 **Cost.** A set of states with other names, such as `connected`, is tested series by series again.
+
+**Still open.** One line of the tester's script has a stale poll in every ten, and then falls to a tenth. It reads healthy, as it did before these fixes.
+No fix was tried: `TestKnownIssueAFallOfTrafficAmidStalePollsReadsHealthy`.

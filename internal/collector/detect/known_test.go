@@ -168,3 +168,20 @@ func TestKnownIssueSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 		knownbug.Shows(t, p > clearAt, "%s gives p = %g in its first window", name, p)
 	}
 }
+
+// Each stale poll gives a rate of 0, and the next twice the usual one.
+func TestKnownIssueAFallOfTrafficAmidStalePollsReadsHealthy(t *testing.T) {
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric = "ifHCInOctets"
+	s := polled(running(func(line, _ int) float64 {
+		return math.Round((1e6 + 3e4*b.random.NormFloat64()) * (1 + (times-1)*oneIf(line == 0)))
+	}))
+	for range 7 {
+		for _, times = range []float64{1, 1, 1, 1, 1, 1, 1, 1, 0, 2} {
+			b.next(s)
+		}
+	}
+	times = 0.1
+	healthy := b.healthyOf(70, s)
+	knownbug.Shows(t, healthy > 10, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
+}
