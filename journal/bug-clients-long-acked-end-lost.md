@@ -10,6 +10,6 @@
 
 **Test.** `TestALongAcknowledgedAlertFiresOnceMoreThoughAlertmanagerIsAwayAtItsEnd`.
 
-**Limit.** If the leader changes and Alertmanager restarts, both within one `group_interval` of the end, the end can still go untold. Nothing records whether that last page went out.
+**A change of leader** during that wait is in [its own entry](bug-last-page-forgotten-at-failover.md).
 
 **Cost.** One more request to Alertmanager with each bulletin that has an end.

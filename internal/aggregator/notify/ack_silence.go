@@ -50,8 +50,11 @@ func (l labels) matchers() []matcher {
 
 func (h ackSilence) lifted() bool { return h.Status.State == "expired" }
 
-// covers reports whether the silence was made for an alert. No matcher for a label stands for an empty one.
-func (h ackSilence) covers(a alert) bool {
+// covers reports whether the silence was made for an alert's acknowledgement.
+func (h ackSilence) covers(a alert) bool { return h.names(a) && !h.receipt() }
+
+// names reports whether the silence has an alert's matchers. No matcher for a label stands for an empty one.
+func (h ackSilence) names(a alert) bool {
 	return !slices.ContainsFunc(a.Labels.matchers(), func(want matcher) bool {
 		at := slices.IndexFunc(h.Matchers, func(m matcher) bool { return m.Name == want.Name })
 		return at < 0 && want.Value != "" || at >= 0 && h.Matchers[at] != want

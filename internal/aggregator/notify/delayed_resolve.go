@@ -15,6 +15,12 @@ import (
 // alert's resolve is delayed: its silence is lifted, it fires until Alertmanager
 // has notified once more, and then it ends. An outage's is not: the next outage has
 // the same labels, and one that began meanwhile would get no page of its own.
+//
+// A restart of Alertmanager starts the wait again, unless it was over. So that any leader can
+// tell, its end leaves a receipt there: a silence that matches no alert, and is lifted at once.
+var receiptMatcher = matcher{Name: "quorvet_receipt", Value: "last_page"}
+
+func (h ackSilence) receipt() bool { return slices.Contains(h.Matchers, receiptMatcher) }
 
 const (
 	// Alertmanager's defaults.
@@ -59,26 +65,30 @@ func (r route) leadingTo(a shownAlert) (routes []route) {
 	return routes
 }
 
-// wait returns how much longer an alert must fire, for a page to follow a silence
-// under which the last may have been forgotten. No such page went out before since.
-func (r route) wait(a shownAlert, silences []ackSilence, since, now time.Time) (wait time.Duration) {
+// lastFlush returns when a page will have followed each silence under which an alert's last may have
+// been forgotten, or zero if none is owed. No such page went out before Alertmanager started.
+func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.Time) (over time.Time) {
 	for _, h := range silences {
-		if !h.covers(a.alert) {
-			continue
-		}
 		lifted := now
 		if h.lifted() {
 			lifted = h.EndsAt
+		}
+		settles := func(later ackSilence) bool {
+			return later.receipt() && later.names(a.alert) && later.StartsAt.After(lifted)
+		}
+		if !h.covers(a.alert) || slices.ContainsFunc(silences, settles) {
+			continue
 		}
 		for _, taken := range r.leadingTo(a) {
 			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
 			flush := time.Duration(taken.Group)
 			if lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
-				wait = max(wait, max(lifted.Sub(now), since.Sub(now))+flush+min(flush, slack))
+				wait := flush + min(flush, slack)
+				over = slices.MaxFunc([]time.Time{over, lifted.Add(wait), started.Add(wait)}, time.Time.Compare)
 			}
 		}
 	}
-	return wait
+	return over
 }
 
 // delayResolves puts off, in place, the ends that would reach no pager yet. It returns
@@ -93,20 +103,22 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	}
 	routing, err := r.status.routing()
 	r.note(ctx, "reading its intervals", err)
-	receivers, delayed := map[labels][]named{}, map[labels]bool{}
+	receivers := map[labels][]named{}
 	for _, a := range shown {
 		receivers[a.Labels] = a.Receivers
 	}
 	for i, end := range ends {
-		var since time.Time
-		if r.delayed[end.Labels] { // A restart may have cut its wait short.
-			since = r.status.Started
-		}
-		wait := routing.wait(shownAlert{alert: end, Receivers: receivers[end.Labels]}, silences, since, now)
-		if wait > 0 && end.Labels.Name != outageName {
-			ends[i].EndsAt, due, delayed[end.Labels] = now.Add(lifetime), min(wait, cmp.Or(due, wait)), true
+		over := routing.lastFlush(shownAlert{alert: end, Receivers: receivers[end.Labels]}, silences, r.status.Started, now)
+		switch wait := over.Sub(now); {
+		case over.IsZero() || end.Labels.Name == outageName:
+		case wait > 0:
+			ends[i].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
+		default:
+			r.note(ctx, "recording a last page", r.post(ctx, "silences", ackSilence{
+				Matchers: append(end.Labels.matchers(), receiptMatcher), StartsAt: now, EndsAt: now.Add(resend + slack), CreatedBy: ackAuthor,
+				Comment: "This silences nothing. It records that the incident's end no longer waits for a page.",
+			}))
 		}
 	}
-	r.delayed = delayed
 	return due
 }

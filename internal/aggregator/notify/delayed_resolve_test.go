@@ -73,3 +73,29 @@ func TestALongAcknowledgedAlertFiresOnceMoreThoughAlertmanagerIsAwayAtItsEnd(t *
 		})
 	}
 }
+
+func TestANewLeaderFiresOnceMoreIfAlertmanagerMissedTheLastFlush(t *testing.T) {
+	longAcknowledged(t, false, func(m *manager, failOver func()) {
+		m.answer(http.StatusServiceUnavailable)
+		failOver()
+		time.Sleep(10 * time.Minute)
+		m.restart()
+		m.answer(0)
+		time.Sleep(5 * time.Minute)
+		m.expect(t, []string{critical}, critical, critical)
+		time.Sleep(90 * time.Second)
+		m.expect(t, nil, critical, critical)
+		m.expectSilences(t)
+	})
+}
+
+func TestANewLeaderDoesNotFireAgainWhatHasHadItsLastFlush(t *testing.T) {
+	longAcknowledged(t, false, func(m *manager, failOver func()) {
+		time.Sleep(7 * time.Minute)
+		m.restart()
+		failOver()
+		time.Sleep(time.Minute)
+		m.expect(t, nil, critical)
+		m.expectEnds(t, critical)
+	})
+}

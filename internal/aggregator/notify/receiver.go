@@ -41,7 +41,6 @@ type receiver struct {
 	status     status             // as last heard
 	receivers  map[labels][]named // of the alerts that it has listed, until it is told of their end
 	told       map[labels]bool    // the ends that it has taken since it started
-	delayed    map[labels]bool    // the ends that are put off
 	caughtUp   bool               // it has taken every bulletin since it was last told of old ends
 	silencing  chan struct{}      // is closed once the last making of silences is over
 	jobs       sync.WaitGroup
