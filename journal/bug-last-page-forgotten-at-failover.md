@@ -10,6 +10,8 @@
 
 **Tests.** `TestANewLeaderFiresOnceMoreIfAlertmanagerMissedTheLastFlush` failed before. `TestANewLeaderDoesNotFireAgainWhatHasHadItsLastFlush` holds the other side.
 
+**What failed on the way.** The first version left a receipt although the request for the start time had just failed. One run in fifteen of its own test showed that, and `TestARestartOfAlertmanagerThatIsSeenLateStillGetsItsLastFlush` now always does.
+
 **What was ruled out.** Firing again after every restart needs no record, but pages for incidents that ended hours ago.
 
 **Cost.** One more expired silence for each such incident. An end that an older version told has no receipt: if Alertmanager restarts within four hours of it, the alert fires once more, and resolves.

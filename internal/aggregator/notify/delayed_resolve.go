@@ -113,7 +113,7 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 		case over.IsZero() || end.Labels.Name == outageName:
 		case wait > 0:
 			ends[i].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
-		default:
+		case r.troubles.of(readingStatus) == "": // Or it may have restarted unseen.
 			r.note(ctx, "recording a last page", r.post(ctx, "silences", ackSilence{
 				Matchers: append(end.Labels.matchers(), receiptMatcher), StartsAt: now, EndsAt: now.Add(resend + slack), CreatedBy: ackAuthor,
 				Comment: "This silences nothing. It records that the incident's end no longer waits for a page.",

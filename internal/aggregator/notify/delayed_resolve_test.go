@@ -99,3 +99,16 @@ func TestANewLeaderDoesNotFireAgainWhatHasHadItsLastFlush(t *testing.T) {
 		m.expectEnds(t, critical)
 	})
 }
+
+func TestARestartOfAlertmanagerThatIsSeenLateStillGetsItsLastFlush(t *testing.T) {
+	longAcknowledged(t, false, func(m *manager, _ func()) {
+		m.answer(http.StatusServiceUnavailable)
+		time.Sleep(10 * time.Minute)
+		m.restart()
+		m.with(func() { m.status, m.noStatus = 0, true })
+		time.Sleep(5 * time.Second)
+		m.with(func() { m.noStatus = false })
+		time.Sleep(5 * time.Minute)
+		m.expect(t, []string{critical}, critical, critical)
+	})
+}

@@ -47,6 +47,7 @@ type manager struct {
 	status      int  // 0 takes alerts, and -1 never answers
 	postOnly    bool // as behind a proxy that allows nothing else
 	noDelete    bool
+	noStatus    bool
 	oneReceiver bool // and not one for each severity
 	alerts      map[string]alert
 	silences    []ackSilence
@@ -102,6 +103,8 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 			h.StartsAt = time.Now()
 			m.silences = append(m.silences, h)
 		}
+	case call == "GET status" && m.noStatus:
+		return http.StatusServiceUnavailable
 	case call == "GET status":
 		err = json.NewEncoder(w).Encode(map[string]time.Time{"uptime": m.started})
 	default:

@@ -49,7 +49,10 @@ type receiver struct {
 	troubles   troubles
 }
 
-const delivering = "delivering alerts"
+const (
+	delivering    = "delivering alerts"
+	readingStatus = "reading its status"
+)
 
 // works reports whether the last bulletin, if any, was taken.
 func (r *receiver) works() bool { return r.troubles.of(delivering) == "" }

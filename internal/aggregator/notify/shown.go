@@ -84,7 +84,7 @@ func (r *receiver) remember(b bulletin, shown []shownAlert) {
 func (r *receiver) askStatus(ctx context.Context) {
 	var now status
 	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &now)
-	if r.note(ctx, "reading its status", err); err != nil {
+	if r.note(ctx, readingStatus, err); err != nil {
 		return
 	}
 	if !now.Started.Equal(r.status.Started) {
