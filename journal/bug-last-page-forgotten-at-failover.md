@@ -14,4 +14,4 @@
 
 **What was ruled out.** Firing again after every restart needs no record, but pages for incidents that ended hours ago.
 
-**Cost.** One more expired silence for each such incident. An end that an older version told has no receipt: if Alertmanager restarts within four hours of it, the alert fires once more, and resolves.
+**Cost.** One more expired silence for each acknowledged incident. An end that an older version told has no receipt: if Alertmanager restarts within four hours of it, the alert can fire once more, and resolve.

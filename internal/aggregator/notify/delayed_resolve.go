@@ -16,8 +16,8 @@ import (
 // has notified once more, and then it ends. An outage's is not: the next outage has
 // the same labels, and one that began meanwhile would get no page of its own.
 //
-// A restart of Alertmanager starts the wait again, unless it was over. So that any leader can
-// tell, its end leaves a receipt there: a silence that matches no alert, and is lifted at once.
+// A restart of Alertmanager starts the wait again, unless the end has gone out. So that any leader can tell,
+// each acknowledged alert's end leaves a receipt there: a silence that matches no alert, and is lifted at once.
 var receiptMatcher = matcher{Name: "quorvet_receipt", Value: "last_page"}
 
 func (h ackSilence) receipt() bool { return slices.Contains(h.Matchers, receiptMatcher) }
@@ -65,19 +65,22 @@ func (r route) leadingTo(a shownAlert) (routes []route) {
 	return routes
 }
 
-// lastFlush returns when a page will have followed each silence under which an alert's last may have
-// been forgotten, or zero if none is owed. No such page went out before Alertmanager started.
+// unsettled returns the silences of an alert's acknowledgements that no receipt has followed.
+func unsettled(a alert, silences []ackSilence) []ackSilence {
+	return slices.DeleteFunc(slices.Clone(silences), func(h ackSilence) bool {
+		return !h.covers(a) || slices.ContainsFunc(silences, func(later ackSilence) bool {
+			return later.receipt() && later.names(a) && !later.StartsAt.Before(h.StartsAt)
+		})
+	})
+}
+
+// lastFlush returns when a page will have followed each of an alert's silences under which its last may
+// have been forgotten, or zero if none is owed. No such page went out before Alertmanager started.
 func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.Time) (over time.Time) {
 	for _, h := range silences {
 		lifted := now
 		if h.lifted() {
 			lifted = h.EndsAt
-		}
-		settles := func(later ackSilence) bool {
-			return later.receipt() && later.names(a.alert) && later.StartsAt.After(lifted)
-		}
-		if !h.covers(a.alert) || slices.ContainsFunc(silences, settles) {
-			continue
 		}
 		for _, taken := range r.leadingTo(a) {
 			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
@@ -93,7 +96,7 @@ func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.
 
 // delayResolves puts off, in place, the ends that would reach no pager yet. It returns
 // how soon the first of them is due, or 0. What it cannot find out, it ends.
-func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []shownAlert, now time.Time) (due time.Duration) {
+func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []shownAlert, listed bool, now time.Time) (due time.Duration) {
 	if len(ends) == 0 || r.cannotLift {
 		return 0
 	}
@@ -108,9 +111,14 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 		receivers[a.Labels] = a.Receivers
 	}
 	for i, end := range ends {
-		over := routing.lastFlush(shownAlert{alert: end, Receivers: receivers[end.Labels]}, silences, r.status.Started, now)
+		acks := unsettled(end, silences)
+		routes, firing := receivers[end.Labels]
+		if listed && !firing { // It would be shown still, had it not ended, unless Alertmanager has restarted.
+			acks = slices.DeleteFunc(acks, func(h ackSilence) bool { return h.lifted() && r.status.Started.Before(h.EndsAt) })
+		}
+		over := routing.lastFlush(shownAlert{alert: end, Receivers: routes}, acks, r.status.Started, now)
 		switch wait := over.Sub(now); {
-		case over.IsZero() || end.Labels.Name == outageName:
+		case len(acks) == 0 || end.Labels.Name == outageName:
 		case wait > 0:
 			ends[i].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))
 		case r.troubles.of(readingStatus) == "": // Or it may have restarted unseen.

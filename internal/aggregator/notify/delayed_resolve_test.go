@@ -112,3 +112,32 @@ func TestARestartOfAlertmanagerThatIsSeenLateStillGetsItsLastFlush(t *testing.T)
 		m.expect(t, []string{critical}, critical, critical)
 	})
 }
+
+func TestAnAlertThatHasEndedDoesNotFireAgainForAStrangersRoute(t *testing.T) {
+	for name, then := range map[string]func(*manager){
+		"running on":       func(*manager) {},
+		"restarted":        (*manager).restart,
+		"with no receipts": func(m *manager) { m.with(func() { m.silences = m.silences[:1] }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := incidentstest.New(t)
+				n, managers := newNotifier(t, c, "a")
+				m := managers["a"]
+				m.config = "route: {receiver: critical, routes: [{receiver: heartbeat, group_interval: 1m, repeat_interval: 1m}]}"
+				c.Lead()
+				stop := c.Go(n.Lead)
+				c.Play(1, port...)
+				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+				c.Play(3, port...)
+				c.Play(23)
+				m.expect(t, nil, critical)
+				then(m)
+				stop()
+				c.Go(n.Lead)
+				c.Play(3)
+				m.expect(t, nil, critical)
+			})
+		})
+	}
+}

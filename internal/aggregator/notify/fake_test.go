@@ -56,6 +56,7 @@ type manager struct {
 	ends        []string // every end that it was sent
 	heard       []string // those that came while no silence was in force
 	started     time.Time
+	config      string
 	delay       time.Duration // of each answer
 }
 
@@ -106,7 +107,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case call == "GET status" && m.noStatus:
 		return http.StatusServiceUnavailable
 	case call == "GET status":
-		err = json.NewEncoder(w).Encode(map[string]time.Time{"uptime": m.started})
+		err = json.NewEncoder(w).Encode(map[string]any{"uptime": m.started, "config": map[string]string{"original": m.config}})
 	default:
 		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
 			m.silences[i].EndsAt, m.silences[i].Status.State = time.Now(), "expired"

@@ -50,7 +50,7 @@ func (r *receiver) end(ctx context.Context, b bulletin) ([]alert, error) {
 	ends = append(ends, r.unlistedEnds(b, byLabels(ends), listed)...)
 	ends = slices.DeleteFunc(ends, func(a alert) bool { return watchdog && a.Labels.Name == outageName }) // All outages have the same labels.
 	ends, superseded := r.supersede(b, ends, listed)
-	r.due = r.delayResolves(ctx, ends, shown, b.now)
+	r.due = r.delayResolves(ctx, ends, shown, listed, b.now)
 	if err := r.send(ctx, slices.Concat(ends, superseded, b.stillShown(shown))); err != nil {
 		return nil, err
 	}
