@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAggregatorThatARestoreLeftOutPagesNobody`.
 
-**Cost.** None. A removed aggregator that never heard of its removal still pages until it is stopped, since that looks like being cut off.
+**Cost.** None. One that missed its removal has [its own entry](bug-removed-aggregator-pages.md).

@@ -24,6 +24,8 @@ type contact struct {
 	last atomic.Pointer[time.Time]
 	// failures counts the attempts since then.
 	failures atomic.Int32
+	// removed says that another aggregator has told this one so, since then.
+	removed atomic.Bool
 	// aloneFile is touched by an administrator to say that no majority is running elsewhere.
 	aloneFile string
 	// superseded has when each peer of an older lineage was last refused, by id.
@@ -40,6 +42,7 @@ func (c *contact) keep(ctx context.Context, barrier func(context.Context) error)
 		if barrier(attempt) == nil {
 			c.last.Store(&asked)
 			c.failures.Store(0)
+			c.removed.Store(false)
 		} else {
 			c.failures.Add(1)
 		}

@@ -31,7 +31,7 @@ func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 	notifier := &notify.Notifier{
 		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(),
 		Schedule: s.Folder.Schedule, Store: s.store, Holds: holds, Barrier: s.Barrier, Commit: s.commit, Peers: pagingPeers{s},
-		Apart: func() bool { return s.raftLog.Status().Apart }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
+		Apart: func() bool { return s.raftLog.Status().Apart || s.contact.removed.Load() }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) {
 		return paging{Paths: notifier.Paths(), Failing: notifier.Failing()}, nil

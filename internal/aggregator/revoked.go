@@ -34,16 +34,20 @@ const (
 	swapTimeout = 2 * time.Second
 	// maxSwapBytes is room for ten times the fleet.
 	maxSwapBytes = 64 << 20
+	// maxRefusedBytes is how much of a removed aggregator's request is read.
+	maxRefusedBytes = 4 << 20
 )
 
 // swapAnswer has the entries of the aggregator that was dialled. Saved says that its disk has the dialler's.
+// A dialler that was removed is told only that.
 type swapAnswer struct {
-	Held  revocations `json:"held"`
-	Saved bool        `json:"saved"`
+	Held    revocations `json:"held"`
+	Saved   bool        `json:"saved"`
+	Removed bool        `json:"removed,omitempty"`
 }
 
 func (s *Server) wireRevocations() {
-	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.watchCredentials)
+	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.askIfRemoved, s.watchCredentials)
 }
 
 // Verify implements api.Verifier.
@@ -64,11 +68,16 @@ func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(dialTimeout))
 	var theirs revocations
-	if s.isRevoked(who) || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&theirs) != nil {
+	if s.isRevoked(who) {
+		_ = json.NewEncoder(conn).Encode(swapAnswer{Removed: true})
+		_, _ = io.CopyN(io.Discard, conn, maxRefusedBytes) // To close with its request unread could lose the answer.
+		return
+	}
+	if json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&theirs) != nil {
 		return
 	}
 	saved := s.revoked.add(theirs, s.store.Head()) == nil // keepRevocations tries again, and says why it fails.
-	_ = json.NewEncoder(conn).Encode(swapAnswer{s.revoked.all(), saved})
+	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.revoked.all(), Saved: saved})
 }
 
 // swap reports whether an aggregator's disk now has what this one holds.
@@ -86,6 +95,9 @@ func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
 	var answer swapAnswer
 	if json.NewEncoder(conn).Encode(s.revoked.all()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
 		return false
+	}
+	if answer.Removed && !s.contact.removed.Swap(true) {
+		s.Logger.Warn("this aggregator was removed from the cluster: stop it, and wipe its folder", "told_by", m.ID-1)
 	}
 	_ = s.revoked.add(answer.Held, s.store.Head()) // As in serveSwap.
 	return answer.Saved
@@ -132,6 +144,19 @@ func (s *Server) offerRevocations(ctx context.Context) {
 	for pause := pulse / 20; len(s.revoked.all()) > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
 		if left = s.swapAll(ctx, left); clock.Sleep(ctx, pause) != nil {
 			return
+		}
+	}
+}
+
+// askIfRemoved swaps with the members while this aggregator is out of contact, since it may have missed its removal.
+func (s *Server) askIfRemoved(ctx context.Context) {
+	for clock.Sleep(ctx, contactEvery) == nil {
+		if !s.contact.within(stalledAfter*contactEvery) && !s.contact.removed.Load() {
+			members := s.raftLog.Status().Members
+			if len(members) == 0 {
+				members = logMembers(s.Folder)
+			}
+			s.swapAll(ctx, members)
 		}
 	}
 }
