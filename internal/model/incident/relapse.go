@@ -16,25 +16,35 @@ func keepsPace(storm *tracked, lines int, windows int64) bool {
 	return slowestReturn*int64(lines) >= int64(storm.Peak)*windows
 }
 
-// comingBack reports whether a storm has just relapsed, and is growing again.
+// comingBack reports whether a storm has just relapsed, and is growing again. Chance alone may keep it two standard deviations behind.
 func (t *Tracker) comingBack(c *tracked) bool {
-	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines, max(1, t.window-c.Since))
+	chance := int(2 * math.Sqrt(float64(c.Lines)))
+	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines+chance, max(1, t.window-c.Since))
 }
 
-// revive opens again each storm that had looked well, and has new clear faults all over it. It returns the other lines.
+// revive opens again each recovering storm that has new clear faults all over it. It returns the other lines.
+// One that has resolved is left alone: its return would page, and may prove to be only some scattered faults.
 func (t *Tracker) revive(fresh []*trace) []*trace {
 	for _, c := range t.cases {
-		if c.State != Recovering && c.State != Resolved || !c.storm() || !keepsPace(c, len(fresh), 1) {
+		if c.State != Recovering || !c.storm() || !keepsPace(c, len(fresh), 1) {
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !t.clear(line) || !c.hadAs(Fault, line.line) })
-		mayPage := c.State == Recovering || len(own) >= t.policy.PageLines
-		if mayPage && keepsPace(c, len(own), 1) && t.spreadOver(own, c) {
-			t.join(c, &cluster{site: c.Scope.site(), kind: Fault, lines: own})
+		if keepsPace(c, len(own), 1) && t.spreadOver(own, c) {
+			t.house(&cluster{site: c.Scope.site(), kind: Fault, lines: own, seeds: append([]*tracked{c}, t.forerunners(c)...)})
 			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
 		}
 	}
 	return fresh
+}
+
+// forerunners returns the incidents that a recovering storm's lines have opened, before there were enough to revive it.
+// One that has paged for a smaller place is an outage of its own.
+func (t *Tracker) forerunners(storm *tracked) []*tracked {
+	return slices.DeleteFunc(slices.Clone(t.cases), func(c *tracked) bool {
+		return c.Kind != Fault || c.State != Open || c.Since < storm.Since || c.Severity == Critical && c.Scope.site() != storm.Scope.site() ||
+			c.storm() || slices.ContainsFunc(c.ever, func(line uint32) bool { return !storm.hadAs(Fault, line) })
+	})
 }
 
 // spreadOver reports whether some of an incident's lines could be a random draw from all that it has had, by

@@ -1,0 +1,16 @@
+# A storm that was revived paged twice, or was split in two
+
+**Found by** the tester of pages. [An earlier fix](bug-wide-relapse-pages-again.md) had caused both.
+
+**How it showed.** Ten minutes after a storm resolved, 70 scattered lines failed. They paged under the storm's number, and a window later under a new one.
+And a node of 128 slowly polled lines that failed again ended up in two critical incidents.
+
+**Cause.** A resolved storm was revived by a 45th of its lines, and let go of them when no more came. A revived storm left behind the incidents that its first lines had opened,
+and stopped taking lines once chance had put it behind its pace.
+
+**Fix.** A resolved storm is no longer revived by so few. A recovering one merges the incidents that its lines opened meanwhile, and its pace allows for chance.
+
+**Tests.** `TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout`, and `TestASmallStormThatReturnsOnSlowPollsIsOneIncident`, of whose 240 draws 40 failed.
+
+**Cost.** A resolved storm that returns at slow polls pages once, but under a new number: `TestKnownIssueAResolvedWideOutageThatReturnsOnSlowPollsGetsANewNumber`.
+Its first window is the same as that of scattered faults, and the number goes out with the first page. Only a later page could keep it, and that is the worse fault.
