@@ -113,6 +113,7 @@ func TestCorruptHistoryIsRefusedAndRepaired(t *testing.T) {
 
 func TestScrubFindsWhatNobodyReads(t *testing.T) {
 	c := startWithHistory(t, 1)
+	c.nodes[1].restartNeeding(3)
 	c.nodes[1].rotHistory()
 	store := c.nodes[1].raftLog.Load().replica.Load().store
 	store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0))

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -174,7 +175,9 @@ func (r *replica) recovered() error {
 	r.machineMu.Unlock()
 	l := r.raftLog
 	l.remember(head, highestID(l.cfg.Members))
-	return l.folder.fs.RemoveAll(l.folder.path(damagedName))
+	l.aside.Lock()
+	defer l.aside.Unlock()
+	return errors.Join(l.folder.fs.RemoveAll(l.folder.path(damagedName)), l.folder.fs.RemoveAll(l.folder.path(forkedName)))
 }
 
 // answerCalls answers the calls whose outcome the status shows.
