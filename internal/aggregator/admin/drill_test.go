@@ -35,6 +35,7 @@ func TestMain(m *testing.M) {
 	dir := must.Get(os.MkdirTemp("", "quorvet-drill-"))
 	defer os.RemoveAll(dir)
 	binary = must.Get(cluster.Build(dir))
+	go stalls.watch()
 	m.Run()
 }
 
@@ -61,6 +62,7 @@ type drill struct {
 
 func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
 	t.Parallel()
+	takeCores(t)
 	return newDrillOn(t, cluster.Config{Binary: binary, Aggregators: 3}, lines, collectors, perLine)
 }
 

@@ -3,7 +3,6 @@
 package admin_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -46,11 +45,19 @@ func (s *sentReports) of(w *client.Window) []sentReport {
 	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool { return r.Window != w.Number || r.Epoch != w.Epoch || r.duty.Epoch != w.Epoch })
 }
 
+func slowest(reports []sentReport) (delay time.Duration) {
+	for _, r := range reports {
+		delay = max(delay, r.delay)
+	}
+	return delay
+}
+
 // sound checks that every window from the given one up to now was published with no blind
-// line, and with the given lines among its alerts. Only late reports excuse one that was not, and at most a tenth.
+// line, and with the given lines among its alerts. Only late reports excuse one that was not.
+// At most a tenth may be late for any other reason than that the machine held the collectors up.
 func (d *drill) sound(from int64, alerting ...string) {
 	d.Helper()
-	end, excused := d.now(), 0
+	end, excused, held := d.now(), 0, 0
 	for w, err := range d.operator.Follow(d.Context(), from) {
 		if err != nil {
 			d.Fatal(err)
@@ -63,10 +70,13 @@ func (d *drill) sound(from int64, alerting ...string) {
 			if err := d.excuse(w, missing); err != nil {
 				d.Fatalf("window %d of %d, in epoch %d: %v; after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, err, w.LatencyMS, w.BlindLines, w.Alerts)
 			}
+			if stalls.held(w.End, w.End.Add(max(prompt, slowest(d.sent.of(w))))) {
+				held++
+			}
 		}
 		if w.Number >= end {
-			d.Logf("%d windows were sound, %d of them by their late lists", end-from+1, excused)
-			if int64(excused) > 1+(end-from)/10 {
+			d.Logf("%d windows were sound, %d of them by their late lists; the machine held up %d of those", end-from+1, excused, held)
+			if int64(excused-held) > 1+(end-from)/10 {
 				d.Fatal("too many reports were late")
 			}
 			return
@@ -85,8 +95,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 	}
 	for _, line := range missing {
 		if !slices.Contains(blind, line) || !slices.Contains(undecided.Lines, line) || !alerts(&client.Window{Alerts: late.Alerts}, line) {
-			slowest := slices.MaxFunc(append(reports, sentReport{}), func(a, b sentReport) int { return cmp.Compare(a.delay, b.delay) })
-			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest.delay)
+			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest(reports))
 		}
 	}
 	for _, line := range d.unexplained(w) {
