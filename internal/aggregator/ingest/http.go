@@ -89,7 +89,8 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		}
 		// Closing spares the server from reading the rest of the body, and
 		// brings a caller in a loop under the limit on connections.
-		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly {
+		noRoom := refusal.Code == http.StatusTooManyRequests && refusal.Window != 0
+		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly && !noRoom {
 			w.Header().Set("Connection", "close")
 		}
 		reply(w, refusal.Code, map[string]string{"error": refusal.Reason})
@@ -156,14 +157,25 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if busy := compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
 		return busy
 	}
-	// Only parsing that brings no new report is charged by its size. There is one new report for each window, and a backlog's are all due at once.
-	if in.Reports.Taken(c.id) == taken && len(body) > smallBody {
+	if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
 		c.meter.ReserveN(time.Now(), largest-1)
 	}
 	if refusal == nil {
 		reply(w, http.StatusAccepted, answer)
 	}
 	return refusal
+}
+
+// excusesRepeat reports whether a large report that brought nothing new costs no more than a small one.
+// A collector must send its reports until it hears that they are final. Those of a backlog
+// come first, and must not use up the rate that the later ones need. So each may also come once too late.
+func (in *Server) excusesRepeat(c caller, answer *receipt, refusal *wire.Refusal) bool {
+	schedule, now := c.head.Schedule, in.Now()
+	if refusal != nil && refusal.Code == http.StatusConflict && refusal.Window > max(c.meter.tooLate, schedule.LastClosed(now)-2*schedule.Horizon()) {
+		c.meter.tooLate = refusal.Window
+		return true
+	}
+	return answer != nil && now.Sub(schedule.Close(answer.Window)) > wire.Deadline && (refusal == nil || refusal.Code == http.StatusTooManyRequests)
 }
 
 // readReport returns the body of a JSON report, if it is within the caller's limits.

@@ -61,7 +61,9 @@ type meter struct {
 	*rate.Limiter
 	// uploading is held while a large JSON report is in memory.
 	uploading sync.Mutex
-	inFlight  atomic.Int32
+	// tooLate is the last window for which a large JSON report came too late. It needs uploading.
+	tooLate  int64
+	inFlight atomic.Int32
 	// waiting has a place for each frame that waits for the background budget.
 	waiting chan struct{}
 }

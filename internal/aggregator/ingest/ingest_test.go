@@ -216,7 +216,7 @@ func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	for w := int64(window); w > head.Final; w-- {
 		if refusal := r.reports.Take(committee.Members[0], reports.Key{Window: w, Epoch: 1}, findings); refusal == nil {
 			held += len(findings)
-		} else if w <= head.Final+reports.Room(head.Schedule, len(committee.Lines)) {
+		} else if w <= head.Final+reports.Room(head.Schedule) {
 			t.Fatalf("window %d after the last final one: %v", w-head.Final, refusal)
 		}
 	}

@@ -9,27 +9,22 @@ import (
 
 // This file keeps each collector to its allowance, and tells whose reports that is holding back.
 
-// slackReports is how many of the largest reports short of its allowance a collector may stop sending.
-const slackReports = 3
+// fullFrom is the most that a collector can have here and surely go on sending.
+func fullFrom(schedule wire.Schedule) wire.Share { return wire.WholeShare - 3*schedule.LargestShare() }
 
-// largest is the most that a report on so many lines counts for, here or at its collector.
-func largest(lines int) int { return wire.HeaderSize + wire.MaxReportSize(lines) + wire.ReportOverhead }
-
-// Room returns for how many windows after the last final one a collector with so many lines surely has room.
-func Room(schedule wire.Schedule, lines int) int64 {
-	return int64(schedule.Allowance(lines)/largest(lines) - slackReports)
-}
+// Room returns for how many windows after the last final one every collector surely has room.
+func Room(schedule wire.Schedule) int64 { return int64(fullFrom(schedule) / schedule.LargestShare()) }
 
 // Queued returns the seats whose collectors' allowances have been full within the last cutoff.
 // Their missing reports may be next in line.
 func (s *Store) Queued(active *state.ActiveEpoch) (queued []Pick) {
-	lately := time.Now().Add(-wire.Cutoff)
+	lately, full := time.Now().Add(-wire.Cutoff), fullFrom(s.head().Schedule)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c, committee := range active.Committees {
 		pick := Pick{Committee: c}
 		for seat, collector := range committee.Members {
-			if a := s.account(collector); a.full() || a.fullAt.After(lately) {
+			if a := s.account(collector); a.held > full || a.fullAt.After(lately) {
 				pick.Seats |= 1 << seat
 			}
 		}
@@ -40,11 +35,9 @@ func (s *Store) Queued(active *state.ActiveEpoch) (queued []Pick) {
 	return queued
 }
 
-func (a *account) full() bool { return a.fullFrom > 0 && a.held > a.fullFrom }
-
-// hasRoom reports whether a collector's reports on open windows take at most so many
-// bytes. It does not wait for Sweep: a Status may have told of a decision already. It needs s.mu, as does release.
-func (s *Store) hasRoom(collector uint32, most int) bool {
+// hasRoom reports whether a collector's reports on open windows take at most such a
+// share. It does not wait for Sweep: a Status may have told of a decision already. It needs s.mu, as does release.
+func (s *Store) hasRoom(collector uint32, most wire.Share) bool {
 	if s.account(collector).held > most {
 		last := over(s.head(), s.now())
 		for key, w := range s.windows {
@@ -61,14 +54,16 @@ func (s *Store) release(w *window) {
 		return
 	}
 	w.released = true
+	schedule := s.head().Schedule
 	for committee, slot := range w.slots {
 		for seat, findings := range slot.findings {
 			if findings != nil {
-				a := s.account(w.activeEpoch.Committees[committee].Members[seat])
-				if a.full() {
+				seated := w.activeEpoch.Committees[committee]
+				a := s.account(seated.Members[seat])
+				if a.held > fullFrom(schedule) {
 					a.fullAt = time.Now()
 				}
-				a.held -= len(findings) + wire.ReportOverhead
+				a.held -= schedule.Share(findings, len(seated.Lines))
 			}
 		}
 	}

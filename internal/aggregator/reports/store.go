@@ -46,13 +46,12 @@ type Key struct {
 }
 
 type account struct {
-	heardMS int64 // when it last reported, however late, or connected
-	held    int   // bytes of its reports on windows that are not over
+	heardMS int64      // when it last reported, however late, or connected
+	held    wire.Share // by its reports on windows that are not over
 	taken   uint64
 	posts   bool // its last report came in JSON
-	// fullFrom is the most that it can hold and surely go on sending, and fullAt when it last held more.
-	fullFrom int
-	fullAt   time.Time
+	// fullAt is when it last held so much that it may have stopped sending.
+	fullAt time.Time
 }
 
 type window struct {
@@ -177,10 +176,8 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
 	}
 
-	head := s.head()
-	allowance := head.Schedule.Allowance(lines)
-	most := allowance
-	if key.Window <= over(head, s.now())+Room(head.Schedule, lines) { // Later windows must not keep out those that they wait for.
+	head, most := s.head(), wire.WholeShare
+	if key.Window <= over(head, s.now())+Room(head.Schedule) { // Later windows must not keep out those that they wait for.
 		most *= 2
 	}
 	s.mu.Lock()
@@ -196,14 +193,14 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 		return nil
 	case first != nil:
 		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case !s.hasRoom(collector, most-len(findings)):
-		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", allowance)
+	case !s.hasRoom(collector, most-head.Schedule.Share(findings, lines)):
+		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", head.Schedule.Allowance(lines))
 	}
 	if s.put(w, committee, seat, findings); how == copied {
 		slot.copies |= 1 << seat
 	}
 	a = s.account(collector) // The table may have grown.
-	a.taken, a.posts, a.fullFrom = a.taken+1, how == posted, allowance-slackReports*largest(lines)
+	a.taken, a.posts = a.taken+1, how == posted
 	return nil
 }
 
@@ -276,7 +273,7 @@ func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
 	slot.seats |= 1 << seat
 	w.bytes += len(findings) + wire.ReportOverhead
 	if !w.released {
-		s.account(members[seat]).held += len(findings) + wire.ReportOverhead
+		s.account(members[seat]).held += s.head().Schedule.Share(findings, len(w.activeEpoch.Committees[committee].Lines))
 	}
 	s.notify()
 }

@@ -52,9 +52,9 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 	return live, answered
 }
 
-// queued yields the committees that lack a report for which a holder has lately had no room.
+// queued reports whether a committee lacks a report for which a holder has lately had no room.
 // A set goes by that only if it is so of enough seats to alert, as in a storm, since liars can fill their own allowances.
-func (t *tally) queued(yield func(committee int) bool) {
+func (t *tally) queued() bool {
 	full := map[int]uint64{}
 	for _, a := range t.holders {
 		if !a.answers.Before(t.calledAt) {
@@ -66,21 +66,17 @@ func (t *tally) queued(yield func(committee int) bool) {
 	for i, seats := range full {
 		c := &t.committees[i]
 		matters := t.phase < open && count(seats) >= t.activeEpoch.Merger.Need() || len(c.doubts) > 0
-		if matters && seats&^(c.known|c.merged) != 0 && !yield(i) {
-			return
+		if matters && seats&^(c.known|c.merged) != 0 {
+			return true
 		}
 	}
+	return false
 }
 
 // awaitsRoom reports whether a report is queued at its collector, behind those of earlier windows that are not final.
 // The wait ends a cutoff after there was room for the largest reports, whatever liars or a holder that lags may say.
 func (t *tally) awaitsRoom(m moment) bool {
-	for committee := range t.queued {
-		if t.key.Window > m.finalBefore+reports.Room(t.head.Schedule, len(t.activeEpoch.Committees[committee].Lines)) {
-			return true
-		}
-	}
-	return false
+	return t.key.Window > m.finalBefore+reports.Room(t.head.Schedule) && t.queued()
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.

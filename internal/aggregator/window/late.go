@@ -94,7 +94,7 @@ func (t *tally) noteAsked(wants []want) (first bool) {
 // The aggregators that were away took nothing. But a committee of which no majority is known may be cut off along with one.
 func (t *tally) complete(now time.Time, couldHold []uint64, away bool) bool {
 	schedule, doubt := t.head.Schedule, false
-	for range t.queued {
+	if t.queued() {
 		return false
 	}
 	for i := range t.committees {

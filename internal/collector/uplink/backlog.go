@@ -30,13 +30,19 @@ func (u *Uplink) resend(l *link) {
 // withinAllowance returns how many pending reports, from the oldest, an aggregator
 // will hold. To send more would only have them refused, and at the cost of the link's rate.
 func (u *Uplink) withinAllowance() int {
-	lines, schedule := 0, wire.Schedule{Window: wire.Cutoff}
-	if a := u.Assignment(); a != nil && len(u.pending) > 0 {
-		lines, schedule = len(a.For(u.pending[0].window).Lines), a.Schedule()
+	a := u.Assignment()
+	if a == nil {
+		return min(1, len(u.pending))
 	}
-	room := schedule.Allowance(lines) - 2*wire.MaxReportSize(lines) // An aggregator forgets at the horizon a little later.
+	for _, p := range u.pending {
+		if p.share == 0 {
+			_, _, findings, _ := wire.SplitReport(p.frame[wire.HeaderSize:]) // It was encoded here.
+			p.share = a.Schedule().Share(findings, len(a.For(p.window).Lines))
+		}
+	}
+	room := wire.WholeShare - 2*a.Schedule().LargestShare() // An aggregator forgets at the horizon a little later.
 	for i, p := range u.pending {
-		if room -= len(p.frame) + wire.ReportOverhead; room < 0 && i > 0 {
+		if room -= p.share; room < 0 && i > 0 {
 			return i
 		}
 	}

@@ -77,6 +77,8 @@ type pending struct {
 	window int64
 	epoch  uint64
 	frame  []byte
+	// share is worked out once, while the assignment still has its window's duty.
+	share wire.Share
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link

@@ -1,0 +1,167 @@
+package simcluster_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func storm(_ string, _ int64, own []string) (report fdr.Report, send bool) {
+	for position := range uint32(len(own)) {
+		report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong)
+	}
+	return report, true
+}
+
+// outage stops three aggregators of five for a while.
+func outage(c *simcluster.Cluster, length time.Duration) {
+	for _, a := range c.Aggregators[:3] {
+		a.Kill()
+	}
+	time.Sleep(length)
+	for _, a := range c.Aggregators[:3] {
+		a.Start()
+	}
+}
+
+// changeLines asks for an inventory of so many lines, with a short warm-up.
+func changeLines(t *testing.T, c *simcluster.Cluster, lines int) {
+	list := []byte("line\n")
+	for line := range lines {
+		list = fmt.Appendf(list, "line-%d\n", line)
+	}
+	must.Get(c.Operator(c.Leader()).Change(t.Context(), client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}))
+}
+
+// The allowance depends on the number of lines, which changes early in the backlog. One collector of three is dead.
+func TestAStormsBacklogAcrossAnEpochLosesNoFault(t *testing.T) {
+	for name, lines := range map[string][2]int{"more lines": {3500, 7000}, "fewer": {12000, 3500}} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines[0], Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				doomed := c.StartCollectors(storm)[c.CollectorNames()[0]]
+				time.Sleep(5 * time.Second)
+				changeLines(t, c, lines[1])
+				c.Await("the epoch's first window", func() bool { return doomed.Assignment().Next != nil && doomed.Assignment().Next.FirstWindow != 0 })
+				changed := doomed.Assignment().Next.FirstWindow
+				time.Sleep(3 * time.Second)
+				doomed.Stop()
+				first := c.Schedule.At(time.Now())
+				outage(c, 200*time.Second)
+				time.Sleep(time.Minute)
+				expectSets(t, c, first, changed-1, lines[0])
+				expectSets(t, c, changed, c.Schedule.LastClosed(time.Now()), lines[1])
+			})
+		})
+	}
+}
+
+// Many small reports fill the allowance, so any difference in how the two sides count them adds up.
+func TestAStormsBacklogInASmallCommitteeLosesNoFault(t *testing.T) {
+	const lines = 500
+	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)[c.CollectorNames()[0]].Stop()
+		time.Sleep(5 * time.Second)
+		first := c.Schedule.At(time.Now())
+		outage(c, 260*time.Second)
+		time.Sleep(30 * time.Second)
+		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+	})
+}
+
+// A poster is a collector of one's own, as docs/api.md describes it, with a fault on every line.
+type poster struct {
+	http *http.Client
+	wire.Assignment
+}
+
+func newPoster(c *simcluster.Cluster, name string) *poster {
+	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
+	transport := &http.Transport{TLSClientConfig: home.Credentials.ClientTLS("http/1.1"), DialContext: c.Network.Start(name).Dial}
+	p := &poster{http: &http.Client{Transport: transport, Timeout: 3 * time.Second}}
+	answer := must.Get(p.http.Get("https://" + home.Addresses()[0] + "/v1/assignment"))
+	defer answer.Body.Close()
+	must.Do(json.NewDecoder(answer.Body).Decode(&p.Assignment))
+	return p
+}
+
+// post returns the last window that the answer shows to be final.
+func (p *poster) post(address string, window int64) (final int64) {
+	body := fmt.Appendf(nil, `{"epoch":%d,"window":%d,"p":{`, p.Epoch, window)
+	for _, line := range p.Lines {
+		body = fmt.Appendf(body, `"%s":1e-13,`, line)
+	}
+	answer, err := p.http.Post("https://"+address+"/v1/reports", "application/json", bytes.NewReader(append(body[:len(body)-1], "}}"...)))
+	if err != nil {
+		return 0
+	}
+	defer answer.Body.Close()
+	var receipt struct{ Decided int64 }
+	if text, err := io.ReadAll(answer.Body); err != nil || json.Unmarshal(text, &receipt) != nil {
+		return 0
+	} else if answer.StatusCode == http.StatusConflict {
+		return window
+	}
+	return receipt.Decided
+}
+
+// run sends, at each close, every report from a window on that is not known to be final.
+func (p *poster) run(ctx context.Context, address string, from int64) {
+	schedule := p.Schedule()
+	for pace.Sleep(ctx, time.Until(schedule.Close(schedule.LastClosed(time.Now())+1))) {
+		for window := from; window <= schedule.LastClosed(time.Now()); window = max(window+1, from) {
+			from = max(from, p.post(address, window)+1)
+		}
+	}
+}
+
+// Each round of reports begins with those that are held or final already. One collector of three is dead.
+func TestAStormsBacklogInJSONLosesNoFault(t *testing.T) {
+	const lines = 3500
+	for name, fail := range map[string]func(c *simcluster.Cluster, startPosting func()){
+		"an outage": func(c *simcluster.Cluster, startPosting func()) {
+			outage(c, 450*time.Second)
+			startPosting()
+		},
+		"disks that stall": func(c *simcluster.Cluster, startPosting func()) {
+			startPosting()
+			for _, a := range c.Aggregators {
+				a.SetSyncTime(time.Hour)
+				defer a.SetSyncTime(0)
+			}
+			time.Sleep(140 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				var running sync.WaitGroup
+				defer running.Wait()
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				posters, first := []*poster{newPoster(c, "collector-1"), newPoster(c, "collector-2")}, c.Schedule.At(time.Now())
+				fail(c, func() {
+					for _, p := range posters {
+						for _, address := range p.Aggregators[:wire.Owners] {
+							running.Go(func() { p.run(ctx, address, first) })
+						}
+					}
+				})
+				time.Sleep(40 * time.Second)
+				expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+			})
+		})
+	}
+}
