@@ -56,3 +56,79 @@ func TestASetHasACommitteeWhoseOwnersAreCutOffAtTheClose(t *testing.T) {
 		})
 	}
 }
+
+// sparedOwners returns the owners of a committee whose loss leaves most voters, and the other aggregators.
+func sparedOwners(t *testing.T, c *simcluster.Cluster, collectors map[string]simcluster.Collector) (owners, rest []int) {
+	for _, name := range c.CollectorNames() {
+		owners = nil
+		for _, address := range collectors[name].Assignment().Aggregators[:wire.Owners] {
+			owners = append(owners, slices.IndexFunc(c.Aggregators, func(a *simcluster.Aggregator) bool { return a.Address == address }))
+		}
+		if slices.Max(owners) >= 5 {
+			return owners, slices.DeleteFunc(c.Indexes(), func(i int) bool { return slices.Contains(owners, i) })
+		}
+	}
+	t.Fatal("every committee's owners are voters")
+	return nil, nil
+}
+
+// leadFrom restarts leaders until one of some aggregators leads, and returns that one.
+func leadFrom(c *simcluster.Cluster, among []int) int {
+	for {
+		leader := c.Leader()
+		if slices.Contains(among, leader) {
+			return leader
+		}
+		c.Aggregators[leader].Kill()
+		time.Sleep(2 * time.Second)
+		c.Aggregators[leader].Start()
+		time.Sleep(30 * time.Second)
+	}
+}
+
+// The owners still reach most voters, and so does the leader.
+func TestASetHasACommitteeWhoseOwnersLoseOnlyTheLeader(t *testing.T) {
+	config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		owners, rest := sparedOwners(t, c, c.StartCollectors(simcluster.Faulty()))
+		time.Sleep(30 * time.Second)
+		leader := leadFrom(c, rest)
+		window := c.Schedule.At(time.Now().Add(time.Second))
+		time.Sleep(time.Until(c.Schedule.Close(window)))
+		c.Network.Cut(simnet.Between(simcluster.Hosts(owners...), simcluster.Hosts(leader)))
+		set := must.Get(c.Operator(leader).Set(t.Context(), window, wire.Deadline))
+		if took := time.Since(c.Schedule.Close(window)); set.BlindLines > 0 || took > 3*time.Second {
+			t.Errorf("with %v cut off from %d, %d lines are blind after %v", owners, leader, set.BlindLines, took)
+		}
+	})
+}
+
+// They stop applying the log, while their heartbeats and their answers to collectors go on.
+func TestOwnersWhoseDisksHangLetTheirCollectorsGo(t *testing.T) {
+	for name, scene := range map[string]struct{ before, after int }{"a new epoch": {300, 299}, "a long storm": {7000, 7000}} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Aggregators: 7, Collectors: 6, Lines: scene.before, Window: time.Second, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				owners, rest := sparedOwners(t, c, c.StartCollectors(storm))
+				leader := leadFrom(c, rest)
+				time.Sleep(5 * time.Second)
+				first := c.Schedule.At(time.Now())
+				for _, owner := range owners {
+					c.Aggregators[owner].SetSyncTime(time.Hour)
+					defer c.Aggregators[owner].SetSyncTime(0)
+				}
+				time.Sleep(time.Minute) // They go on applying until a compaction is due.
+				if scene.after != scene.before {
+					changeLines(t, c, leader, scene.after)
+				}
+				time.Sleep(20 * time.Second)
+				for reader, window := c.Operator(leader), first; window < first+80; window++ {
+					set, late := must.Get(reader.Summary(t.Context(), window, time.Minute)), must.Get(reader.Late(t.Context(), window, time.Minute))
+					if alerts := set.AlertCount + len(late.Alerts); alerts < scene.after || window == first+79 && alerts != scene.after {
+						t.Fatalf("window %d has %d alerts, want %d", window-first, alerts, scene.after)
+					}
+				}
+			})
+		})
+	}
+}

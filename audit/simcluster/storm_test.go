@@ -38,13 +38,13 @@ func outage(c *simcluster.Cluster, length time.Duration) {
 	}
 }
 
-// changeLines asks for an inventory of so many lines, with a short warm-up.
-func changeLines(t *testing.T, c *simcluster.Cluster, lines int) {
+// changeLines asks an aggregator for an inventory of so many lines, with a short warm-up.
+func changeLines(t *testing.T, c *simcluster.Cluster, through, lines int) {
 	list := []byte("line\n")
 	for line := range lines {
 		list = fmt.Appendf(list, "line-%d\n", line)
 	}
-	must.Get(c.Operator(c.Leader()).Change(t.Context(), client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}))
+	must.Get(c.Operator(through).Change(t.Context(), client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}))
 }
 
 // The allowance depends on the number of lines, which changes early in the backlog. One collector of three is dead.
@@ -54,7 +54,7 @@ func TestAStormsBacklogAcrossAnEpochLosesNoFault(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines[0], Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 				doomed := c.StartCollectors(storm)[c.CollectorNames()[0]]
 				time.Sleep(5 * time.Second)
-				changeLines(t, c, lines[1])
+				changeLines(t, c, c.Leader(), lines[1])
 				c.Await("the epoch's first window", func() bool { return doomed.Assignment().Next != nil && doomed.Assignment().Next.FirstWindow != 0 })
 				changed := doomed.Assignment().Next.FirstWindow
 				time.Sleep(3 * time.Second)

@@ -91,7 +91,7 @@ type Node struct {
 	mu      sync.Mutex
 	started time.Time
 	peers   map[uint64]heartbeat
-	// leaderless is how long this node has listened in vain for a leader that hears it too.
+	// leaderless is how long this node has listened in vain for a leader that hears it too, and that it keeps up with.
 	leaderless time.Duration
 	// announced has when each epoch's first window became known, here or to a peer. It is zero for those that were known at the start.
 	announced map[uint64]time.Time
@@ -105,7 +105,7 @@ type sender interface {
 type heartbeat struct {
 	at, started, epochAt time.Time
 	decided              int64
-	epoch                uint64
+	epoch, leader        uint64
 	// unheard says that its sender did not hear this node.
 	unheard bool
 }
@@ -165,36 +165,53 @@ func (n *Node) Lead(leading context.Context) error {
 	return nil
 }
 
-// CutOff reports whether this node has had no leader for an Outage. Reports are then better off elsewhere.
+// CutOff reports whether this node has had no leader for an Outage, or has lagged for as long. Reports are then better off elsewhere.
 func (n *Node) CutOff() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.leaderless >= Outage
 }
 
-// Isolated reports whether a set is due, and this node is out of touch with both the leader and most voters.
+// Isolated reports whether a set is due, and this node is out of touch with the leader while no election will mend that:
+// it lacks most voters, or a peer has a leader that it cannot reach.
 // It knows that long before it is CutOff, and meanwhile cannot pass on the reports that it takes.
 func (n *Node) Isolated() bool {
 	head, _ := n.Store.Watch()
 	leader, _ := n.Leader()
-	now, voters, window := n.Clock.Now(), n.Voters(), head.Decided()+1
-	if now.Before(head.Schedule.Close(window)) {
+	now, voters := n.Clock.Now(), n.Voters()
+	if now.Before(head.Schedule.Close(head.Decided() + 1)) {
 		return false
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	lost := func(id uint64) bool {
-		return id != n.self && (n.peers[id].unheard || n.peers[id].missed(head, window, now))
+	lost := func(id uint64) bool { return n.lost(head, id, now) }
+	if leader != 0 && leader != n.self && !lost(leader) {
+		return false
 	}
 	reached := slices.DeleteFunc(slices.Clone(voters), lost)
-	return 2*len(reached) <= len(voters) && (leader == 0 || leader == n.self || lost(leader))
+	return 2*len(reached) <= len(voters) || leader != n.self && slices.ContainsFunc(reached, func(id uint64) bool {
+		return n.peers[id].leader != 0 && lost(n.peers[id].leader)
+	})
+}
+
+// lost reports whether a peer's heartbeats have stopped, in either direction, while a set is due. It needs n.mu.
+func (n *Node) lost(head *state.Head, id uint64, now time.Time) bool {
+	return id != n.self && (n.peers[id].unheard || n.peers[id].missed(head, head.Decided()+1, now))
+}
+
+// lags reports whether a replica lacks the leader's newest epoch or over a cutoff of its sets, as when its disk hangs.
+// It would keep its collectors from hearing of that epoch, or of the room that those windows have made.
+func lags(head *state.Head, leader note) bool {
+	return head.Current != nil && (leader.Epoch > head.EpochFor(math.MaxInt64).Number || leader.Decided-head.Decided() > max(1, int64(wire.Cutoff/head.Schedule.Window)))
 }
 
 // receive never blocks: what there is no room for is asked for again.
 func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
+	head, _ := n.Store.Watch()
 	n.mu.Lock()
-	if n.peers[from] = (heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Unheard}); from == leader && !note.Unheard {
+	n.peers[from] = heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Leader, note.Unheard}
+	if from == leader && !note.Unheard && !lags(head, note) {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
@@ -215,6 +232,7 @@ func offer[T any](queue chan<- T, item T) {
 }
 
 func (n *Node) send(head *state.Head, to uint64, note note) {
+	leader, _ := n.Leader()
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
 	if at, known := n.announced[note.Epoch]; known {
@@ -222,6 +240,9 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	}
 	now, last := n.Clock.Now(), n.peers[to]
 	note.Unheard = to != n.self && (now.Sub(last.at) > 3*idleBeat/2 || last.missed(head, head.Decided()+1, now))
+	if !n.lost(head, leader, now) {
+		note.Leader = leader
+	}
 	n.mu.Unlock()
 	note.Spells = n.Uptime.spellsSince(head.Schedule.Close(head.Final + 1))
 	n.notes.Send(to, note)

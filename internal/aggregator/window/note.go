@@ -24,7 +24,9 @@ type note struct {
 	// Spells are the earlier uptimes that count for windows which are not final.
 	Spells []spell
 	// Unheard says that the receiver's heartbeats have stopped coming.
-	Unheard  bool
+	Unheard bool
+	// Leader is the one that the sender is in touch with, or 0.
+	Leader   uint64
 	Delivery *delivery
 	Request  *request
 }
