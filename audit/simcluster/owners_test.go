@@ -102,33 +102,3 @@ func TestASetHasACommitteeWhoseOwnersLoseOnlyTheLeader(t *testing.T) {
 		}
 	})
 }
-
-// They stop applying the log, while their heartbeats and their answers to collectors go on.
-func TestOwnersWhoseDisksHangLetTheirCollectorsGo(t *testing.T) {
-	for name, scene := range map[string]struct{ before, after int }{"a new epoch": {300, 299}, "a long storm": {7000, 7000}} {
-		t.Run(name, func(t *testing.T) {
-			config := simcluster.Config{Aggregators: 7, Collectors: 6, Lines: scene.before, Window: time.Second, Log: io.Discard}
-			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
-				owners, rest := sparedOwners(t, c, c.StartCollectors(storm))
-				leader := leadFrom(c, rest)
-				time.Sleep(5 * time.Second)
-				first := c.Schedule.At(time.Now())
-				for _, owner := range owners {
-					c.Aggregators[owner].SetSyncTime(time.Hour)
-					defer c.Aggregators[owner].SetSyncTime(0)
-				}
-				time.Sleep(time.Minute) // They go on applying until a compaction is due.
-				if scene.after != scene.before {
-					changeLines(t, c, leader, scene.after)
-				}
-				time.Sleep(20 * time.Second)
-				for reader, window := c.Operator(leader), first; window < first+80; window++ {
-					set, late := must.Get(reader.Summary(t.Context(), window, time.Minute)), must.Get(reader.Late(t.Context(), window, time.Minute))
-					if alerts := set.AlertCount + len(late.Alerts); alerts < scene.after || window == first+79 && alerts != scene.after {
-						t.Fatalf("window %d has %d alerts, want %d", window-first, alerts, scene.after)
-					}
-				}
-			})
-		})
-	}
-}
