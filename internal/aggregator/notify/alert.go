@@ -104,7 +104,7 @@ func (s *snapshot) alerts(i *incident.Incident) []alert {
 	}
 	if i.Muted.By != 0 {
 		if !i.Muted.Since.After(i.Opened) {
-			return nil // It never fired, or Alertmanager will show that it did.
+			return nil // It never fired.
 		}
 		a.EndsAt, a.Annotations["state"] = i.Muted.Since, "silenced"
 	}

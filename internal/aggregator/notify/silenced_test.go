@@ -3,6 +3,7 @@ package notify_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -131,5 +132,19 @@ func TestASilenceGoesByThePresentInventory(t *testing.T) {
 		c.Must(t, silence(time.Hour, incident.Place{Node: "harbour"}))
 		c.Play(1, port...)
 		m.expect(t, nil, critical)
+	})
+}
+
+func TestAnIncidentThatShrinksIntoAnOlderSilenceEndsAtARestartedAlertmanager(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(time.Hour, incident.Place{Node: "node-0", Port: "port-1"}))
+		c.Play(3, incidentstest.Lines(0, 96, 1)...)
+		m.expect(t, []string{critical}, critical)
+		m.answer(http.StatusServiceUnavailable)
+		c.Play(8, port...)
+		m.restart()
+		m.answer(0)
+		c.Play(2, port...)
+		m.expectEnds(t, critical)
 	})
 }

@@ -67,3 +67,19 @@ func TestKnownIssueALiarThatReportsAStandingFaultIsNotNamedForHidingOthers(t *te
 	})
 	knownbug.Shows(t, len(named) == 0, "named %v", named)
 }
+
+// Three times, one seat can reach a line that the others cannot. In between, all report a new outage of line 0.
+func TestALinesSecondOutageIsANewFaultToReport(t *testing.T) {
+	named := newBench(t, 0).hear(12*suspects.Span, func(window, seat int) *fdr.Report {
+		switch round, at := window/(4*suspects.Span), window%(4*suspects.Span); {
+		case at < 8:
+			return listing(0, 1, certain)
+		case at >= 3*suspects.Span:
+			return listing(1+round, 1+round+min(1, seat), certain)
+		}
+		return listing(0, 0, certain)
+	})
+	if len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
+}

@@ -10,7 +10,9 @@ const separateFaults = 3
 // misses is the faults that a seat has passed since it last reported a new one.
 type misses struct {
 	lines, counted lineset.Bitmap // all, and those that are among the separate
-	reported       lineset.Bitmap // the faults that it has reported itself
+	reported       lineset.Bitmap // the faults that it has reported itself, until they are long over
+	lately         lineset.Bitmap // the lines that were faulty in the last age windows
+	age            int
 	separate       int
 	// untilSeparate is the windows for which a further fault is taken for part of the last.
 	untilSeparate int
@@ -21,11 +23,12 @@ type misses struct {
 // One that has a majority only with the window's flooders may be a single poller's trouble, and does not count.
 func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, every, flooders int) {
 	m.untilSeparate = max(0, m.untilSeparate-1)
+	m.forgetRepaired(every)
 	if p.total.faulty == 0 {
 		return
 	}
 	if len(m.lines) != len(past.faulty) {
-		empty(p.lines, &m.lines, &m.counted, &m.reported)
+		empty(p.lines, &m.lines, &m.counted, &m.reported, &m.lately)
 	}
 	standing, fresh := m.noteReported(past.faulty, past.lists[seat])
 	if fresh {
@@ -50,12 +53,25 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 	}
 }
 
+// forgetRepaired makes a line's next fault a new one, once it has been well for a span and two polls, or at most twice that.
+func (m *misses) forgetRepaired(every int) {
+	if m.age++; m.age < Span+2*min(every, Span*Span) {
+		return
+	}
+	for i := range m.reported {
+		m.reported[i] &= m.lately[i]
+	}
+	clear(m.lately)
+	m.age = 0
+}
+
 // noteReported takes the lines that a seat lists. It returns whether any is faulty, and whether it lists one of those for the first time.
 func (m *misses) noteReported(faulty, lists lineset.Bitmap) (some, fresh bool) {
 	for i := range m.reported {
 		both := faulty[i] & lists[i]
 		some, fresh = some || both != 0, fresh || both&^m.reported[i] != 0
 		m.reported[i] |= both
+		m.lately[i] |= faulty[i]
 	}
 	return some, fresh
 }

@@ -51,7 +51,7 @@ func InForce(silences []Silence, at time.Time) []Silence {
 // Mute says that silences cover an incident. The zero value says that they do not.
 type Mute struct {
 	By    uint64    `json:"by"`    // the last of them to begin
-	Since time.Time `json:"since"` // when it did
+	Since time.Time `json:"since"` // when it did, or when the incident came under it later
 }
 
 // Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
