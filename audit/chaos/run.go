@@ -135,7 +135,7 @@ func (r *run) create() (err error) {
 		Binary: r.program(), Dir: r.Dir, Cores: 2,
 		Options: folder.Options{
 			Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
-			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine,
+			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine, SharedKey: r.scenario.upgrades,
 		},
 		Flags: func(node int) []string { return []string{"--listen", private[node]} },
 	})

@@ -211,7 +211,8 @@ type rekeyCommand struct {
 }
 
 func (rekeyCommand) Help() string {
-	return `Every aggregator's folder holds this key, and whoever has it can make an operator's token.
+	return `Whoever has private/token.key can make an operator's token. So can whoever has an aggregator's
+folder, if its token.key has a row that begins with qvkey1, as those of earlier releases do.
 After each of the two steps, copy token.key to every aggregator. None needs a restart. If the
 key was stolen, take both steps before you copy it.
 

@@ -199,15 +199,28 @@ func TestStatusAndVouchEndALongOutage(t *testing.T) {
 	})
 }
 
-// The aggregators check a token with the key that signs it.
-func TestKnownIssueARemovedAggregatorsFolderSignsTokensUntilARekey(t *testing.T) {
+func TestARemovedAggregatorsFolderSignsNoToken(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
 		token := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).Tokens.Issue(identity.Identity{Role: identity.Operator, Name: "thief"})
 		ca := must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA
 		thief := must.Get(client.New(client.Config{Addresses: []string{c.Aggregators[0].Address}, CA: ca, Token: token, Dial: c.Network.Start("thief").Dial}))
-		_, err := thief.Raw(t.Context(), "/v1/committees")
-		knownbug.Shows(t, err == nil, "a token that its folder signed asked who sits where, and got the error %v", err)
+		if _, err := thief.Raw(t.Context(), "/v1/committees"); !errors.Is(err, client.ErrDenied) {
+			t.Errorf("a token that its folder signed asked who sits where, and got the error %v", err)
+		}
+	})
+}
+
+// Every aggregator needs the seats, to merge reports.
+func TestKnownIssueARemovedAggregatorsFolderShowsWhoSitsWhere(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		epoch := must.Get(must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).FirstEpoch())
+		for committee, err := range c.Operator(0).Committees(t.Context()) {
+			seated, read := must.Get(committee, err).Members[0].Name, epoch.Collectors[epoch.Committees[committee.Index].Members[0]].Name
+			knownbug.Shows(t, seated == read, "its folder says that %s has a seat, which %s has", read, seated)
+			break
+		}
 	})
 }
 

@@ -49,6 +49,9 @@ func (o *Operator) writeToken(id identity.Identity) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if !o.Tokens.Newest().Signs() {
+		return "", fmt.Errorf("%s is an aggregator's, which cannot sign: put back your own copy, or run `quorvet admin rekey`", filepath.Join(o.Tokens.dir, tokenKeyFile))
+	}
 	token := o.Tokens.Issue(id)
 	return token, replaceFile(filepath.Dir(path), file{filepath.Base(path), []byte(token + "\n"), secret})
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Alpha       float64        // default placement.DefaultAlpha
 	Compromised float64        // the share of liars to size for; default placement.DefaultCompromised
 	Key         *placement.Key // default random; set it only to repeat a simulation
+	// SharedKey makes the token key as earlier releases did, for a test that runs one of them.
+	SharedKey bool
 }
 
 // Sizing returns the committee size that Init would use, with its risk.
@@ -78,7 +80,11 @@ func (o Options) firstEpoch() (*placement.Epoch, error) {
 // Init creates a cluster's folders and credentials in dir, which must be empty
 // or absent. If it fails, it leaves no files there.
 func Init(dir string, options Options) error {
-	o := &Operator{Cluster: options.cluster(), Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{identity.NewTokenKey()}}}
+	key := identity.NewTokenKey()
+	if options.SharedKey {
+		key = identity.NewSharedTokenKey()
+	}
+	o := &Operator{Cluster: options.cluster(), Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{key}}}
 	if err := o.check(); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,17 +13,22 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
-// A key file has a row for each key: keyPrefix, which gives the format's
-// version, and the key in hex. The first key signs. During a change of keys,
-// further rows hold those before it.
-const keyPrefix = "qvkey1:"
-
+// A key file has a row for each key. The first is the newest. During a change of keys, further rows hold those before it.
 func keyFile(keys []identity.TokenKey) file {
 	var text []byte
 	for _, key := range keys {
-		text = fmt.Appendf(text, "%s%x\n", keyPrefix, key[:])
+		text = fmt.Appendln(text, key.Text())
 	}
 	return file{tokenKeyFile, text, secret}
+}
+
+// aggregatorsKeyFile leaves out what signs.
+func aggregatorsKeyFile(keys []identity.TokenKey) file {
+	var checking []identity.TokenKey
+	for _, key := range keys {
+		checking = append(checking, key.ForChecking())
+	}
+	return keyFile(checking)
 }
 
 func loadTokenKeys(dir string) (keys []identity.TokenKey, err error) {
@@ -34,12 +38,11 @@ func loadTokenKeys(dir string) (keys []identity.TokenKey, err error) {
 		return nil, err
 	}
 	for row := range strings.SplitSeq(strings.TrimSpace(string(data)), "\n") {
-		text, known := strings.CutPrefix(strings.TrimSpace(row), keyPrefix)
-		key, err := hex.DecodeString(text)
-		if !known || err != nil || len(key) != len(identity.TokenKey{}) {
+		key, ok := identity.ParseTokenKey(strings.TrimSpace(row))
+		if !ok {
 			return nil, fmt.Errorf("%s is damaged, or in a format that this build does not know", path)
 		}
-		keys = append(keys, identity.TokenKey(key))
+		keys = append(keys, key)
 	}
 	return keys, nil
 }
@@ -106,7 +109,7 @@ func (k *Keyring) Check() (rekeying bool, err error) {
 	return len(keys) > 1, err
 }
 
-// Newest returns the key that signs new tokens.
+// Newest returns the key of new tokens.
 func (k *Keyring) Newest() identity.TokenKey { return k.current()[0] }
 
 // Issue returns a token under the newest key.
@@ -156,7 +159,7 @@ func (o *Operator) writeKeys(keys []identity.TokenKey) error {
 	for _, member := range o.Aggregators {
 		dir := AggregatorDir(o.Dir, member.Index)
 		if _, absent := os.Stat(dir); absent == nil && err == nil {
-			err = replaceFile(dir, keyFile(keys))
+			err = replaceFile(dir, aggregatorsKeyFile(keys))
 		}
 	}
 	return err

@@ -47,3 +47,35 @@ func TestACopyOfPrivateFromBeforeARekeyIsRefused(t *testing.T) {
 	must.Do(os.WriteFile(path, must.Get(os.ReadFile(filepath.Join(AggregatorDir(dir, 0), tokenKeyFile))), 0o600))
 	must.Get(LoadOperator(dir))
 }
+
+func TestNoAggregatorCanSignOnceTheKeyIsFromThisRelease(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		dir, options := t.TempDir(), options()
+		options.SharedKey = shared
+		must.Do(Init(dir, options))
+		home, keyring := must.Get(LoadOperator(dir)), must.Get(LoadAggregator(AggregatorDir(dir, 0))).Tokens
+		if old := must.Get(LoadClient(dir, identity.Reader)).Token; shared {
+			must.Get(home.Rekey())
+			must.Get(keyring.Verify(old))
+			must.Do(home.DropOldKey())
+		}
+		must.Get(keyring.Verify(must.Get(LoadClient(dir, identity.Reader)).Token))
+		if keys := keyring.current(); len(keys) != 1 || keys[0].Signs() {
+			t.Errorf("from a shared key: %v; an aggregator has %d keys, or one that signs", shared, len(keys))
+		}
+	}
+}
+
+func TestARekeyReplacesASigningKeyThatWasLost(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	must.Do(os.WriteFile(filepath.Join(dir, privateDir, tokenKeyFile), must.Get(os.ReadFile(filepath.Join(AggregatorDir(dir, 0), tokenKeyFile))), 0o600))
+	home, ana, old := must.Get(LoadOperator(dir)), identity.Identity{Role: identity.Reader, Name: "ana"}, must.Get(LoadClient(dir, identity.Reader)).Token
+	if _, err := home.IssueToken(ana); err == nil || !strings.Contains(err.Error(), "rekey") {
+		t.Errorf("got %v", err)
+	}
+	must.Get(home.Rekey())
+	keyring := must.Get(LoadAggregator(AggregatorDir(dir, 0))).Tokens
+	must.Get(keyring.Verify(old))
+	must.Get(keyring.Verify(must.Get(home.IssueToken(ana))))
+}

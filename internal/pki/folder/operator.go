@@ -170,5 +170,5 @@ func (o *Operator) writeAggregator(member Member, extra ...file) error {
 		hosts = append(hosts, host)
 	}
 	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
-	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, keyFile(o.Tokens.current()))...)
+	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, aggregatorsKeyFile(o.Tokens.current()))...)
 }

@@ -91,17 +91,30 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	key, id := NewTokenKey(), Identity{Reader, "dashboard.ünï"}
-	token := key.Issue(id)
-	if got, err := key.Verify(token); err != nil || got != id {
-		t.Fatalf("%v, %v", got, err)
+	for _, newKey := range []func() TokenKey{NewTokenKey, NewSharedTokenKey} {
+		key, id := newKey(), Identity{Reader, "dashboard.ünï"}
+		token := key.Issue(id)
+		checker, _ := ParseTokenKey(key.ForChecking().Text())
+		if got, err := checker.Verify(token); err != nil || got != id || checker.Fingerprint() != key.Fingerprint() {
+			t.Fatalf("%v, %v", got, err)
+		}
+		swapVersion := strings.NewReplacer("qv1", "qv2", "qv2", "qv1")
+		for _, bad := range []string{
+			"", token + "x", token + "\n", token[:len(token)-1], strings.Replace(token, "reader", "operator", 1), swapVersion.Replace(token[:3]) + token[3:],
+			"qv9" + token[3:], newKey().Issue(id), key.Issue(Identity{Aggregator, "0"}),
+		} {
+			if got, err := checker.Verify(bad); err == nil {
+				t.Errorf("%q passed as %v", bad, got)
+			}
+		}
 	}
-	for _, bad := range []string{
-		"", token + "x", token[:len(token)-1], strings.Replace(token, "reader", "operator", 1), strings.Replace(token, "qv1", "qv2", 1),
-		NewTokenKey().Issue(id), key.Issue(Identity{Aggregator, "0"}),
-	} {
-		if got, err := key.Verify(bad); err == nil {
-			t.Errorf("%q passed as %v", bad, got)
+}
+
+func TestWhatChecksATokenSignsNoneAsAnyKindOfKey(t *testing.T) {
+	checker := NewTokenKey().ForChecking()
+	for _, kind := range []string{sharedKey, signingKey, checkingKey} {
+		if got, err := checker.Verify(newKey(kind, checker.bytes).Issue(Identity{Operator, "thief"})); err == nil {
+			t.Errorf("as %s, it made a token for %v", kind, got)
 		}
 	}
 }

@@ -79,9 +79,10 @@ func New(t testing.TB, options Options) *Cluster {
 		Inventory: options.Inventory, Collectors: placement.SyntheticCollectors(10), PerLine: 5,
 		Aggregators: addresses, Key: &placement.Key{},
 	}))
+	c.Tokens = must.Get(folder.LoadOperator(c.Dir)).Tokens
 	for i, listener := range listeners {
 		node := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, i)))
-		c.Replicas, c.Tokens = append(c.Replicas, newReplica(c, i)), node.Tokens
+		c.Replicas = append(c.Replicas, newReplica(c, i))
 		c.Replicas[i].serve(listener, node, options.Wrap)
 	}
 	c.found()
