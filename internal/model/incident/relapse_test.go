@@ -8,14 +8,14 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 )
 
-// failPolledAtRandom fails some lines, each of which is polled at a moment of its own. It returns the live incidents.
-func (s *scene) failPolledAtRandom(lines []uint32, poll int, seed uint64) []incident.Saved {
+// failPolledAtRandom fails some lines beside the old faults. Each is polled at a moment of its own. It returns the live incidents.
+func (s *scene) failPolledAtRandom(old, lines []uint32, poll int, seed uint64) []incident.Saved {
 	draw, phases := rand.New(rand.NewPCG(seed, 3)), make([][]uint32, poll)
 	for _, line := range lines {
 		phase := draw.IntN(poll)
 		phases[phase] = append(phases[phase], line)
 	}
-	var down []uint32
+	down := slices.Clone(old)
 	for _, polled := range phases {
 		down = append(down, polled...)
 		s.play(1, seen{clear: down})
@@ -32,7 +32,7 @@ func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
 					s, lines := newScene(t, 10*node), every(node/size, 0, size)
 					s.play(150, seen{clear: lines})
 					s.play(calm, seen{})
-					if live := s.failPolledAtRandom(lines, poll, seed); len(live) != 1 {
+					if live := s.failPolledAtRandom(nil, lines, poll, seed); len(live) != 1 {
 						t.Errorf("%d lines, calm for %d, polled every %d, seed %d: %q", size, calm, poll, seed, s.titles())
 					}
 				}

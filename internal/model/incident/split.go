@@ -60,8 +60,8 @@ func (t *Tracker) unpaged() (lines []*trace) {
 	within, some := make([]int64, len(t.seats)), false // by seat: an onset counts if fewer windows ago than this
 	for _, c := range t.cases {
 		switch {
-		case c.Kind != Fault || c.State != Open || c.isNew || c.Lines < t.policy.PageLines:
-		case c.Severity != Critical && t.trickle(c):
+		case c.Kind != Fault || c.State != Open || c.isNew:
+		case c.Severity != Critical && (c.Lines < t.policy.PageLines || t.trickle(c)):
 			within[c.seat] = Memory
 		case c.Severity != Critical: // It is about to page.
 		case c.Origin.Level == LevelNetwork && !notable(c.Peak, t.topology.Count()): // A summary has no one cause to spread.

@@ -1,0 +1,41 @@
+package incident_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// newSmallPorts has forty nodes, each of four ports of twelve lines.
+func newSmallPorts(t *testing.T) *scene {
+	const lines = 40 * 48
+	s, builder := newScene(t, lines), placement.NewBuilder(nil)
+	for line := range uint32(lines) {
+		must.Get(builder.Add(s.epoch.Inventory.Name(line), placement.Place{Region: "r", Node: fmt.Sprint("n", line/48), Port: fmt.Sprint("p", line/12%4)}))
+	}
+	s.epoch = epochOf(t, builder.Build())
+	return s
+}
+
+func TestASmallPortPagesOnceWhateverWarningsItsNodeHas(t *testing.T) {
+	for _, old := range [][]uint32{every(12, 0, 3), span(0, 4), span(36, 1), every(6, 0, 8)} {
+		for after := 1; after < 70; after += 4 {
+			for _, poll := range []int{3, 6, 30} {
+				for seed := range uint64(5) {
+					s := newSmallPorts(t)
+					s.play(40, seen{})
+					s.play(after, seen{clear: old})
+					dying := slices.DeleteFunc(span(36, 12), func(line uint32) bool { return slices.Contains(old, line) })
+					live := s.failPolledAtRandom(old, dying, poll, seed)
+					if pages := len(slices.DeleteFunc(live, func(i incident.Saved) bool { return !i.Paging() })); pages != 1 {
+						t.Errorf("%d windows after %v, polled every %d, seed %d: %q", after, old, poll, seed, s.titles())
+					}
+				}
+			}
+		}
+	}
+}
