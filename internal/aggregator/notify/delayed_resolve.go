@@ -82,10 +82,12 @@ func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.
 		if h.lifted() {
 			lifted = h.EndsAt
 		}
+		// A silence that had to be made again after its start was lost in a crash, and the last page may have been too.
+		lost := !a.acknowledged.IsZero() && a.acknowledged.Before(started) && !h.StartsAt.Before(started)
 		for _, taken := range r.leadingTo(a) {
 			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
 			flush := time.Duration(taken.Group)
-			if lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
+			if lost || lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
 				wait := flush + min(flush, slack)
 				over = slices.MaxFunc([]time.Time{over, lifted.Add(wait), started.Add(wait)}, time.Time.Compare)
 			}

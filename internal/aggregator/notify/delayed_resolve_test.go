@@ -141,3 +141,24 @@ func TestAnAlertThatHasEndedDoesNotFireAgainForAStrangersRoute(t *testing.T) {
 		})
 	}
 }
+
+// One that crashes forgets its last page with its silences. One that restarts cleanly keeps both.
+func TestAnAcknowledgedAlertFiresOnceMoreIfAlertmanagerHasCrashed(t *testing.T) {
+	for _, crashed := range []bool{true, false} {
+		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+			c.Play(1, port...)
+			c.Must(t, acknowledgement(1))
+			c.Play(3, port...)
+			var firing []string
+			if m.restart(); crashed {
+				m.with(func() { m.silences, firing = nil, []string{critical} })
+			}
+			c.Play(3, port...)
+			c.Play(45)
+			m.expectSilences(t)
+			m.expect(t, firing, critical, critical)
+			c.Play(15)
+			m.expect(t, nil, critical, critical)
+		})
+	}
+}
