@@ -79,7 +79,8 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 		c.takeAccusations(message.Window, lines, message.Accusations)
 	}
 	for position, name := range lines {
-		if expected, ok := message.Answers[uint32(position)]; ok && message.Reserve {
+		expected, ok := message.Answers[uint32(position)]
+		if expected = c.withLinks(expected); ok && message.Reserve {
 			c.takeReserve(name, expected)
 		} else if ok {
 			c.holdStopped(name, expected)
@@ -87,6 +88,19 @@ func (c *Collector) onHandover(message wire.Handover) *wire.Handover {
 		}
 	}
 	return nil
+}
+
+// withLinks names the probes and links that an earlier release handed over as levels.
+func (c *Collector) withLinks(e wire.Expected) wire.Expected {
+	for _, b := range e.Baselines {
+		if b.Unknown || !c.detector.ShowsWorked(fromWire(b)) {
+			continue
+		}
+		if e.Worked = append(slices.Clip(e.Worked), b.Metric); b.Alerting {
+			e.Failing = append(slices.Clip(e.Failing), b.Metric)
+		}
+	}
+	return e
 }
 
 // inherit tests a line in doubt against what its committee expected of it.

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -28,6 +29,14 @@ func (d *Detector) InheritWorked(line int, metric string) {
 			m.latest = d.buffer.closed * d.buffer.length // It has stopped as of now, not since the epoch.
 		}
 	}
+}
+
+// ShowsWorked reports whether a baseline is that of a probe or a link which has been up. It is from a release that tested the metric as a level.
+func (d *Detector) ShowsWorked(l Baseline) bool {
+	name, _ := d.cutSelector(l.Metric)
+	config, _ := d.config.of(name, d.stem(name))
+	r := roleOf(d.stem(name), config)
+	return (r == success || r == linkState) && (math.Round(l.Usual) == 1 || math.Round(l.Now) == 1)
 }
 
 // Failing names the metrics of a line that are alerting because they are past their limits.
