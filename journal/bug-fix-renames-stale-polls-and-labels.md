@@ -10,5 +10,4 @@ Found by the last tester of those fixes.
 
 **Cost.** A set of states with other names, such as `connected`, is tested series by series again.
 
-**Still open.** One line of the tester's script has a stale poll in every ten, and then falls to a tenth. It reads healthy, as it did before these fixes.
-No fix was tried: `TestKnownIssueAFallOfTrafficAmidStalePollsReadsHealthy`.
+One line of the tester's script has a stale poll in every ten, and then falls to a tenth. That was [another bug](bug-fall-amid-stale-polls.md).

@@ -20,7 +20,10 @@ The likely cause is that real faults during the wait were learnt as usual bursts
 Ten lines need about seven minutes to show their bursts. Such lines are not healthy by the stated law, and stating `burst` makes them so.
 
 Larger collectors have that weakness too. With 120 lines, a poll in 5 s, and six lines that lost 30% at first, a line that died five minutes later read as healthy for up to 27 windows. Loss that would have alerted but for the wait now teaches nothing, which makes it 1: `TestLossThatIsWithheldTeachesNoBursts`.
-With 1,000 lines and a poll in 10 s it is 16, for the usual 3, with or without the wait. Those lines have yet to alert when their bursts are learnt. That is still open, and no fix has been tried: `TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts`.
+With 1,000 lines and a poll in 10 s it is 16, for the usual 3, with or without the wait. Those lines have yet to alert when their bursts are learnt. That has [its own fix](bug-early-loss-excuses-dead-lines.md).
+
+The wait was then tried again for all sizes. It no longer hides a dead line, but withheld bursts no longer teach either. The false alerts of 20 new collectors fell from 36 to 30 with 10 lines, and from 34 to 10 with 50.
+That was not worth a minute's blindness for every dead line. Nothing better exists: until its burst ends, such a line has the samples of a dead one, and the collector has seen no burst end that could excuse it.
 
 **Test.** `TestANewCollectorWithholdsLossUntilItKnowsTheUsualBursts`, `TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault`.
 

@@ -6,7 +6,7 @@ Found by the project's own trials, and the review of weakened tests.
 | --- | --- | --- | --- |
 | A line that was dark when added | Fixed | It is blind until it has light. | `TestALineThatWasDarkWhenAddedIsBlindAndItsRepairNoFault` |
 | A decay with no tolerance | [Fixed](bug-w26-decay-is-followed.md) | | `TestADecayWithNoToleranceIsNotFollowed` |
-| Bursty counts whose scales differ 10,000 times | Open: found in 7 windows, not 1 | A line's scale is unknown until it has had a few bursts, so a small line's fault begins like a large line's burst. Leaving those first bursts out of the tails gave 179 of 120,000 healthy p-values under 1e-7. | `TestKnownIssueAFaultInBurstyCountsOfManyScalesIsFoundLate` |
+| Bursty counts whose scales differ 10,000 times | [Fixed](bug-w27-counts-of-many-scales.md) | | `TestAFaultInBurstyCountsOfManyScalesIsClearAtOnce` |
 | A gauge that has only ever risen | [Fixed in part](bug-k15-rising-gauge.md) | An idle counter that is reset gives the same samples as a fall to zero. | `TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen` |
 | A rise where noise is as large as the level | Open | A household's download gives the same samples. | `TestKnownIssueARiseOfAnErraticMetricIsMissed` |
 | A fault in a line's first windows | [Fixed in part](bug-k15-fault-in-warm-up.md) | A line that settles after it is switched on gives the same samples. | `TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline` |
@@ -27,6 +27,14 @@ Each was run as strict as at 341c992.
 | A fall to zero at one poll a window, a cached counter that stops, errors whose rate wanders | They need a second window: `TestKnownIssueSomeLargeFaultsNeedASecondWindow`. The first is what a glitch, a stale cache or a burst gives, and the trial's healthy stories have all three. |
 | A count of clients that falls from 1 to 0, at one poll a window | It needs up to seven. One client may leave. |
 | Lost pings, at one or two a window, alert after their repair | `TestKnownIssueAnAlertForPartialLossOutlastsItsRepair`. At 80% loss two answers in a row come every 25 polls, so ending there would make the fault read healthy. |
+
+No valid test makes the first two of those three faults clear in one window, since a healthy line gives that window too often:
+
+| the fault's first window | the healthy line with the same samples | the least valid p-value |
+| --- | --- | --- |
+| One poll at zero | One with a glitch, which the manual allows in 1% of samples | 0.01 |
+| A counter with a cache of 3 s that is still for 10 s | One whose agent misses its refreshes, and then makes up for them. Each missed one is allowed a chance of 15%. | 0.15^3 = 0.003, and more if the last is not yet overdue |
+| 200 errors, where the rate wanders | It gives 2e-12, so it alerts at once. Only the mark of a clear fault, 1e-12, waits. | Not worked out: the tails have 600,000 samples to go by. |
 
 ## Before and after the three partial fixes
 

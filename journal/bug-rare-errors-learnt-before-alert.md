@@ -22,3 +22,6 @@ At 2 and 2.8 times, none alerted.
 **Cost.** 20 bytes a series. A slight fault's alert ends up to twice as slowly after its repair.
 
 **Still open.** Three times is healthy, and the usual rate may rest on a few dozen errors, so four or five times can hardly be told from it: `TestKnownIssueASlightRiseOfRareErrorsIsMissed`.
+
+No valid test does much better. Take a line with 100 errors in its healthy past, and then four times that rate for good. A healthy line gives the same samples if its true rate is a third higher, and has risen three times.
+It then expected 133 errors, and has 100 or fewer with a chance of 2e-3. No length of fault makes the p-value smaller than that. At five times the bound is 2e-8, and at six 4e-15, which is about where the test begins to find them all.

@@ -96,6 +96,7 @@ func New(config Config) (*Collector, error) {
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
+	c.detector.KnowReplicas(mayBeReplicas)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}

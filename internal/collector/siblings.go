@@ -57,6 +57,17 @@ func differing(a, b string) []string {
 	return feed.MostTelling(slices.DeleteFunc(names, func(name string) bool { return first[name] == second[name] }))
 }
 
+// mayBeReplicas reports whether two selectors differ in nothing that says what is measured.
+func mayBeReplicas(a, b string) bool {
+	first, second := pairsOf(a), pairsOf(b)
+	for name, value := range first {
+		if other, ok := second[name]; ok && feed.SetsApart(name, value, other) {
+			return false
+		}
+	}
+	return true
+}
+
 // route returns the sibling whose selector a series matches, or else the metric itself and whether the series is a stray.
 func (c *Collector) route(s *feed.Series, line int, metric detect.MetricID) (_ detect.MetricID, stray bool) {
 	siblings, matched := c.detector.Siblings(line, metric), false
@@ -173,9 +184,6 @@ func (c *Collector) split(rival *feed.Series, line int, metric detect.MetricID) 
 	c.detector.NoteWorked(line, added, past.Least, past.Most)
 	if past.Likes >= twinAfter {
 		c.detector.CopyBaseline(line, detect.MetricID(past.Twin), added, past.Offset)
-	}
-	if rival.Part == inUse.Part {
-		c.detector.NoteReplicas(line, metric, added)
 	}
 	return added, true
 }

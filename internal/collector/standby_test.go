@@ -317,3 +317,81 @@ func TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing
 		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind", alerting, blind)
 	})
 }
+
+func TestPollersMaySpellAnInterfaceDifferently(t *testing.T) {
+	polled := func(host, name string, status int) []string {
+		return []string{fmt.Sprintf("if,host=%s,ifName=%s0/1 ifOperStatus=%d", host, name, status), fmt.Sprintf("if,host=%s,ifName=%s0/2 ifOperStatus=1", host, name)}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, append(polled("a", "Gi", 1), polled("b", "GigabitEthernet", 1)...)...)
+		b.wantRows(5, 5, 0, append(polled("a", "Gi", 2), polled("b", "GigabitEthernet", 2)...)...)
+		b.wantRows(5, 5, 0, polled("b", "GigabitEthernet", 2)...)
+		b.wantRows(5, 0, 0, polled("b", "GigabitEthernet", 1)...)
+	})
+}
+
+// blindAfterOneOfTwoStops fails two probes of a line together. The first is no longer sent, and the second is repaired.
+func blindAfterOneOfTwoStops(t *testing.T, first, second string) (blind int) {
+	synctest.Test(t, func(t *testing.T) {
+		b, probe := newBench(t, "", assignment(0, names(0, 1))), "probe,%s success=%d"
+		b.wantRows(5, 0, 0, fmt.Sprintf(probe, first, 1), fmt.Sprintf(probe, second, 1))
+		b.wantRows(5, 5, 0, fmt.Sprintf(probe, first, 0), fmt.Sprintf(probe, second, 0))
+		b.wantRows(5, 5, 0, fmt.Sprintf(probe, second, 0))
+		b.send(3, always(fmt.Sprintf(probe, second, 1)))
+		_, blind = b.send(10, always(fmt.Sprintf(probe, second, 1)))
+	})
+	return blind
+}
+
+func TestOneTargetsRepairDoesNotSpeakForAnother(t *testing.T) {
+	for _, tags := range [][2]string{{"server=x", "server=y"}, {"url=x", "url=y"}, {"ifName=tun0", "ifName=tunl0"}, {"ifName=Gi0/1", "ifName=Gi0/11"}} {
+		if blind := blindAfterOneOfTwoStops(t, tags[0], tags[1]); blind < 10 {
+			t.Errorf("%v: %d of 10 windows were blind", tags, blind)
+		}
+	}
+}
+
+// Two pollers of one service, of which the first has failed, give the same samples.
+func TestKnownIssueTwoProbesThatFailTogetherMayBeTakenForOne(t *testing.T) {
+	blind := blindAfterOneOfTwoStops(t, "job=voice", "job=data")
+	knownbug.Shows(t, blind == 0, "%d of 10 windows were blind", blind)
+}
+
+func TestALaterFaultOfAnotherProbeDoesNotEndOneThatHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, job("data", 1), job("voice", 1))
+		b.wantRows(5, 5, 0, job("data", 1), job("voice", 0))
+		b.wantRows(5, 0, 5, job("data", 1))
+		b.wantRows(5, 5, 0, job("data", 0))
+		b.wantRows(5, 0, 5, job("data", 1))
+	})
+}
+
+func TestAReplicaOfOneDirectionDoesNotSpeakForTheOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 3)))
+		play := func(up, down float64) {
+			b.play(400, poller{"site=a,way=up", up, 0}, poller{"site=b,way=up", up, 0}, poller{"site=a,way=down", down, 0}, poller{"site=b,way=down", down, 0})
+		}
+		play(18, 28)
+		play(8, 12)
+		b.play(50, poller{"site=a,way=down", 12, 0}, poller{"site=b,way=down", 12, 0})
+		b.play(20, poller{"site=a,way=down", 28, 0}, poller{"site=b,way=down", 28, 0})
+		b.want(0, 10, poller{"site=a,way=down", 28, 0}, poller{"site=b,way=down", 28, 0})
+	})
+}
+
+func TestAReplicaMayStopAfterAMove(t *testing.T) {
+	healthy, faulty, both := levels{"a": 28, "b": 28}, levels{"a": 8, "b": 8}, []string{"a", "b"}
+	synctest.Test(t, func(t *testing.T) {
+		old := newBenchOn(t, "", nil)
+		old.feedWays(40, "site", both, healthy, healthy)
+		old.feedWays(5, "site", both, healthy, faulty)
+		b := heirOf(t, old, nil)
+		wantStory(t, b.feedWays(20, "site", both, healthy, faulty), 3, `\?{0,10}A+`)
+		wantStory(t, b.feedWays(5, "site", both[1:], healthy, faulty), 3, `A+`)
+		wantStory(t, b.feedWays(40, "site", both[1:], healthy, healthy), 3, `A{0,2}\?{0,10}\.+`)
+	})
+}

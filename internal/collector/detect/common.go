@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -49,6 +50,7 @@ type common struct {
 	good, poor float64 // see usualLevels
 
 	step    float64 // the smallest that they are known to take
+	coarse  float64 // the largest that is one's smallest
 	shifts  float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
 	slow    float64 // the mean share of their noise that is slow
 	signed  bool    // some run below zero, so zero is a value like any other
@@ -79,12 +81,16 @@ func (m *metric) advance() {
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		for check := range all {
-			if t := &s.Counts[check].History.Healthy; t.Samples > 0 && (check != limit || t.Past[0]-t.Past[1] <= mostBursts*t.Samples+1 && !outage(s)) {
+			switch t := &s.Counts[check].History.Healthy; {
+			case t.Samples == 0 || check == limit && outage(s):
+			case check == limit && t.Past[0]-t.Past[1] > mostBursts*t.Samples+1:
+				all[check].lossy += float32(oneIf(t.bursts()))
+			default:
 				all[check].add(t, s.Reader.Interval)
 			}
 		}
-		if b.Steps == trustedSteps && (b.Step < c.step || c.step == 0) {
-			c.step = b.Step
+		if b.Steps == trustedSteps {
+			c.step, c.coarse = min(cmp.Or(c.step, b.Step), b.Step), max(c.coarse, b.Step)
 		}
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
@@ -115,7 +121,9 @@ func (m *metric) advance() {
 			share /= 10
 		}
 		c.habits[side] = all[side].habits(share)
-		m.tails[side].refresh(!m.stated())
+		if m.tails[side].refresh(!m.stated()); m.scaled[side].Samples > 0 {
+			m.scaled[side].refresh(!m.stated())
+		}
 	}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
@@ -163,6 +171,7 @@ func (s *series) erratic(from float64) bool {
 type survey struct {
 	tally
 	grown, straying, bursting float32 // lines, of which the first counts a young one in part
+	lossy                     float32 // lines with bursts that are left out, since they have too many
 }
 
 func (s *survey) add(t *tally, interval float32) {
@@ -171,16 +180,21 @@ func (s *survey) add(t *tally, interval float32) {
 	if t.Bad >= 0.5 {
 		s.straying++
 	}
-	if t.Past[1]+t.Again >= 0.5 {
+	if t.bursts() {
 		s.bursting++
 	}
 }
+
+// bursts reports whether bad samples have come together.
+func (t *tally) bursts() bool { return t.Past[1]+t.Again >= 0.5 }
 
 // habits is the noise that a check's healthy lines have in common.
 type habits struct {
 	samples    float32 // that it is learnt from
 	strays     bool    // they leave their bound now and then
 	stay, near float64 // as in a law
+	// unsure says that those may be a fault's: a lossy line looks healthy until its second burst, and about as many have had one.
+	unsure bool
 }
 
 // habits believes what the given share of the lines have shown.
@@ -194,7 +208,7 @@ func (s *survey) habits(share float32) (h habits) {
 	for k, went := range s.Past[1:] {
 		h.stay = max(h.stay, chanceOf(went, s.Past[k]))
 	}
-	h.near = chanceOf(s.Again, s.Near)
+	h.near, h.unsure = chanceOf(s.Again, s.Near), s.bursting <= common+s.lossy
 	return h
 }
 

@@ -38,6 +38,8 @@ type reader struct {
 	Rested       bool // the last two samples were above zero, and did not fall
 	Fell         bool // it has not risen since it last restarted
 	Looping      bool // a settled counter has restarted, and has not risen for long since
+
+	Stale stalePolls
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
@@ -141,7 +143,7 @@ func (r *reader) climbs() bool {
 }
 
 // read appends a window's values. Young says that the series has no baseline yet.
-func (r *reader) read(values []float64, samples []sample, at moment, young bool) []float64 {
+func (r *reader) read(m *metric, values []float64, samples []sample, at moment, young bool) []float64 {
 	if !r.Counter {
 		for _, one := range samples {
 			values = append(values, one.value)
@@ -160,8 +162,11 @@ func (r *reader) read(values []float64, samples []sample, at moment, young bool)
 			r.Fell = false
 		case r.Interval == 0 || float32(now-lastTime) <= longestStep*r.Interval:
 			rate := change * 1e9 / float64(now-lastTime)
-			values = append(values, rate)
 			sum, still, leap = sum+rate, still+int(oneIf(change == 0)), max(leap, change)
+			if !m.stated() { // A tolerance needs no estimate of the noise, and errors come in bursts of their own.
+				rate = r.Stale.rate(change, float64(now-lastTime))
+			}
+			values = append(values, rate)
 		}
 		lastTime, last = now, one.value
 	}

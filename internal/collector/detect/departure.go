@@ -109,7 +109,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
-	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !at.trial {
+	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
@@ -121,6 +121,14 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, s.Departed || doubtful
 	}
 	return told * oneIf(warm), doubtful
+}
+
+// misleads reports whether a window that is not suspect would still teach the baseline wrongly. A stale poll would.
+// So would one poll of errors soon after a bad one: their tolerance is many times their level, and would outrun a fault that the level followed.
+func (t *sideTest) misleads() bool {
+	s := t.series
+	return s.Reader.Counter && s.Reader.Stale.Last && s.Baseline.Last == 0 ||
+		t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
 }
 
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
@@ -207,17 +215,11 @@ func (t *sideTest) test(side int) float64 {
 	}
 	if t.teaches {
 		alerting := p <= alertAt && s.Baseline.Age >= WarmUp
-		tails, pending := &t.m.tails[side], &s.Sides[side].Pending
+		pending := &s.Sides[side].Pending
 		// The first few steps of a slow series are measured against a noise that is only a guess.
 		guessed := !t.events && s.Baseline.Steps < trustedSteps && found[0] > rungOf(wanderMargin) && s.Baseline.Age < patience
-		if pending.Spoilt = pending.Spoilt || alerting || guessed; !pending.Spoilt {
-			tails.Samples += float64(len(t.values))
-		}
-		if alerting || rarest <= unusualAt || c.Run > 0 {
-			pending.hold(found)
-		} else {
-			tails.learn(pending, found, !t.m.stated())
-		}
+		pending.Spoilt, pending.Unscaled = pending.Spoilt || alerting || guessed, pending.Unscaled || !t.scaled()
+		t.teach(pending, found, alerting || rarest <= unusualAt || c.Run > 0)
 	} else {
 		s.Sides[side].Pending = lesson{Spoilt: true}
 	}
@@ -352,7 +354,7 @@ func (t *sideTest) law() law {
 
 // size returns the p-value of the runs that are past the tolerance, and the chance of the rarest run of any size.
 func (t *sideTest) size(found peaks) (p, rarest float64) {
-	m, tails, samples := t.m, &t.m.tails[t.side], float64(len(t.values))
+	m, tails, samples := t.m, t.tails(), float64(len(t.values))
 	// One sample may be a glitch. It counts only if it is all that there is, and something says that healthy ones do not spike.
 	// A cache or an unseen restart can make one rate of a counter wrong.
 	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter && (m.errors() || !t.series.Reader.Counter))

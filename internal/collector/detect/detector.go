@@ -8,7 +8,7 @@
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
-//   - counter.go turns a counter's totals into rates, and beat.go notices when a cached one stops.
+//   - counter.go turns a counter's totals into rates, stale.go allows for stale polls, and beat.go notices when a cached one stops.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
@@ -56,6 +56,8 @@ type Detector struct {
 
 	selections int32 // see Selections
 	zeros      map[zero]bool
+
+	mayBeReplicas func(a, b string) bool // see KnowReplicas
 
 	verdicts verdicts
 	forecast forecast
@@ -220,7 +222,7 @@ func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
 func (d *Detector) Clone() *Detector {
 	d.Learn()
 	clone := New(d.config, time.Duration(d.buffer.length))
-	clone.buffer.behind, clone.ofLabels = d.buffer.behind, maps.Clone(d.ofLabels)
+	clone.buffer.behind, clone.ofLabels, clone.mayBeReplicas = d.buffer.behind, maps.Clone(d.ofLabels), d.mayBeReplicas
 	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)

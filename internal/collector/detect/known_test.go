@@ -114,12 +114,6 @@ func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
 }
 
-// Lines that are faulty, and have yet to alert, look like healthy lines with bursts.
-func TestKnownIssueLossInANewCollectorsFirstMinutesDelaysLaterAlerts(t *testing.T) {
-	worst := healthyAfterEarlyLoss(t, 1000, 10)
-	knownbug.Shows(t, worst > 10, "a line that dies five minutes later is healthy for up to %d windows", worst)
-}
-
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
 func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 	b, times := erring(t)
@@ -129,15 +123,6 @@ func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 		healthy += int(oneIf(p > alertAt))
 	}
 	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at four times their errors", healthy, erringFaults)
-}
-
-// A small line's fault begins like a large line's burst, and a line's scale is unknown until it has had a few.
-func TestKnownIssueAFaultInBurstyCountsOfManyScalesIsFoundLate(t *testing.T) {
-	const lines = 150
-	b, states := newBench(t, lines, Config{}), make([]float64, lines)
-	b.alertsOf(800, func(line, _ int) float64 { return burstyCount(b, &states[line]) * math.Pow(10, float64(line%5)) })
-	p := b.next(constant(1e4))[0]
-	knownbug.Shows(t, p > clearAt, "a thousand times a line's usual burst gives p = %g in its first window", p)
 }
 
 // The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, a stale cache, a run of spikes.
@@ -169,19 +154,14 @@ func TestKnownIssueSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 	}
 }
 
-// Each stale poll gives a rate of 0, and the next twice the usual one.
-func TestKnownIssueAFallOfTrafficAmidStalePollsReadsHealthy(t *testing.T) {
-	b, times := newBench(t, 20, Config{}), 1.0
-	b.metric = "ifHCInOctets"
-	s := polled(running(func(line, _ int) float64 {
-		return math.Round((1e6 + 3e4*b.random.NormFloat64()) * (1 + (times-1)*oneIf(line == 0)))
-	}))
-	for range 7 {
-		for _, times = range []float64{1, 1, 1, 1, 1, 1, 1, 1, 0, 2} {
-			b.next(s)
-		}
-	}
-	times = 0.1
-	healthy := b.healthyOf(70, s)
-	knownbug.Shows(t, healthy > 10, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
+// A cache of 15 s that is polled every 10 s gives a third of its rates as zero, so its noise is as large as the fall.
+func TestKnownIssueAFallOfTrafficAmidManyStalePollsReadsHealthy(t *testing.T) {
+	healthy := healthyAfterAFallAmidStalePolls(t, 3, true)
+	knownbug.Shows(t, healthy > 20, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
+}
+
+// Few of its polls are past ten times the usual, and the baseline follows the others.
+func TestKnownIssueARiseOfFewCorrectedErrorsIsMissed(t *testing.T) {
+	healthy := healthyAfterARiseOfErrors(t, "fec_corrected_total", 0.5, 0, 20)
+	knownbug.Shows(t, healthy > 10, "%d of 50 lines are healthy at twenty times their errors", healthy)
 }

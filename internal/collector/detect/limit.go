@@ -143,3 +143,9 @@ func (s *series) tooEarly(m *metric) bool {
 	return m.role != noRole && m.role != linkState && m.config.Burst == 0 && s.Reader.Interval < float32(slowPoll) &&
 		len(m.series) >= fewestLines && m.habits[limit].samples < firstProbes && s.Counts[limit].History.Windows < firstWindows
 }
+
+// excusedUnsurely reports whether the present burst would alert, but for usual bursts that may have been learnt from faulty lines.
+func (s *series) excusedUnsurely(m *metric) bool {
+	run := s.Counts[limit].Run
+	return run > 0 && m.habits[limit].unsure && math.Pow(m.allowed()+math.Exp(-float64(s.Reader.Interval)/float64(m.burst())), float64(run)) <= alertAt
+}

@@ -395,3 +395,12 @@ func TestLossThatIsWithheldTeachesNoBursts(t *testing.T) {
 		t.Errorf("a dead line is healthy for %d windows", worst)
 	}
 }
+
+// Lines that are faulty, and have yet to alert, look like healthy lines with bursts. Three lost polls may be chance.
+func TestADeadLineIsNotHealthyForBurstsThatLossyLinesMayHaveTaught(t *testing.T) {
+	for _, lines := range []int{300, 1000} {
+		if worst := healthyAfterEarlyLoss(t, lines, 10); worst > 3 {
+			t.Errorf("of %d lines, a dead one is healthy for %d windows", lines, worst)
+		}
+	}
+}

@@ -51,6 +51,7 @@ type metric struct {
 
 	series []series
 	tails  [2]tails
+	scaled [2]tails // see scale.go
 	common
 	warned, warnedOfKind, warnedOfStop bool
 }

@@ -80,7 +80,7 @@ func (d *Detector) NoteLabels(name string, bytes int) {
 	for id, old := range d.ranks(name) { // It was saved by a release that did not know, or was inherited.
 		d.beforeChange()
 		m := d.newRanked(name, old.rank)
-		m.series, m.tails = old.series, old.tails
+		m.series, m.tails, m.scaled = old.series, old.tails, old.scaled
 		m.takeRole()
 		m.advance()
 		d.metrics[id] = m

@@ -1,6 +1,9 @@
 package detect
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 const erringLines, erringFaults = 60, 15
 
@@ -114,4 +117,34 @@ func TestALineIsNotHealthyBetweenItsBurstsOfErrors(t *testing.T) {
 	bursting = false
 	b.alertsOf(backAfter+1, s)
 	b.sighted(100, s)
+}
+
+// healthyAfterARiseOfErrors counts those of 50 lines that read as healthy after 200 polls at so many times their usual errors a poll.
+// Spread is the standard deviation of the logarithm of a poll's mean.
+func healthyAfterARiseOfErrors(t *testing.T, metric string, usual, spread, times float64) (healthy int) {
+	b, now := newBench(t, 150, Config{}), 1.0
+	b.metric = metric
+	s := polled(running(func(line, _ int) float64 {
+		return b.poisson(usual * math.Exp(spread*b.random.NormFloat64()) * (1 + (now-1)*oneIf(line < 50)))
+	}))
+	b.quiet(300, s)
+	now = times
+	b.alertsOf(200, s)
+	for _, p := range b.next(s)[:50] {
+		healthy += int(oneIf(p > alertAt))
+	}
+	return healthy
+}
+
+// The baseline followed the polls that were within the tolerance, and the tolerance grew with it.
+func TestErrorsThatStraddleTheirToleranceAreNotLearnt(t *testing.T) {
+	for _, c := range []struct {
+		metric        string
+		spread, times float64
+		least, most   int
+	}{{"fec_corrected_total", 0.3, 12, 0, 12}, {"fec_corrected_total", 0.3, 5, 50, 50}, {"crc_errors_total", 0.7, 8, 0, 5}, {"crc_errors_total", 0.3, 2, 50, 50}} {
+		if healthy := healthyAfterARiseOfErrors(t, c.metric, 5, c.spread, c.times); healthy < c.least || healthy > c.most {
+			t.Errorf("%s at %g times: %d of 50 lines are healthy, want %d to %d", c.metric, c.times, healthy, c.least, c.most)
+		}
+	}
 }

@@ -245,5 +245,5 @@ func (s *series) forgetBaseline() {
 
 // forget drops all that the series has learnt.
 func (s *series) forget() {
-	*s = series{Selector: s.Selector, Replica: s.Replica, Reader: s.Reader, Until: s.Until}
+	*s = series{Selector: s.Selector, Reader: s.Reader, Until: s.Until}
 }

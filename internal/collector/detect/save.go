@@ -18,7 +18,7 @@ import (
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 5
+	saveVersion = 6
 	saveBatch   = 128
 )
 
@@ -41,6 +41,7 @@ type savedMetric struct {
 	Tails    [2]tails
 	Rank     int
 	OfLabels int // see NoteLabels
+	Scaled   [2]tails
 }
 
 // Save writes the lines, their baselines and the tails, but no waiting samples.
@@ -79,7 +80,7 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 		return err
 	}
 	for _, m := range metrics {
-		if err := encoder.Encode(&savedMetric{m.name, m.tails, m.rank, d.ofLabels[m.name]}); err != nil {
+		if err := encoder.Encode(&savedMetric{m.name, m.tails, m.rank, d.ofLabels[m.name], m.scaled}); err != nil {
 			return err
 		}
 		for batch := range slices.Chunk(m.series, saveBatch) {
@@ -193,7 +194,7 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 		d.ofLabels[saved.Name] = saved.OfLabels
 	}
 	m := d.newRanked(saved.Name, saved.Rank)
-	m.tails = saved.Tails
+	m.tails, m.scaled = saved.Tails, saved.Scaled
 	m.series, err = decodeSeries[series](decoder, count)
 	return m, err
 }

@@ -62,7 +62,6 @@ type series struct {
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Retired   bool    // it had stopped when its line was accepted
-	Replica   bool    // it may be the same measurement as a sibling, from another poller
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
@@ -91,7 +90,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		s.forgetBaseline()
 	}
 	leaps, before := r.Leaps, r.LastValue
-	values := r.read(buffers.values[:0], samples, at, s.Baseline.Age < seeds)
+	values := r.read(m, buffers.values[:0], samples, at, s.Baseline.Age < seeds)
 	if buffers.values = values; leaps < cachedAfter && r.Leaps == cachedAfter {
 		s.forgetBaseline()
 	}
@@ -141,7 +140,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		tests = 0
 	}
 	doubtful = doubtful || s.Counts[limit].Lull.Doubt
-	s.Withheld = s.Withheld || doubtful
+	s.Withheld = s.Withheld || doubtful || s.excusedUnsurely(m)
 	if tests > 0 {
 		s.P = float32(max(p*float64(tests), leastChance))
 	}

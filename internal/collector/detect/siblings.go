@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
@@ -156,18 +157,14 @@ func (d *Detector) CopyBaseline(line int, from, to MetricID, offset float64) {
 	}
 }
 
-// NoteReplicas says that some of a line's siblings may be one measurement from several pollers.
-func (d *Detector) NoteReplicas(line int, ids ...MetricID) {
-	for _, id := range ids {
-		d.metrics[id].series[line].Replica = true
-	}
-}
+// KnowReplicas takes the test of whether two siblings' selectors may be those of one measurement, from two pollers.
+func (d *Detector) KnowReplicas(mayBe func(a, b string) bool) { d.mayBeReplicas = mayBe }
 
 // relieveReplicas lets a sibling answer for a replica which stopped while both were alerting.
 // Otherwise the failure of one poller would leave the line blind after its repair.
 func (d *Detector) relieveReplicas(now int64) {
 	for _, second := range d.metrics {
-		if second.rank != 1 {
+		if second.rank != 1 || d.mayBeReplicas == nil {
 			continue
 		}
 		for line := range second.series {
@@ -179,22 +176,28 @@ func (d *Detector) relieveReplicas(now int64) {
 }
 
 func (d *Detector) relieve(line int, name string, now int64) {
-	var stopped *series
-	alerted := int64(0)
 	for _, m := range d.ranks(name) {
-		if line >= len(m.series) || !m.series[line].Replica {
+		if line >= len(m.series) {
 			continue
 		}
-		if s := &m.series[line]; s.Until >= now {
-			alerted = max(alerted, s.AlertedAt)
-		} else if s.HeldSince != 0 && float32(now-s.Until) > longestStep*s.Reader.Interval {
-			stopped = s
+		s := &m.series[line]
+		if s.HeldSince == 0 || s.Selector == "" || float32(now-s.Until) <= longestStep*s.Reader.Interval {
+			continue
+		}
+		for _, other := range d.ranks(name) {
+			if line < len(other.series) && other.series[line].alertedWith(s, now) && d.mayBeReplicas(s.Selector, other.series[line].Selector) {
+				s.endDeparture()
+				s.HeldSince, s.Retired, s.Fault.Unsteady, s.Baseline.Rate.Expected = 0, true, false, 0
+			}
 		}
 	}
-	if stopped != nil && alerted != 0 && float32(stopped.Reader.LastTime-alerted) <= 2*stopped.Reader.Interval {
-		stopped.endDeparture()
-		stopped.HeldSince, stopped.Retired, stopped.Fault.Unsteady, stopped.Baseline.Rate.Expected = 0, true, false, 0
-	}
+}
+
+// alertedWith reports whether a sibling is still sent, and was alerting at about the time that another stopped.
+func (s *series) alertedWith(stopped *series, now int64) bool {
+	r, began := &stopped.Reader, cmp.Or(s.HeldSince, s.AlertedAt)
+	return s.Selector != "" && s.Until >= now && s.AlertedAt != 0 &&
+		float32(r.LastTime-s.AlertedAt) <= 2*r.Interval && float32(began-stopped.Until) <= longestStep*r.Interval
 }
 
 // Clear drops all that a sibling has learnt, its selector and its waiting samples.

@@ -71,9 +71,10 @@ func (r *recent) add(all []uint8) (found peaks) {
 
 // A lesson is the peaks of an excursion. The tails learn it only if it ends without an alert.
 type lesson struct {
-	Peaks   peaks
-	Windows uint8
-	Spoilt  bool // by an alert
+	Peaks    peaks
+	Windows  uint8
+	Spoilt   bool // by an alert
+	Unscaled bool // see scale.go
 }
 
 func (l *lesson) hold(found peaks) {
@@ -96,7 +97,7 @@ type tails struct {
 
 // learn takes a usual window, and the lesson that it ends. Glitches says that
 // a lone sample which alerted is taken for one, so that the next does not alert.
-func (t *tails) learn(l *lesson, usual peaks, glitches bool) {
+func (t *tails) learn(l lesson, usual peaks, glitches bool) {
 	if !l.Spoilt {
 		for span := range usual {
 			t.Peaks[span][usual[span]]++
@@ -105,7 +106,6 @@ func (t *tails) learn(l *lesson, usual peaks, glitches bool) {
 	} else if glitches && l.Windows == 1 {
 		t.Peaks[0][l.Peaks[0]]++
 	}
-	*l = lesson{}
 }
 
 // refresh fits the tails again when they have had time to change. Wary says that nothing bounds a healthy burst.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -37,6 +38,25 @@ func isPart(label string) bool {
 		return true
 	}
 	return false
+}
+
+// SetsApart reports whether two values of a label are known to name different parts of a line, or different things that are probed.
+func SetsApart(label, a, b string) bool {
+	switch label = strings.ToLower(label); label {
+	case "target", "server", "url", "address", "destination", "domain", "vlan":
+		return a != b
+	}
+	if label == "ifdescr" || slices.Contains(interfaceNames, label) {
+		return !abbreviates(a, b) && !abbreviates(b, a)
+	}
+	return isPart(label) && a != b
+}
+
+// abbreviates reports whether an interface's name is another's, or short for it as Gi0/1 is for GigabitEthernet0/1.
+// Names in lower case are never shortened: tun0 is not tunl0.
+func abbreviates(short, long string) bool {
+	at, longAt := strings.IndexFunc(short, unicode.IsDigit), strings.IndexFunc(long, unicode.IsDigit)
+	return short == long || at > 0 && longAt > 0 && unicode.IsUpper(rune(short[0])) && strings.HasPrefix(long, short[:at]) && short[at:] == long[longAt:]
 }
 
 // Lasting returns those of a selector's labels that say which part it is. A device may renumber its interfaces, and an operator describe them anew.
