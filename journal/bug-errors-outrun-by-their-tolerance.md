@@ -18,4 +18,4 @@ Suspected by a tester, and reproduced by a developer.
 
 **Cost.** Six times the corrections, with a noise of 70%, alert in up to 10% of windows, where it was 7%. A fifth of such a line's polls are past ten times.
 
-**Still open.** With under three corrections a poll, or if a fault's first polls are within the tolerance by chance, the level still follows it: `TestKnownIssueARiseOfFewCorrectedErrorsIsMissed`.
+**Still open.** With under three corrections a poll, or if a fault's first polls are within the tolerance by chance, the level still follows it: `TestKnownIssueARiseToAFewErrorsAPollIsMissed`.

@@ -14,7 +14,7 @@
 //     loosens that law where healthy lines are noisier, and never tightens it.
 //     lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
-//   - rate.go tests the rate of errors that come one by one.
+//   - rate.go tests the rate of errors that come one by one, and trickle.go says when a few have stopped.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //     A metric may have several series on one line: see siblings.go.

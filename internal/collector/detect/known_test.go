@@ -160,8 +160,10 @@ func TestKnownIssueAFallOfTrafficAmidManyStalePollsReadsHealthy(t *testing.T) {
 	knownbug.Shows(t, healthy > 20, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
 }
 
-// Few of its polls are past ten times the usual, and the baseline follows the others.
-func TestKnownIssueARiseOfFewCorrectedErrorsIsMissed(t *testing.T) {
+// Few of its polls are past the tolerance by a whole error, and the baseline follows the others.
+func TestKnownIssueARiseToAFewErrorsAPollIsMissed(t *testing.T) {
 	healthy := healthyAfterARiseOfErrors(t, "fec_corrected_total", 0.5, 0, 20)
-	knownbug.Shows(t, healthy > 10, "%d of 50 lines are healthy at twenty times their errors", healthy)
+	knownbug.Shows(t, healthy > 10, "%d of 50 lines are healthy at twenty times their corrections", healthy)
+	healthy = healthyAfterARiseOfErrors(t, "crc_errors_total", 0.0005, 0, 1000)
+	knownbug.Shows(t, healthy > 10, "%d of 50 clean lines are healthy with an error in every other poll", healthy)
 }

@@ -137,7 +137,7 @@ func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
 			r.Fault, r.Slight = min(r.Fault, kept), min(r.Slight, kept)
 		}
 	}
-	if seconds := interval * float64(len(values)); s.faulty() || r.Fault >= signEvidence || r.Risen >= repairEvidence {
+	if seconds := interval * float64(len(values)); s.faulty() || s.HeldSince != 0 || r.Fault >= signEvidence || r.Risen >= repairEvidence {
 		r.Waiting = errorTally{}
 	} else if seconds > 0 {
 		r.learn(errors, errors-usual*float64(len(values)), seconds, r.Risen > 0)

@@ -44,6 +44,7 @@ type fault struct {
 	Within, Again uint8   // windows in a row within the bound, and near the fault again
 	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
+	Trickle       trickle
 }
 
 // faulty reports whether a series has left its baseline, or keeps doing so.
@@ -71,7 +72,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	} else {
 		doubtful = outside && atFault
 	}
-	doubtful = (doubtful || s.Baseline.Rate.held()) && told > alertAt
+	doubtful = (t.trickles(told <= alertAt) || doubtful || s.Baseline.Rate.held()) && told > alertAt
 
 	switch {
 	case told <= alertAt:
@@ -163,7 +164,7 @@ func (t *sideTest) drifted(silent bool) bool {
 	if t.unread() || s.stalled() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
-	if s.Counts[high].pausing() || s.Counts[low].pausing() {
+	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {
 		return false
 	}
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step
