@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -166,5 +168,86 @@ func TestAConstantLabelNamedStatusHidesNoLink(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.wantRows(5, 0, 0, "if,status=active ifOperStatus=1")
 		b.wantRows(5, 5, 0, "if,status=active ifOperStatus=2")
+	})
+}
+
+func TestALinkWhoseStateIsAlsoALabelAlertsInShortOutages(t *testing.T) {
+	for _, c := range []struct{ down, polls int }{{2, 1}, {2, 2}, {0, 2}} {
+		if alerting := shortOutagesUnderAStateLabel(t, c.down, c.polls); alerting < 9 {
+			t.Errorf("%+v: %d of 10 windows alerted", c, alerting)
+		}
+	}
+}
+
+// A set of states gives the same sample, in a poll whose other series is lost.
+func TestKnownIssueOnePollOfZeroUnderAStateLabelIsIgnored(t *testing.T) {
+	alerting := shortOutagesUnderAStateLabel(t, 0, 1)
+	knownbug.Shows(t, alerting == 0, "%d of 10 windows alerted", alerting)
+}
+
+// shortOutagesUnderAStateLabel has a link down for so many polls in each of ten windows, beside one with no cable.
+func shortOutagesUnderAStateLabel(t *testing.T, down, polls int) (alerting int) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		up, failed := "if,ifName=dsl0,ifOperStatus=up ifOperStatus=1", fmt.Sprint("if,ifName=dsl0,ifOperStatus=down ifOperStatus=", down)
+		unused := fmt.Sprint("if,ifName=eth1,ifOperStatus=down ifOperStatus=", down)
+		b.wantRows(5, 0, 0, up, unused)
+		alerting, _ = b.send(10, func(second int) []string {
+			if at := second%10 - 4; at >= 0 && at < polls {
+				return []string{failed, unused}
+			}
+			return []string{up, unused}
+		})
+		b.wantRows(5, 5, 0, failed, unused)
+		b.wantRows(5, 0, 0, up, unused)
+	})
+	return alerting
+}
+
+func TestASetOfStatesMayBeSpeltInOtherWays(t *testing.T) {
+	for _, state := range []string{"LOWER_LAYER_DOWN", "NOT_PRESENT", "lower-layer-down", "no-carrier", "admin-down", "disconnected"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			for _, up := range []int{1, 0, 1} {
+				b.wantRows(5, 5*(1-up), 0, fmt.Sprintf("oper,status=%s status=%d", state, 1-up), fmt.Sprint("oper,status=UP status=", up))
+			}
+		})
+	}
+}
+
+func TestOneOfAHostsDevicesNeverTakesOverFromAnother(t *testing.T) {
+	device := func(name string, up int) string { return fmt.Sprintf("node_network,device=%s up=%d", name, up) }
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, device("eth0", 1), device("tun0", 1), device("wan0", 1))
+		b.wantRows(5, 0, 0, device("eth0", 1), device("wan0", 1))
+		b.wantRows(5, 0, 0, device("eth0", 1), device("wan0", 1), device("usb0", 0))
+		b.wantRows(5, 5, 0, device("eth0", 1), device("wan0", 0))
+		b.wantRows(5, 0, 5, device("eth0", 1))
+		b.wantRows(5, 0, 5, device("eth0", 1), device("tun1", 1))
+	})
+}
+
+func TestASessionMayBeNumberedAnewBesideAnotherInterface(t *testing.T) {
+	for _, gap := range []int{0, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			b, port := newBench(t, "", assignment(0, names(0, 1))), link(2, "eth0", 1)
+			b.wantRows(5, 0, 0, port, link(5, "ppp0", 1))
+			b.wantRows(5, 5, 0, port, link(5, "ppp0", 2))
+			b.send(gap, always(port))
+			b.wantRows(5, 5, 0, port, link(6, "ppp1", 2))
+			b.send(gap, always(port))
+			b.wantRows(5, 0, 0, port, link(7, "ppp2", 1))
+			b.wantRows(5, 0, 0, port, link(7, "ppp2", 1), link(8, "ppp3", 2))
+		})
+	}
+}
+
+func TestASetOfStatesRecoversFromPollsWithNoSeriesForUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, down, up := newBench(t, "", assignment(0, names(0, 1))), "link,state=down state=0", "link,state=up state=1"
+		b.wantRows(5, 0, 0, down, up)
+		b.send(2, always(down))
+		b.wantRows(5, 0, 0, down, up)
 	})
 }

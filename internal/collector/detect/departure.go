@@ -78,6 +78,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		t.beginFault(previous - t.anchor)
 		s.Fault.Probation = probation
 	}
+	t.completeOnset(s.silence(elapsed, at))
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
 	if t.drifted(s.silence(elapsed, at)) {

@@ -66,7 +66,7 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	}
 	wander := float64(max(up.Scale, down.Scale))
 	s.inherit(m, baseline{
-		Level: level, Anchor: level, Last: last, Step: float64(old.Quantum), Age: old.Age,
+		Level: level, Anchor: level, Least: level, Most: level, Last: last, Step: float64(old.Quantum), Age: old.Age,
 		Wander: wander, Noise: wander * math.Sqrt(float64(max(old.Samples, 1))),
 	}, old.Held)
 	s.Inherited = false
@@ -110,6 +110,27 @@ func (m *metric) takeRole() {
 			held := s.HeldSince
 			s.forgetBaseline()
 			s.HeldSince = held
+		}
+	}
+}
+
+// mendRanges is for versions 4 and 5. Their builds converted version 2 with a range of healthy levels that reached to zero,
+// and passed it on. A gauge's range that is nearer to zero than to its level is taken for one of those.
+func (m *metric) mendRanges() {
+	for i := range m.series {
+		s, b := &m.series[i], &m.series[i].Baseline
+		if s.Reader.Counter || m.config.Bad == High || b.Zeros > 0 || m.quantity == usage {
+			continue
+		}
+		nearZero := func(edge float64) bool { return math.Abs(edge) < math.Abs(edge-b.Anchor) }
+		if nearZero(b.Least) {
+			b.Least = b.Anchor
+		}
+		if nearZero(b.Most) {
+			b.Most = b.Anchor
+		}
+		if f := b.Former; m.config.Bad == Low && !f.Accepted && f.Seconds == longestFormer && nearZero(f.Level) {
+			b.Former = former{}
 		}
 	}
 }

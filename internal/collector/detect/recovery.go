@@ -106,6 +106,14 @@ func (t *sideTest) beginFault(distance float64) {
 	t.series.Fault = fault{Onset: distance, Stands: distance, Under: distance < 0, Bounds: [2]float64{t.reach(high), t.reach(low)}}
 }
 
+// completeOnset takes the window after a fault's first. If the fault began late in that one, only this one shows its level.
+func (t *sideTest) completeOnset(silent bool) {
+	s, f := t.series, &t.series.Fault
+	if distance := t.distance(); s.Departed && f.P > 0 && f.Seconds == 0 && !f.Unsteady && !silent && math.Abs(distance) > max(2*math.Abs(f.Onset), t.far) {
+		f.Onset, f.Stands, f.Under = distance, distance, distance < 0
+	}
+}
+
 // reach returns how far a healthy level may be from the baseline, on one side.
 func (t *sideTest) reach(side int) float64 { return max(t.bound, t.harm[side]+t.least) }
 
@@ -161,7 +169,7 @@ func (t *sideTest) nearerTheFault() bool {
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
 func (t *sideTest) drifted(silent bool) bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
-	if t.unread() || s.stalled() || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+	if t.side = low; t.unread() || s.stalled() || s.Departed && t.dead(b.Last) || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
 	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -259,4 +260,24 @@ func TestStatingAToleranceEndsTheAlertOfAChangeWithinIt(t *testing.T) {
 	}
 	b.alertsOf(backAfter, b.margin(16))
 	b.sighted(100, b.margin(16))
+}
+
+// The first window's level was still a healthy one, so the stop passed for a return from that small fault.
+func TestTrafficThatStopsLateInAWindowIsNotLearnt(t *testing.T) {
+	const lines, stopped, history = 100, 20, 90
+	for _, second := range []int{6, 8} {
+		b, demand := newBench(t, lines, Config{}), make([]float64, lines)
+		b.metric = "ifHCInOctets"
+		s := every(2, running(func(line, now int) float64 {
+			demand[line] = 0.9*demand[line] + 0.065*b.random.NormFloat64()
+			return math.Round(1e6*math.Exp(demand[line])) * oneIf(line >= stopped || now < 10*history+second)
+		}))
+		b.quiet(history, s)
+		b.next(s)
+		for range 30 {
+			if p := slices.Max(b.next(s)[:stopped]); !(p <= alertAt) {
+				t.Fatalf("window %d: a line with no traffic has p = %g", b.window, p)
+			}
+		}
+	}
 }

@@ -179,6 +179,9 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		if data[start-1] == 4 {
 			m.takeRole()
 		}
+		if data[start-1] == 4 || data[start-1] == 5 {
+			m.mendRanges()
+		}
 		metrics = append(metrics, m)
 	}
 	h.waiting, err = decodeWaiting(decoder, len(h.Lines))

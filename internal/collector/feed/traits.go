@@ -16,9 +16,9 @@ type Traits struct {
 	Labels string `json:"labels,omitempty"`
 	// Part fingerprints those that are known to, such as a direction.
 	Part uint32 `json:"part,omitempty"`
-	// Probe fingerprints every label but those that give a poll's result.
+	// Probe fingerprints every label but those that give a poll's result, or a link's state.
 	Probe uint32 `json:"probe,omitempty"`
-	// Subject fingerprints Labels, without those that give a poll's result.
+	// Subject fingerprints Labels, without those.
 	Subject uint32 `json:"-"`
 }
 
@@ -43,7 +43,7 @@ func isPart(label string) bool {
 // SetsApart reports whether two values of a label are known to name different parts of a line, or different things that are probed.
 func SetsApart(label, a, b string) bool {
 	switch label = strings.ToLower(label); label {
-	case "target", "server", "url", "address", "destination", "domain", "vlan":
+	case "target", "server", "url", "address", "destination", "domain", "vlan", hostInterface:
 		return a != b
 	}
 	if label == "ifdescr" || slices.Contains(interfaceNames, label) {
@@ -82,25 +82,48 @@ func Foreign(a, b string, several bool) bool {
 		}
 		return ""
 	}
-	if first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...); several && first != second && first != "" && second != "" {
+	first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...)
+	if first == "" && second == "" {
+		first, second = valueOf(a, hostInterface), valueOf(b, hostInterface)
+	}
+	if several && first != "" && second != "" && unnumbered(first) != unnumbered(second) {
 		return true
 	}
-	first, second := valueOf(a, "way", "dir", "direction"), valueOf(b, "way", "dir", "direction")
+	first, second = valueOf(a, "way", "dir", "direction"), valueOf(b, "way", "dir", "direction")
 	return !strings.HasPrefix(first, second) && !strings.HasPrefix(second, first)
 }
 
 var interfaceNames = []string{"ifname", "if_name", "interface"}
 
+// hostInterface names an interface in the series of node_exporter, whose names begin with hostNetwork. Elsewhere it may be a line's modem.
+const hostInterface, hostNetwork = "device", "node_network_"
+
+// unnumbered returns an interface's name, in lower case, without its number if it is a session's. That gets a new one when it is set up again.
+func unnumbered(name string) string {
+	if kind := strings.TrimRight(name, "0123456789."); slices.Contains([]string{"ppp", "pppoe", "pp", "virtual-access", "vi"}, kind) {
+		return kind
+	}
+	return name
+}
+
 // NamesOtherState reports whether a label that is named like the end of a metric's name gives a state other than up.
 // Exporters send such a set of series for a link, in which the one for its present state is 1.
 func NamesOtherState(metric, labels string) bool {
-	for pair := range strings.SplitSeq(strings.ToLower(labels), ",") {
-		name, value, _ := strings.Cut(pair, "=")
-		if (strings.HasSuffix(name, "state") || strings.HasSuffix(name, "status")) && strings.HasSuffix(strings.ToLower(metric), name) {
-			return slices.Contains([]string{"down", "testing", "unknown", "dormant", "notpresent", "lowerlayerdown"}, value)
+	for pair := range strings.SplitSeq(labels, ",") {
+		if name, value, _ := strings.Cut(pair, "="); namesState(metric, name, value) {
+			return !strings.EqualFold(value, "up")
 		}
 	}
 	return false
+}
+
+// namesState reports whether a label is named like the end of a metric's name, and gives a link's state.
+func namesState(metric, name, value string) bool {
+	if name = strings.ToLower(name); !strings.HasSuffix(name, "state") && !strings.HasSuffix(name, "status") || !strings.HasSuffix(strings.ToLower(metric), name) {
+		return false
+	}
+	value = strings.NewReplacer("_", "", "-", "", " ", "").Replace(strings.ToLower(value))
+	return strings.HasSuffix(value, "down") || slices.Contains([]string{"up", "testing", "unknown", "dormant", "notpresent", "nocarrier", "disconnected"}, value)
 }
 
 // isTotal reports whether a name is of series that count each result, and so run side by side.
@@ -131,10 +154,11 @@ func isResult(label string) bool {
 func (ls labels) traits(naming Naming) Traits {
 	var pairs []string
 	var parts, steady, subject labels
-	total := isTotal(ls.get(NameLabel))
+	metric, total := string(ls.get(NameLabel)), isTotal(ls.get(NameLabel))
 	for _, l := range ls {
 		name := string(l.name)
-		if !isResult(name) || total {
+		result := isResult(name) && !total || namesState(metric, name, string(l.value))
+		if !result {
 			steady = append(steady, l)
 		}
 		if len(l.value) == 0 || slices.Contains(naming.Line, name) || slices.Contains(naming.Metric, name) || ls.repeats(name, naming) {
@@ -144,11 +168,11 @@ func (ls labels) traits(naming Naming) Traits {
 		lower := strings.ToLower(name)
 		if !isPoller(lower) {
 			pairs = append(pairs, name+"="+plain(l.value))
-			if !isResult(name) || total {
+			if !result {
 				subject = append(subject, l)
 			}
 		}
-		if isPart(lower) {
+		if isPart(lower) || lower == hostInterface && strings.HasPrefix(metric, hostNetwork) {
 			parts = append(parts, l)
 		}
 	}

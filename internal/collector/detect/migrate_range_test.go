@@ -1,0 +1,42 @@
+package detect
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
+	for metric, level := range map[string]float64{"dsl_snr": 30, "rx_power_dbm": -20, "temperature": 40} {
+		b, old := newBench(t, 1, Config{}), seriesV2{Age: 100}
+		old.Tracks[high].Level, old.Tracks[low].Level = level, -level
+		m := b.newMetric(metric)
+		m.series = append(m.series, old.migrate(m, Both))
+		b.register(m)
+		if got := b.Baselines(0)[0]; got.Below != 0 || got.Above != 0 {
+			t.Errorf("%s is handed over as %+v", metric, got)
+		}
+	}
+}
+
+// Version 5 was saved by builds that converted version 2 with such a range, and by their heirs.
+func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "dsl_snr"
+	b.quiet(60, b.margin(30))
+	b.Remember(0, Baseline{Metric: b.metric, Usual: 30, Below: 29.99})
+	var saved bytes.Buffer
+	must.Do(b.Save(&saved))
+	file := saved.Bytes()[:saved.Len()-crc32.Size]
+	file[len(saveMagic)] = 5
+
+	b.Detector = New(Config{}, testWindow)
+	must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+	if got := b.Baselines(0)[0]; got.Below > 1 {
+		t.Errorf("it is handed over as %+v", got)
+	}
+	b.alerting(30, with(b.margin(3), b.margin(30)))
+}

@@ -1,0 +1,13 @@
+# Traffic that stopped late in a window was learnt
+
+Found by the tester of the series, on real processes.
+
+**How it showed.** Traffic that wandered by 15% was polled five times a window, and stopped for the last two. 7 of 20 lines alerted once, and then read as healthy.
+
+**Cause.** A fault's size was that of its first window's median, which was still a healthy level. Zero, in the next window, was not like that fault, and was within what slow noise allows for drift after a repair.
+
+**Fix.** If the second window is over twice as far off, it gives the fault its size. A departed series at zero has never drifted there.
+
+**Test.** `TestTrafficThatStopsLateInAWindowIsNotLearnt`.
+
+**Cost.** None measured.
