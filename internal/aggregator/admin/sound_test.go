@@ -70,7 +70,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 			if err := d.excuse(w, missing); err != nil {
 				d.Fatalf("window %d of %d, in epoch %d: %v; after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, err, w.LatencyMS, w.BlindLines, w.Alerts)
 			}
-			if stalls.held(w.End, w.End.Add(max(prompt, slowest(d.sent.of(w))))) {
+			if d.heldUp(w) {
 				held++
 			}
 		}
@@ -84,12 +84,18 @@ func (d *drill) sound(from int64, alerting ...string) {
 	}
 }
 
+// heldUp reports whether the machine stalled this process while a window's reports were due.
+func (d *drill) heldUp(w *client.Window) bool {
+	return stalls.held(w.End, w.End.Add(max(prompt, slowest(d.sent.of(w)), time.Duration(w.LatencyMS)*time.Millisecond)))
+}
+
 // excuse checks that each fault which a set lacks was named undecided and alerted late,
 // and that each blind line had a majority of verdicts on the way, while the prompt ones left it open.
+// In a stall, a report can be noted long before it leaves. None then counts as prompt, but only for a line that was named undecided.
 func (d *drill) excuse(w *client.Window, missing []string) error {
 	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
 	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
-	blind, reports := d.blind(w), d.sent.of(w)
+	blind, reports, held := d.blind(w), d.sent.of(w), d.heldUp(w)
 	if !late.Complete || len(blind) != w.BlindLines {
 		return fmt.Errorf("%d blind lines are listed, and the late list is %+v", len(blind), late)
 	}
@@ -109,7 +115,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 			if members++; slices.Contains(r.NoData, uint32(position)) {
 				continue
 			}
-			if delays = append(delays, r.delay); r.delay <= prompt {
+			if delays = append(delays, r.delay); r.delay <= prompt && (!held || !slices.Contains(undecided.Lines, line)) {
 				onTime++
 				if i := slices.Index(r.Lines, uint32(position)); i >= 0 && r.P[i] >= fdr.Strong {
 					strong++
