@@ -190,3 +190,26 @@ func TestAnAggregatorThatARestoreLeftOutPagesNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOnFoldersThatWereInstalledAfreshChoosesNoRemovedVoter(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 5, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		var backup bytes.Buffer
+		must.Get(c.Operator().Backup(t.Context(), &backup, false))
+		home := must.Get(folder.LoadOperator(c.Dir))
+		for _, index := range []int{4, 3} {
+			changeMembers(t, c, client.Membership{Action: "remove", Index: index})
+			must.Do(errors.Join(home.Distrust(index), home.SetAggregators(home.Aggregators[:index])))
+		}
+		wipe(c.Aggregators)
+		for index := range 3 {
+			own := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, index)))
+			must.Do(errors.Join(os.Remove(own.RevokedPath), os.Remove(own.MembersPath)))
+		}
+		must.Do(c.Aggregators[0].Restore(backup.Bytes()))
+		start(c.Aggregators[:3])
+		time.Sleep(time.Minute)
+		if status := must.Get(c.Operator(0).Status(t.Context())); len(status.Aggregators) != 3 || len(status.Removed) != 2 || status.Leader == client.NoLeader {
+			t.Errorf("%+v", status)
+		}
+	})
+}

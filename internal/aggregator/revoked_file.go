@@ -76,6 +76,16 @@ func openRevocations(home *folder.Aggregator) (*revocationFile, error) {
 	return f, nil
 }
 
+// assumeRemoved adds aggregators, by index, and writes nothing.
+func (f *revocationFile) assumeRemoved(indexes []int) {
+	all := revocations{}
+	for _, index := range indexes {
+		all[state.RevocationKey(peerIdentity(uint64(index)+1))] = revocation{state.Mark{By: identity.CAFile, AtMS: time.Now().UnixMilli()}, f.cluster}
+	}
+	maps.Copy(all, f.all())
+	f.held.Store(&all)
+}
+
 func (f *revocationFile) all() revocations { return *f.held.Load() }
 
 func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {

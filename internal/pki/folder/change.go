@@ -99,7 +99,7 @@ func (o *Operator) NextIndex() (next int) {
 	return next
 }
 
-// Distrust lists an aggregator as removed in ca.pem, and so in every folder that is made or renewed from now on.
+// Distrust lists an aggregator as removed in ca.pem: here, in the aggregators' folders that are here, and in every folder that is made or renewed from now on.
 func (o *Operator) Distrust(index int) error {
 	return o.exclusively(func() error {
 		ca, err := os.ReadFile(filepath.Join(o.Dir, identity.CAFile))
@@ -107,7 +107,15 @@ func (o *Operator) Distrust(index int) error {
 			return err
 		}
 		o.authority.Cert = identity.WithRemoved(ca, index)
-		return replaceFile(o.Dir, file{identity.CAFile, o.authority.Cert, public})
+		listed := file{identity.CAFile, o.authority.Cert, public}
+		err = replaceFile(o.Dir, listed)
+		for _, member := range o.Aggregators {
+			dir := AggregatorDir(o.Dir, member.Index)
+			if _, absent := os.Stat(dir); absent == nil {
+				err = errors.Join(err, replaceFile(dir, listed))
+			}
+		}
+		return err
 	})
 }
 

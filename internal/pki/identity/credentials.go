@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -52,10 +51,7 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	if !ok {
 		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
 	}
-	if id.Role == Collector { // An aggregator goes by the cluster's own revocations.
-		c.removed = RemovedIn(ca)
-	}
-	c.id, c.current = id, &cert
+	c.id, c.current, c.removed = id, &cert, RemovedIn(ca)
 	return c, nil
 }
 
@@ -85,6 +81,9 @@ func (c *Credentials) Identity() Identity { return c.id }
 
 // Founded returns when the cluster's authority was made, by the clock of the machine that made it.
 func (c *Credentials) Founded() time.Time { return c.founded }
+
+// Removed returns the aggregators that the node's ca.pem lists.
+func (c *Credentials) Removed() Removed { return c.removed }
 
 // Expires returns when the certificate stops being valid.
 func (c *Credentials) Expires() time.Time { return c.certificate().Leaf.NotAfter }
@@ -148,5 +147,8 @@ func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
 	if !ok || id.Role != Aggregator {
 		return errors.New("the server is not a Quorvet aggregator")
 	}
-	return cmp.Or(c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth), c.removed.Check(id, CAFile))
+	if err := c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth); err != nil || c.id.Role == Aggregator {
+		return err // An aggregator goes by the cluster's own revocations.
+	}
+	return c.removed.Check(id, CAFile)
 }
