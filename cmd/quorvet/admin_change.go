@@ -68,7 +68,31 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 	if !f.Wait {
 		return nil
 	}
-	return awaitChanges(ctx, cluster)
+	return awaitOwnChange(ctx, cluster, request, plan.Epoch)
+}
+
+// awaitOwnChange waits for the change that was staged as an epoch, and fails if something else ended it.
+func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, staged uint64) error {
+	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) error {
+		switch latest := max(p.Epoch, p.Staged); {
+		case latest < staged:
+			return errors.New("the change is gone, since the cluster was restored from an earlier backup")
+		case p.What == "cancel" && !request.Cancel && !request.Force:
+			return fmt.Errorf("%s cancelled whatever had not taken effect", p.By)
+		}
+		return nil
+	})
+	if err != nil || request.Lines == nil && request.Collectors == nil {
+		return err
+	}
+	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: request.Lines, Collectors: request.Collectors, DryRun: true})
+	if err != nil {
+		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
+	}
+	if request.Lines != nil && left.LinesAdded.Count+left.LinesRetired.Count+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
+		return errors.New("a later change has taken its place: --dry-run shows what differs")
+	}
+	return nil
 }
 
 // enrol makes the folders of a change's new collectors before it sends the change.
@@ -96,8 +120,8 @@ func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, r
 	return plan, nil
 }
 
-// awaitChanges tells standard error whenever the progress reads differently.
-func awaitChanges(ctx context.Context, cluster *client.Client) error {
+// awaitChanges tells standard error whenever the progress reads differently. It ends early if check fails.
+func awaitChanges(ctx context.Context, cluster *client.Client, check func(client.ChangeProgress) error) error {
 	for shown := ""; ; {
 		began := time.Now()
 		progress, err := cluster.Progress(ctx)
@@ -109,8 +133,10 @@ func awaitChanges(ctx context.Context, cluster *client.Client) error {
 			shown = text.String()
 			fmt.Fprint(os.Stderr, "\n", shown)
 		}
-		if progress.Done {
-			return nil
+		if err == nil {
+			if err := check(progress); err != nil || progress.Done {
+				return err
+			}
 		}
 		// On a large fleet an answer is costly, so ask less often.
 		if err := clock.Sleep(ctx, max(time.Second, 20*time.Since(began))); err != nil {
@@ -190,7 +216,7 @@ func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err == nil && c.Wait {
-		err = awaitChanges(ctx, cluster)
+		err = awaitChanges(ctx, cluster, func(client.ChangeProgress) error { return nil })
 	}
 	if err != nil {
 		return err

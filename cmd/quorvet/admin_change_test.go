@@ -49,3 +49,31 @@ func TestANewCollectorHasItsFolderThoughTheAnswerWasLost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWaitFailsIfItsChangeWasDropped(t *testing.T) {
+	list := filepath.Join(t.TempDir(), "lines.csv")
+	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
+	for want, end := range map[string]struct {
+		progress client.ChangeProgress
+		toAdd    int
+	}{
+		"Staged as epoch 5":         {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 0},
+		"error: ana cancelled":      {client.ChangeProgress{Epoch: 4, Staged: 6, What: "cancel", By: "ana"}, 0},
+		"error: the change is gone": {client.ChangeProgress{Epoch: 4, Done: true}, 0},
+		"error: a later change":     {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 1},
+	} {
+		c := terminal{apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(api http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path != "/v1/changes":
+					api.ServeHTTP(w, r)
+				case r.Method == http.MethodGet:
+					must.Do(json.NewEncoder(w).Encode(end.progress))
+				default:
+					must.Do(json.NewEncoder(w).Encode(client.ChangePlan{Epoch: 5, Steps: 1, LinesAdded: client.Names{Count: end.toAdd}}))
+				}
+			})
+		}}), t}
+		c.expect("apply "+c.Dir+" --wait --lines "+list, "", want)
+	}
+}

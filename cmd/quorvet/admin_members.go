@@ -160,21 +160,29 @@ func (r *membership) remove(ctx context.Context, member folder.Member) error {
 	if !slices.Contains(r.leftOut, member) {
 		r.leftOut = append(r.leftOut, member)
 	}
-	if err := r.awaitOtherLinks(ctx, member); err != nil {
+	stranded := r.home.StrandedCollectors(rest)
+	if err := r.awaitOtherLinks(ctx, member, len(stranded) > 0); err != nil {
 		return err
+	}
+	if err := r.home.Redirect(stranded, rest); err != nil {
+		return err
+	}
+	if len(stranded) > 0 {
+		fmt.Printf("The folders of %d collectors named no aggregator that stays. Copy their new cluster.json to their machines: one that is off, or loses its data, finds no aggregator without it.\n", len(stranded))
 	}
 	return r.record(ctx, rest)
 }
 
-// awaitOtherLinks gives collectors time to hear of the others, if some are linked only to the one that leaves. Afterwards nobody could tell them.
-func (r *membership) awaitOtherLinks(ctx context.Context, leaver folder.Member) error {
+// awaitOtherLinks gives collectors time to hear of the others, if some may be linked only to the one that leaves. Afterwards nobody could tell them.
+// If it is the last that their folders name, the others' links prove nothing, since a collector that has heard counts on each.
+func (r *membership) awaitOtherLinks(ctx context.Context, leaver folder.Member, last bool) error {
 	for began := time.Now(); time.Since(began) < 2*wire.PingInterval; {
 		status, _ := r.leaderStatus(ctx) // The removal reports an outage.
 		surplus := 0
 		for _, a := range status.Aggregators {
 			if a.Index == leaver.Index {
 				surplus += a.Links
-			} else {
+			} else if !last {
 				surplus -= a.Links
 			}
 		}

@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -55,5 +57,34 @@ func TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten(t *testing.T) {
 	c.expect("admin remove-aggregator 4 "+c.Dir, "", "Removed aggregator 4")
 	if removed := identity.RemovedIn(must.Get(os.ReadFile(filepath.Join(c.Dir, identity.CAFile)))); len(removed) != 2 {
 		t.Errorf("it lists %v", removed)
+	}
+}
+
+func TestRemovingTheLastAggregatorThatCollectorsFoldersNameStrandsNone(t *testing.T) {
+	var asked atomic.Int32
+	var c terminal
+	c = terminal{apitest.New(t, apitest.Options{Replicas: 2, Wrap: func(api http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/v1/status": // The new one has more links from the start.
+				must.Do(json.NewEncoder(w).Encode(client.Status{Aggregators: []client.AggregatorStatus{
+					{Index: 0, Address: c.Replicas[0].Address, Serving: true, Links: max(0, 4-int(asked.Add(1)))},
+					{Index: 1, Address: c.Replicas[1].Address, Serving: true, Links: 9},
+				}}))
+			case "/v1/aggregators":
+				if asked.Load() < 4 {
+					t.Error("it was removed at once, while it had links")
+				}
+				must.Do(json.NewEncoder(w).Encode(struct{}{}))
+			default:
+				api.ServeHTTP(w, r)
+			}
+		})
+	}}), t}
+	home := must.Get(folder.LoadOperator(c.Dir))
+	must.Do(home.Redirect([]string{"collector-3"}, home.Aggregators[:1]))
+	c.expect("admin remove-aggregator 0 "+c.Dir, "", "The folders of 1 collectors")
+	if known := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, "collector-3"))).Addresses(); !slices.Equal(known, []string{c.Replicas[1].Address}) {
+		t.Errorf("its folder names %v", known)
 	}
 }

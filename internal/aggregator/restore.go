@@ -18,7 +18,7 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 		return nil, nil, err
 	}
 	revoked.assumeRemoved(home.Credentials.Removed()) // A folder that was installed afresh has no other word of them.
-	store := state.NewStore(nil) // Only its head is read.
+	store := state.NewStore(nil)                      // Only its head is read.
 	if revoked.has(peerIdentity(uint64(home.Index)+1), store.Head()) {
 		return nil, nil, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}

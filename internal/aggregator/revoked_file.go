@@ -40,11 +40,22 @@ func (f *revocationFile) counts(key string, r revocation, head *state.Head) bool
 	return r.Cluster != "" || r.AtMS >= founded.Add(-time.Minute).UnixMilli()
 }
 
-// readmitted says that an entry is of an aggregator which was removed, and which a restore by 4fb5333 then made a member again.
+// readmitted says that an entry is of an aggregator which was removed, and which a restore by an earlier release then made a member again.
 // That cluster has run with it since, and may need its vote. This build resumes no restore before it has removed such a one.
 func readmitted(key string, r revocation, head *state.Head) bool {
-	return (r.Cluster == "" || !head.KeptRemovals) && head.Lineage != 0 && !head.Restored && r.AtMS < raftlog.LineageTime(head.Lineage).UnixMilli() &&
+	return (r.Cluster == "" || !head.KeptRemovals) && !head.Restored && time.UnixMilli(r.AtMS).Before(lastRestore(head)) &&
 		slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool { return state.RevocationKey(peerIdentity(a.ID)) == key })
+}
+
+// lastRestore returns when that was, or zero. One by 341c992 left no lineage, but only the windows that it lost.
+func lastRestore(head *state.Head) time.Time {
+	switch {
+	case head.Lineage != 0:
+		return raftlog.LineageTime(head.Lineage)
+	case len(head.Lost) > 0:
+		return head.Schedule.End(head.Lost[len(head.Lost)-1].Through)
+	}
+	return time.Time{}
 }
 
 // revocations are by role and name, as in state.Head.Revoked.

@@ -24,8 +24,12 @@ func restoredMembers(backup core.Head, record membersRecord, options RestoreOpti
 	case highestID(options.Listed) > max(highestID(last), record.Listed):
 		last = options.Listed
 	}
+	places := last
+	if len(record.Membership.Members) == 0 { // The folder was installed afresh.
+		places = options.Listed
+	}
 	for i, m := range members { // A restore since the backup may have moved it.
-		if latest, found := (core.Membership{Members: last}).Member(m.ID); found {
+		if latest, found := (core.Membership{Members: places}).Member(m.ID); found {
 			members[i].Address = latest.Address
 		}
 	}

@@ -106,8 +106,10 @@ func TestARestoreKeepsTheAddressesThatTheClusterMovedTo(t *testing.T) {
 		return []Member{{ID: 1, Address: host + ":1", Voter: true}, {ID: 2, Address: host + ":2", Voter: true}}
 	}
 	record := membersRecord{Remembered: core.Remembered{Lineage: 7, Membership: core.Membership{Index: 1, Members: at("new")}}}
-	got, err := restoredMembers(core.Head{Membership: core.Membership{Index: 1, Members: at("old")}}, record, RestoreOptions{})
-	if err != nil || !slices.Equal(got, at("new")) {
-		t.Errorf("got %v, %v", got, err)
+	for listed, record := range map[string]membersRecord{"old": record, "new": {}} { // The second folder was installed afresh.
+		got, err := restoredMembers(core.Head{Membership: core.Membership{Index: 1, Members: at("old")}}, record, RestoreOptions{Listed: at(listed)})
+		if err != nil || !slices.Equal(got, at("new")) {
+			t.Errorf("with the %s addresses listed, got %v, %v", listed, got, err)
+		}
 	}
 }

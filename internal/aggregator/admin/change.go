@@ -3,12 +3,14 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 const maxWarmUp = 365 * 24 * time.Hour
@@ -46,6 +48,11 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 		return client.ChangePlan{}, err
 	}
 	next, plan, err := propose(head, request, constraints)
+	for _, name := range plan.Enrolled { // A cancel or a restore may have taken it out of the epoch.
+		if err == nil && head.IsRevoked(identity.Identity{Role: identity.Collector, Name: name}) {
+			err = fmt.Errorf("the name %q has been revoked, and cannot be enrolled again", name)
+		}
+	}
 	switch {
 	case err != nil:
 		return plan, Invalid{err}

@@ -99,6 +99,17 @@ func TestAnEnrolmentCanBeCancelled(t *testing.T) {
 	}
 }
 
+func TestARevokedNameIsNotEnrolledAgainAfterACancel(t *testing.T) {
+	d := newDesk(t, 14, 7)
+	request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: "stolen"}}}
+	must.Do(d.change(request))
+	d.replica.Must(t, &state.Revoke{Role: identity.Collector, Name: "stolen"})
+	must.Do(d.change(client.ChangeRequest{Cancel: true}))
+	if err := d.change(request); !strings.Contains(fmt.Sprint(err), "revoked") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestACancelDoesNotEndAnEvacuationsQuarantine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk(t, 21, 7)

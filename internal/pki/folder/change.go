@@ -7,9 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"syscall"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -157,4 +160,24 @@ func (o *Operator) SetAggregators(members []Member) error {
 
 func (o *Operator) replaceCluster(dir string) error {
 	return replaceFile(dir, file{clusterFile, o.encode(), public})
+}
+
+// StrandedCollectors returns the collectors whose folders here name none of the given aggregators.
+func (o *Operator) StrandedCollectors(members []Member) []string {
+	names, _ := o.CollectorNames() // They may all have been moved away.
+	return slices.DeleteFunc(names, func(name string) bool {
+		own, err := LoadCluster(CollectorDir(o.Dir, name))
+		return err != nil || slices.ContainsFunc(members, func(m Member) bool { return slices.Contains(own.Addresses(), m.Address) })
+	})
+}
+
+// Redirect writes the given aggregators into collectors' folders.
+func (o *Operator) Redirect(names []string, members []Member) error {
+	listed := file{clusterFile, Cluster{ID: o.ID, Schedule: o.Schedule, Aggregators: members}.encode(), public}
+	var group errgroup.Group
+	group.SetLimit(64) // Each waits for the disk.
+	for _, name := range names {
+		group.Go(func() error { return replaceFile(CollectorDir(o.Dir, name), listed) })
+	}
+	return group.Wait()
 }
