@@ -15,5 +15,8 @@ In the same runs, all three were then back within 0.4 s.
 
 **Still open.** A caller with no ticket has only its address: `TestKnownIssueALiarDelaysTheFirstConnectionsFromItsAddress`. A signature in the hello would cost about as much to check as the handshake that it guards.
 A pass in each collector's folder would be cheap to check. It needs a new shared key and new folders for the whole fleet, and was not built.
+No fix is complete. Before the key exchange, the listener sees an address and a hello. A program that reports in JSON has a stock TLS client, whose hello the liar can copy byte for byte.
+So any bound on handshakes gives it only its share of the attempts, and without a bound the liar stalls the windows.
+Keeping tickets on the collector's disk would cover restarts alone. It was not built: a collector dials at once wherever it has a ticket, so this changes a whole fleet's start.
 
 **Cost.** One more decryption for a hello from a noisy address. A liar has 16 failed handshakes for its ticket, besides those of its address.

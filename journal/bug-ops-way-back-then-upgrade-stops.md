@@ -12,4 +12,7 @@
 
 **What failed on the way.** Dropping such entries after any restore would undo a removal that only a late starter knows of.
 
+A later tester found that going back to 341c992 still stopped the next upgrade, since its restore leaves no lineage in the state. The end of the last lost windows now dates it:
+`TestARestoreThatLeftNoLineageReadmitsOnlyThoseRemovedBeforeIt`, and that tester's run.
+
 **Cost.** None.

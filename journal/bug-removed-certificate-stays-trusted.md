@@ -14,6 +14,7 @@ On real processes, `status` refused the removed aggregator, and curl and Python 
 
 **What failed on the way.** A list in `cluster.json` would miss `--ca` and programs that use the client. A real revocation list needs serial numbers, which nobody has kept for renewed certificates.
 Letting readers learn the list from answers was rejected. It would help only until a reader restarts, and a thief who answers first could name the honest aggregators.
+For that reason a collector does not save the list either: one such answer would lock it out for good.
 A tester of the fixes found that one which 4fb5333 had removed could not be listed, once its folder was wiped. So `status` now has the list too, and each change of aggregators copies it to `ca.pem`: `TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten`.
 
 **Still open.** A client that has heard nothing since the removal cannot tell the thief from the cluster: the thief has all that the aggregator had, and chooses what the client hears.

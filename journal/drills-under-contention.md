@@ -19,3 +19,15 @@ down with them. It now runs by itself, with the same workload and checks. It sti
 does not wait: that one report could not make a clear fault, and waiting would let one seat slow every window. It names the lines blind. The drill expected no blind line at all, which was
 never promised. For a time it allowed them while the seat was empty. That would also have excused a leader that
 blinded lines for any other reason in a slow window, so it allows none again, and fails if its collectors are starved for half a second.
+
+## A second look
+
+Eight drills failed at a load of 250, and passed later. We starved them on purpose, and found three causes, none in the product.
+
+| conditions | what failed | change |
+| --- | --- | --- |
+| 3 cores, 5 steady busy loops, 5 drills at a time | The collectors fell ever further behind, until no report made its cutoff. A drill needs 0.6 to 1 core, and all 28 ran at once, beside other packages. | At most one drill runs for every two cores. |
+| Not reproduced again | "Too many reports were late" counted windows in which the machine had held the collectors up. | A goroutine that only sleeps notes each stall. Windows with one are still checked one by one, but do not count towards the tenth. |
+| 2 cores, 90 loops for 2 s in every 6, 2 drills at a time | A line was undecided although four reports of seven were noted within 41 ms. The process then stalled for 1.5 s, probably before they had all left. | In a stall no report counts as prompt, but only for a line that the set named undecided. |
+
+Without a stall, the checks are as they were. The drills still run in real time, so they fail if a machine gives them less than they need for minutes.

@@ -1,0 +1,6 @@
+# Leads that were not bugs
+
+- **A voter that loses half its packets holds windows for 2.2 s.** It repeats while a committee is half silent. The leader then asks every aggregator for its reports, and that one may have them. The wait is the documented 2 s, or up to 4.8 s in all with a lossy leader. In three runs of 32 s, every window was published and no fault lost.
+- **`ca.pem` after going back to 4fb5333.** That release reads the file. After the next upgrade, readers refuse the voter that its restore took back, and `verify` says why. That is the safe side, and the changelog gives the step.
+- **`verify` over non-members.** With old and new lists, and removed aggregators that ran, hung or had stopped, it checked every member, and failed when one was down.
+- **A lost answer to `apply`.** A repeat waits for the change if it is under way, and says that nothing would change if it is done. A repeated `enrol` or `replace` says that the name is enrolled, and keeps its folder.
