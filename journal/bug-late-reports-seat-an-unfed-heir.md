@@ -10,6 +10,8 @@
 
 **Test.** `TestAMomentsBlindnessEndsNoWarmUp`. Its seat now waits while the others have samples, and still goes through when nobody has.
 
-**Not ruled out.** A collector that sends no warm-up report within four windows and 5 s is trusted, as a JSON reporter must be. The run's log does not say which of the two happened.
+**Not ruled out.** A collector that sends no warm-up report within four windows and 5 s is trusted, as a JSON reporter must be. The run's log does not say which of the two happened. That was [fixed later](bug-slow-collector-is-trusted-to-be-warm.md).
+
+**A second reading of the test.** It is as strict as before. Each old case still runs, and only one answer changed, to a wait. The case of an absent heir now runs where no member has samples, which is the harder one.
 
 **Cost.** None was measured.

@@ -108,3 +108,24 @@ func TestOnlyARestoreThatHasHappenedLiftsTheRetention(t *testing.T) {
 		expect(t, r, want...)
 	}
 }
+
+func TestOnlyAQuietIncidentFromBeforeARestoreMayGoUnpaged(t *testing.T) {
+	for name, c := range map[string]struct {
+		quiet   map[uint64]record.Time
+		restore string
+		want    []Rule
+	}{
+		"brought back":    {map[uint64]record.Time{1: second(1000)}, "1090 1095", nil},
+		"its line alerts": {nil, "1090 1095", []Rule{Paged}},
+		"opened since":    {map[uint64]record.Time{1: second(1096)}, "1090 1095", []Rule{Paged}},
+		"long ago":        {map[uint64]record.Time{1: second(1000)}, "1050 1055", []Rule{Paged}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil, c.restore+" restore undone")
+			for _, at := range []int64{victim, victim + 60} {
+				r.Pagers = append(r.Pagers, record.Pager{At: second(at), Live: []record.Page{{Incident: 1}}, Quiet: c.quiet})
+			}
+			expect(t, r, c.want...)
+		})
+	}
+}

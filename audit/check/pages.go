@@ -11,12 +11,15 @@ import (
 // pageLimit is how long incidents may lag behind the alerts, or Alertmanager behind the incidents, while nothing fails.
 const pageLimit = 45 * time.Second
 
+// confirming is for how many windows after a restore an older incident may wait for its fault to show.
+const confirming = 32
+
 // checkPagers wants each clear fault to be in an incident, and Alertmanager to show the incidents as they are.
 func (c *checker) checkPagers() {
 	since, reported := map[string]record.Time{}, map[string]bool{}
 	for _, pager := range c.Pagers {
 		standing := map[string]record.Time{}
-		for _, amiss := range discrepancies(pager) {
+		for _, amiss := range c.discrepancies(pager) {
 			first, ok := since[amiss]
 			if !ok {
 				first = pager.At
@@ -31,12 +34,20 @@ func (c *checker) checkPagers() {
 	}
 }
 
-func discrepancies(pager record.Pager) (amiss []string) {
+// unconfirmed reports whether a restore has just brought back an incident whose fault is over. It is not raised again.
+func (c *checker) unconfirmed(incident uint64, pager record.Pager) bool {
+	opened, quiet := pager.Quiet[incident]
+	return quiet && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.Effect == record.Undone && opened < f.End && f.End < pager.At && c.LastClosed(pager.At) <= c.LastClosed(f.End)+confirming
+	})
+}
+
+func (c *checker) discrepancies(pager record.Pager) (amiss []string) {
 	for _, line := range pager.Unattended {
 		amiss = append(amiss, line+" was a clear fault in no live incident")
 	}
 	for _, live := range pager.Live {
-		if !live.Excused && !slices.Contains(pager.Firing, live) {
+		if !live.Excused && !slices.Contains(pager.Firing, live) && !c.unconfirmed(live.Incident, pager) {
 			amiss = append(amiss, fmt.Sprintf("Alertmanager lacked %+v", live))
 		}
 	}

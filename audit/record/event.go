@@ -169,6 +169,8 @@ type Pager struct {
 	Firing []Page `json:"firing,omitempty"`
 	// Unattended are lines that alerted as clear faults, and are in no live incident.
 	Unattended []string `json:"unattended,omitempty"`
+	// Quiet has when each incident opened that is live, is not firing, and has no line that alerts.
+	Quiet map[uint64]Time `json:"quiet,omitempty"`
 	// Covered are the lines that the firing incidents affect. They are noted only beside real collectors.
 	Covered []string `json:"covered,omitempty"`
 }

@@ -96,6 +96,9 @@ func (r *readers) addUnattended(ctx context.Context, replica int, pager *record.
 	if r.ask(ctx, replica, "/v1/windows/latest", &w) != http.StatusOK {
 		return false
 	}
+	if !r.addQuiet(ctx, replica, w, pager) {
+		return false
+	}
 	clear := slices.DeleteFunc(w.Alerts, func(a struct{ Line string }) bool { return r.script().condition(w.Window, lineNamed(a.Line)) != plain })
 	if len(clear) > 2 {
 		clear = slices.Delete(clear, 1, len(clear)-1)
@@ -107,6 +110,26 @@ func (r *readers) addUnattended(ctx context.Context, replica int, pager *record.
 		}
 		if len(incidents.Items) == 0 {
 			pager.Unattended = append(pager.Unattended, alert.Line)
+		}
+	}
+	return true
+}
+
+// addQuiet looks at the lines of the live incidents that Alertmanager lacks.
+func (r *readers) addQuiet(ctx context.Context, replica int, w latest, pager *record.Pager) (known bool) {
+	pager.Quiet = map[uint64]record.Time{}
+	for _, live := range pager.Live {
+		if live.Excused || slices.ContainsFunc(pager.Firing, func(p record.Page) bool { return p.Incident == live.Incident }) {
+			continue
+		}
+		var incident struct{ Opened time.Time }
+		var lines struct{ Items []struct{ Line string } }
+		path := fmt.Sprint("/v1/incidents/", live.Incident)
+		if r.ask(ctx, replica, path, &incident) != http.StatusOK || r.ask(ctx, replica, path+"/lines?limit=10000", &lines) != http.StatusOK {
+			return false
+		}
+		if !slices.ContainsFunc(lines.Items, func(item struct{ Line string }) bool { return slices.Contains(w.Alerts, item) }) {
+			pager.Quiet[live.Incident] = record.At(incident.Opened)
 		}
 	}
 	return true

@@ -107,7 +107,7 @@ func New(config Config) (*Collector, error) {
 		}
 	}
 	config.Uplink.OnHandover = c.onHandover
-	config.Uplink.Why = c.reasons.find
+	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
 	c.uplink = uplink.New(config.Uplink)
 	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.uplink.Ask, c.uplink.Now
 	return c, nil

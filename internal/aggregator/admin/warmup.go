@@ -50,10 +50,16 @@ type warmupReport struct {
 	epoch     uint64
 	window    int64
 	findings  wire.Findings
+	expected  bool // it has said that it sends them
 }
 
 // Seen notes that a collector is running.
 func (r *WarmupReports) Seen(collector uint32) { r.update(collector, func(*warmupReport) {}) }
+
+// Expect takes a collector's word that it sends warm-up reports.
+func (r *WarmupReports) Expect(collector uint32) {
+	r.update(collector, func(last *warmupReport) { last.expected = true })
+}
 
 // SetPolling takes a collector's word for how many windows pass between its polls.
 func (r *WarmupReports) SetPolling(collector uint32, windows int) {
@@ -97,7 +103,7 @@ func (r *WarmupReports) List(head *state.Head, reporting []uint64, epoch uint64)
 		if last.at.Before(lately) && (!seated || reporting[c]>>seat&1 == 0) {
 			continue
 		}
-		entry := Readiness{Collector: id, Rehearses: last.epoch != 0 || time.Since(last.first) < firstRehearsal}
+		entry := Readiness{Collector: id, Rehearses: last.expected || last.epoch != 0 || time.Since(last.first) < firstRehearsal}
 		entry.Polling, entry.Known = int64(r.polling[id]), int64(time.Since(last.first)/head.Schedule.Window)
 		if last.epoch == epoch {
 			entry.Window, entry.Findings = last.window, last.findings

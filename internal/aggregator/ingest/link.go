@@ -156,7 +156,9 @@ func (l *link) serveFrame() error {
 		l.Reports.Hear(c.id)
 		l.seen(c)
 		if windows, n := binary.Uvarint(body); n > 0 {
-			l.polling(c, windows)
+			if l.polling(c, windows); len(body) > n && body[n]&wire.WarmsUp != 0 && l.WarmupReports != nil {
+				l.WarmupReports.Expect(c.id)
+			}
 		}
 	case wire.KindFetch:
 		l.seen(c)

@@ -10,6 +10,8 @@ import (
 type WarmupReports interface {
 	// Seen says that a collector is running, though it may have nothing to report.
 	Seen(collector uint32)
+	// Expect says that it sends warm-up reports.
+	Expect(collector uint32)
 	Take(collector uint32, epoch uint64, window int64, findings wire.Findings)
 }
 

@@ -24,14 +24,16 @@ type clock struct {
 	lowerAt time.Time
 }
 
-// follow takes an offset, and the reading that has just come. It reports whether it believes them.
-// A Status that waited out this machine's own stall looks like a time that was set back. So a later one must say the same.
-func (c *clock) follow(offset, reading time.Duration) bool {
-	if c.set && time.Duration(c.offset.Load())-offset > wire.StatusDelay {
+// follow takes an offset, and the reading that has just come with when it was asked for. It reports whether it believes them.
+// A Status that waited out this machine's own stall looks like a time that was set back. So one that was asked
+// for later must say the same, and must have come too soon to have waited out another.
+func (c *clock) follow(offset, reading time.Duration, asked time.Time) bool {
+	if step := time.Duration(c.offset.Load()) - offset; c.set && step > wire.StatusDelay {
 		if c.lowerAt.IsZero() || (offset-c.lower).Abs() > wire.StatusDelay/2 {
 			c.lower, c.lowerAt = offset, time.Now()
 		}
-		if time.Since(c.lowerAt) < wire.StatusDelay/2 || (reading-offset).Abs() > wire.StatusDelay/2 {
+		fresh := !asked.Before(c.lowerAt) && time.Since(asked) < wire.StatusDelay+step/2
+		if !fresh || time.Since(c.lowerAt) < wire.StatusDelay/2 || (reading-offset).Abs() > wire.StatusDelay/2 {
 			return false
 		}
 	}
@@ -89,7 +91,7 @@ func (u *Uplink) setClock(answered *link) {
 			chosen = vote
 		}
 	}
-	doubted := !u.clock.follow(chosen, answered.offsets.best())
+	doubted := !u.clock.follow(chosen, answered.offsets.best(), answered.asked)
 	if !doubted && (answered != u.preferred() || (answered.offsets.best()-chosen).Abs() <= agreement) {
 		return
 	}

@@ -42,7 +42,8 @@ type node struct {
 	polling      []byte // the last ping that had a body
 	starting     bool   // it turns every hello away
 	ahead        time.Duration
-	refuse       int // the code for the next report
+	transit      time.Duration // of a Status
+	refuse       int           // the code for the next report
 	dials        int
 	hinted       []bool // whether each handshake was for a spare link
 	conns        []net.Conn
@@ -154,10 +155,12 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 	status := func() {
 		c.waitWhileFrozen(n)
 		var s wire.Status
+		var transit time.Duration
 		c.locked(func() {
 			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
-			n.statuses++
+			n.statuses, transit = n.statuses+1, n.transit
 		})
+		time.Sleep(transit)
 		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
 	}
 	for status(); ; {

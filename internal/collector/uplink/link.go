@@ -47,6 +47,7 @@ type link struct {
 	patience time.Duration // for an answer
 	ping     *time.Timer
 	written  time.Time // when a frame was last queued, copies aside
+	asked    time.Time // when a frame last began a wait for an answer
 	answers  int       // Statuses so far
 
 	decided    int64  // the aggregator's
@@ -129,6 +130,7 @@ func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error
 // send queues a frame that calls for an answer. The caller holds the lock.
 func (l *link) send(frame []byte) {
 	if !l.awaiting {
+		l.asked = time.Now()
 		l.await(true)
 	}
 	l.post(frame)

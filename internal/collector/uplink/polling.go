@@ -21,5 +21,9 @@ func (u *Uplink) SetPolling(windows int) {
 }
 
 func (u *Uplink) pollingPing() []byte {
-	return wire.Frame(wire.KindPing, binary.AppendUvarint(nil, uint64(u.polling)))
+	body := binary.AppendUvarint(nil, uint64(u.polling))
+	if u.config.WarmsUp {
+		body = append(body, wire.WarmsUp)
+	}
+	return wire.Frame(wire.KindPing, body)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	OnHandover func(wire.Handover) *wire.Handover
 	// Why, if set, returns why a line was an outlier in a recent window, strongest reason first. It must not block.
 	Why func(window int64, line string) []wire.Reason
+	// WarmsUp says that the collector sends warm-up reports, so that a change waits for them however slow the first is.
+	WarmsUp bool
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }

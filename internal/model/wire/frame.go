@@ -23,7 +23,7 @@ import (
 //     to the decision, and lets the Status say that the window is decided. An aggregator
 //     holds it back while it cannot reach the others.
 //   - A KindPing may have a body: a varint, the windows between the collector's polls.
-//     It holds until the collector says otherwise, or opens a new link.
+//     It holds until the collector says otherwise, or opens a new link. A byte of flags may follow.
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
 //   - KindRequest, from the aggregator, has a window as a varint. The collector sends
 //     that window's report on this link too, at once or when it has one.
@@ -58,6 +58,10 @@ const (
 
 // Kind says what a frame holds.
 type Kind byte
+
+// WarmsUp is the flag of a KindPing that says that the collector sends a KindWarmupReport for each announced epoch.
+// One that has neither said so nor sent any is soon trusted to be warm.
+const WarmsUp = 1
 
 // Frames from a collector, then frames from an aggregator.
 const (
