@@ -38,7 +38,9 @@ type testimony struct {
 	abstained int
 	// unrefuted counts the honest that sent p <= 1e-12 before the set was decided, and all that had sent no verdict by then.
 	unrefuted int
-	faulty    bool
+	// heldUp counts those of the prompt that a lost packet is known to have held up.
+	heldUp int
+	faulty bool
 }
 
 // hear gathers what a panel sent about each of its lines.
@@ -57,6 +59,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	if c.timeline.split(closed, closed.Add(cutoff)) {
 		inTime = closed.Add(cutoff - splitTransit)
 	}
+	heldUp := slices.ContainsFunc(reports, func(r record.Report) bool { return r.HeldUp })
 	said := make([][]float64, len(reports))
 	for r, report := range reports {
 		said[r] = spell(len(lines), report)
@@ -86,6 +89,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(swift)
+		t.heldUp += one(swift && heldUp)
 		t.abstained += one(abstained)
 		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
 		t.refuting += one(swift && early > nearlyClearP)

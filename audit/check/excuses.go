@@ -74,7 +74,7 @@ func (h *hearing) judgeBlind(line string, t testimony) {
 	}
 	switch {
 	case !needless(0):
-	case !h.Lossless && !needless(1): // Owners stop on the arrivals alone.
+	case !h.Lossless && !needless(max(1, t.heldUp)): // Owners stop on the arrivals alone.
 		h.excuses(SlowReport)
 	case !h.excuses(h.setAstray):
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly, and %d of them spoke against a clear fault (%d ms)", line, t.prompt, t.refuting, h.window.LatencyMS)

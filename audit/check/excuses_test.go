@@ -77,6 +77,8 @@ func TestWhatExcusesABlindLine(t *testing.T) {
 		"a liar's flood":                  {after: flood},
 		"a liar's flood in JSON":          {after: func(r *record.Record) { flood(r); r.Duties[2].JSON = true }, holds: true},
 		"no verdict to spare":             {after: reportsOf(sentLate, "a"), holds: true},
+		"two reports that were held up":   {after: reportsOf(func(r *record.Report) { r.HeldUp = true }, "a", "b"), holds: true},
+		"one that was held up":            {after: reportsOf(func(r *record.Report) { r.HeldUp = true }, "a")},
 		"an aggregator that fails":        {faults: []string{"1101 1130 kill down 0"}, holds: true},
 		"one that failed a cutoff before": {faults: []string{"1090 1130 kill down 0"}},
 		"one wrong clock":                 {faults: []string{"1101 1130 wrong-clock none"}},

@@ -107,6 +107,8 @@ type Report struct {
 	Owners []int `json:"owners,omitempty"`
 	// First is when it was sent under an epoch that proved to be over, if this is the second time.
 	First Time `json:"first,omitempty"`
+	// HeldUp says that a packet was lost on its way. Only a simulated network knows.
+	HeldUp bool `json:"held_up,omitempty"`
 	// Faulty is the truth, which was not sent. Only honest collectors note it.
 	Faulty []uint32 `json:"faulty,omitempty"`
 }

@@ -112,7 +112,11 @@ func (c *conn) Write(b []byte) (int, error) {
 	case c.peer.vanished && !c.peer.process.host.off:
 		c.resetIn(n.trip() + n.trip())
 	case len(b) > 0:
-		c.peer.deliver(segment{data: slices.Clone(b)}, n.trip())
+		trip := n.trip()
+		if trip >= n.conditions.RoundTrip/2+retransmission {
+			n.losses = append(n.losses, Loss{c.peer.inbound, now, now.Add(trip)})
+		}
+		c.peer.deliver(segment{data: slices.Clone(b)}, trip)
 	}
 	return len(b), nil
 }

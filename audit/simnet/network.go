@@ -46,6 +46,20 @@ type Network struct {
 	// healed is closed, and replaced, whenever more may pass than before.
 	healed chan struct{}
 	closed bool
+	losses []Loss
+}
+
+// A Loss is a write that had to be sent again. It held up all that followed it on its connection.
+type Loss struct {
+	Flow
+	Written, Arrived time.Time
+}
+
+// Losses returns those so far.
+func (n *Network) Losses() []Loss {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.losses)
 }
 
 type host struct {

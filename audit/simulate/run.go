@@ -97,10 +97,32 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		if err != nil {
 			t.Fatal(err, r.violations)
 		}
+		r.noteLosses(recorded)
 		result := check.Check(recorded, slack)
 		result.Violations = append(result.Violations, r.violations...)
 		judge(t, result)
 	})
+}
+
+// noteLosses marks the reports that a lost packet held up on the way to their first owner.
+func (r *run) noteLosses(recorded *record.Record) {
+	losses := map[simnet.Flow][]simnet.Loss{}
+	for _, loss := range r.Network.Losses() {
+		losses[loss.Flow] = append(losses[loss.Flow], loss)
+	}
+	for i := range recorded.Reports {
+		report := &recorded.Reports[i]
+		if len(report.Owners) == 0 {
+			continue
+		}
+		flow := simnet.Flow{From: report.Collector, To: simcluster.Hosts(report.Owners[0])[0], Dialer: report.Collector}
+		report.HeldUp = slices.ContainsFunc(losses[flow], func(loss simnet.Loss) bool {
+			return record.At(loss.Written) <= report.Sent.Add(r.network.RoundTrip) && report.Sent < record.At(loss.Arrived)
+		})
+		if report.HeldUp {
+			r.logger.Info("a lost packet held up a report", "collector", report.Collector, "window", report.Window)
+		}
+	}
 }
 
 func draw[T any](r *run, from ...T) T { return from[r.random.IntN(len(from))] }
