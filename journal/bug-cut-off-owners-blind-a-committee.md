@@ -14,6 +14,12 @@ On real processes over loopback, two such sets came after 1.57 s. They had taken
 
 **On the way.** Sending the collectors away sooner would refuse reports in an outage too short to renew the cutoff, and would drop every link.
 
-**What is left.** A JSON report is answered at once, before its owner can know. The known issue now says so.
+**JSON reporters.** Their report is answered at once, before its owner can know. Its repeat now gets 503 while the owner is out of touch, which changes nothing, since the report is held.
+A program that repeats within 2 s then does what a link does (`TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff`). One that does not is still a known issue.
+
+Two ways to cure that were weighed, and not built:
+
+- Hold the first answer for 0.3 s, until the owner knows. A program that posts for several collectors in turn would then miss every calm set with all but the first.
+- Hold it only until the leader's first heartbeat. That still takes half of the 80 ms that a set waits, and misses a cut in one direction or one just after that heartbeat.
 
 **Cost.** When most voters are away for over a second, collectors of the others dial further at 1.5 s, where they did at 3 s.

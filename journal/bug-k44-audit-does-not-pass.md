@@ -70,9 +70,9 @@ Commits took about as long as a window, so the queue stayed 14.5 s old for 15 s.
 **Why that stays.** Several sets in one commit need a state in which several wait for their labels. That changes the store, the backups and the rule that decides a window once.
 With windows of 10 s at most two sets can be on time together, so it would gain nothing there. To label a set in its own commit would make the label a guess.
 
-**`TestEveryActKeepsThePromises`** deferred three late lists once, at a load near 200. It kept no logs. Another test's show that machine stalling for 2 s just at those lists' cutoff, which leaves them 5 s. It did not fail again, so that is not proven.
+**`TestEveryActKeepsThePromises`** deferred three late lists once, at a load near 200. It kept no logs. Another test's show that machine stalling for 2 s just at those lists' cutoff, which leaves them 5 s. It was [reproduced later](bug-real-time-audit-fails-when-starved.md).
 
-**Seed 412004** passed when replayed. Its record shows no dead link that would explain it: the three owners had all been up for 50 s. It is not explained.
+**Seed 412004** passed when replayed. Its record shows no dead link that would explain it: the three owners had all been up for 50 s. A [likely cause](bug-answers-put-off-pings.md) was found later.
 
 **A second reading of 9d76ea9.** It excuses a blind line only where a revoked seat leaves fewer than a majority against a fault, as was already so for a revoked seat that knew its epoch.
 Any other member that is missing breaks `seated` or `whole-record`. But it did not hold that seat against a line that reads healthy. It does now: `TestASeatThatWasNeverToldOfItsEpochRefutesNoFault`.

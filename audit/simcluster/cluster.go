@@ -62,6 +62,8 @@ type Cluster struct {
 	Alertmanager *Alertmanager
 	// Why, if set before they start, gives the collectors' reasons. It may sleep to be late.
 	Why func(collector string, window int64, line string) []wire.Reason
+	// ByteTime, if set before they start, is how long each link of a collector takes to send a byte.
+	ByteTime time.Duration
 
 	t      *testing.T
 	logger *slog.Logger

@@ -52,7 +52,9 @@ func (c *Cluster) StartCollectors(test Test) map[string]Collector {
 // StartCollector starts a collector that has a folder. With a nil Test it only keeps its links.
 func (c *Cluster) StartCollector(name string, test Test) Collector {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
-	link := uplink.New(uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: c.Network.Start(name).Dial,
+	process := c.Network.Start(name)
+	process.ByteTime = c.ByteTime
+	link := uplink.New(uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: process.Dial,
 		Why: func(window int64, line string) []wire.Reason {
 			if c.Why == nil {
 				return nil

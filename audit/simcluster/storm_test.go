@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -84,6 +86,53 @@ func TestAStormsBacklogInASmallCommitteeLosesNoFault(t *testing.T) {
 	})
 }
 
+// Each link has a third of 417 kbit/s, which is a collector's share of the aggregators' links at full size.
+func TestAStormsBacklogThatIsSlowToUploadLosesNoFault(t *testing.T) {
+	const lines = 3500
+	for dead := range 2 {
+		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				c.ByteTime = 57 * time.Microsecond
+				collectors := c.StartCollectors(storm)
+				for _, name := range c.CollectorNames()[:dead] {
+					collectors[name].Stop()
+				}
+				time.Sleep(15 * time.Second)
+				first := c.Schedule.At(time.Now())
+				outage(c, 140*time.Second)
+				time.Sleep(80 * time.Second)
+				expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+			})
+		})
+	}
+}
+
+// After an outage, one committee's reports go on coming 20 s late.
+func TestACommitteeThatNeverCatchesUpIsNotWaitedForForGood(t *testing.T) {
+	for _, window := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		t.Run(window.String(), func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Window: window, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				slow := committees(t, c)[0]
+				c.StartCollectors(func(collector string, _ int64, _ []string) (fdr.Report, bool) {
+					if slices.Contains(slow, collector) {
+						time.Sleep(20 * time.Second)
+					}
+					return fdr.Report{}, true
+				})
+				outage(c, time.Minute)
+				time.Sleep(40 * time.Second)
+				for range 10 {
+					window := c.Schedule.At(time.Now())
+					must.Get(c.Operator().Summary(t.Context(), window, time.Minute))
+					if took := time.Since(c.Schedule.Close(window)); took > 3*time.Second {
+						t.Fatalf("a set took %v", took)
+					}
+				}
+			})
+		})
+	}
+}
+
 // A poster is a collector of one's own, as docs/api.md describes it, with a fault on every line.
 type poster struct {
 	http *http.Client
@@ -100,24 +149,24 @@ func newPoster(c *simcluster.Cluster, name string) *poster {
 	return p
 }
 
-// post returns the last window that the answer shows to be final.
-func (p *poster) post(address string, window int64) (final int64) {
+// post returns the last window that the answer shows to be final, and whether to try the next aggregator.
+func (p *poster) post(address string, window int64) (final int64, next bool) {
 	body := fmt.Appendf(nil, `{"epoch":%d,"window":%d,"p":{`, p.Epoch, window)
 	for _, line := range p.Lines {
 		body = fmt.Appendf(body, `"%s":1e-13,`, line)
 	}
 	answer, err := p.http.Post("https://"+address+"/v1/reports", "application/json", bytes.NewReader(append(body[:len(body)-1], "}}"...)))
 	if err != nil {
-		return 0
+		return 0, true
 	}
 	defer answer.Body.Close()
 	var receipt struct{ Decided int64 }
 	if text, err := io.ReadAll(answer.Body); err != nil || json.Unmarshal(text, &receipt) != nil {
-		return 0
+		return 0, true
 	} else if answer.StatusCode == http.StatusConflict {
-		return window
+		return window, false
 	}
-	return receipt.Decided
+	return receipt.Decided, answer.StatusCode == http.StatusServiceUnavailable
 }
 
 // run sends, at each close, every report from a window on that is not known to be final.
@@ -125,7 +174,8 @@ func (p *poster) run(ctx context.Context, address string, from int64) {
 	schedule := p.Schedule()
 	for pace.Sleep(ctx, time.Until(schedule.Close(schedule.LastClosed(time.Now())+1))) {
 		for window := from; window <= schedule.LastClosed(time.Now()); window = max(window+1, from) {
-			from = max(from, p.post(address, window)+1)
+			final, _ := p.post(address, window)
+			from = max(from, final+1)
 		}
 	}
 }
@@ -166,6 +216,39 @@ func TestAStormsBacklogInJSONLosesNoFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each collector sends its report again after a second, to the first three aggregators that answer.
+func TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff(t *testing.T) {
+	config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		links := c.StartCollectors(storm)
+		owners, rest := sparedOwners(t, c, links)
+		time.Sleep(30 * time.Second)
+		window := c.Schedule.At(time.Now()) + 1
+		time.Sleep(time.Until(c.Schedule.Start(window).Add(5 * time.Second)))
+		var running sync.WaitGroup
+		defer running.Wait()
+		for name, link := range links {
+			link.Stop()
+			p := newPoster(c, name)
+			running.Go(func() {
+				for repeat := range time.Duration(2) {
+					time.Sleep(time.Until(c.Schedule.Close(window).Add(repeat * time.Second)))
+					for i, answered := 0, 0; i < len(p.Aggregators) && answered < wire.Owners; i++ {
+						if _, next := p.post(p.Aggregators[i], window); !next {
+							answered++
+						}
+					}
+				}
+			})
+		}
+		time.Sleep(time.Until(c.Schedule.Close(window)))
+		c.Network.Cut(simnet.Between(simcluster.Hosts(owners...), simcluster.Hosts(rest...)))
+		if set := must.Get(c.Operator(rest[0]).Set(t.Context(), window, wire.Deadline)); set.BlindLines > 0 {
+			t.Errorf("with %v cut off, %d lines are blind", owners, set.BlindLines)
+		}
+	})
 }
 
 // They stop applying the log, while their heartbeats and their answers to collectors go on.

@@ -22,6 +22,10 @@ type conn struct {
 	held      bool
 	heldSince time.Time
 
+	// busy is how long the bytes so far were to take, when the last were written.
+	busy    time.Duration
+	written time.Time
+
 	closed bool
 	// vanished says that it was closed by a loss of power, of which its peer heard nothing.
 	vanished                    bool
@@ -116,7 +120,9 @@ func (c *conn) Write(b []byte) (int, error) {
 		if trip >= n.conditions.RoundTrip/2+retransmission {
 			n.losses = append(n.losses, Loss{c.peer.inbound, now, now.Add(trip)})
 		}
-		c.peer.deliver(segment{data: slices.Clone(b)}, trip)
+		c.busy = max(0, c.busy-now.Sub(c.written)) + time.Duration(len(b))*c.process.ByteTime
+		c.written = now
+		c.peer.deliver(segment{data: slices.Clone(b)}, c.busy+trip)
 	}
 	return len(b), nil
 }

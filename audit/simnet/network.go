@@ -141,6 +141,9 @@ func (n *Network) trip() time.Duration {
 
 // A Process owns sockets on one host, from its start until it is killed.
 type Process struct {
+	// ByteTime, if set before it dials, is how long each of its connections takes to send a byte.
+	ByteTime time.Duration
+
 	network *Network
 	host    *host
 	dead    bool

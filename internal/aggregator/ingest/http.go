@@ -160,6 +160,10 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
 		c.meter.ReserveN(time.Now(), largest-1)
 	}
+	// A report is answered before its owner can know that it is cut off. Only a repeat can send the collector further.
+	if refusal == nil && in.Reports.Taken(c.id) == taken && in.Isolated != nil && in.Isolated() {
+		return notServing()
+	}
 	if refusal == nil {
 		reply(w, http.StatusAccepted, answer)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// This file keeps each collector to its allowance, and tells whose reports that is holding back.
+// This file keeps each collector to its allowance, and tells whose reports a backlog is holding back.
 
 // fullFrom is the most that a collector can have here and surely go on sending.
 func fullFrom(schedule wire.Schedule) wire.Share { return wire.WholeShare - 3*schedule.LargestShare() }
@@ -17,22 +17,45 @@ func Room(schedule wire.Schedule) int64 { return int64(fullFrom(schedule) / sche
 
 // Queued returns the seats whose collectors' allowances have been full within the last cutoff.
 // Their missing reports may be next in line.
-func (s *Store) Queued(active *state.ActiveEpoch) (queued []Pick) {
+func (s *Store) Queued(active *state.ActiveEpoch) []Pick {
 	lately, full := time.Now().Add(-wire.Cutoff), fullFrom(s.head().Schedule)
+	return s.seats(active, func(a *account) bool { return a.held > full || a.fullAt.After(lately) })
+}
+
+// Gaining returns the seats whose collectors have gained on a backlog within a link's timeout.
+// Their missing reports may be on their way, behind the older ones.
+func (s *Store) Gaining(active *state.ActiveEpoch) []Pick {
+	lately := time.Now().Add(-wire.LinkTimeout)
+	return s.seats(active, func(a *account) bool { return a.gainedAt.After(lately) })
+}
+
+// noteAge takes the age of a new report. A collector whose reports only stay late gains nothing, so no wait for it is endless.
+func (a *account) noteAge(schedule wire.Schedule, age time.Duration) {
+	if age <= wire.Cutoff {
+		return
+	}
+	now := time.Now()
+	if now.Sub(a.overdueAt) > wire.LinkTimeout+schedule.Window || age < a.lag-schedule.Window/4 {
+		a.lag, a.gainedAt = age, now
+	}
+	a.overdueAt = now
+}
+
+func (s *Store) seats(active *state.ActiveEpoch, chosen func(*account) bool) (picks []Pick) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c, committee := range active.Committees {
 		pick := Pick{Committee: c}
 		for seat, collector := range committee.Members {
-			if a := s.account(collector); a.held > full || a.fullAt.After(lately) {
+			if chosen(s.account(collector)) {
 				pick.Seats |= 1 << seat
 			}
 		}
 		if pick.Seats != 0 {
-			queued = append(queued, pick)
+			picks = append(picks, pick)
 		}
 	}
-	return queued
+	return picks
 }
 
 // hasRoom reports whether a collector's reports on open windows take at most such a

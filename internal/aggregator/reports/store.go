@@ -52,6 +52,9 @@ type account struct {
 	posts   bool // its last report came in JSON
 	// fullAt is when it last held so much that it may have stopped sending.
 	fullAt time.Time
+	// overdueAt is when its last report came that was past its cutoff. lag is the least age of those in that run, as of gainedAt.
+	overdueAt, gainedAt time.Time
+	lag                 time.Duration
 }
 
 type window struct {
@@ -201,6 +204,7 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	}
 	a = s.account(collector) // The table may have grown.
 	a.taken, a.posts = a.taken+1, how == posted
+	a.noteAge(head.Schedule, s.now().Sub(head.Schedule.Close(key.Window)))
 	return nil
 }
 

@@ -55,18 +55,31 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 // queued reports whether a committee lacks a report for which a holder has lately had no room.
 // A set goes by that only if it is so of enough seats to alert, as in a storm, since liars can fill their own allowances.
 func (t *tally) queued() bool {
-	full := map[int]uint64{}
+	return t.lacks(func(a *account) []reports.Pick { return a.queued }, func(c *committee, seats uint64) bool {
+		return t.phase < open && count(seats) >= t.activeEpoch.Merger.Need() || len(c.doubts) > 0
+	})
+}
+
+// awaitsBacklog reports whether a committee lacks a report that is behind older ones on a slow network.
+// Enough seats to alert must be gaining on the backlog, since a liar could drag its own out.
+func (t *tally) awaitsBacklog() bool {
+	return t.lacks(func(a *account) []reports.Pick { return a.gaining }, func(c *committee, seats uint64) bool {
+		return count(seats) >= t.activeEpoch.Merger.Need() && (t.phase < open || len(c.doubts) > 0)
+	})
+}
+
+// lacks reports whether a report is missing from among the seats that the answers to the last call have named, where that matters.
+func (t *tally) lacks(named func(*account) []reports.Pick, matters func(c *committee, seats uint64) bool) bool {
+	all := map[int]uint64{}
 	for _, a := range t.holders {
 		if !a.answers.Before(t.calledAt) {
-			for _, pick := range a.queued {
-				full[pick.Committee] |= pick.Seats & t.committees[pick.Committee].counted
+			for _, pick := range named(a) {
+				all[pick.Committee] |= pick.Seats & t.committees[pick.Committee].counted
 			}
 		}
 	}
-	for i, seats := range full {
-		c := &t.committees[i]
-		matters := t.phase < open && count(seats) >= t.activeEpoch.Merger.Need() || len(c.doubts) > 0
-		if matters && seats&^(c.known|c.merged) != 0 {
+	for i, seats := range all {
+		if c := &t.committees[i]; matters(c, seats) && seats&^(c.known|c.merged) != 0 {
 			return true
 		}
 	}

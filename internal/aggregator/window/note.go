@@ -42,7 +42,8 @@ type delivery struct {
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
 	// Queued comes with an answer. It has the seats whose collectors have lately had no room for their reports.
-	Queued []reports.Pick
+	// Gaining has those that are still sending a backlog.
+	Queued, Gaining []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
 	// Deserted says that none of the holder's own committees had reported by the last cutoff, nor has yet.

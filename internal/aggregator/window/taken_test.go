@@ -227,7 +227,7 @@ func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
 	}
 }
 
-// The owners answer a JSON report before they can know. They refuse its repeat an Outage later.
+// The owners answer a JSON report before they can know. They refuse its repeat, which here comes an Outage later.
 func TestKnownIssueACommitteeWhoseOwnersAreAllCutOffAtTheCloseIsBlindInThatSet(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		other := r.loseOwners(1)

@@ -116,7 +116,7 @@ type committee struct {
 type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
-	queued                    []reports.Pick
+	queued, gaining           []reports.Pick
 	over, deserted            bool
 }
 
@@ -170,7 +170,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		}
 	}
 	if a.deserted = d.Deserted; !d.Answers.IsZero() {
-		a.queued = d.Queued
+		a.queued, a.gaining = d.Queued, d.Gaining
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, packed := range d.Views {
@@ -213,7 +213,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	detoured := t.awaitsDetour(m, lastCall)
 	lacking = lacking || detoured
 	switch {
-	case lacking && heard && (detoured || t.awaitsRoom(m)):
+	case lacking && heard && (detoured || t.awaitsRoom(m) || t.awaitsBacklog()):
 		if m.now.Sub(t.calledAt) < repeat {
 			return nil
 		}

@@ -173,7 +173,7 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		if answer != nil {
 			_, _ = conn.Write(answer)
 		}
-		if kind != wire.KindFetch && kind != wire.KindCopy {
+		if kind != wire.KindFetch && kind != wire.KindCopy && kind != wire.KindWhy {
 			time.AfterFunc(wire.StatusDelay, status)
 		}
 	}

@@ -9,7 +9,7 @@ func (u *Uplink) Ask(question wire.Handover) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for l := range u.links {
-		l.post(frame)
+		l.enqueue(frame)
 		return
 	}
 }

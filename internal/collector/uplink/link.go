@@ -46,7 +46,7 @@ type link struct {
 	unheard  bool          // no link had answered a report in time, and this one has not since
 	patience time.Duration // for an answer
 	ping     *time.Timer
-	written  time.Time // when a frame was last queued, copies aside
+	written  time.Time // when a frame that calls for an answer was last queued
 	asked    time.Time // when a frame last began a wait for an answer
 	answers  int       // Statuses so far
 
@@ -133,16 +133,11 @@ func (l *link) send(frame []byte) {
 		l.asked = time.Now()
 		l.await(true)
 	}
-	l.post(frame)
-}
-
-// post queues a frame. The caller holds the lock.
-func (l *link) post(frame []byte) {
 	l.written = time.Now()
 	l.enqueue(frame)
 }
 
-// enqueue is post, but does not put off the next ping.
+// enqueue queues a frame that gets no Status, and so does not put off the next ping. The caller holds the lock.
 func (l *link) enqueue(frame []byte) {
 	l.queue = append(l.queue, frame)
 	if !l.writing {

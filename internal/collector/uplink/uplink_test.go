@@ -164,3 +164,23 @@ func TestEqualAssignmentsAreShared(t *testing.T) {
 		t.Errorf("got %p and %p, want one assignment", first, second)
 	}
 }
+
+// Its answers get no Status, so they must not stand in for its pings.
+func TestASilentCollectorThatIsAskedQuestionsStillHearsOfAChange(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		ask := func() {
+			for _, name := range order[:wire.Owners] {
+				c.tell(name, wire.Why{ID: 1, Window: 1, Line: "line-0"}.Frame())
+			}
+		}
+		ask()
+		c.locked(func() { c.revision++ })
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			ask()
+		}
+		if got := c.uplink.Assignment().Revision; got != 2 {
+			t.Errorf("after 20 s, the collector has revision %d", got)
+		}
+	})
+}

@@ -20,5 +20,5 @@ func (u *Uplink) onWhy(l *link, body []byte) error {
 func (u *Uplink) reply(l *link, frame []byte) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	l.post(frame)
+	l.enqueue(frame)
 }

@@ -35,7 +35,7 @@ import (
 // One that sends every report on all links may ignore requests.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
-// pings a link on which it has sent nothing for PingInterval, or for SparePingInterval
+// pings a link on which it has sent neither for PingInterval, or for SparePingInterval
 // if that is not its first or second. The aggregator drops a connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
 
