@@ -102,3 +102,22 @@ func TestASetHasACommitteeWhoseOwnersLoseOnlyTheLeader(t *testing.T) {
 		}
 	})
 }
+
+// The third link is seldom used, so its collectors have yet to find that a power cut has ended it.
+func TestASetHasACommitteeWhoseThirdOwnerHasJustRestartedWhenTheOthersFail(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 7, Collectors: 42, PerLine: 7, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		owners, rest := sparedOwners(t, c, c.StartCollectors(simcluster.Faulty()))
+		time.Sleep(20 * time.Second)
+		window := c.Schedule.At(time.Now()) + 1
+		time.Sleep(time.Until(c.Schedule.Close(window).Add(-4 * time.Second)))
+		c.Aggregators[owners[2]].PowerOff()
+		c.Aggregators[owners[2]].Start()
+		time.Sleep(time.Until(c.Schedule.Close(window).Add(-300 * time.Millisecond)))
+		c.Aggregators[owners[0]].PowerOff()
+		c.Aggregators[owners[1]].PowerOff()
+		set := must.Get(c.Operator(rest[0]).Set(t.Context(), window, wire.Deadline))
+		if took := time.Since(c.Schedule.Close(window)); set.BlindLines > 0 || took > 3*time.Second {
+			t.Errorf("with the owners %v, %d lines are blind after %v", owners, set.BlindLines, took)
+		}
+	})
+}

@@ -115,15 +115,28 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
-		arrived := 5*count(c.merged) >= 4*count(c.counted) || c.merged != 0 && m.now.Sub(c.viewedAt) >= detour/2
+		arrived := 5*count(c.merged) >= 4*count(c.counted) || c.merged != 0 && m.now.Sub(c.viewedAt) >= detour/2 && m.now.Sub(m.start) >= detour
 		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
 			continue
 		}
-		if owners := t.head.Owners(i); !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], settled) {
+		if !slices.ContainsFunc(t.linkedOwners(m, i), settled) {
 			return true
 		}
 	}
 	return false
+}
+
+// linkedOwners returns a committee's owners, less one that has just restarted if its links are only
+// spares. A power cut ends those without a word, and collectors find that out at their next ping.
+func (t *tally) linkedOwners(m moment, committee int) []uint64 {
+	owners := t.head.Owners(committee)
+	if len(owners) <= wire.Copies {
+		return owners
+	}
+	if a := t.holders[owners[wire.Copies]]; t.phase == gathering && a != nil && m.start.Sub(a.started) < wire.SparePingInterval+wire.LinkTimeout {
+		return owners[:wire.Copies]
+	}
+	return owners[:wire.Owners]
 }
 
 // cutoff returns when the window's reports have had their time. That adds up over outages, or a majority that
