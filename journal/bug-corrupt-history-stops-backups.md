@@ -30,3 +30,4 @@ Those windows answered 410 and the other 400 or so gave their old bytes: on each
 **Still open.** A block that a start needs cannot be given up, nor any while a member is down: `TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups`.
 
 **Cost.** Data folders and backups have version 4. A replica with lost history fetches that stream from there on, whenever it falls far behind. `verify` fails until the lost windows expire, unless it has `--last`.
+An empty late list repeats the digest of the last that was stored. If that one is lost, the empty lists answer 410 until another is stored.

@@ -33,9 +33,22 @@ func (e LostError) Error() string {
 
 func (LostError) Unwrap() error { return ErrDamaged }
 
-// Lost lists the history that has been given up.
+// Lost lists the history that has been given up. If there is none, it does not touch the disk, which may hang.
 func (l *Log) Lost() (lost []LostError, err error) {
-	err = l.replica.Load().read(func(v *view) error {
+	if r := l.replica.Load(); r.hasLost.Load() {
+		return readLost(r.read)
+	}
+	return nil, nil
+}
+
+// noteLost is called whenever the replica has a new state.
+func (r *replica) noteLost() {
+	lost, _ := readLost(r.store.read) // The store notes any damage.
+	r.hasLost.Store(len(lost) > 0)
+}
+
+func readLost(read func(func(*view) error) error) (lost []LostError, err error) {
+	err = read(func(v *view) error {
 		streams, err := v.streams()
 		lost = lostIn(streams)
 		return err

@@ -64,6 +64,9 @@ func TestOnlyWhatIsCorruptOnEveryVoterIsGivenUp(t *testing.T) {
 	}
 	c.nodes[2].restartEmpty()
 	c.nodes[2].awaitAllBut(3, 4, 6)
+	if lost, err := c.nodes[2].raftLog.Load().Lost(); len(lost) != 2 {
+		t.Errorf("the voter that was filled names %v, %v", lost, err)
+	}
 
 	backup := c.backup()
 	if lost, err := LostInBackup(bytes.NewReader(backup)); !slices.Equal(lost, []LostError{{history, 3, 5}, {history, 6, 7}}) {

@@ -67,7 +67,7 @@ func TestScrubFindsWhatTheCacheHides(t *testing.T) {
 	n := c.nodes[1]
 	n.restartNeeding(3)
 	store := n.raftLog.Load().replica.Load().store
-	check(t, store.db.Flush())
+	n.compact()
 	check(t, n.readAll())
 	if store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0)); store.damaged.Load() {
 		t.Fatal("a sound store was found damaged")
