@@ -5,8 +5,10 @@ package chaos
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +39,16 @@ func behindProxy(t *testing.T) (n *network, server net.Listener, dial func() net
 	}
 }
 
-func openFiles() int {
+// openSockets names this process's sockets.
+func openSockets() map[string]bool {
+	sockets := map[string]bool{}
 	files, _ := os.ReadDir("/proc/self/fd")
-	return len(files)
+	for _, file := range files {
+		if name, _ := os.Readlink("/proc/self/fd/" + file.Name()); strings.HasPrefix(name, "socket:") {
+			sockets[name] = true
+		}
+	}
+	return sockets
 }
 
 func TestAPartitionHoldsNoFileForADialThatWasGivenUp(t *testing.T) {
@@ -57,19 +66,26 @@ func TestAPartitionHoldsNoFileForADialThatWasGivenUp(t *testing.T) {
 			}()
 			defer n.partition(holds)()
 			const dials = 50
-			before := openFiles()
+			before := openSockets() // An earlier test's may still be closing.
+			opened := func() int {
+				now := openSockets()
+				maps.DeleteFunc(now, func(name string, _ bool) bool { return before[name] })
+				return len(now)
+			}
 			var callers []net.Conn
 			for range dials {
 				callers = append(callers, dial())
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_ = pace.Until(ctx, func() bool { return openFiles() >= before+2*dials }) // The proxy has them all.
+			if pace.Until(ctx, func() bool { return opened() >= 2*dials }) != nil {
+				t.Fatal("the proxy never had them all")
+			}
 			for _, conn := range callers {
 				conn.Close()
 			}
-			if pace.Until(ctx, func() bool { return openFiles() < before+dials/2 }) != nil {
-				t.Errorf("%d files are still open", openFiles()-before)
+			if pace.Until(ctx, func() bool { return opened() < dials/2 }) != nil {
+				t.Errorf("%d files are still open", opened())
 			}
 		})
 	}
