@@ -11,4 +11,4 @@ Six lines that were faulty when they were retired, upward or downward, alerted a
 
 **Test.** `TestALineThatHadImprovedMayGoBackAfterAMove`.
 
-**Cost.** After a move, such a return is healthy for a whole day, however briefly the old level had stood.
+**Cost.** After a move, such a return was healthy for a whole day, however briefly the old level had stood. That was [a bug](bug-successors-excuse-old-levels.md).

@@ -202,7 +202,7 @@ func (c *Collector) inheritSecondFault(name string, d *doubt, expected wire.Expe
 func fromWire(b wire.Baseline) detect.Baseline {
 	return detect.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Below: b.Below, Above: b.Above, Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
+		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Below: b.Below, Above: b.Above, Since: b.Since, Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
 	}
 }
 

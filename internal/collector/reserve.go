@@ -330,7 +330,7 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 		b := wire.Baseline{Metric: poll.Metric, Unknown: true}
 		if level, ok := levelOf(levels, poll.Metric); ok {
 			b = toWire(level)
-			b.Below, b.Above = level.Below, level.Above
+			b.Below, b.Above, b.Since = level.Below, level.Above, level.Since
 		}
 		b.Stopped = poll.Interval > longestPoll*c.config.Window || c.now().Sub(poll.Last) > 4*max(poll.Interval, c.config.Window)+time.Minute
 		if byMetric[poll.Metric] = b; !b.Valid() {

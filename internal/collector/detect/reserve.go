@@ -160,12 +160,18 @@ func (d *Detector) Remember(line int, l Baseline) {
 	if start := min(max(b.Anchor, least), most); !m.local(l) && !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0
 	}
-	for _, edge := range []float64{least, most} { // A return from an improvement is no fault.
-		if m.improves(b.Level-edge) && math.Abs(b.Level-edge) > m.tolerance(b.Level)/2 && b.Former.Seconds == 0 {
-			b.Former = former{Level: edge, Seconds: longestFormer}
+	stood, far := float32(min(max(float64(s.Reader.LastTime)/1e9-l.Since, 1), longestFormer)), s.lastReference(m).far
+	for _, edge := range []float64{least, most} {
+		switch {
+		case !m.improves(b.Level-edge) || math.Abs(b.Level-edge) <= max(m.tolerance(b.Level)/2, far):
+			b.Least, b.Most = min(b.Least, edge), max(b.Most, edge)
+		case b.Former.Seconds == 0: // A return from an improvement is no fault, for as long as the old level stood.
+			b.Former = former{Level: edge, Seconds: stood}
 		}
 	}
-	b.Least, b.Most = min(b.Least, least), max(b.Most, most)
+	if b.Former.Seconds == 0 && l.Since > 0 {
+		b.Stood = max(b.Stood, stood)
+	}
 }
 
 // catchUp counts the errors that another rate has taken for healthy as evidence against this one.
@@ -176,12 +182,12 @@ func (r *errorRate) catchUp(other errorRate) {
 	r.Slight, r.Risen = other.Slight, max(other.Risen, r.Fault)
 }
 
-// reach returns how far under and over a level a series has been while it was healthy.
-func (s *series) reach(m *metric, level float64) (below, above float64) {
+// reach returns how far under and over a level a series has been while it was healthy, and since when, in Unix seconds.
+func (s *series) reach(m *metric, level float64) (below, above, since float64) {
 	b := &s.Baseline
-	least, most := b.Least, b.Most
+	least, most, stood := b.Least, b.Most, b.Stood
 	if f := &b.Former; f.Seconds > 0 && !f.Accepted && (len(m.sides) > 1 || b.Stood < f.Seconds) {
-		least, most = min(least, f.Level), max(most, f.Level)
+		least, most, stood = min(least, f.Level), max(most, f.Level), stood+f.Seconds
 	}
-	return max(level-least, 0), max(most-level, 0)
+	return max(level-least, 0), max(most-level, 0), max(math.Floor(float64(s.Reader.LastTime)/1e9-float64(stood)), 0)
 }

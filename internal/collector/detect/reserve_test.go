@@ -30,3 +30,39 @@ func TestInheritingABaselineKeepsAnAlertForLoss(t *testing.T) {
 		t.Error("it never alerted")
 	}
 }
+
+// successor gives the bench a new detector, which warms up on a signal and then takes the old one's baseline as its reserve.
+func (b *bench) successor(s signal) {
+	reserve := b.Baselines(0)[0]
+	lines := b.Lines()
+	b.Detector = New(Config{}, testWindow)
+	b.SetLines(lines)
+	b.quiet(WarmUp+1, s)
+	b.Remember(0, reserve)
+}
+
+func TestALevelThatStoodBrieflyIsNotHealthyForADayAfterAMove(t *testing.T) {
+	for _, improved := range []int{10, 130} { // windows before the move; the old collector takes the new level after 100
+		b := newBench(t, 20, Config{})
+		b.metric = "snr_margin_db"
+		poor, good := with(b.margin(3), b.margin(30)), b.margin(30)
+		b.quiet(100, poor)
+		b.quiet(improved, good)
+		b.successor(good)
+		b.quiet(30, good)
+		b.sighted(2, poor)
+		b.quiet(300, good)
+		b.successor(good)
+		b.alerting(30, poor)
+	}
+}
+
+// A fault's first window had moved the level a little, which successors took for an old good one.
+func TestASecondAlarmAlertsAfterAMove(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric, b.alert = "los_alarm", alertAt
+	b.quiet(WarmUp+5, constant(0))
+	b.Remember(0, Baseline{Metric: b.metric, Usual: 0.02, Above: 0.04})
+	b.within(3, with(constant(1), constant(0)))
+	b.alerting(30, with(constant(1), constant(0)))
+}

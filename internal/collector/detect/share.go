@@ -27,6 +27,8 @@ type Baseline struct {
 	Beat, Leap float64
 	// Below and Above are how far from Usual it has been while it was healthy.
 	Below, Above float64
+	// Since is when the oldest of those levels began, in Unix seconds, as far as a day back. It is 0 if that is not known.
+	Since float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
 	// Delay says that its name is that of a delay.
@@ -82,7 +84,7 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
 			level.Delay = m.quantity == delay
-			level.Below, level.Above = s.reach(m, level.Usual)
+			level.Below, level.Above, level.Since = s.reach(m, level.Usual)
 			if b.Beat.known(s.Reader.Interval) {
 				level.Beat, level.Leap = float64(b.Beat.Period)/1e9, float64(b.Beat.Leap)
 			}

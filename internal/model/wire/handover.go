@@ -104,6 +104,8 @@ type Baseline struct {
 	// Below and Above are how far from Usual the line has been while it was healthy. Only a reserve has them.
 	Below float64 `json:"below,omitempty"`
 	Above float64 `json:"above,omitempty"`
+	// Since is when the oldest of those levels began, in Unix seconds. A reserve without it is taken to have stood for long.
+	Since float64 `json:"since,omitempty"`
 	// Unknown says that the line has this metric, but that no level is known for it. Only a reserve has such entries.
 	// If it has a Noise, its collectors differed by that much around Usual. No line is tested against those.
 	Unknown bool `json:"unknown,omitempty"`
@@ -122,8 +124,8 @@ type Baseline struct {
 
 // Valid reports whether the numbers are in range, and small enough to calculate with.
 func (b Baseline) Valid() bool {
-	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above) >= 0 && b.Strays <= 1 &&
-		max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above) <= math.MaxFloat32
+	return min(b.Noise, b.Wander, b.Step, b.Strays, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above, b.Since) >= 0 && b.Strays <= 1 &&
+		max(math.Abs(b.Usual), math.Abs(b.Now), b.Noise, b.Wander, b.Step, b.Rate, b.Evidence, b.Beat, b.Leap, b.Below, b.Above, b.Since) <= math.MaxFloat32
 }
 
 // Reply returns an answer to h that has no lines yet.
