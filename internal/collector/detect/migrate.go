@@ -101,7 +101,7 @@ func (m *metric) takeRole() {
 		if m.role == noRole || s.Reach != untried || s.Baseline.Age < seeds || s.Reader.Counter {
 			continue
 		}
-		if m.result && s.Reader.LastValue == 0 { // It answers, and may have alerted for doing so.
+		if m.result && s.Reader.LastTime != 0 && s.Reader.LastValue == 0 { // It answers, and may have alerted for doing so.
 			s.forgetBaseline()
 			s.Reach = reached
 			continue

@@ -39,3 +39,27 @@ func TestAnHeirLearnsFromOthersThatAWordIsALabel(t *testing.T) {
 	b.NoteLabels(b.metric, len("_fibre"))
 	b.alerting(5, with(constant(0), constant(1)))
 }
+
+// Telegraf puts a Prometheus gauge in a field of that name.
+func TestAProbeThatTelegrafRelaysIsStillAProbe(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "probe_success_gauge"
+	b.quiet(30, constant(1))
+	b.within(30, with(b.losing(0.15), constant(1)))
+}
+
+func TestADeadLineOfVersion5KeepsAlertingWhenItsMetricGainsARole(t *testing.T) {
+	b, dead := newBench(t, 20, Config{}), with(constant(0), constant(1))
+	b.quiet(60, constant(1))
+	b.within(5, dead)
+	b.metrics[0].name = "probe_success_gauge"
+	var saved bytes.Buffer
+	must.Do(b.Save(&saved))
+	file := saved.Bytes()[:saved.Len()-crc32.Size]
+	file[len(saveMagic)] = 5
+
+	b.Detector, b.metric = New(Config{}, testWindow), "probe_success_gauge"
+	must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+	b.alerting(50, dead)
+	b.sighted(50, constant(1))
+}

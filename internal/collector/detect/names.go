@@ -53,9 +53,9 @@ var (
 	// qualifier is of the words that go on with a name, and so are no label.
 	qualifier = regexp.MustCompile(`(?i)(^|_)(total|count|sum|bucket|rate|ratio|fraction|percent|pct|per|seconds|ms|time|duration|age|since|last|` +
 		`changes?|flaps?|events?|transitions?|code|info|margin|threshold|limit|speed|bytes|[kmg]?bps|sent|transmitted|received|samples|probes|packets)($|_)`)
-	// labelLike is of the words that can only be labels: a direction, a side, or something with a number, such as a port.
+	// labelLike is of the words that can only be labels: a direction, a side, something with a number, such as a port, or Telegraf's field for a gauge.
 	labelLike = regexp.MustCompile(`(?i)^(_(up|down|upstream|downstream|us|ds|in|out|inbound|outbound|ingress|egress|rx|tx|near|far|local|remote|` +
-		`wan|lan|uplink|downlink|primary|secondary|backup|[a-z-]*[0-9]([0-9a-z/.:-]*[0-9])?))+$`)
+		`gauge|wan|lan|uplink|downlink|primary|secondary|backup|[a-z-]*[0-9]([0-9a-z/.:-]*[0-9])?))+$`)
 )
 
 // stemOf returns a metric's name without any labels at its end. The name's last bytes, so many, are known to come from labels.

@@ -176,7 +176,7 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		if err != nil {
 			return h, nil, err
 		}
-		if data[start-1] == 4 {
+		if data[start-1] >= 4 { // Its name may have been given a role since.
 			m.takeRole()
 		}
 		if data[start-1] == 4 || data[start-1] == 5 {
