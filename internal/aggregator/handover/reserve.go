@@ -167,7 +167,6 @@ func agreedLevel(levels []wire.Baseline, majority int) (b wire.Baseline, agreed 
 	var below, above float64
 	b.Below, below = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Below })
 	b.Above, above = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Above })
-	b.Since, _ = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Since })
 	b.Now, b.Evidence, b.Alerting = b.Usual, 0, false
 	return b, agreed && b.Valid() && below <= 2*b.Noise+b.Below/2 && above <= 2*b.Noise+b.Above/2
 }
