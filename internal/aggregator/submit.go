@@ -28,7 +28,7 @@ type receipt struct {
 // leaderWait is how long a submission waits for the cluster to have a leader.
 const leaderWait = 5 * time.Second
 
-// Submit implements api.Cluster. On success this node has applied the command too.
+// Submit implements api.Cluster. On success this node has applied the command too, unless it is stalled.
 func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, error) {
 	guarded, err := state.Guard(ctx, command)
 	if err != nil {
@@ -45,7 +45,7 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 				return nil, err
 			}
 			if !got.NotLeader {
-				_ = s.Barrier(ctx) // The outcome stands, even if this node cannot catch up just now.
+				s.catchUp(ctx)
 				return state.Outcome(got.Outcome)
 			}
 		}
@@ -54,6 +54,13 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 		}
 	}
 	return nil, errors.New("the cluster has no leader")
+}
+
+// catchUp gives up after leaderWait. The outcome stands, even if this node's disk hangs.
+func (s *Server) catchUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaderWait)
+	defer cancel()
+	_ = s.Barrier(ctx)
 }
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
