@@ -4,3 +4,4 @@
 - **`ca.pem` after going back to 4fb5333.** That release reads the file. After the next upgrade, readers refuse the voter that its restore took back, and `verify` says why. That is the safe side, and the changelog gives the step.
 - **`verify` over non-members.** With old and new lists, and removed aggregators that ran, hung or had stopped, it checked every member, and failed when one was down.
 - **A lost answer to `apply`.** A repeat waits for the change if it is under way, and says that nothing would change if it is done. A repeated `enrol` or `replace` says that the name is enrolled, and keeps its folder.
+- **A trial restore beside a live cluster, from a copied folder with `members.json`.** With one and with three voters at other addresses, the live cluster kept its leader and served throughout. A restart of a live voter meanwhile was not tried.
