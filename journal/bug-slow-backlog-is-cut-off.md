@@ -11,7 +11,9 @@ Liars are too few for that. The wait cannot be endless, since a backlog on which
 
 **Tests.** `TestAStormsBacklogThatIsSlowToUploadLosesNoFault`. `TestACommitteeThatNeverCatchesUpIsNotWaitedForForGood` guards the other side.
 
-**On the way.** To wait for any collector whose late reports keep coming would let one slow committee defer every window for good. To wait for any one that gains would let a liar double the length of a backlog.
+**On the way.** The first version also counted the burst of old reports that a new holder asks for after a failover. Late lists then waited 5 s more, and `TestEveryActKeepsThePromises` failed in three runs of five.
+A run must now last over 2 s (`TestOnlyASlowRunOfOverdueReportsIsGaining`).
+To wait for any collector whose late reports keep coming would let one slow committee defer every window for good. To wait for any one that gains would let a liar double the length of a backlog.
 
 **What is left.** A collector that is over 5 s slower than most of its committee misses the rest of the backlog, as any late report does.
 

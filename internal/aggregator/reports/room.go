@@ -29,14 +29,21 @@ func (s *Store) Gaining(active *state.ActiveEpoch) []Pick {
 	return s.seats(active, func(a *account) bool { return a.gainedAt.After(lately) })
 }
 
+// burst is the longest run of overdue reports that says nothing of a slow network. A new holder's requests bring one.
+const burst = 2 * time.Second
+
 // noteAge takes the age of a new report. A collector whose reports only stay late gains nothing, so no wait for it is endless.
 func (a *account) noteAge(schedule wire.Schedule, age time.Duration) {
 	if age <= wire.Cutoff {
 		return
 	}
 	now := time.Now()
-	if now.Sub(a.overdueAt) > wire.LinkTimeout+schedule.Window || age < a.lag-schedule.Window/4 {
-		a.lag, a.gainedAt = age, now
+	if now.Sub(a.overdueAt) > wire.LinkTimeout+schedule.Window {
+		a.lag, a.overdueFrom = age, now
+	} else if age < a.lag-schedule.Window/4 {
+		if a.lag = age; now.Sub(a.overdueFrom) > burst {
+			a.gainedAt = now
+		}
 	}
 	a.overdueAt = now
 }

@@ -52,9 +52,10 @@ type account struct {
 	posts   bool // its last report came in JSON
 	// fullAt is when it last held so much that it may have stopped sending.
 	fullAt time.Time
-	// overdueAt is when its last report came that was past its cutoff. lag is the least age of those in that run, as of gainedAt.
-	overdueAt, gainedAt time.Time
-	lag                 time.Duration
+	// Its last run of reports that were past their cutoffs came from overdueFrom until overdueAt.
+	// lag is the least age among them, and gainedAt when that last fell.
+	overdueFrom, overdueAt, gainedAt time.Time
+	lag                              time.Duration
 }
 
 type window struct {
