@@ -46,3 +46,20 @@ func TestAReportHasItsCopyThoughFourOfTheFirstFiveAreDown(t *testing.T) {
 		c.wantLinks("abc")
 	})
 }
+
+// They take connections and answer none, which is no sign of a rush.
+func TestAReportHasItsCopyThoughFourOfTheFirstFiveArePaused(t *testing.T) {
+	scenario(t, func(c *cluster) { c.resize(9) }, func(_ *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		c.locked(func() {
+			for _, name := range []string{"a", "b", "d", "e"} {
+				c.nodes[name].frozen = true
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		c.wantLinks("cf")
+		c.kill("f")
+		time.Sleep(time.Minute)
+		c.wantLinks("cg")
+	})
+}

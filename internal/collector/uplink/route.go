@@ -31,7 +31,9 @@ type route struct {
 	dialled  time.Time
 	failures int // in a row
 	rebuffs  int // the last of those, that were handshakes
-	retry    time.Time
+	// mute says that the last failure was a timeout. An aggregator that is only busy turns a handshake away sooner.
+	mute  bool
+	retry time.Time
 	// retrySpare is retry for a spare link, after a handshake has failed.
 	retrySpare time.Time
 }
@@ -59,7 +61,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	for rank, r := range u.routes {
 		// A report's copy needs a second link. It is sought further off if the nearer aggregators are down, and not just busy.
 		lone := linked == 1 && expected == 0 && !busy
-		busy = busy || r.rebuffs > 0
+		busy = busy || r.rebuffs > 0 && !r.mute
 		switch {
 		case linked >= wanted:
 			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
@@ -158,7 +160,7 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	} else {
 		r.rebuffs = 0
 	}
-	r.failures++
+	r.failures, r.mute = r.failures+1, errors.Is(why, os.ErrDeadlineExceeded)
 	return r.failures == 1
 }
 
