@@ -15,7 +15,7 @@ An undecided committee on machines also fits [a view of JSON reports](bug-k49-js
 **Fix.** A collector is a witness if its own clear fault is newer than the cluster's last news. A line with no baselines reports a clear fault at once.
 
 **Tests.** `TestLateNewsOfAFaultThatWasSeenToBeginBlindsNoLine`, `TestAnUnsureLineWithNoBaselinesAlertsAtOnce`.
-The same two runs and two more then missed no clear fault in 1,259 windows. Two had needlessly blind lines, both just after several aggregators had failed. Those were not traced.
+The same two runs and two more then missed no clear fault in 1,259 windows. Two had needlessly blind lines, both just after several aggregators had failed. Those were not traced. Three causes that fit were found later: [owners that lose only the leader](bug-owners-that-lose-only-the-leader.md), [a third owner that has just restarted](bug-restarted-third-owner-blinds-a-committee.md), and [pings that were put off](bug-answers-put-off-pings.md).
 In 10 simulated hours on new seeds, the audit found no blind line without an excuse. The audit on machines was not run again.
 
 A link that is down from a collector's start is blind until it has been up once. That is meant, and was what those runs showed at their start.

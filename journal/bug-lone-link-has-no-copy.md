@@ -10,4 +10,6 @@
 
 **Test.** `TestAReportHasItsCopyThoughFourOfTheFirstFiveAreDown`. On real processes, with four of seven killed, it has two links where it had one.
 
+**Paused aggregators** were then taken for busy ones, as the tester of the core noticed. A handshake that times out no longer counts as turned away (`TestAReportHasItsCopyThoughFourOfTheFirstFiveArePaused`).
+
 **Cost.** Such a collector tries the far aggregators until one answers.
