@@ -143,7 +143,8 @@ func newPoster(c *simcluster.Cluster, name string) *poster {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
 	transport := &http.Transport{TLSClientConfig: home.Credentials.ClientTLS("http/1.1"), DialContext: c.Network.Start(name).Dial}
 	p := &poster{http: &http.Client{Transport: transport, Timeout: 3 * time.Second}}
-	answer := must.Get(p.http.Get("https://" + home.Addresses()[0] + "/v1/assignment"))
+	answer, err := p.http.Get("https://" + home.Addresses()[0] + "/v1/assignment")
+	must.Do(err)
 	defer answer.Body.Close()
 	must.Do(json.NewDecoder(answer.Body).Decode(&p.Assignment))
 	return p
