@@ -1,33 +1,25 @@
-# A block of history that was corrupt on every voter stopped backups for good
+# A block of history that is corrupt on every voter stops backups
 
-**Found by** the developer of the log, as the rest of [another bug](bug-corrupt-history-stops-incidents.md).
+**Found by** the developer of the log, as the rest of [another bug](bug-corrupt-history-stops-incidents.md). **It is open.** A fix was built, and undone since it destroyed data.
 
-**How it showed.** Every backup failed, and an emptied voter was never filled. So one lost block put all later history at risk. A cluster of one voter needs only one bad block.
+**How it shows.** Every backup fails, and an emptied voter is never filled. A cluster of one voter needs only one bad block.
 
-**Cause.** Every copy had to be whole. Streams have gaps, so an item that was left out would have read as one that never was: an empty list of undecided lines, for one.
+**Cause.** Every copy must be whole. Streams have gaps, so an item that was left out would read as one that never was.
 
-**Fix.** A salvage that gets no further asks every member how far it cannot read, and gives up the least of those stretches. The stream's bounds list them, so they reach every copy and backup.
-A read that meets one fails, and the API answers 410. A sole voter now salvages too: it had waited for answers from nobody.
+**The attempt** (commit ea22305). A salvage that got no further asked every member how far it could not read, and gave up the least of those stretches.
+Each stream's bounds listed them, so they reached every copy and backup. A read that met one answered 410. Nothing was given up while a member was down, after an error of the disk, or if a start needed it.
+On real processes, with one and with three voters, a block of 257 windows was overwritten everywhere. Backups then passed, an emptied voter was filled, and the other windows kept their bytes.
 
-Giving up data needed guards of its own:
+**Why it was undone.** A tester of the fixes broke it in three ways.
 
-| danger | guard |
+| find | cause |
 | --- | --- |
-| A member that is down has the block | Every member must answer. |
-| The only good copy is in the `damaged/` of a voter that gave up its disk first | That voter serves items from it. A forked store goes to `forked/`, and serves nothing. |
-| A disk's error passes | Only corruption counts. |
-| The copy could not start, or be restored | It is loaded first. |
-| A peer's bounds replace the list, so the items read as absent | A fetch asks again from the first that is lost. |
-| The new backup replaces an earlier one that has the windows | `backup` moves that aside. |
-| Expiry stops at a lost stretch | Trimming passes over it. |
+| One flipped bit deleted 769 intact windows, and 323 where no window was corrupt on all voters. | A seek in Pebble loads the first block at or after its key in every level. So a corrupt block of a newer table fails every seek before it, with the same error. We had taken that error for the block's extent. Our tests compacted each store into one level first. |
+| Once the last block of late lists was given up, no new window got one. | Each list looks back for the one before, and so does a leader. We had checked only what a start reads. |
+| A lost block of events refused the readable ones before it, and gave no way on. | Every listing would need to go round a loss. |
 
-**Test.** `lost_test.go` in `raftlog`, and `TestABackupThatHasLostHistoryDoesNotReplaceOneThatMayHaveIt`. Four older tests of a sole voter's damage now keep its salvage from ending, and check what they did.
-On real processes, with one and with three voters, a block of 257 windows was overwritten everywhere. A backup passed a few seconds after the first had met it.
-Those windows answered 410 and the other 400 or so gave their old bytes: on each voter, on one that was emptied, and after a restore.
+The old bug deletes nothing. Another attempt should not either: it could leave the stores alone, and write only a backup that names what it lacks. It must read item by item, and test with several levels.
 
-**What failed on the way.** Plain bisection for the block's end timed out on a busy core. Pebble tries every bit of a block that fails its checksum, and half of the seeks did. The search now comes down from the end.
+**What that also shows.** The present salvage reads by the same seeks. So it can fail on voters whose corrupt blocks differ, if those lie in different levels. It then changes nothing.
 
-**Still open.** A block that a start needs cannot be given up, nor any while a member is down: `TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups`.
-
-**Cost.** Data folders and backups have version 4. A replica with lost history fetches that stream from there on, whenever it falls far behind. `verify` fails until the lost windows expire, unless it has `--last`.
-An empty late list repeats the digest of the last that was stored. If that one is lost, the empty lists answer 410 until another is stored.
+**Test.** `TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups`.

@@ -12,6 +12,7 @@ A corrupt block ends the trimming, and no longer the command. That also keeps on
 
 **Test.** `TestIncidentsGoOnWithoutHistoryThatNoVoterCanRead`, `TestCorruptHistoryThatIsDueToExpireStopsNoCommand` and `TestTidyingThatMeetsACorruptBlockCostsNoDisk`. The run on real processes now opens its incident.
 
-Backups still failed then. [A later fix](bug-corrupt-history-stops-backups.md) covers that.
+**Still open.** No whole copy is left, so a backup fails, and an emptied voter is never filled: `TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups`. Most voters have then lost data, which is beyond the promises.
+Dropping the unreadable items was rejected. A missing list of undecided lines reads as an empty one, which is a wrong answer. It would need a mark for lost items in the store, in backups and in every reader. [That was built later, and undone](bug-corrupt-history-stops-backups.md).
 
 **Cost.** Until a damaged leader has tracked enough new windows, it knows less of which alerts are usual.

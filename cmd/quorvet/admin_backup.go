@@ -10,15 +10,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
@@ -30,7 +27,6 @@ type backupCommand struct {
 
 func (backupCommand) Help() string {
 	return `The file names who sits on each committee: keep it as private as the cluster's folder.
-If it fails on a corrupt block, run it again once the aggregators have repaired that.
 
 Example:
 
@@ -51,47 +47,8 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			}
 		}
 	}
-	if err != nil {
-		return err
-	}
-	fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
-	nameLostHistory(c.File)
-	return nil
-}
-
-// lostIn returns the history that a backup lacks. It says nothing of a file that cannot be read again, such as a pipe.
-func lostIn(path string) []raftlog.LostError {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	backup, err := os.Open(path)
-	if err != nil {
-		return nil
-	}
-	defer backup.Close()
-	lost, _ := raftlog.LostInBackup(backup)
-	return lost
-}
-
-func nameLostHistory(path string) {
-	for _, part := range lostIn(path) {
-		fmt.Printf("The backup is not whole: the %s. Keep any earlier backup, which may have them.\n", state.DescribeLost(part))
-	}
-}
-
-// keepEarlier moves a backup aside if it may have the only copy of something that its successor has lost.
-func keepEarlier(path string, lost []raftlog.LostError) error {
-	known := lostIn(path)
-	fresh := slices.ContainsFunc(lost, func(l raftlog.LostError) bool {
-		return !slices.ContainsFunc(known, func(k raftlog.LostError) bool { return k.Stream == l.Stream && k.From <= l.From && l.To <= k.To })
-	})
-	if _, absent := os.Stat(path); absent != nil || !fresh {
-		return nil //nolint:nilerr // There is nothing to keep.
-	}
-	kept := fmt.Sprint(path, ".before-", time.Now().UTC().Format("20060102T150405"))
-	err := os.Rename(path, kept)
 	if err == nil {
-		fmt.Printf("The earlier backup is now %s.\n", kept)
+		fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
 	}
 	return err
 }
@@ -109,10 +66,8 @@ func (c backupCommand) save(ctx context.Context, cluster *client.Client) (size i
 		_, local := errors.AsType[*fs.PathError](err)
 		if err != nil && !refused && !local && !errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
 			return fmt.Errorf("%w: %w", errCutShort, err)
-		} else if err != nil {
-			return err
 		}
-		return keepEarlier(c.File, lostIn(draft.Name()))
+		return err
 	})
 	return size, err
 }
@@ -150,7 +105,6 @@ func (c restoreCommand) Run() error {
 	}
 	fmt.Printf("Restored aggregator %d up to window %d, which ended at %s. The cluster resumes when its voters, %v, have all started.\n",
 		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339), voters)
-	nameLostHistory(c.File)
 	fmt.Println("Windows are now kept for ever, so that none of those restored expires. If you had set a limit, set it again with `quorvet admin retain`.")
 	fmt.Println("Later revocations and removals of aggregators are taken from revoked.json in the aggregators' folders. If none has survived, repeat them.\n" +
 		"Every other later change is undone: repeat any quarantine, silence, new aggregator, or change of lines or collectors.\n" +

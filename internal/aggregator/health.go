@@ -178,10 +178,6 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 	}
 	status.Warnings = append(status.Warnings, <-paging...)
-	lost, _ := s.raftLog.Lost() // A store that cannot be read has its own warning.
-	for _, part := range lost {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("The %s.", state.DescribeLost(part)))
-	}
 	status.Time = s.Now().UTC()
 	if own.Phase == raftlog.PhaseOutside {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregator %d is not a member, so it cannot see the cluster: ask another.", s.Folder.Index))

@@ -119,7 +119,7 @@ func open(config Config) (*Server, error) {
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		MembersPath: s.Folder.MembersPath, Removed: s.isRemoved,
-		Machine: s.store, Usable: state.Loadable, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
+		Machine: s.store, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
 		Dial: func(ctx context.Context, m raftlog.Member) (net.Conn, error) { return s.dial(ctx, m, logProtocol) },
 	})
 	if err != nil {

@@ -75,8 +75,6 @@ func (*journal) Publish() {}
 
 // cluster runs replicas over loopback sockets.
 type cluster struct {
-	// usable is Config.Usable, for the nodes that start from now on.
-	usable  func(Reader) error
 	t       testing.TB
 	members []Member
 	nodes   map[uint64]*node
@@ -222,7 +220,7 @@ func (n *node) config() Config {
 	}
 	return Config{
 		Dir: n.dir, Cluster: testCluster, ID: n.id, Members: n.c.members, TokenPath: n.token, MembersPath: n.membersPath,
-		Machine: n.machine, Usable: n.c.usable, Dial: n.dial, FS: disk, Logger: slog.New(slog.NewTextHandler(output, nil)).With("id", n.id),
+		Machine: n.machine, Dial: n.dial, FS: disk, Logger: slog.New(slog.NewTextHandler(output, nil)).With("id", n.id),
 	}
 }
 

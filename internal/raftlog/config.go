@@ -35,8 +35,6 @@ type Config struct {
 	// Removed, if set, says that a replica is known to have left for good. It is first called once Machine is loaded, and must not block.
 	Removed func(id uint64) bool
 	Machine Machine
-	// Usable, if set, fails on a state that Machine could not load. No history is given up if that would leave such a state.
-	Usable func(Reader) error
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is

@@ -47,14 +47,10 @@ func (n *node) rotHistory() { n.rotItem(3) }
 
 // rotItem first compacts the store. A compaction in the background would meet the block, and begin a repair before the test has looked.
 func (n *node) rotItem(seq uint64) {
-	n.compact()
-	n.flipItem(seq)
-}
-
-func (n *node) compact() {
 	db := n.raftLog.Load().replica.Load().store.db
 	check(n.c.t, db.Flush())
 	check(n.c.t, db.Compact(n.c.t.Context(), []byte{0}, []byte{0xff}, false))
+	n.flipItem(seq)
 }
 
 // flipItem damages an item in its table.
@@ -117,7 +113,6 @@ func TestCorruptHistoryIsRefusedAndRepaired(t *testing.T) {
 
 func TestScrubFindsWhatNobodyReads(t *testing.T) {
 	c := startWithHistory(t, 1)
-	c.nodes[1].restartNeeding(3)
 	c.nodes[1].rotHistory()
 	store := c.nodes[1].raftLog.Load().replica.Load().store
 	store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0))

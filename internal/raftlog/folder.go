@@ -11,8 +11,8 @@ import (
 )
 
 // formatVersion covers the data folder and backups, and what the machine keeps in them. Earlier versions are read as they
-// are. But a build that reads only those would drop fields of the state that it does not know, or miss its keys, or what is lost.
-const formatVersion = 4
+// are. But a build that reads only those would drop fields of the state that it does not know, or miss its keys.
+const formatVersion = 3
 
 // What a data folder holds.
 const (
@@ -21,8 +21,6 @@ const (
 	storeName = "store"
 	// damagedName is a store that was set aside. It goes once a whole copy has replaced it.
 	damagedName = "damaged"
-	// forkedName is the same for a store that has forked, whose items no peer may be given.
-	forkedName = "forked"
 	// restoringName is a store that Restore or a salvage has not finished.
 	restoringName = "restoring"
 	// salvagedName is a whole copy of a damaged store, which is about to replace it.
@@ -131,13 +129,13 @@ func (f *folder) rename(old, name string) error {
 	return syncDir(f.fs, f.dir)
 }
 
-// setAside leaves the folder without a store. If an earlier one is still kept
-// under that name, the present one is an unfinished repair, and the earlier is worth more.
-func (f *folder) setAside(name string) error {
-	if f.has(name) {
+// setAside leaves the folder without a store. If an earlier damaged one is
+// still kept, the present one is an unfinished repair, and the earlier is worth more.
+func (f *folder) setAside() error {
+	if f.has(damagedName) {
 		return f.fs.RemoveAll(f.path(storeName))
 	}
-	return f.rename(storeName, name)
+	return f.rename(storeName, damagedName)
 }
 
 // takeSalvaged puts a salvaged store, if there is one, in the damaged one's place. It removes an unfinished one.
@@ -146,7 +144,7 @@ func (f *folder) takeSalvaged() error {
 		return f.fs.RemoveAll(f.path(restoringName))
 	}
 	if f.has(storeName) {
-		if err := f.setAside(damagedName); err != nil {
+		if err := f.setAside(); err != nil {
 			return err
 		}
 	}

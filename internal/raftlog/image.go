@@ -36,8 +36,6 @@ type imageHeader struct {
 	Head core.Head `json:"head"`
 	// Term is the sender's, read after its state.
 	Term uint64 `json:"term"`
-	// Lost repeats what the bounds say, for whoever reads no further.
-	Lost []LostError `json:"lost,omitempty"`
 }
 
 // holdings gives, for each stream, the first item that a receiver lacks.
@@ -76,7 +74,6 @@ func writeImage(out io.Writer, v *view, header imageHeader, have holdings) error
 	if header.Head.Applied.Index == 0 {
 		return ErrRecovering
 	}
-	header.Lost = lostIn(streams)
 	w := &imageWriter{w: out, digest: sha256.New(), records: []byte{frameRecords}}
 	_, w.err = io.WriteString(out, imageMagic)
 	text, _ := json.Marshal(header)
@@ -106,14 +103,6 @@ type imageReader struct {
 var errNotImage = errors.New("it is not a backup of the log")
 
 func openImage(in io.Reader, cluster string) (*imageReader, error) {
-	r, err := openAnyImage(in)
-	if err != nil {
-		return nil, err
-	}
-	return r, r.header.check(cluster)
-}
-
-func openAnyImage(in io.Reader) (*imageReader, error) {
 	magic := make([]byte, len(imageMagic))
 	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != imageMagic {
 		return nil, errors.Join(errNotImage, err)
@@ -126,7 +115,7 @@ func openAnyImage(in io.Reader) (*imageReader, error) {
 	if kind != frameHeader || json.Unmarshal(r.body[1:], &r.header) != nil {
 		return nil, errNotImage
 	}
-	return r, nil
+	return r, r.header.check(cluster)
 }
 
 func (r *imageReader) next() (kind byte, err error) {

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -175,9 +174,7 @@ func (r *replica) recovered() error {
 	r.machineMu.Unlock()
 	l := r.raftLog
 	l.remember(head, highestID(l.cfg.Members))
-	l.aside.Lock()
-	defer l.aside.Unlock()
-	return errors.Join(l.folder.fs.RemoveAll(l.folder.path(damagedName)), l.folder.fs.RemoveAll(l.folder.path(forkedName)))
+	return l.folder.fs.RemoveAll(l.folder.path(damagedName))
 }
 
 // answerCalls answers the calls whose outcome the status shows.

@@ -33,7 +33,7 @@ type Tx interface {
 	// Trim drops a stream's items below seq.
 	Trim(stream Stream, seq uint64)
 	// Tidy runs work that only trims. A corrupt block ends that work, but not the command,
-	// so the replica keeps those items, and its disk until the peers can spare it. Its scans pass over items that are lost.
+	// so the replica keeps those items, and its disk until the peers can spare it.
 	Tidy(work func(Tx) error) error
 }
 

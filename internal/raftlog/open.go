@@ -54,7 +54,7 @@ func (l *Log) rebuild(cause error) error {
 	l.rebuilds.Add(1)
 	l.cfg.Logger.Error("setting the damaged store aside, to fetch a copy from the peers",
 		"kept", l.folder.path(damagedName), "cause", cause)
-	if err := l.folder.setAside(damagedName); err != nil {
+	if err := l.folder.setAside(); err != nil {
 		return fmt.Errorf("set the damaged store aside: %w", err)
 	}
 	return l.openReplica()
@@ -98,7 +98,7 @@ func (l *Log) spendToken(s *store) error {
 	if err != nil {
 		return err
 	}
-	if head == nil && !l.folder.has(damagedName) && !l.folder.has(forkedName) {
+	if head == nil && !l.folder.has(damagedName) {
 		if err := checkMembers(l.cfg.Members); err != nil {
 			return err
 		}

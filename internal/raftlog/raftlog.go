@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
@@ -21,8 +20,6 @@ type Log struct {
 	replica   atomic.Pointer[replica]
 	published atomic.Pointer[publishedStatus]
 	rebuilds  atomic.Int64
-	// aside is held while a store that was set aside is open, or is being removed.
-	aside sync.Mutex
 }
 
 // Rebuilds counts the stores that have been set aside as damaged, since Open was called.
@@ -38,7 +35,7 @@ func (l *Log) Run(ctx context.Context) error {
 	for {
 		err := l.replica.Load().run(ctx)
 		if errors.Is(err, ErrForked) {
-			return errors.Join(err, l.folder.setAside(forkedName))
+			return errors.Join(err, l.folder.setAside())
 		}
 		if errors.Is(err, errSalvaged) {
 			l.rebuilds.Add(1)

@@ -30,7 +30,6 @@ type replica struct {
 	// open is held for reading while the store is read, and for writing to close it.
 	open    sync.RWMutex
 	serving atomic.Bool
-	hasLost atomic.Bool
 
 	events chan func()
 	writes *queue[core.Write]
@@ -70,7 +69,6 @@ func newReplica(l *Log, s *store) (*replica, error) {
 		events: make(chan func(), eventBacklog), writes: newQueue[core.Write](), syncs: newQueue[core.Write](), steps: newQueue[core.Step](),
 		keeps: newQueue[chan<- outcome](), proposals: map[uint64]proposal{},
 	}
-	r.noteLost()
 	// During a repair the machine keeps what it holds until a copy is installed.
 	if l.replica.Load() == nil {
 		if err := r.loadMachine(); err != nil {

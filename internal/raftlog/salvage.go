@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,17 +25,12 @@ const (
 	salvageBatch = 1 << 20
 )
 
-var (
-	errSalvaged = fmt.Errorf("%w, and a whole copy is ready", ErrDamaged)
-	errNotHeld  = errors.New("this replica does not hold all those items")
-)
+var errSalvaged = fmt.Errorf("%w, and a whole copy is ready", ErrDamaged)
 
 // salvage is a copy of a store in the making.
 type salvage struct {
 	// copied says how far each stream has come.
 	copied holdings
-	// lost is what no member could read.
-	lost map[Stream][]stretch
 	// peers are the replicas to ask, and lineage is theirs.
 	peers   []uint64
 	lineage uint64
@@ -52,7 +46,7 @@ func (r *replica) advanceSalvage(status core.Status) {
 		}
 		return
 	}
-	s := &salvage{copied: holdings{}, lost: map[Stream][]stretch{}, lineage: status.Lineage}
+	s := &salvage{copied: holdings{}, lineage: status.Lineage}
 	for _, m := range status.Membership.Members {
 		if m.ID != r.raftLog.cfg.ID {
 			s.peers = append(s.peers, m.ID)
@@ -120,11 +114,6 @@ func (r *replica) copyStore(ctx context.Context, s *salvage) error {
 				err = r.copyStream(ctx, s, own, to, stream, b)
 			}
 		}
-		if usable := r.raftLog.cfg.Usable; err == nil && len(s.lost) > 0 && usable != nil {
-			if err = to.read(func(v *view) error { return usable(v) }); err != nil {
-				err = fmt.Errorf("no replica could start without what is corrupt: %w", err)
-			}
-		}
 		return errors.Join(err, to.sync())
 	})
 	if to.fs.failed.Err() == nil {
@@ -153,7 +142,7 @@ func copyMutable(own *view, to *store) (err error) {
 	return to.commit(b, false)
 }
 
-// copyStream takes items from each replica in turn, as far as it can read, until the stream ends. Where none gets any further, it gives some up.
+// copyStream takes items from each replica in turn, as far as it can read, until the stream ends or none gets any further.
 func (r *replica) copyStream(ctx context.Context, s *salvage, own *view, to *store, stream Stream, b bounds) (err error) {
 	batch := to.db.NewBatch()
 	_ = batch.DeleteRange(itemKey(stream, 0), itemKey(stream, b.first), nil)
@@ -183,26 +172,11 @@ func (r *replica) copyStream(ctx context.Context, s *salvage, own *view, to *sto
 		case cause == nil:
 			want.From = want.To
 		case fruitless == len(sources):
-			until, err := r.unreadableUntil(ctx, s, own, want)
-			if until = min(until, want.To); err != nil || until <= want.From {
-				return fmt.Errorf("no replica gave stream %d from item %d: %w", stream, want.From, errors.Join(cause, err))
-			}
-			s.giveUp(stream, stretch{want.From, until})
-			r.log.Error("the copy goes without some history", "error", LostError{stream, want.From, until})
-			want.From, fruitless = until, 0
+			return fmt.Errorf("no replica can read stream %d from item %d: %w", stream, want.From, cause)
 		}
 	}
-	_ = batch.Set(boundsKey(stream), bounds{b.first, b.next, s.lost[stream]}.encode(), nil)
 	s.copied[stream] = want.To
 	return to.commit(batch, false)
-}
-
-func (s *salvage) giveUp(stream Stream, next stretch) {
-	lost := s.lost[stream]
-	if last := len(lost) - 1; last >= 0 && lost[last].to == next.from {
-		lost, next.from = lost[:last], lost[last].from
-	}
-	s.lost[stream] = append(lost, next)
 }
 
 // itemRange asks a peer for the items in [From, To). It answers with a frame for each, which has
@@ -227,18 +201,19 @@ func (r *replica) fetchItems(ctx context.Context, peer uint64, want itemRange, t
 
 func (l *Log) exportItems(w io.Writer, want itemRange) error {
 	out := bufio.NewWriter(w)
-	err := l.readHistory(want.Lineage, func(v *view) error {
+	err := l.replica.Load().read(func(v *view) error {
+		var head core.Head
 		b, err := v.bounds(want.Stream)
-		if err != nil || b.first > want.From {
-			return cmp.Or(err, errNotHeld)
+		if err = errors.Join(err, v.getJSON(headKey, &head)); err != nil {
+			return err
+		}
+		if head.Lineage != want.Lineage || b.first > want.From || b.next < want.To {
+			return errors.New("this replica does not hold those items")
 		}
 		scanErr := v.Items(want.Stream, want.From, want.To, false, func(seq uint64, value []byte) bool {
 			err = mesh.WriteFrame(out, append(binary.BigEndian.AppendUint64(nil, seq), value...))
 			return err == nil
 		})
-		if err == nil && b.next < want.To {
-			err = errNotHeld
-		}
 		return errors.Join(scanErr, err)
 	})
 	if err == nil {

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -65,9 +67,8 @@ func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {
 func TestScrubFindsWhatTheCacheHides(t *testing.T) {
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
-	n.restartNeeding(3)
 	store := n.raftLog.Load().replica.Load().store
-	n.compact()
+	check(t, store.db.Flush())
 	check(t, n.readAll())
 	if store.scrub(t.Context(), rate.NewLimiter(rate.Inf, 0)); store.damaged.Load() {
 		t.Fatal("a sound store was found damaged")
@@ -127,7 +128,6 @@ func TestWhatThisBuildHasWrittenIsNotLabelledVersion1(t *testing.T) {
 func TestTidyingThatMeetsACorruptBlockCostsNoDisk(t *testing.T) {
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
-	n.restartNeeding(3)
 	n.rotHistory()
 	n.machine.hook.Store(new(func(tx Tx, _ []byte) error {
 		return tx.Tidy(func(tx Tx) error { return tx.Items(history, 0, 10, false, func(uint64, []byte) bool { return true }) })
@@ -142,7 +142,6 @@ func TestTidyingThatMeetsACorruptBlockCostsNoDisk(t *testing.T) {
 func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
-	n.restartNeeding(3)
 	n.rotHistory()
 	n.stop()
 	n.start()
@@ -150,4 +149,12 @@ func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
 	if err := n.readAll(); !errors.Is(err, ErrDamaged) || n.raftLog.Load().Rebuilds() > 0 {
 		t.Errorf("reading the block gave %v, and the store was set aside %d times", err, n.raftLog.Load().Rebuilds())
 	}
+}
+
+// Every copy must be whole, and none is.
+func TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups(t *testing.T) {
+	c := startWithHistory(t, 1)
+	c.nodes[1].rotHistory()
+	err := c.nodes[1].raftLog.Load().Backup(t.Context(), io.Discard)
+	knownbug.Shows(t, errors.Is(err, ErrDamaged), "a backup gave: %v", err)
 }

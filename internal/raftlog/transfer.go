@@ -36,11 +36,10 @@ func (r *replica) fetch(ctx context.Context, peer uint64) {
 	}
 }
 
-// transferRequest opens a transfer. It asks for some items, or how many of them are unreadable, or else for the state.
+// transferRequest opens a transfer. It asks for some items, or else for the state.
 type transferRequest struct {
-	Have       holdings   `json:"have,omitempty"`
-	Items      *itemRange `json:"items,omitempty"`
-	Unreadable *itemRange `json:"unreadable,omitempty"`
+	Have  holdings   `json:"have,omitempty"`
+	Items *itemRange `json:"items,omitempty"`
 }
 
 // transfer sends a request to a peer, and has its answer read.
@@ -82,9 +81,7 @@ func (s *store) prepareFetch() (holdings, error) {
 	err := s.read(func(v *view) error {
 		streams, _ := v.streams()
 		for stream, b := range streams {
-			if have[stream] = b.next; len(b.lost) > 0 { // The peer's bounds will replace these, and may not list it.
-				have[stream] = b.lost[0].from
-			}
+			have[stream] = b.next
 		}
 		if head, err := v.get(headKey); head != nil || err != nil {
 			return err
@@ -104,13 +101,9 @@ func (l *Log) serveTransfer(conn net.Conn) {
 	if err == nil {
 		err = json.Unmarshal(body, &request)
 	}
-	switch {
-	case err != nil:
-	case request.Items != nil:
+	if err == nil && request.Items != nil {
 		err = l.exportItems(movingConn{conn}, *request.Items)
-	case request.Unreadable != nil:
-		err = l.exportUnreadable(movingConn{conn}, *request.Unreadable)
-	default:
+	} else if err == nil {
 		err = l.export(context.Background(), movingConn{conn}, request.Have)
 	}
 	if err != nil {

@@ -13,42 +13,17 @@ import (
 
 // bounds is the range of a stream that can be read. A fetch stores items beyond
 // it, which stay out of sight until the state that they belong to is installed.
-type bounds struct {
-	first, next uint64
-	// lost are the stretches within it that a salvage gave up, in order.
-	lost []stretch
+type bounds struct{ first, next uint64 }
+
+func (b bounds) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.first), b.next)
 }
 
-type stretch struct{ from, to uint64 }
-
-func (b bounds) encode() (data []byte) {
-	for _, s := range append([]stretch{{b.first, b.next}}, b.lost...) {
-		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, s.from), s.to)
+func decodeBounds(data []byte) bounds {
+	if len(data) != 16 {
+		return bounds{}
 	}
-	return data
-}
-
-func decodeBounds(data []byte) (b bounds) {
-	var all []stretch
-	for ; len(data) >= 16; data = data[16:] {
-		all = append(all, stretch{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])})
-	}
-	if len(all) == 0 {
-		return b
-	}
-	b.first, b.next = all[0].from, all[0].to
-	b.lost = within(all[1:], b.first, b.next)
-	return b
-}
-
-// within returns the parts of some stretches that lie in [from, to).
-func within(all []stretch, from, to uint64) (parts []stretch) {
-	for _, s := range all {
-		if part := (stretch{max(s.from, from), min(s.to, to)}); part.from < part.to {
-			parts = append(parts, part)
-		}
-	}
-	return parts
+	return bounds{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
 }
 
 // view implements Reader.
@@ -59,8 +34,6 @@ type view struct {
 	failure atomic.Pointer[error]
 	// keys is the keySpace, once it has been read.
 	keys atomic.Uint32
-	// tidying lets Items pass over what is lost.
-	tidying bool
 }
 
 // read calls f with a view that no write changes.
@@ -158,9 +131,6 @@ func (v *view) Item(s Stream, seq uint64) ([]byte, error) {
 	if err != nil || seq < b.first || seq >= b.next {
 		return nil, err
 	}
-	if lost, meets := b.firstLost(s, seq, seq+1, false); meets {
-		return nil, v.fail(lost)
-	}
 	return v.get(itemKey(s, seq))
 }
 
@@ -174,32 +144,9 @@ func (v *view) Items(s Stream, from, to uint64, reverse bool, visit func(seq uin
 	if err != nil {
 		return err
 	}
-	from, to = max(from, b.first), min(to, b.next)
-	lost, meets := b.firstLost(s, from, to, reverse)
-	if meets = meets && !v.tidying; meets && reverse {
-		from = lost.To
-	} else if meets {
-		to = lost.From
-	}
-	more := true
-	err = v.scan(itemKey(s, from), itemKey(s, to), reverse, func(key, value []byte) bool {
-		more = visit(binary.BigEndian.Uint64(key[2:]), value)
-		return more
+	return v.scan(itemKey(s, max(from, b.first)), itemKey(s, min(to, b.next)), reverse, func(key, value []byte) bool {
+		return visit(binary.BigEndian.Uint64(key[2:]), value)
 	})
-	if err == nil && more && meets {
-		return v.fail(lost)
-	}
-	return err
-}
-
-// firstLost returns the lost stretch that a scan of [from, to) would meet first.
-func (b bounds) firstLost(stream Stream, from, to uint64, reverse bool) (lost LostError, meets bool) {
-	for _, s := range b.lost {
-		if max(s.from, from) < min(s.to, to) && (reverse || !meets) {
-			lost, meets = LostError{stream, s.from, s.to}, true
-		}
-	}
-	return lost, meets
 }
 
 // tx implements Tx.
@@ -223,19 +170,19 @@ func (t *tx) Append(s Stream, seq uint64, value []byte) {
 		return
 	}
 	_ = t.batch.Set(itemKey(s, seq), value, nil)
-	_ = t.batch.Set(boundsKey(s), bounds{b.first, seq + 1, b.lost}.encode(), nil)
+	_ = t.batch.Set(boundsKey(s), bounds{b.first, seq + 1}.encode(), nil)
 }
 
 func (t *tx) Trim(s Stream, seq uint64) {
 	b, _ := t.bounds(s)
 	if seq = min(seq, b.next); seq > b.first {
 		_ = t.batch.DeleteRange(itemKey(s, b.first), itemKey(s, seq), nil)
-		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next, b.lost}.encode(), nil)
+		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next}.encode(), nil)
 	}
 }
 
 func (t *tx) Tidy(work func(Tx) error) error {
-	apart := &tx{view: view{store: t.store, source: t.batch, tidying: true}, batch: t.batch}
+	apart := &tx{view: view{store: t.store, source: t.batch}, batch: t.batch}
 	if err := apart.outcome(work(apart)); !errors.Is(err, ErrDamaged) {
 		return t.fail(err)
 	}

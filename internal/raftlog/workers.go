@@ -62,7 +62,6 @@ func (r *replica) install(w core.Write) error {
 		return err
 	}
 	r.head = *w.Install
-	r.noteLost()
 	r.post(r.installed)
 	return r.loadMachine()
 }

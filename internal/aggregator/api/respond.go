@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 const jsonType = "application/json"
@@ -26,10 +25,6 @@ func refuse(code int, format string, args ...any) *client.Error {
 
 func unavailable(reason string) error { return refuse(http.StatusServiceUnavailable, "%s", reason) }
 
-func goneWith(lost raftlog.LostError) *client.Error {
-	return refuse(http.StatusGone, "the %s", state.DescribeLost(lost))
-}
-
 func isRefusal(err error) bool {
 	_, refused := errors.AsType[state.Refusal](err)
 	return refused
@@ -40,9 +35,6 @@ func isRefusal(err error) bool {
 func (s *server) refusal(c *call, err error) *client.Error {
 	if chosen, ok := errors.AsType[*client.Error](err); ok {
 		return chosen
-	}
-	if lost, ok := errors.AsType[raftlog.LostError](err); ok {
-		return goneWith(lost)
 	}
 	if errors.Is(err, state.ErrOvertaken) {
 		return refuse(http.StatusPreconditionFailed, "%v", err)

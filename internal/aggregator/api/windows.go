@@ -10,7 +10,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // recentWindows are rendered without queueing behind reads of history.
@@ -129,11 +128,6 @@ func (s *server) explain(number int64, err error) error {
 }
 
 func (s *server) explainPart(number int64, err error, absent absence) error {
-	if lost, ok := errors.AsType[raftlog.LostError](err); ok {
-		gone := goneWith(lost)
-		gone.Next = nextWith(s.Store.Head(), number+1, absent)
-		return gone
-	}
 	switch {
 	case errors.Is(err, state.ErrUndecided):
 		return refuse(http.StatusNotFound, "window %d is not decided yet", number)

@@ -18,7 +18,7 @@ func (p *pass) withoutDamaged(ctx context.Context, err error) error {
 	if !errors.Is(err, raftlog.ErrDamaged) {
 		return err
 	}
-	if _, lost := errors.AsType[raftlog.LostError](err); !lost && !p.damaged {
+	if !p.damaged {
 		if err := clock.Sleep(ctx, handOverWait); err != nil {
 			return err
 		}
