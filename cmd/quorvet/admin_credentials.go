@@ -213,7 +213,7 @@ type rekeyCommand struct {
 func (rekeyCommand) Help() string {
 	return `Whoever has private/token.key can make an operator's token. So can whoever has an aggregator's
 folder, if its token.key has a row that begins with qvkey1, as those of earlier releases do.
-After each of the two steps, copy token.key to every aggregator. None needs a restart. If the
+After each of the two steps, copy aggregators/I/token.key to each. None needs a restart. If the
 key was stolen, take both steps before you copy it.
 
 Examples:
@@ -230,7 +230,7 @@ func (c rekeyCommand) Run() error {
 	if !c.Finish {
 		tokens, err := home.Rekey()
 		if err == nil {
-			fmt.Printf("Issued %d tokens again, under a new key; revoked ones stay revoked. Copy token.key to each aggregator,\n"+
+			fmt.Printf("Issued %d tokens again, under a new key; revoked ones stay revoked. Copy token.key to each aggregator from its folder in aggregators/,\n"+
 				"hand out the new tokens, and then run this with --finish. Until then the old tokens work too.\n", tokens)
 		}
 		return err
@@ -241,6 +241,6 @@ func (c rekeyCommand) Run() error {
 	if err := home.DropOldKey(); err != nil {
 		return err
 	}
-	fmt.Println("Dropped the old key. Copy token.key to each aggregator, which then refuses the old tokens.")
+	fmt.Println("Dropped the old key. Copy token.key to each aggregator from its folder in aggregators/. It then refuses the old tokens.")
 	return nil
 }

@@ -153,13 +153,13 @@ func (o *Operator) DropOldKey() error {
 // Rekeying reports whether an old token key is still valid.
 func (o *Operator) Rekeying() bool { return len(o.Tokens.current()) > 1 }
 
-// writeKeys writes the key file here, and in those of the members' folders that are here.
+// writeKeys writes the key file here, and in the members' folders. It makes any that was moved away, or only the signing key would be left to copy.
 func (o *Operator) writeKeys(keys []identity.TokenKey) error {
 	err := replaceFile(o.Tokens.dir, keyFile(keys))
 	for _, member := range o.Aggregators {
 		dir := AggregatorDir(o.Dir, member.Index)
-		if _, absent := os.Stat(dir); absent == nil && err == nil {
-			err = replaceFile(dir, aggregatorsKeyFile(keys))
+		if err == nil {
+			err = errors.Join(os.MkdirAll(dir, 0o755), replaceFile(dir, aggregatorsKeyFile(keys)))
 		}
 	}
 	return err

@@ -79,3 +79,13 @@ func TestARekeyReplacesASigningKeyThatWasLost(t *testing.T) {
 	must.Get(keyring.Verify(old))
 	must.Get(keyring.Verify(must.Get(home.IssueToken(ana))))
 }
+
+func TestARekeyLeavesAKeyToCopyForAnAggregatorWhoseFolderWasMoved(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(Init(dir, options()))
+	must.Do(os.RemoveAll(filepath.Dir(AggregatorDir(dir, 0))))
+	must.Get(must.Get(LoadOperator(dir)).Rekey())
+	if keys, err := loadTokenKeys(AggregatorDir(dir, 0)); err != nil || keys[0].Signs() {
+		t.Errorf("it has no key, or one that signs: %v", err)
+	}
+}
