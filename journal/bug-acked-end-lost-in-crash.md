@@ -6,8 +6,11 @@
 
 **Cause.** Alertmanager saves its record of pages only every 15 minutes. Quorvet made the silence again before it sent the alert, so that nobody was paged twice. Alertmanager then knew of no page to resolve.
 
-**Fix.** If an acknowledgement is older than Alertmanager's start, and its silence is newer, the alert fires once more before its end, as after a long acknowledgement.
+**Fix.** A leader that finds a silence gone after a restart says so in the new one's comment. That alert fires once more before its end, as after a long acknowledgement.
 
 **Test.** `TestAnAcknowledgedAlertFiresOnceMoreIfAlertmanagerHasCrashed`.
 
-**Limit.** A second, clean restart before the end hides the crash. Waiting after every restart would cover that, but delay the end of each acknowledged page by a `group_interval`.
+**What failed on the way.** The first fix compared the times of the acknowledgement, the start and the silence. The tester of the fixes showed that it missed a second restart, an end while Alertmanager was down, and gossip.
+It also paged at the end of an incident that had never paged (`TestAnIncidentThatNeverPagedDoesNotAtItsEnd`).
+
+**Still open.** If no leader saw the silence before the crash, nothing shows that one happened, and a page after the repair would be the worse guess. That is a known issue.

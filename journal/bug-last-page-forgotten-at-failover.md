@@ -12,6 +12,8 @@
 
 **What failed on the way.** The first version left a receipt although the request for the start time had just failed. One run in fifteen of its own test showed that, and `TestARestartOfAlertmanagerThatIsSeenLateStillGetsItsLastFlush` now always does.
 
+The tester of the fixes then showed a page after the upgrade, for an end that the release had told with no receipt. A silence's comment now says whether one will follow.
+
 **What was ruled out.** Firing again after every restart needs no record, but pages for incidents that ended hours ago.
 
-**Cost.** One more expired silence for each acknowledged incident. An end that an older version told has no receipt: if Alertmanager restarts within four hours of it, the alert can fire once more, and resolve.
+**Cost.** One more expired silence for each acknowledged incident.

@@ -8,7 +8,10 @@ And a node of 128 slowly polled lines that failed again ended up in two critical
 **Cause.** A resolved storm was revived by a 45th of its lines, and let go of them when no more came. A revived storm left behind the incidents that its first lines had opened,
 and stopped taking lines once chance had put it behind its pace.
 
-**Fix.** A resolved storm is no longer revived by so few. A recovering one merges the incidents that its lines opened meanwhile, and its pace allows for chance.
+**Fix.** A resolved storm is no longer revived by so few. A recovering one is not revived once a newer incident has its place, and merges those that single lines opened meanwhile.
+
+**What failed on the way.** The first fix merged critical incidents too, and let the pace allow for chance. The tester of the fixes showed that each could swallow a page, so both are undone
+(`TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm`, `TestAPortThatDiesInARecoveringNodePages`). Three draws of the 240 still page again, and a port that keeps a small storm's pace is still taken for it. Both are known issues.
 
 **Tests.** `TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout`, and `TestASmallStormThatReturnsOnSlowPollsIsOneIncident`, of whose 240 draws 40 failed.
 

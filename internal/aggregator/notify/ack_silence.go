@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,6 +32,34 @@ type ackSilence struct {
 	Status    struct {
 		State string `json:"state"`
 	} `json:"status,omitzero"`
+}
+
+// A silence's comment starts with one of these. Those of the release, which left no receipts, have neither.
+const (
+	madeNote   = "Until the incident ends."
+	remadeNote = madeNote + " Made again, after Alertmanager lost it."
+)
+
+func newAckSilence(a alert, note string, until time.Time) ackSilence {
+	return ackSilence{
+		Matchers: a.Labels.matchers(), StartsAt: a.StartsAt, EndsAt: until, CreatedBy: ackAuthor,
+		Comment: fmt.Sprintf("%s Acknowledged by %s: %s", note, a.Annotations["acknowledged_by"], a.GeneratorURL),
+	}
+}
+
+func (h ackSilence) awaitsReceipt() bool { return strings.HasPrefix(h.Comment, madeNote) }
+
+// remade says that Alertmanager has crashed since the acknowledgement, and so may have forgotten the last page too.
+func (h ackSilence) remade() bool { return strings.HasPrefix(h.Comment, remadeNote) }
+
+// lost reports whether Alertmanager has restarted without a silence that it had.
+func (r *receiver) lost(ctx context.Context, a alert, silences []ackSilence) bool {
+	seen, had := r.silenced.Load(a.Labels)
+	if !had || slices.ContainsFunc(silences, func(h ackSilence) bool { return h.names(a) }) {
+		return false
+	}
+	var now status
+	return r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &now) == nil && !now.Started.Before(seen.(time.Time))
 }
 
 type matcher struct {
@@ -109,15 +138,16 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 		if a.Labels.Name == outageName {
 			length = outageSilenceLength
 		}
-		silence := ackSilence{
-			Matchers: a.Labels.matchers(), StartsAt: a.StartsAt, EndsAt: b.now.Add(length), CreatedBy: ackAuthor,
-			Comment: fmt.Sprintf("Acknowledged by %s. It is lifted when the incident ends: %s", a.Annotations["acknowledged_by"], a.GeneratorURL),
+		note := madeNote
+		if r.lost(ctx, a, silences) {
+			note = remadeNote
 		}
+		silence := newAckSilence(a, note, b.now.Add(length))
 		if at := slices.IndexFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) }); at >= 0 {
-			if silences[at].EndsAt.Sub(b.now) > length*2/3 {
+			if r.silenced.Store(a.Labels, b.now); silences[at].EndsAt.Sub(b.now) > length*2/3 {
 				continue
 			}
-			silence.ID, silence.StartsAt = silences[at].ID, silences[at].StartsAt
+			silence.ID, silence.StartsAt, silence.Comment = silences[at].ID, silences[at].StartsAt, silences[at].Comment
 		}
 		if err := r.confirm(ctx); err != nil {
 			return err
@@ -125,6 +155,7 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 		if err := r.post(ctx, "silences", silence); err != nil {
 			return err
 		}
+		r.silenced.Store(a.Labels, b.now)
 	}
 	return nil
 }

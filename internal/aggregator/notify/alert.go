@@ -40,8 +40,6 @@ type alert struct {
 	StartsAt     time.Time         `json:"startsAt"`
 	EndsAt       time.Time         `json:"endsAt"`
 	GeneratorURL string            `json:"generatorURL,omitempty"`
-
-	acknowledged time.Time // or zero
 }
 
 // labels is an alert's identity. An incident has another for each time that it must page anew.
@@ -100,9 +98,6 @@ func (s *snapshot) alerts(i *incident.Incident) []alert {
 	a := alert{
 		Labels: s.labels(i), Annotations: annotations(i), StartsAt: i.Opened, EndsAt: i.Ended,
 		GeneratorURL: fmt.Sprintf("%s/#/incident?id=%d", s.console, i.ID),
-	}
-	if i.Acknowledged != nil {
-		a.acknowledged = i.Acknowledged.At
 	}
 	if i.State.Live() {
 		a.EndsAt = s.now.Add(lifetime)

@@ -82,12 +82,10 @@ func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.
 		if h.lifted() {
 			lifted = h.EndsAt
 		}
-		// A silence that had to be made again after its start was lost in a crash, and the last page may have been too.
-		lost := !a.acknowledged.IsZero() && a.acknowledged.Before(started) && !h.StartsAt.Before(started)
 		for _, taken := range r.leadingTo(a) {
 			// The last page can be a repeat interval and a flush older than the silence, and the end waits for a flush.
 			flush := time.Duration(taken.Group)
-			if lost || lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
+			if h.remade() || lifted.Sub(h.StartsAt) >= min(time.Duration(taken.Repeat), longestMemory)-2*flush {
 				wait := flush + min(flush, slack)
 				over = slices.MaxFunc([]time.Time{over, lifted.Add(wait), started.Add(wait)}, time.Time.Compare)
 			}
@@ -103,7 +101,7 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 		return 0
 	}
 	silences, err := r.ackSilences(ctx)
-	if r.note(ctx, "listing silences", err); len(silences) == 0 {
+	if r.note(ctx, "listing silences", err); err != nil {
 		return 0
 	}
 	routing, err := r.status.routing()
@@ -114,9 +112,15 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	}
 	for i, end := range ends {
 		acks := unsettled(end, silences)
+		if r.lost(ctx, end, silences) { // It is made again only as a record, and lifted at once.
+			acks = []ackSilence{newAckSilence(end, remadeNote, now.Add(slack))}
+			r.note(ctx, "recording a lost silence", r.post(ctx, "silences", acks[0]))
+		}
 		routes, firing := receivers[end.Labels]
 		if listed && !firing { // It would be shown still, had it not ended, unless Alertmanager has restarted.
-			acks = slices.DeleteFunc(acks, func(h ackSilence) bool { return h.lifted() && r.status.Started.Before(h.EndsAt) })
+			acks = slices.DeleteFunc(acks, func(h ackSilence) bool {
+				return h.lifted() && (r.status.Started.Before(h.EndsAt) || !h.awaitsReceipt())
+			})
 		}
 		over := routing.lastFlush(shownAlert{alert: end, Receivers: routes}, acks, r.status.Started, now)
 		switch wait := over.Sub(now); {

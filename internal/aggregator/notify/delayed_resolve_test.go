@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // longAcknowledged resolves an incident that was acknowledged for longer than the default repeat interval.
@@ -118,6 +119,10 @@ func TestAnAlertThatHasEndedDoesNotFireAgainForAStrangersRoute(t *testing.T) {
 		"running on":       func(*manager) {},
 		"restarted":        (*manager).restart,
 		"with no receipts": func(m *manager) { m.with(func() { m.silences = m.silences[:1] }) },
+		"silenced by the release, and restarted": func(m *manager) {
+			m.with(func() { m.silences, m.silences[0].Comment = m.silences[:1], "Acknowledged by ada." })
+			m.restart()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -142,23 +147,68 @@ func TestAnAlertThatHasEndedDoesNotFireAgainForAStrangersRoute(t *testing.T) {
 	}
 }
 
+func (m *manager) crash() {
+	m.restart()
+	m.with(func() { m.silences, m.status = nil, 0 })
+}
+
 // One that crashes forgets its last page with its silences. One that restarts cleanly keeps both.
 func TestAnAcknowledgedAlertFiresOnceMoreIfAlertmanagerHasCrashed(t *testing.T) {
-	for _, crashed := range []bool{true, false} {
-		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
-			c.Play(1, port...)
-			c.Must(t, acknowledgement(1))
-			c.Play(3, port...)
-			var firing []string
-			if m.restart(); crashed {
-				m.with(func() { m.silences, firing = nil, []string{critical} })
-			}
-			c.Play(3, port...)
-			c.Play(45)
-			m.expectSilences(t)
-			m.expect(t, firing, critical, critical)
-			c.Play(15)
-			m.expect(t, nil, critical, critical)
+	nothing, down := func(*manager) {}, func(m *manager) { m.answer(http.StatusServiceUnavailable) }
+	for name, test := range map[string]struct {
+		first, second, atEnd func(*manager)
+		firing               []string
+	}{
+		"a clean restart":      {(*manager).restart, nothing, nothing, nil},
+		"a crash":              {(*manager).crash, nothing, nothing, []string{critical}},
+		"a crash, and restart": {(*manager).crash, (*manager).restart, nothing, []string{critical}},
+		"down until the end":   {down, nothing, (*manager).crash, []string{critical}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+				c.Play(1, port...)
+				c.Must(t, acknowledgement(1))
+				for _, event := range []func(*manager){test.first, test.second} {
+					c.Play(3, port...)
+					event(m)
+				}
+				c.Play(3, port...)
+				c.Play(22)
+				test.atEnd(m)
+				c.Play(23)
+				m.expectSilences(t)
+				m.expect(t, test.firing, m.pages...)
+				c.Play(17)
+				m.expect(t, nil, m.pages...)
+			})
 		})
 	}
+}
+
+// acknowledgedWhileAway has Alertmanager miss an acknowledgement, and returns whether the alert outlasts its incident.
+func acknowledgedWhileAway(t *testing.T, paged bool) (outlasts bool) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		if paged {
+			c.Play(1, port...)
+		}
+		m.answer(http.StatusServiceUnavailable)
+		c.Play(2, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(2, port...)
+		m.crash()
+		c.Play(3, port...)
+		c.Play(25)
+		m.with(func() { outlasts = len(m.firing()) > 0 })
+	})
+	return outlasts
+}
+
+func TestAnIncidentThatNeverPagedDoesNotAtItsEnd(t *testing.T) {
+	if acknowledgedWhileAway(t, false) {
+		t.Error("it fires after its end, and with no silence")
+	}
+}
+
+func TestKnownIssueAPageThatACrashedAlertmanagerForgotStaysOpenIfItIsAcknowledgedMeanwhile(t *testing.T) {
+	knownbug.Shows(t, !acknowledgedWhileAway(t, true), "it ended with no page before it, which Alertmanager tells no pager")
 }

@@ -36,6 +36,7 @@ func (a alert) name() string {
 
 type ackSilence struct {
 	ID, CreatedBy    string
+	Comment          string
 	Matchers         []struct{ Name, Value string }
 	StartsAt, EndsAt time.Time
 	Status           struct{ State string }

@@ -59,6 +59,7 @@ func (r *receiver) end(ctx context.Context, b bulletin) ([]alert, error) {
 		if !a.EndsAt.After(b.now) {
 			r.told[a.Labels] = true
 			delete(r.receivers, a.Labels)
+			r.silenced.Delete(a.Labels)
 		}
 	}
 	return superseded, nil

@@ -16,10 +16,9 @@ func keepsPace(storm *tracked, lines int, windows int64) bool {
 	return slowestReturn*int64(lines) >= int64(storm.Peak)*windows
 }
 
-// comingBack reports whether a storm has just relapsed, and is growing again. Chance alone may keep it two standard deviations behind.
+// comingBack reports whether a storm has just relapsed, and is growing again.
 func (t *Tracker) comingBack(c *tracked) bool {
-	chance := int(2 * math.Sqrt(float64(c.Lines)))
-	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines+chance, max(1, t.window-c.Since))
+	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines, max(1, t.window-c.Since))
 }
 
 // revive opens again each recovering storm that has new clear faults all over it. It returns the other lines.
@@ -28,6 +27,9 @@ func (t *Tracker) revive(fresh []*trace) []*trace {
 	for _, c := range t.cases {
 		if c.State != Recovering || !c.storm() || !keepsPace(c, len(fresh), 1) {
 			continue
+		}
+		if slices.ContainsFunc(t.at[c.Scope.site()], func(newer *tracked) bool { return newer.follows(c) }) {
+			continue // That one has its place now.
 		}
 		own := slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !t.clear(line) || !c.hadAs(Fault, line.line) })
 		if keepsPace(c, len(own), 1) && t.spreadOver(own, c) {
@@ -38,13 +40,16 @@ func (t *Tracker) revive(fresh []*trace) []*trace {
 	return fresh
 }
 
-// forerunners returns the incidents that a recovering storm's lines have opened, before there were enough to revive it.
-// One that has paged for a smaller place is an outage of its own.
+// forerunners returns the incidents of single lines that a recovering storm's return has opened, before there were enough to revive it.
 func (t *Tracker) forerunners(storm *tracked) []*tracked {
 	return slices.DeleteFunc(slices.Clone(t.cases), func(c *tracked) bool {
-		return c.Kind != Fault || c.State != Open || c.Since < storm.Since || c.Severity == Critical && c.Scope.site() != storm.Scope.site() ||
-			c.storm() || slices.ContainsFunc(c.ever, func(line uint32) bool { return !storm.hadAs(Fault, line) })
+		return !c.follows(storm) || c.Scope.Level != LevelLine || c.Severity == Critical || !storm.hadAs(Fault, c.Scope.ID)
 	})
+}
+
+// follows reports whether an open fault began after a storm looked well.
+func (c *tracked) follows(storm *tracked) bool {
+	return c.Kind == Fault && c.State == Open && c.Since >= storm.Since
 }
 
 // spreadOver reports whether some of an incident's lines could be a random draw from all that it has had, by

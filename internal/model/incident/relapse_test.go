@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // failPolledAtRandom fails some lines beside the old faults. Each is polled at a moment of its own. It returns the live incidents.
@@ -24,21 +25,36 @@ func (s *scene) failPolledAtRandom(old, lines []uint32, poll int, seed uint64) [
 	return slices.DeleteFunc(slices.Clone(s.saved), func(i incident.Saved) bool { return !i.State.Live() })
 }
 
-func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
-	for _, calm := range []int{8, 30} { // It is recovering, or resolved.
-		for _, size := range []int{128, 240, node} {
-			for _, poll := range []int{15, 30} {
-				for seed := range uint64(20) {
-					s, lines := newScene(t, 10*node), every(node/size, 0, size)
-					s.play(150, seen{clear: lines})
-					s.play(calm, seen{})
-					if live := s.failPolledAtRandom(nil, lines, poll, seed); len(live) != 1 {
-						t.Errorf("%d lines, calm for %d, polled every %d, seed %d: %q", size, calm, poll, seed, s.titles())
-					}
-				}
-			}
+// splitReturns returns the draws in which a storm that returns on slow polls is not one incident.
+func splitReturns(t *testing.T, calm, size, poll int) (split [][]string) {
+	for seed := range uint64(20) {
+		s, lines := newScene(t, 10*node), every(node/size, 0, size)
+		s.play(150, seen{clear: lines})
+		s.play(calm, seen{})
+		if live := s.failPolledAtRandom(nil, lines, poll, seed); len(live) != 1 {
+			split = append(split, s.titles())
 		}
 	}
+	return split
+}
+
+const recovering, resolved = 8, 30 // calm windows
+
+func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
+	for _, test := range [][3]int{
+		{recovering, 128, 15}, {recovering, 240, 15}, {recovering, 240, 30}, {recovering, node, 15}, {recovering, node, 30},
+		{resolved, 128, 15}, {resolved, 128, 30}, {resolved, 240, 15}, {resolved, 240, 30}, {resolved, node, 15}, {resolved, node, 30},
+	} {
+		if split := splitReturns(t, test[0], test[1], test[2]); len(split) > 0 {
+			t.Errorf("calm, lines and poll %v: %q", test, split)
+		}
+	}
+}
+
+// Four lines a window fall behind a storm's pace by chance. Allowing for that hid new outages.
+func TestKnownIssueTheSmallestStormsRelapseOnTheSlowestPollsCanPageAgain(t *testing.T) {
+	split := splitReturns(t, recovering, 128, 30)
+	knownbug.Shows(t, len(split) > 0, "%q", split)
 }
 
 func TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout(t *testing.T) {
@@ -58,5 +74,45 @@ func TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout(t *testing.T) 
 		if pages[1] != pages[0]+1 {
 			t.Errorf("%d faults page %d times, and %d times after a storm", few, pages[0], pages[1]-1)
 		}
+	}
+}
+
+// portDiesInARecoveringNode has so many of its lines down in each window, and reports whether a new incident pages for it.
+func portDiesInARecoveringNode(t *testing.T, down ...int) bool {
+	s := newSmallPortsOf(t, 16, 8)
+	s.play(150, seen{clear: span(0, 128)})
+	s.play(8, seen{})
+	for _, count := range down {
+		s.play(1, seen{clear: span(16, count)})
+	}
+	s.play(40, seen{clear: span(16, 16)})
+	return slices.ContainsFunc(s.saved[1:], func(i incident.Saved) bool { return i.Paging() })
+}
+
+func TestAPortThatDiesInARecoveringNodePages(t *testing.T) {
+	if !portDiesInARecoveringNode(t, 3, 5, 8, 10, 13, 16) {
+		t.Error("it paged nobody")
+	}
+}
+
+// The first three lines of a dead port can pass for a draw from the whole node.
+func TestKnownIssueAPortThatDiesOnSlowPollsCanPassForItsNodesRelapse(t *testing.T) {
+	knownbug.Shows(t, !portDiesInARecoveringNode(t, 3, 6, 9, 12, 14, 16), "it is part of the node's incident, and pages nobody")
+}
+
+func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
+	s := newSmallPortsOf(t, 20, 40)
+	s.play(150, seen{clear: span(0, 800)})
+	s.play(8, seen{})
+	scattered := rand.New(rand.NewPCG(1, 1)).Perm(800)
+	for _, count := range []int{16, 32, 48, 73} {
+		var down []uint32
+		for _, line := range scattered[:count] {
+			down = append(down, uint32(line))
+		}
+		s.play(1, seen{clear: down})
+	}
+	if held := s.holder(uint32(scattered[0])); held.ID == 1 || held.Lines != 73 || !held.Paging() {
+		t.Errorf("the incidents are %q", s.titles())
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// newSmallPorts has forty nodes, each of four ports of twelve lines.
-func newSmallPorts(t *testing.T) *scene {
-	const lines = 40 * 48
-	s, builder := newScene(t, lines), placement.NewBuilder(nil)
-	for line := range uint32(lines) {
-		must.Get(builder.Add(s.epoch.Inventory.Name(line), placement.Place{Region: "r", Node: fmt.Sprint("n", line/48), Port: fmt.Sprint("p", line/12%4)}))
+// newSmallPortsOf has forty nodes.
+func newSmallPortsOf(t *testing.T, linesPerPort, ports uint32) *scene {
+	perNode := linesPerPort * ports
+	s, builder := newScene(t, int(40*perNode)), placement.NewBuilder(nil)
+	for line := range 40 * perNode {
+		must.Get(builder.Add(s.epoch.Inventory.Name(line), placement.Place{Region: "r", Node: fmt.Sprint("n", line/perNode), Port: fmt.Sprint("p", line/linesPerPort%ports)}))
 	}
 	s.epoch = epochOf(t, builder.Build())
 	return s
@@ -26,7 +26,7 @@ func TestASmallPortPagesOnceWhateverWarningsItsNodeHas(t *testing.T) {
 		for after := 1; after < 70; after += 4 {
 			for _, poll := range []int{3, 6, 30} {
 				for seed := range uint64(5) {
-					s := newSmallPorts(t)
+					s := newSmallPortsOf(t, 12, 4)
 					s.play(40, seen{})
 					s.play(after, seen{clear: old})
 					dying := slices.DeleteFunc(span(36, 12), func(line uint32) bool { return slices.Contains(old, line) })
