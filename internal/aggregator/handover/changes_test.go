@@ -13,8 +13,11 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
 
+// These cases take minutes each, on one core. So the tests run side by side, and not only the cases of each.
+
 // Of the lines 0.3% are always faulty and 2% are off, and each committee has some of both.
 func TestEveryChangeFinishesOnAnOrdinaryCarrier(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		request func(*carrier) client.ChangeRequest
 		steps   int
@@ -50,6 +53,7 @@ var moves = map[string]func(*carrier) client.ChangeRequest{
 }
 
 func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
+	t.Parallel()
 	for name, request := range moves {
 		t.Run(name, func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 2, 2, func(c *carrier) {
@@ -76,6 +80,7 @@ func TestAMoveWaitsForAMetricThatIsPolledEveryFiveMinutes(t *testing.T) {
 
 // The new collectors do not hear of the metric during an ordinary warm-up.
 func TestAMoveWaitsForAMetricThatIsPolledEveryTwentyMinutes(t *testing.T) {
+	t.Parallel()
 	const every = 120
 	for name, request := range moves {
 		t.Run(name, func(t *testing.T) {
