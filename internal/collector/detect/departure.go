@@ -135,7 +135,7 @@ func (t *sideTest) misleads() bool {
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
 func (s *series) neverLive(m *metric) bool {
 	b := &s.Baseline
-	zero := b.Level == 0 && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live)
+	zero := b.Level == 0 && !m.signed && (m.config.Bad == Low || (m.config.Bad != High || m.quantity == delay) && m.live)
 	return b.Noise == 0 && !s.Departed && (zero || b.Level == noLight && m.quantity == decibels)
 }
 
