@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -87,6 +88,116 @@ func TestOneSampleThatFitsAReserveHoldsNoLineToAnothersDelay(t *testing.T) {
 				b.keeping(wire.Expected{Baselines: []wire.Baseline{{Metric: "rtt_ms", Usual: 20.5, Noise: 0.1}}})
 				b.feedLevels(1, levels{"rtt_ms": c.others}, levels{"rtt_ms": 21.5})
 				wantStory(t, b.feedLevels(80, levels{"rtt_ms": c.others}, levels{"rtt_ms": c.own}), 3, c.want)
+			})
+		})
+	}
+}
+
+// heirOfADeadLine is a collector to which L3 moved while it was dead. The old collectors were 40 ms from every line.
+type heirOfADeadLine struct {
+	*bench
+	data        string
+	first, rest float64 // the delays of L0, and of the other healthy lines
+	restartIn   int     // windows
+}
+
+func (h *heirOfADeadLine) start(t *testing.T) {
+	rtt, probe := wire.Baseline{Metric: "rtt_ms", Usual: 40.5, Now: 40.5, Noise: 0.02}, []string{"probe_success"}
+	h.bench = newBenchKeeping(t, h.data, wire.Expected{Baselines: []wire.Baseline{rtt}})
+	rtt.Spare, rtt.Stopped = true, true
+	h.tell(troubleOf(l3, nil))
+	h.handing(wire.Expected{Complete: true, Worked: probe, Failing: probe, Baselines: []wire.Baseline{rtt}})
+}
+
+// want feeds L3 some levels for so many windows, and checks its story.
+func (h *heirOfADeadLine) want(windows int, own levels, pattern string) {
+	h.t.Helper()
+	var reports []wire.Report
+	for range windows {
+		if h.restartIn--; h.restartIn == 0 {
+			h.stop()
+			h.start(h.t)
+		}
+		reports = append(reports, h.feedModel(1, func(line string, _ int64) levels {
+			if line == "L3" {
+				return own
+			}
+			return answeringIn(map[bool]float64{true: h.first, false: h.rest}[line == "L0"])
+		})...)
+	}
+	wantStory(h.t, reports, 3, pattern)
+}
+
+func answeringIn(ms float64) levels { return levels{"probe_success": 1, "rtt_ms": ms + 0.5} }
+
+func TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance(t *testing.T) {
+	const alerts, well = `\.?\?{0,25}A+`, `[.?]{25}\.+`
+	for name, c := range map[string]struct {
+		first, rest, back, repaired float64
+		want                        string
+	}{
+		"further":                   {90, 90, 290, 90, alerts},
+		"nearer":                    {10, 10, 210, 10, alerts},
+		"at mixed distances":        {60, 90, 490, 105, alerts},
+		"in the same place":         {40, 40, 240, 40, alerts},
+		"well, further":             {90, 90, 90, 90, well},
+		"well, and the furthest":    {60, 90, 115, 115, well},
+		"well, and alone not moved": {10, 10, 40, 40, well},
+	} {
+		for _, restart := range []int{0, 2, 20, 42, 47} {
+			t.Run(fmt.Sprint(name, "/", restart), func(t *testing.T) {
+				h := &heirOfADeadLine{data: t.TempDir(), first: c.first, rest: c.rest, restartIn: restart}
+				synctest.Test(t, func(t *testing.T) {
+					h.start(t)
+					h.want(40, levels{"probe_success": 0}, `[?A]+A`)
+					h.want(50, answeringIn(c.back), c.want)
+					h.want(40, answeringIn(c.repaired), `.{5}\?*\.+`)
+				})
+			})
+		}
+	}
+}
+
+func TestADeadLinesStandInForADelayIsNotItsDistance(t *testing.T) {
+	for _, standIn := range []float64{0, 5000, 65535} {
+		t.Run(fmt.Sprint(standIn), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := &heirOfADeadLine{first: 90, rest: 90}
+				h.start(t)
+				h.want(40, levels{"probe_success": 0, "rtt_ms": standIn}, `[?A]+A`)
+				h.want(60, answeringIn(90), `.{25}\.+`)
+			})
+		})
+	}
+}
+
+// The collector is 50 ms further from every line. It is restarted after the hand-over, and before its first sample of L3.
+func TestARestartEarlyInAMoveLeavesNoFaultyDelayAtItsOldDistance(t *testing.T) {
+	for name, c := range map[string]struct {
+		windows int
+		others  levels
+	}{
+		"before any sample":       {3, nil},
+		"after the other lines'":  {3, levels{"rtt_ms": 90.5}},
+		"after their comparisons": {40, levels{"rtt_ms": 90.5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				rtt, healthy := wire.Baseline{Metric: "rtt_ms", Usual: 40.5, Now: 40.5, Noise: 0.02}, levels{"rtt_ms": 90.5}
+				start := func() *bench {
+					b, fault := newBenchKeeping(t, data, wire.Expected{Baselines: []wire.Baseline{rtt}}), rtt
+					fault.Alerting, fault.Now = true, 230.5
+					b.tell(troubleOf(l3, nil))
+					b.handing(wire.Expected{Complete: true, Baselines: []wire.Baseline{fault}})
+					return b
+				}
+				b := start()
+				b.feedLevels(c.windows, c.others, nil)
+				b.stop()
+				b = start()
+				wantStory(t, b.feedLevels(40, healthy, levels{"rtt_ms": 280.5}), 3, `\?{0,6}A+`)
+				wantStory(t, b.feedLevels(60, healthy, healthy), 3, `.{5}\?*\.+`)
 			})
 		})
 	}

@@ -230,6 +230,7 @@ func (c *Collector) awaitRepair(line int, d *doubt, judge *levelJudge) (repaired
 	switch {
 	case c.detector.Unreached(line) && !clearFault(d.p):
 		d.unreached++
+		c.unsaved = c.unsaved || d.unreached == deadWindows
 	case d.unreached >= deadWindows: // It was dead, and its first answer has started its baselines afresh.
 		if *d = (doubt{stage: witnessing, heard: true, askAt: d.askAt, blamed: d.blamed}); len(d.blamed) > 0 {
 			d.stage, d.limited = unsure, true

@@ -11,8 +11,9 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo. Version 2 has no Limited or Calmed.
-const doubtsVersion = 3
+// doubtsVersion is that of doubtsFile. Version 1 has no Baselines, and leaves Accepted to the memo.
+// Version 2 has no Limited or Calmed, and 3 nothing of borrowed levels, fits or unanswered windows.
+const doubtsVersion = 4
 
 // savedDoubts says how far one file of baselines can be trusted. A line that is not named in it is trusted.
 type savedDoubts struct {
@@ -24,14 +25,12 @@ type savedDoubts struct {
 	Accepted int64 `json:"accepted"`
 	// Untried lists, in order, the lines that have no known fault.
 	Untried []string `json:"untried,omitempty"`
-	// Away has the metrics that are worse than their reserves, and Uncompared all the lines whose comparison is not over.
-	Away       map[string][]string     `json:"away,omitempty"`
-	Uncompared []string                `json:"uncompared,omitempty"`
-	Doubted    map[string]*savedDoubt  `json:"doubted,omitempty"`
-	Disputes   map[string]savedDispute `json:"disputes,omitempty"`
-	Rechecks   map[string]savedRecheck `json:"rechecks,omitempty"`
-	Pending    acceptances             `json:"pending,omitempty"`
-	Absent     absences                `json:"absent,omitempty"`
+	savedComparisons
+	Doubted  map[string]*savedDoubt  `json:"doubted,omitempty"`
+	Disputes map[string]savedDispute `json:"disputes,omitempty"`
+	Rechecks map[string]savedRecheck `json:"rechecks,omitempty"`
+	Pending  acceptances             `json:"pending,omitempty"`
+	Absent   absences                `json:"absent,omitempty"`
 }
 
 // A savedDoubt that is neither Witness nor Trying is unsure.
@@ -47,6 +46,7 @@ type savedDoubt struct {
 	Relearning bool              `json:"relearning,omitempty"`
 	Limited    bool              `json:"limited,omitempty"`
 	Calmed     bool              `json:"calmed,omitempty"`
+	Unreached  int               `json:"unreached,omitempty"`
 }
 
 type savedDispute struct {
@@ -64,7 +64,7 @@ type savedRecheck struct {
 // savedDoubts shares memory with the collector. The caller holds the lock.
 func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 	s := savedDoubts{
-		Version: doubtsVersion, Baselines: baselines, Accepted: c.accepted,
+		Version: doubtsVersion, Baselines: baselines, Accepted: c.accepted, savedComparisons: c.savedComparisons(),
 		Doubted: map[string]*savedDoubt{}, Rechecks: map[string]savedRecheck{}, Pending: c.pending, Absent: c.absent,
 	}
 	for name, r := range c.rechecks {
@@ -81,7 +81,7 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		if d.stage == learning {
 			s.Untried = append(s.Untried, name)
 		} else {
-			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning, d.limited, d.calmed}
+			s.Doubted[name] = &savedDoubt{d.stage == witnessing, d.stage == trying, d.inherited, d.complete, d.earlier, d.expected, d.baselines, d.blamed, d.relearning, d.limited, d.calmed, d.unreached}
 		}
 	}
 	s.Disputes = map[string]savedDispute{}
@@ -89,12 +89,6 @@ func (c *Collector) savedDoubts(baselines uint32) savedDoubts {
 		s.Disputes[name] = savedDispute{d.accusers, d.repair.baselines, d.repair.relearning}
 	}
 	slices.Sort(s.Untried)
-	s.Uncompared, s.Away = slices.Sorted(maps.Keys(c.comparisons)), map[string][]string{}
-	for name, k := range c.comparisons {
-		if away := k.away(); len(away) > 0 {
-			s.Away[name] = away
-		}
-	}
 	return s
 }
 
@@ -130,12 +124,10 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 	c.accepted = s.Accepted
 	maps.Copy(c.pending, s.Pending)
 	maps.Copy(c.absent, s.Absent)
-	for _, name := range s.Uncompared {
-		c.comparisons[name] = &comparison{wereAway: s.Away[name]}
-	}
+	c.restoreComparisons(s.savedComparisons)
 	for name, saved := range s.Disputes {
 		c.disputes[name] = &dispute{accusers: saved.Accusers, repair: doubt{baselines: saved.Levels, relearning: saved.Relearning}}
-		if len(saved.Accusers) > 0 { // It needs its reserve again.
+		if len(saved.Accusers) > 0 && c.comparisons[name] == nil { // It needs its reserve again.
 			c.comparisons[name] = new(comparison)
 		}
 	}
@@ -161,7 +153,10 @@ func (c *Collector) restoreDoubts(s *savedDoubts) {
 }
 
 func (s *savedDoubt) restored() *doubt {
-	d := &doubt{stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels, blamed: s.Blamed, relearning: s.Relearning, limited: s.Limited, calmed: s.Calmed}
+	d := &doubt{
+		stage: unsure, inherited: s.Inherited, complete: s.Complete, earlier: s.Earlier, expected: s.Expected, baselines: s.Levels,
+		blamed: s.Blamed, relearning: s.Relearning, limited: s.Limited, calmed: s.Calmed, unreached: s.Unreached,
+	}
 	if s.Witness {
 		d.stage = witnessing
 	} else if s.Trying {

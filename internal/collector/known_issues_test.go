@@ -89,28 +89,6 @@ func TestKnownIssueALineThatDiesWithItsCommitteeIsOnlyBlind(t *testing.T) {
 	})
 }
 
-// The collector is 50 ms further from every line, and is restarted between the hand-over and its first sample.
-func TestKnownIssueARestartEarlyInAMoveLeavesAFaultyDelayAtItsOldDistance(t *testing.T) {
-	data := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		rtt, healthy := wire.Baseline{Metric: "rtt_ms", Usual: 40.5, Now: 40.5, Noise: 0.02}, levels{"rtt_ms": 90.5}
-		start := func() *bench {
-			b, fault := newBenchKeeping(t, data, wire.Expected{Baselines: []wire.Baseline{rtt}}), rtt
-			fault.Alerting, fault.Now = true, 230.5
-			b.tell(troubleOf(l3, nil))
-			b.handing(wire.Expected{Complete: true, Baselines: []wire.Baseline{fault}})
-			return b
-		}
-		b := start()
-		b.feedLevels(3, healthy, nil)
-		b.stop()
-		b = start()
-		b.feedLevels(40, healthy, levels{"rtt_ms": 280.5})
-		got := story(b.feedLevels(60, healthy, healthy), 3)
-		knownbug.Shows(t, strings.HasSuffix(got, "AAAAAAAAAA"), "a repaired line reads %s", got)
-	})
-}
-
 // The line has no reserve, and the others are too few to pass it without this collector.
 func TestKnownIssueAFlooderBlindsALineThatNeedsALearnersVote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

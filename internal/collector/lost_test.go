@@ -238,3 +238,28 @@ func TestARepairNearAnAlertingBaselineCountsBesideAReserveToo(t *testing.T) {
 		wantStory(t, b.feedLevels(trialWindows+10, healthy, healthy), 3, `\?{30,36}\.+`)
 	})
 }
+
+// Nobody has the line's baselines. It is repaired while the collector is down.
+func TestARestartHidesNoFirstSignOfLife(t *testing.T) {
+	healthy := levels{"probe_success": 1, "snr_margin_db": 20.5}
+	for name, fault := range map[string]levels{
+		"dead":       {"probe_success": 0},
+		"zero":       {"probe_success": 1, "snr_margin_db": 0},
+		"no reading": {"probe_success": 1, "snr_margin_db": 65535},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				start := func() *bench {
+					b := newBenchOn(t, data, nil)
+					b.tell(troubleOf(l3, l3))
+					return b
+				}
+				b := start()
+				wantStory(t, b.feedLevels(40, healthy, fault), 3, `\?+`)
+				b.stop()
+				wantStory(t, start().feedLevels(100, healthy, healthy), 3, `\?{0,80}\.+`)
+			})
+		})
+	}
+}

@@ -40,17 +40,18 @@ type comparison struct {
 	metrics  []*compared
 	wereAway []string        // the metrics that were worse than their reserves before a restart, until the reserve is here again
 	later    []wire.Baseline // those that were handed over for a fault
+	counted  []string        // the metrics in whose fits the line has been counted
 }
 
 type compared struct {
 	wire.Baseline
 	later          bool // it is not the reserve, but was handed over for a fault or a gap
 	borrowed       bool // and was made its baseline before this collector had measured the line
+	dropped        bool // and is that no longer, since this collector is elsewhere
 	mended         bool // and was alerting, but the line has been seen well since
 	polled         int  // windows since then that have had this collector's own level
 	worked         bool // it is a probe or link that has been up, which the test has yet to be told
 	sampled        bool // its samples are coming
-	counted        bool // in its metric's fit
 	fitted         bool // it was like the reserve here
 	resumed        bool // it was away before a restart
 	adopted        bool // the reserve has become its baseline
@@ -61,27 +62,30 @@ type compared struct {
 
 // A fit counts the lines that have been compared on one metric, and those that were unlike their reserves from the start.
 type fit struct {
-	lines, unlike int
-	known         int // how many other lines the collector was already testing on it
-	// offsets is how many of them had no known fault. Their levels were from least to most above their reserves.
-	offsets     int
-	least, most float64
+	Lines  int `json:"lines"`
+	Unlike int `json:"unlike"`
+	// Known is how many other lines the collector was already testing on it.
+	Known int `json:"known"`
+	// Offsets is how many of the Lines had no known fault. Their levels were from Least to Most above their reserves.
+	Offsets int     `json:"offsets"`
+	Least   float64 `json:"least"`
+	Most    float64 `json:"most"`
 }
 
 // elsewhere reports whether over a tenth of the lines are unlike their reserves.
-func (f fit) elsewhere() bool { return f.lines >= fewestFits && 10*f.unlike > f.lines }
+func (f fit) elsewhere() bool { return f.Lines >= fewestFits && 10*f.Unlike > f.Lines }
 
 // foreign reports whether most of the other lines, beside one that is unlike its reserve, are so too.
 // Lines that come together may share a fault. So unless somebody sees this one well, those that were here before count as alike.
 func (f fit) foreign(seenWell bool) bool {
-	others := f.lines - 1
+	others := f.Lines - 1
 	if others < fewestFits {
 		return false
 	}
 	if !seenWell {
-		others += f.known
+		others += f.Known
 	}
-	return 2*(f.unlike-1) > others
+	return 2*(f.Unlike-1) > others
 }
 
 // fitOf returns a metric's fit so far.
@@ -92,7 +96,7 @@ func (c *Collector) fitOf(metric string) fit {
 	}
 	for line, name := range c.lineTable.lines {
 		if _, ok := levelOf(c.detector.Baselines(line), metric); ok && c.comparisons[name] == nil {
-			f.known++
+			f.Known++
 		}
 	}
 	return f
@@ -150,7 +154,7 @@ func (c *Collector) takeReserve(name string, reserve wire.Expected) {
 	}
 	k.metrics = slices.DeleteFunc(k.metrics, func(m *compared) bool {
 		i := slices.IndexFunc(reserve.Baselines, func(b wire.Baseline) bool { return b.Metric == m.Metric })
-		if i >= 0 && !m.adopted && (!m.later || k.answered && m.away) {
+		if i >= 0 && !m.adopted && (!m.later || k.answered && m.away && !m.borrowed) {
 			m.Baseline = reserve.Baselines[i]
 		}
 		return i < 0 && !m.later
@@ -180,7 +184,7 @@ func (c *Collector) withholdDeparted(values []float64) {
 // compare takes the window before this one into each comparison, and asks for the reserves that are missing. The caller holds the lock.
 func (c *Collector) compare(window int64) {
 	if len(c.comparisons) == 0 {
-		maps.DeleteFunc(c.metricFits, func(_ string, f fit) bool { return f.lines < fewestFits })
+		maps.DeleteFunc(c.metricFits, func(_ string, f fit) bool { return f.Lines < fewestFits })
 		maps.Copy(c.earlierFits, c.metricFits)
 		clear(c.metricFits)
 		return
@@ -210,13 +214,13 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 	line, d, reserve := c.lineTable.index[name], c.doubts[name], fromWire(m.Baseline)
 	k, st := c.comparisons[name], c.detector.Compare(line, reserve)
 	if m.borrowed {
-		return c.checkBorrowed(name, k, m, st)
+		return c.checkBorrowed(name, k, m, st, news)
 	}
 	if st.Local && !k.own && !m.adopted && !m.resumed { // Its first samples may have fitted by chance, from a little further away.
 		st.Away = st.Away && (st.Gross || st.Far && !c.metricFits[m.Metric].elsewhere())
 	}
 	if m.sampled, m.fitted, m.away = st.Sampled, m.fitted || st.Began, st.Away; st.Sampled {
-		c.metricFits[m.Metric] = m.countIn(c.fitOf(m.Metric), st, !news.stale && !news.faulty.Has(uint32(line)))
+		c.metricFits[m.Metric] = k.countIn(c.fitOf(m.Metric), m, st, !news.stale && !news.faulty.Has(uint32(line)))
 	}
 	if m.worked && st.Sampled && (k.own || !st.Local) {
 		c.detector.InheritWorked(line, m.Metric)
@@ -262,18 +266,18 @@ func (c *Collector) compareMetric(window int64, name string, m *compared, news *
 }
 
 // countIn adds a line to its metric's fit, once it can be compared.
-func (m *compared) countIn(f fit, st detect.Standing, faultless bool) fit {
-	if !st.Comparable || m.Unknown && (m.Noise == 0 || !st.Local) || m.counted {
+func (k *comparison) countIn(f fit, m *compared, st detect.Standing, faultless bool) fit {
+	if !st.Comparable || m.Unknown && (m.Noise == 0 || !st.Local) || slices.Contains(k.counted, m.Metric) {
 		return f
 	}
-	if m.counted, f.lines = true, f.lines+1; !m.fitted {
-		f.unlike++
+	if k.counted, f.Lines = append(k.counted, m.Metric), f.Lines+1; !m.fitted {
+		f.Unlike++
 	}
-	if offset := st.Now - m.Usual; faultless {
-		if f.offsets++; f.offsets == 1 {
-			f.least, f.most = offset, offset
+	if offset := st.Now - m.Usual; faultless && math.Abs(offset) <= math.MaxFloat32 {
+		if f.Offsets++; f.Offsets == 1 {
+			f.Least, f.Most = offset, offset
 		}
-		f.least, f.most = min(f.least, offset), max(f.most, offset)
+		f.Least, f.Most = min(f.Least, offset), max(f.Most, offset)
 	}
 	return f
 }
