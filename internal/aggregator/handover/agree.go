@@ -28,7 +28,8 @@ const (
 // Any majority holds an honest member. So a level that a majority lie close to
 // is close to an honest one, and a metric that a majority leave out is one that
 // an honest member needs no baseline for. The result is complete only if each
-// metric is settled in one of those ways. A spare baseline counts as left out, and is passed on if they agree on it.
+// metric is settled in one of those ways, and a majority agree on whether it is faulty.
+// A spare baseline counts as left out, and is passed on if they agree on it.
 func agree(answers []wire.Expected, majority int) wire.Expected {
 	offered, worked, failing := make([][]wire.Baseline, len(answers)), map[string]int{}, map[string]int{}
 	warm := 0
@@ -51,13 +52,14 @@ func agree(answers []wire.Expected, majority int) wire.Expected {
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(failing)) {
-		if failing[metric] >= majority {
+		if carried(failing[metric]) {
 			result.Failing = append(result.Failing, metric)
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(baselines)) {
 		all := baselines[metric]
-		needed := carried(len(slices.DeleteFunc(slices.Clone(all), func(b wire.Baseline) bool { return b.Spare })))
+		needed := carried(count(all, func(b wire.Baseline) bool { return !b.Spare }))
+		carried(count(all, func(b wire.Baseline) bool { return b.Alerting }))
 		if len(all) < majority {
 			continue
 		}
@@ -97,7 +99,8 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 	m.Step, _ = variation(near, func(b wire.Baseline) float64 { return b.Step })
 	m.Strays, _ = variation(fewStrays, func(b wire.Baseline) float64 { return b.Strays })
 	m.Noise, m.Wander = max(noise, spread), max(wander, spread)
-	m.Evidence = fdr.Ascending(offered, func(b wire.Baseline) float64 { return b.Evidence })[len(offered)-majority]
+	evidence := fdr.Ascending(offered, func(b wire.Baseline) float64 { return b.Evidence })
+	m.Evidence = evidence[len(offered)-majority]
 	rate, rated := commonRate(offered, majority, func(b wire.Baseline) float64 { return b.Rate })
 	m.Rate = rate
 	m.Beat, _ = commonRate(offered, majority, func(b wire.Baseline) float64 { return b.Beat })
@@ -114,13 +117,13 @@ func middle(offered []wire.Baseline, majority int) (_ wire.Baseline, agreed bool
 			m.Reading = b.Reading
 		}
 	}
-	m.Alerting, m.Stopped = 2*alerting > len(offered), 2*stopped > len(offered)
+	m.Alerting, m.Stopped = 2*alerting > len(offered), stopped >= majority
 	// They need not agree on a delay whose fault is clear in spite of that noise.
 	if m.Alerting && count(offered, func(b wire.Baseline) bool { return b.Delay }) >= majority && now-usual >= spreadsApart*max(spread, nowSpread) {
 		near = max(near, spread)
 	}
 	// Only its rate may show a fault in rare errors.
-	return m, agreed && spread <= near && (rated || !m.Alerting && m.Evidence == 0)
+	return m, agreed && spread <= near && (rated || !m.Alerting && evidence[majority-1] == 0)
 }
 
 // commonRate returns the median of a rate if a majority is within rateShare of it, or else 0.

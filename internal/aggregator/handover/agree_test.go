@@ -156,3 +156,28 @@ func TestADelayOnWhichMembersDifferIsCompleteOnlyIfItsFaultDwarfsThat(t *testing
 		}
 	}
 }
+
+// One of three honest members is away, so two liars can make up a majority. What they leave out must not be lost.
+func TestLiarsCannotPlayAFaultDown(t *testing.T) {
+	errors := wire.Baseline{Metric: "errors", Noise: 0.2, Rate: 0.01}
+	with := func(edit func(b *wire.Baseline)) wire.Expected {
+		b := errors
+		edit(&b)
+		return wire.Expected{Complete: true, Baselines: []wire.Baseline{b}}
+	}
+	alerting, risen := with(func(b *wire.Baseline) { b.Alerting = true }), with(func(b *wire.Baseline) { b.Evidence = 9 })
+	for name, c := range map[string]struct{ truth, lie wire.Expected }{
+		"not alerting":          {alerting, with(func(*wire.Baseline) {})},
+		"no rate":               {alerting, with(func(b *wire.Baseline) { b.Rate = 0 })},
+		"no rate, and not sure": {risen, with(func(b *wire.Baseline) { b.Rate = 0 })},
+		"not failing":           {wire.Expected{Complete: true, Failing: []string{"link"}}, wire.Expected{Complete: true}},
+		"stopped":               {alerting, with(func(b *wire.Baseline) { b.Alerting, b.Stopped = true, true })},
+	} {
+		for honest := 1; honest <= 3; honest++ {
+			got := agree(append(slices.Repeat([]wire.Expected{c.truth}, honest), c.lie, c.lie), 3)
+			if (got.Complete || honest == 3) && (!got.Complete || !slices.Equal(got.Failing, c.truth.Failing) || !slices.Equal(got.Baselines, c.truth.Baselines)) {
+				t.Errorf("%s: %d honest members and two liars gave %+v", name, honest, got)
+			}
+		}
+	}
+}
