@@ -44,7 +44,8 @@ func (c *Collector) checkBorrowed(name string, k *comparison, m *compared, st de
 		f = c.earlierFits[m.Metric]
 	}
 	if m.dropped {
-		return c.checkDropped(name, m, f, st, news)
+		m.others = m.others.widened(f)
+		return c.checkDropped(name, m, st, news)
 	}
 	if m.sampled = true; k.own || !k.answered || !f.elsewhere() {
 		return k.own || k.windows > detect.WarmUp && f.Lines >= fewestFits || k.windows > kindWindows
@@ -69,10 +70,21 @@ func (c *Collector) checkBorrowed(name string, k *comparison, m *compared, st de
 	return false
 }
 
+// widened returns offsets that cover those of both fits.
+func (f fit) widened(by fit) fit {
+	switch {
+	case f.Offsets == 0:
+		return by
+	case by.Offsets == 0:
+		return f
+	}
+	return fit{Offsets: max(f.Offsets, by.Offsets), Least: min(f.Least, by.Least), Most: max(f.Most, by.Most)}
+}
+
 // checkDropped holds a faulty line to a level that was dropped, moved as far as any other line makes likely.
 // Otherwise a line that comes back worse than it was would be learnt so. It reports whether that is over.
-func (c *Collector) checkDropped(name string, m *compared, f fit, st detect.Standing, news *faultNotice) (over bool) {
-	line, d := c.lineTable.index[name], c.doubts[name]
+func (c *Collector) checkDropped(name string, m *compared, st detect.Standing, news *faultNotice) (over bool) {
+	line, d, f := c.lineTable.index[name], c.doubts[name], m.others
 	switch m.sampled = st.Sampled; {
 	case m.adopted: // Its test has yet to find the fault.
 		m.away = st.Away

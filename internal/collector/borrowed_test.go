@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -201,4 +202,52 @@ func TestARestartEarlyInAMoveLeavesNoFaultyDelayAtItsOldDistance(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first lines are as far from this collector as from their old ones, and one of them is off, so its comparison never ends.
+// An hour later L0 to L4 come, and are all 50 ms further away.
+func TestEachMoveIsJudgedByItsOwnLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rtt, a := wire.Baseline{Metric: "rtt_ms", Usual: 40.5, Now: 40.5, Noise: 0.02}, keepingReserves()
+		a.Lines = names(5, 64)
+		b, fault := newBenchWith(t, "", a, nil), 190.0
+		b.tell(troubleOf(nil, nil))
+		b.keeping(wire.Expected{Baselines: []wire.Baseline{rtt}})
+		model := func(line string, _ int64) levels {
+			switch {
+			case line == "L5":
+				return nil
+			case line == "L3":
+				return levels{"rtt_ms": 90.5 + fault}
+			case slices.Contains(a.Lines, line):
+				return levels{"rtt_ms": 40.5}
+			}
+			return levels{"rtt_ms": 90.5}
+		}
+		b.feedModel(kindWindows+10, model)
+		more := *a
+		more.Lines = names(0, 64)
+		b.assign(&more)
+		b.tell(troubleOf(l3, nil))
+		rtt.Alerting, rtt.Now = true, 230.5
+		b.handing(wire.Expected{Complete: true, Baselines: []wire.Baseline{rtt}})
+		wantStory(t, b.feedModel(40, model), 3, `\?{0,6}A+`)
+		fault = 0
+		wantStory(t, b.feedModel(60, model), 3, `.{5}\?*\.+`)
+	})
+}
+
+// The later lines have not moved at all.
+func TestALaterMoveSaysNothingOfADeadLinesDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &heirOfADeadLine{first: 90, rest: 90}
+		h.start(t)
+		h.want(kindWindows+10, levels{"probe_success": 0}, `[?A]+A`)
+		more := keepingReserves()
+		more.Lines = append(names(0, 4), names(20, 45)...)
+		h.assign(more)
+		h.rest = 40
+		h.want(30, levels{"probe_success": 0}, `A+`)
+		h.want(50, answeringIn(90), `[.?]{25}\.+`)
+	})
 }

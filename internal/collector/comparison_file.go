@@ -26,6 +26,7 @@ type savedBorrowed struct {
 	Dropped bool `json:"dropped,omitempty"`
 	Adopted bool `json:"adopted,omitempty"`
 	Away    bool `json:"away,omitempty"`
+	Others  fit  `json:"others,omitzero"`
 }
 
 // savedComparisons shares memory with the collector. The caller holds the lock.
@@ -43,7 +44,7 @@ func (c *Collector) savedComparisons() savedComparisons {
 		}
 		for _, m := range k.metrics {
 			if m.borrowed {
-				s.Borrowed[name] = append(s.Borrowed[name], savedBorrowed{m.Baseline, m.mended, m.dropped, m.adopted, m.away})
+				s.Borrowed[name] = append(s.Borrowed[name], savedBorrowed{m.Baseline, m.mended, m.dropped, m.adopted, m.away, m.others})
 			}
 		}
 	}
@@ -58,7 +59,7 @@ func (c *Collector) restoreComparisons(s savedComparisons) {
 		for _, saved := range s.Borrowed[name] {
 			if !c.detector.Ignores(saved.Metric) {
 				m := k.borrow(saved.Baseline, saved.Mended)
-				m.dropped, m.adopted, m.away = saved.Dropped, saved.Adopted, saved.Away
+				m.dropped, m.adopted, m.away, m.others = saved.Dropped, saved.Adopted, saved.Away, saved.Others
 			}
 		}
 		c.comparisons[name] = k

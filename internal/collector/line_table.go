@@ -68,6 +68,9 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.generation++
 	}
 	c.lineTable = r
+	if slices.Contains(kept, false) && c.comparisons.lingering() {
+		c.closeFits()
+	}
 	c.comparisons.move(r, kept)
 	c.disputes.move(r, kept)
 	maps.DeleteFunc(c.rechecks, func(name string, _ *recheck) bool { _, stays := r.index[name]; return !stays })

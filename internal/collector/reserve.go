@@ -48,6 +48,7 @@ type compared struct {
 	later          bool // it is not the reserve, but was handed over for a fault or a gap
 	borrowed       bool // and was made its baseline before this collector had measured the line
 	dropped        bool // and is that no longer, since this collector is elsewhere
+	others         fit  // once it is dropped, the offsets of the lines of its move and of all later ones
 	mended         bool // and was alerting, but the line has been seen well since
 	polled         int  // windows since then that have had this collector's own level
 	worked         bool // it is a probe or link that has been up, which the test has yet to be told
@@ -100,6 +101,23 @@ func (c *Collector) fitOf(metric string) fit {
 		}
 	}
 	return f
+}
+
+// closeFits keeps the lines that have been compared from counting among those of a later move.
+func (c *Collector) closeFits() {
+	maps.DeleteFunc(c.metricFits, func(_ string, f fit) bool { return f.Lines < fewestFits })
+	maps.Copy(c.earlierFits, c.metricFits)
+	clear(c.metricFits)
+}
+
+// lingering reports whether all have gone on for long, as those of lines that are off do.
+func (all comparisons) lingering() bool {
+	for _, k := range all {
+		if k.windows <= kindWindows {
+			return false
+		}
+	}
+	return true
 }
 
 // move begins one for each of a table's lines that was not kept, and ends those of lines that have left.
@@ -184,9 +202,7 @@ func (c *Collector) withholdDeparted(values []float64) {
 // compare takes the window before this one into each comparison, and asks for the reserves that are missing. The caller holds the lock.
 func (c *Collector) compare(window int64) {
 	if len(c.comparisons) == 0 {
-		maps.DeleteFunc(c.metricFits, func(_ string, f fit) bool { return f.Lines < fewestFits })
-		maps.Copy(c.earlierFits, c.metricFits)
-		clear(c.metricFits)
+		c.closeFits()
 		return
 	}
 	news := c.news()
