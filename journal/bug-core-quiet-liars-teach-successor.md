@@ -22,6 +22,7 @@ An accusation stands until its maker passes the line or is excluded. So an hones
 **What cannot hold together.** Take a committee of three with one accuser, one member who passes, and a learner with no reserve. Either the accuser is honest and the line faulty, or it floods and the line is healthy.
 The learner gets the same samples and reports in both cases. So if liars cannot end its doubt, a flooder can prolong it. The line is blind until the flooder stops or is quarantined.
 The same holds in any committee in which the members who pass the line from experience are no majority: all of those could be liars. A reserve tells the two apart, and so ends the doubt.
+Other lines do not: a flooder that accuses a whole port gives the reports of an honest witness to that port's fault. So `TestKnownIssueAFlooderBlindsALineThatNeedsALearnersVote` has no fix that keeps liars from hiding faults.
 
 A line that no majority has ever judged is the other way round. If accusations counted there, any flooder would blind every new line, and would never be outvoted and named.
 They do not count, so a fault that only a minority ever saw begin is learnt as normal. That is [K6](bug-k6-fault-learnt-in-warm-up.md).

@@ -22,4 +22,4 @@ If the old collectors differed on a delay, its reserve now keeps their median, f
 
 **What is left.** A move of about the fault's own size looks like a fault that all lines share, so the line goes on alerting if it was repaired unseen. The other lines are the only measure of the new place. So this does nothing for a line that alone is further away, which is a known issue.
 
-Which baselines are borrowed is not saved, so a restart before the move of one leaves it where it was. That was seen late, and no fix was tried.
+A restart before the move of a baseline left it where it was. That was [fixed later](bug-restart-early-in-a-move.md).

@@ -32,4 +32,6 @@ The heir could drop a delay that does not fit, and leave a second fault to the o
 
 **A bound that was raised.** Three tests allow 24 blind windows, and once allowed 14. In traces, the reserve always came in the fourth window. The young test then needed 8 to 13 samples to call the fault clear, by their noise. The most in 22 runs was 16 windows.
 
-A line that dies while its dead committee is replaced is blind, since only the successors may lack a route to it: `TestKnownIssueALineThatDiesWithItsCommitteeIsOnlyBlind`. Its samples are the same in both cases.
+A line that dies while its dead committee is replaced is blind, since only the successors may lack a route to it: `TestKnownIssueALineThatDiesWithItsCommitteeIsOnlyBlind`.
+Take a committee that dies in window 10, and successors that start in window 20. In one history the line dies in window 15. In the other it stays well, but filters the successors' addresses.
+The log, the reserve and every sample of every line are the same in both. So a rule that alerts in the first raises a lasting false alert in the second, however many other lines answer. Blind is the only answer that is true in both.
