@@ -1,8 +1,8 @@
 # A dead line that had moved came back slower, and read healthy
 
-Suspected by a tester of the moves, and shown by their developer.
+A lead from earlier work, which the developer of the moves reproduced.
 
-**How it showed.** A line died, and moved to collectors that were 50 ms further from all lines. It came back at 290 ms, where the others had 90, and read healthy. With no change of distance it alerted.
+**How it showed.** On real processes, a line died, and moved to collectors that were 50 ms further from all lines. It came back at 290 ms, where the others had 90, and read healthy. With no change of distance it alerted.
 
 **Cause.** A handed-over delay is dropped once the other lines show that the collector is elsewhere. The line's first samples then became its baseline.
 
@@ -17,8 +17,9 @@ A line that is twice its allowance beyond that is blind for four windows, and is
 
 **What failed on the way.** A poller may give a dead line a delay of 0. An heir learnt that, and alerted for good after the repair, as it had before this fix.
 A delay that has only ever been 0, while most lines' run well above that, now starts no baseline. Signals and traffic had that rule already.
+That passed the unit test, but not on real processes: the old collectors had learnt the 0 as an improvement, and handed it over. So no baseline learns it.
 
-**Test.** `TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance`, `TestALaterMoveSaysNothingOfADeadLinesDistance` and `TestADeadLinesStandInForADelayIsNotItsDistance`.
+**Test.** `TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance`, `TestALaterMoveSaysNothingOfADeadLinesDistance`, `TestADeadLinesStandInForADelayIsNotItsDistance` and `TestADeadLinesDelayOfZeroIsNotHandedOver`.
 
 **Cost.** A faulty line that alone is much further from its new collectors alerts until it is accepted. That was so only if the other lines had not moved, and now is also if they have moved far less.
 Its samples are those of a line that came back slower. The first rise of a delay that was always exactly 0, unlike the other lines', is learnt.

@@ -2,8 +2,8 @@
 
 Found by the developer of the moves, by reading [an earlier fix](bug-delay-fault-alerts-after-move.md).
 
-**How it showed.** A line with a fault in its delay moved to collectors that were 50 ms further from all its neighbours. They restarted before their first sample of it. After its repair it alerted for good.
-So did a dead line, if they restarted at any time before its repair. They asked for its baselines again, and took the old delay.
+**How it showed.** On real processes, a line with a fault in its delay moved to collectors that were 50 ms further from all its neighbours. They restarted before their first sample of it. After its repair it alerted for good.
+In a unit test so did a dead line, if they restarted before its hand-over was renewed. They asked for its baselines again, and took the old delay.
 
 **Cause.** Neither which baselines were borrowed, nor how far the other lines had moved, was saved. Those lines' comparisons were over, so nothing could show it again.
 
@@ -14,5 +14,5 @@ Five lines that were all further away were then outvoted by 58 from an hour befo
 
 **Test.** `TestARestartEarlyInAMoveLeavesNoFaultyDelayAtItsOldDistance`, `TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance` and `TestEachMoveIsJudgedByItsOwnLines`. The last mistake was shown only there.
 
-**Cost.** `doubts.json` has version 4. It grows by 0.3 MB while 3,500 lines with five metrics are compared.
+**Cost.** `doubts.json` has version 4. It is 0.6 MB while 3,500 lines with five metrics are compared.
 A restart makes every comparison young again, so a move in the hour after one still counts with the lines before it.

@@ -1,6 +1,6 @@
 # A dead line with no baselines stayed blind if it was repaired during a restart
 
-Suspected by a tester of the moves, and shown by their developer.
+A lead from earlier work, which the developer of the moves reproduced.
 
 **How it showed.** A dead line was evacuated, and repaired while its new collectors restarted. It stayed blind until it was accepted.
 

@@ -251,3 +251,15 @@ func TestALaterMoveSaysNothingOfADeadLinesDistance(t *testing.T) {
 		h.want(50, answeringIn(90), `[.?]{25}\.+`)
 	})
 }
+
+// The heir is as far from the line as the collector that saw it die.
+func TestADeadLinesDelayOfZeroIsNotHandedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, healthy, dead := newBenchOn(t, "", nil), answeringIn(40), levels{"probe_success": 0, "rtt_ms": 0}
+		old.feedLevels(60, healthy, healthy)
+		old.feedLevels(100, healthy, dead)
+		b := heirOf(t, old, nil)
+		wantStory(t, b.feedLevels(30, healthy, dead), 3, `\?*A+`)
+		wantStory(t, b.feedLevels(40, healthy, healthy), 3, `.{25}\.+`)
+	})
+}
