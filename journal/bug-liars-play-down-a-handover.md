@@ -11,7 +11,9 @@ An heir then waits for no sample of that metric, and learns a rise of rare error
 **Fix.** A result is complete only if a majority of the committee agree on whether each metric is alerting, and on whether it is failing. A metric has stopped, or shows no rise of errors, only if a majority say so.
 An incomplete result keeps its poll open, and replaces no complete one.
 
-**Test.** `TestLiarsCannotPlayAFaultDown`.
+**The same mistake in reserves.** Such liars could erase a reserve's rate of errors, its beat or its units. While a member is silent, a level that would lose one of these now stays as it was, unless a majority lack it too.
+
+**Test.** `TestLiarsCannotPlayAFaultDown` and `TestLiarsCannotThinOutAReserve`.
 
 **Cost.** None if all members answer. If some are silent and the rest are split on a fault, its first hand-over is incomplete until they agree.
 

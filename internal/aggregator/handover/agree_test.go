@@ -181,3 +181,23 @@ func TestLiarsCannotPlayAFaultDown(t *testing.T) {
 		}
 	}
 }
+
+// The liars give the true level, but leave out the rest. Only a majority can say that it no longer holds.
+func TestLiarsCannotThinOutAReserve(t *testing.T) {
+	truth := wire.Baseline{Metric: "errors", Usual: 1, Now: 1, Noise: 0.2, Rate: 0.01, Beat: 30, Reading: "cached"}
+	for name, erase := range map[string]func(*wire.Baseline){
+		"rate": func(b *wire.Baseline) { b.Rate = 0 }, "beat": func(b *wire.Baseline) { b.Beat = 0 }, "reading": func(b *wire.Baseline) { b.Reading = "" },
+	} {
+		less := truth
+		erase(&less)
+		for said, want := range map[int]wire.Baseline{2: truth, 3: less} {
+			answers := slices.Repeat([]wire.Expected{{Complete: true, Baselines: []wire.Baseline{less}}}, 4)
+			for i := said; i < len(answers); i++ {
+				answers[i].Baselines = []wire.Baseline{truth}
+			}
+			if got := agreeOnReserve(answers, 3, false, []wire.Baseline{truth}).Baselines; !slices.Equal(got, []wire.Baseline{want}) {
+				t.Errorf("%d of four answers lack the %s, and the reserve is %+v", said, name, got)
+			}
+		}
+	}
+}

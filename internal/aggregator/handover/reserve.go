@@ -125,7 +125,7 @@ func agreeOnReserve(answers []wire.Expected, majority int, everyone bool, before
 		b, agreed := agreedLevel(levels, majority)
 		old, had := kept[metric]
 		switch {
-		case agreed:
+		case agreed && (everyone || !had || !thinned(b, old, levels, majority)):
 		case had && !everyone && !needsNone:
 			b = old
 		case b.Valid() && !needsNone: // Its level can still show a newcomer how far away that is.
@@ -142,6 +142,15 @@ func agreeOnReserve(answers []wire.Expected, majority int, everyone bool, before
 		result.Baselines = append(result.Baselines, kept[metric])
 	}
 	return result
+}
+
+// thinned reports whether a fresh level lacks something that the kept one has, and that no majority of the answers lack.
+func thinned(fresh, kept wire.Baseline, answers []wire.Baseline, majority int) bool {
+	lost := func(lacks func(wire.Baseline) bool) bool {
+		return lacks(fresh) && !lacks(kept) && count(answers, lacks) < majority
+	}
+	return lost(func(b wire.Baseline) bool { return b.Rate == 0 }) || lost(func(b wire.Baseline) bool { return b.Beat == 0 }) ||
+		lost(func(b wire.Baseline) bool { return b.Reading == "" })
 }
 
 // stillWorked adds, to the probes and links that a majority say have worked, the earlier ones that no majority denies.
