@@ -215,7 +215,11 @@ func (x *Exchange) settle(head *state.Head) (commands []state.Command) {
 			commands = append(commands, command)
 		}
 	}
-	if command := x.closeReserves(head); len(command.Lines) > 0 {
+	switch command := x.closeReserves(head); {
+	case len(command.Lines) == 0:
+	case keepsApart(head):
+		commands = append(commands, &state.KeepReservesApart{KeepReserves: *command})
+	default:
 		commands = append(commands, command)
 	}
 	return commands
@@ -374,7 +378,9 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 	members := checksum(active.Committees[c].Members)
 	reserveOf := func(line uint32) (wire.Expected, bool) {
 		reserve, ok := x.reserve(head, active, line)
-		reserve.Own = reserve.Members == members && reserve.Seats>>seat&1 == 1
+		if reserve.Own = reserve.Members == members && reserve.Seats>>seat&1 == 1; reserve.Own {
+			return ownLevels(reserve, seat), ok
+		}
 		return reserve.Expected, ok
 	}
 	if question.Reserve {
@@ -402,13 +408,18 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Hand
 // tell returns what a collector is told of a faulty or blind line, if anything. kept says that the log holds what is expected.
 func tell(head *state.Head, line uint32, expected wire.Expected, kept bool, reserveOf func(uint32) (wire.Expected, bool)) (_ wire.Expected, ok bool) {
 	faulty, mended := head.Faults.Has(line), head.Faults.Mended(line)
+	expected.Well = mended && !head.Faults.Blind(line)
 	unknown := !expected.Complete && len(expected.Baselines) == 0
 	if unknown && needsNone(head, line) {
 		return wire.Expected{Complete: true, Worked: expected.Worked}, true
 	}
+	if faulty && !unknown && !expected.Complete {
+		reserve, _ := reserveOf(line)
+		return narrowed(expected, reserve), kept
+	}
 	// The line may be alerting for a later fault, on a metric that an early answer lacks.
 	lacking := expected.Complete && expected.Early && faulty && !mended
-	expected.Complete, expected.Well = expected.Complete && !lacking, mended && !head.Faults.Blind(line)
+	expected.Complete = expected.Complete && !lacking
 	if lacking || unknown && faulty {
 		reserve, _ := reserveOf(line)
 		if kept || orphaned(head, line) || len(reserve.Blamed) > 0 {

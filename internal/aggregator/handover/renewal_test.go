@@ -31,7 +31,7 @@ func measuring(level float64) member {
 
 // renew plays a round of reserves, and returns that of a healthy line.
 func (r *rig) renew(alerts []wire.Alert, answers member) []wire.Baseline {
-	r.replica.Must(r.t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: r.ID, Level: state.KnownCommandLevel}}})
+	r.replica.Must(r.t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: r.ID, Level: r.level}}})
 	for range 2 * reserveRound {
 		window := r.replica.Head().Last + 1
 		time.Sleep(10 * time.Second)

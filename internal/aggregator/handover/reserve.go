@@ -82,13 +82,20 @@ func (x *Exchange) closeReserves(head *state.Head) *state.KeepReserves {
 			kept, ok := x.reserve(head, p.head.Current, lines[position])
 			fresh := state.Reserve{Expected: agreeOnReserve(answers, majority, len(answers) == len(p.answers), kept.Baselines), Members: checksum(committee.Members)}
 			fresh.Worked = stillWorked(fresh.Worked, kept.Worked, answers, majority)
+			bySeat, excluded := make([]wire.Expected, len(p.answers)), p.head.Excluded(p.head.Current, c)
 			for seat, said := range p.answers {
 				if measuresAlike(said[position], fresh.Expected) {
 					fresh.Seats |= 1 << seat
 				}
+				if excluded>>seat&1 == 0 {
+					bySeat[seat] = said[position]
+				}
+			}
+			if !fresh.Complete && keepsApart(head) {
+				fresh.Apart = levelsApart(fresh.Expected, bySeat, majority)
 			}
 			old := kept.Window > 0 && head.Last-kept.Window > int64(state.ReserveRenewal/head.Schedule.Window)
-			if ok && len(fresh.Baselines) > 0 && (old || kept.Members != fresh.Members || fresh.Seats&^kept.Seats != 0 || !sameReserve(kept.Expected, fresh.Expected)) {
+			if ok && len(fresh.Baselines) > 0 && (old || kept.Members != fresh.Members || fresh.Seats&^kept.Seats != 0 || !sameReserve(kept.Expected, fresh.Expected) || !sameApart(kept.Apart, fresh.Apart)) {
 				command.Lines[lines[position]] = fresh
 			}
 		}
@@ -209,11 +216,13 @@ func checksum(members []uint32) uint32 {
 
 // sameReserve reports whether one is near enough to another to spare a commit. A level may move within its range.
 func sameReserve(kept, fresh wire.Expected) bool {
-	return kept.Complete == fresh.Complete && slices.Equal(kept.Worked, fresh.Worked) && slices.EqualFunc(kept.Baselines, fresh.Baselines, func(a, b wire.Baseline) bool {
-		return a.Metric == b.Metric && a.Reading == b.Reading && a.Unknown == b.Unknown && a.Stopped == b.Stopped &&
-			math.Abs(a.Rate-b.Rate) <= rateShare*a.Rate && max(a.Noise, b.Noise) <= 2*min(a.Noise, b.Noise) &&
-			max(math.Abs(a.Usual-a.Below-b.Usual+b.Below), math.Abs(a.Usual+a.Above-b.Usual-b.Above)) <= near(a)
-	})
+	return kept.Complete == fresh.Complete && slices.Equal(kept.Worked, fresh.Worked) && slices.EqualFunc(kept.Baselines, fresh.Baselines, sameLevel)
+}
+
+func sameLevel(a, b wire.Baseline) bool {
+	return a.Metric == b.Metric && a.Reading == b.Reading && a.Unknown == b.Unknown && a.Stopped == b.Stopped &&
+		math.Abs(a.Rate-b.Rate) <= rateShare*a.Rate && max(a.Noise, b.Noise) <= 2*min(a.Noise, b.Noise) &&
+		max(math.Abs(a.Usual-a.Below-b.Usual+b.Below), math.Abs(a.Usual+a.Above-b.Usual-b.Above)) <= near(a)
 }
 
 // reserve reads that of one of an epoch's lines.

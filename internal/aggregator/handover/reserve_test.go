@@ -248,3 +248,26 @@ func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart
 		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?{0,24}A+`, "line-5": `\?*\.+`})
 	})
 }
+
+// Neither line's fault is handed over whole: the first is too brief, and the others too small beside the collectors' difference.
+func TestCollectorsThatDifferOnADelayGetTheirOwnLevelsBack(t *testing.T) {
+	var slower sync.Map
+	onApart(t, &slower, func(c *carrier, wipe func()) {
+		slower.Store("line-2", 40.0)
+		slower.Store("line-3", 40.0)
+		c.skip(40)
+		for _, more := range []float64{200, 0, 200} {
+			slower.Store("line-1", more)
+			c.skip(2)
+		}
+		slower.Delete("line-1")
+		slower.Delete("line-2")
+		slower.Store("line-4", 200.0) // It begins unseen.
+		wipe()
+		c.skip(1)
+		const recovers, alerts = `\?+\.+`, `\.{0,2}\?{0,24}A+`
+		c.wantStories(70, map[string]string{"line-1": recovers, "line-2": recovers, "line-3": alerts, "line-4": alerts, "line-5": `\?*\.+`})
+		slower.Clear()
+		c.wantStories(20, map[string]string{"line-3": `.{8}\.+`, "line-4": `.{8}\.+`})
+	})
+}

@@ -18,7 +18,7 @@ import (
 type Kind uint16
 
 // KnownCommandLevel is the highest level of commands that this build can apply.
-const KnownCommandLevel = 5
+const KnownCommandLevel = 6
 
 // baseLevel is the level of the oldest build that can run beside this one.
 const baseLevel = 4

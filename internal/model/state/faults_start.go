@@ -13,6 +13,7 @@ var faultCommands = []func() Command{
 	func() Command { return new(KeepExpected) },
 	func() Command { return new(ReplaceExpected) },
 	func() Command { return new(KeepReserves) },
+	func() Command { return new(KeepReservesApart) },
 	func() Command { return new(StageWithFaults) },
 	func() Command { return new(acceptCrowding) },
 }

@@ -16,8 +16,33 @@ type Reserve struct {
 	// Members is a checksum of that committee's members, and Seats masks those whose own levels were like these.
 	Members uint32 `json:"members,omitempty"`
 	Seats   uint64 `json:"seats,omitempty"`
+	// Apart is stored only by KeepReservesApart.
+	Apart Apart `json:"apart,omitzero"`
 	// Window is the last that was decided when it was stored.
 	Window int64 `json:"window"`
+}
+
+// Apart has the metrics of a reserve on whose levels the members differ.
+type Apart struct {
+	Metrics []SeatLevels `json:"metrics"`
+	// Complete says that the reserve lacks nothing else.
+	Complete bool `json:"complete,omitempty"`
+}
+
+// SeatLevels is a baseline with a level for each seat that Seats masks.
+type SeatLevels struct {
+	wire.Baseline
+	Seats  uint64    `json:"seats"`
+	Levels []float32 `json:"levels"`
+}
+
+// Of returns one seat's baseline, if it has one.
+func (s SeatLevels) Of(seat int) (_ wire.Baseline, ok bool) {
+	if s.Seats>>seat&1 == 0 || seat >= len(s.Levels) {
+		return wire.Baseline{}, false
+	}
+	s.Usual, s.Now = float64(s.Levels[seat]), float64(s.Levels[seat])
+	return s.Baseline, true
 }
 
 const (
@@ -55,6 +80,12 @@ func (k *KeepReserves) apply(c *change) ([]byte, error) {
 	}
 	return nil, nil
 }
+
+// KeepReservesApart is a KeepReserves whose reserves may have an Apart, which earlier levels would not store.
+type KeepReservesApart struct{ KeepReserves }
+
+// Kind implements Command.
+func (*KeepReservesApart) Kind() Kind { return 1392 }
 
 func (c *change) saveReserve(line uint32, reserve Reserve) error {
 	reserve.Window = c.head.Last
