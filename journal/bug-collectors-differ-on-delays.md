@@ -1,6 +1,6 @@
 # Collectors a few milliseconds apart agreed on nothing
 
-Found by the tester of the moves. Half of it is fixed.
+Found by the tester of the moves, and fixed in two steps.
 
 **How it showed.** Three collectors were 10, 12 and 14 ms from their lines, and lost their disks. Two lines that had been faulty, and were well again, stayed blind for good.
 One had had a fault of 100 ms in its delay. The other's link had bounced twice, too briefly for a hand-over.
@@ -15,5 +15,14 @@ One had had a fault of 100 ms in its delay. The other's link had bounced twice, 
 But the tester of that fix showed that such noise hides faults: at 32, 40 and 48 ms, one of 10 ms read healthy after a move, and so did a relapse of 60 ms. That is worse than a blind line, so it was undone.
 Drift still excuses at most a doubling of a delay.
 
-**What is left.** Collectors that differ on a delay have no reserve of it. A line whose fault was not handed over stays blind after lost disks: `TestKnownIssueALineStaysBlindAfterLostDisksIfItsCollectorsDifferOnADelay`.
-A fix would keep each member's own level, or move the baseline by each heir's offset and keep its true noise. Neither was built.
+**The second step.** Collectors that differed on a delay still had no reserve of it. After lost disks, a fault that began unseen was learnt. A line whose fault was small, or not yet handed over, stayed blind.
+Now the reserve keeps each member's own level, if a majority agree on all else about the metric. A member gets back only its own, so a liar misleads nobody else, and the noise stays the true one.
+A hand-over whose noise has grown to cover the members is narrowed by that level too. The collectors did not change.
+
+The tests are `TestCollectorsThatDifferOnADelayGetTheirOwnLevelsBack` and those in `handover/apart_test.go`.
+
+**Cost.** It takes command level 6. A reserve grows by a baseline and a number for each member, for each such metric. It is stored again whenever one member's level has moved.
+Collectors that come back on empty disks, under their old names but from further away, can alert on their delays, as they would with their old disks.
+
+**What is left.** A successor has no level of its own, and nor has a member whose path is far noisier than most, or any whose committee has changed since the last renewal.
+A line with a small fault in such a delay then stays blind after its repair: `TestKnownIssueALineStaysBlindAfterLostDisksIfItsCollectorsDifferOnADelay`.

@@ -271,7 +271,7 @@ func (c *Collector) known(line int, faulty bool) wire.Expected {
 	faulty = faulty || slices.ContainsFunc(levels, func(l detect.Baseline) bool { return l.Alerting })
 	for _, level := range levels {
 		b := toWire(level)
-		if b.Spare = faulty && !level.Alerting; b.Valid() {
+		if b.Spare = faulty && !level.Alerting; b.Valid() && (level.Alerting || !level.Fitful) {
 			e.Baselines = append(e.Baselines, b)
 		}
 	}

@@ -56,7 +56,7 @@ func TestKnownIssueAFaultIsLearntIfNoReserveOfItsLineCounts(t *testing.T) {
 	}
 }
 
-// Its fault was too brief to be handed over, and its reserve only names the delay.
+// Its fault was too brief to be handed over. Its reserve only names the delay, and has no level of this collector's.
 func TestKnownIssueALineStaysBlindAfterLostDisksIfItsCollectorsDifferOnADelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}

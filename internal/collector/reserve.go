@@ -348,7 +348,7 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 	byMetric := map[string]wire.Baseline{}
 	for poll := range c.detector.Polls(line) {
 		b := wire.Baseline{Metric: poll.Metric, Unknown: true}
-		if level, ok := levelOf(levels, poll.Metric); ok {
+		if level, ok := levelOf(levels, poll.Metric); ok && (!level.Fitful || c.detector.Leaps(level)) {
 			b = toWire(level)
 			b.Below, b.Above, b.Since = level.Below, level.Above, level.Since
 		}
@@ -371,6 +371,6 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 // covers reports whether a reserve has each of a line's levels. The line may have got a metric since, and its fault may be in that.
 func (c *Collector) covers(line int, reserve []wire.Baseline) bool {
 	return !slices.ContainsFunc(c.detector.Baselines(line), func(own detect.Baseline) bool {
-		return !slices.ContainsFunc(reserve, func(b wire.Baseline) bool { return b.Metric == own.Metric })
+		return !own.Fitful && !slices.ContainsFunc(reserve, func(b wire.Baseline) bool { return b.Metric == own.Metric })
 	})
 }

@@ -11,6 +11,9 @@ import (
 // Where nothing else bounds it, a series may have drifted by driftShare of its level. A rate or a signal has not fallen by over mostFall.
 const driftShare, mostFall = 0.1, 2.0 / 3
 
+// From a share of oftenZero, the zeros of a series decide what level it learns. From nearlyAlways, anything else may be a fault.
+const oftenZero, nearlyAlways = 0.25, 0.95
+
 // A counter's name says whether it counts a line's traffic, and whether a prober keeps it.
 var (
 	trafficName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|frames|traffic`)
@@ -53,6 +56,12 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 		st.Now = l.Usual
 	}
 	if st.Comparable = (b.Age > 0 || unread) && len(m.sides) > 0 && (l.Reading == "" || l.Reading == s.Reader.reading()); !st.Comparable {
+		return st
+	}
+	if d.Leaps(l) {
+		beat := inheritedBeat(l, b.Beat.Still)
+		st.Away = beat.stalled(s.Reader.Interval)
+		st.Far, st.Gross, st.Began = st.Away, st.Away, !st.Away
 		return st
 	}
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
@@ -105,10 +114,24 @@ func (m *metric) local(l Baseline) bool {
 	if m.role != noRole {
 		return m.role != linkState
 	}
-	traffic := l.Reading != "" && trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
-	counts := l.Reading != asGauge && (traffic || m.quantity == usage)
+	counts := l.Reading != asGauge && (l.Reading != "" && m.traffic() || m.quantity == usage)
 	return m.quantity != decibels && !m.errors() && !counts && !signalName.MatchString(m.name)
 }
+
+// traffic reports whether the metric's name says that it measures the use of a line.
+func (m *metric) traffic() bool {
+	return m.quantity == usage || trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
+}
+
+// fitful reports whether a series is traffic that often stands still. Under another name, it must also often move.
+func (s *series) fitful(m *metric) bool {
+	b := &s.Baseline
+	unnamed := m.config.Bad == "" && m.role == noRole && !m.signed && !m.status && b.Varied && b.Zeros < nearlyAlways
+	return m.config.Bad != High && (m.traffic() || unnamed) && (b.Zeros > oftenZero || b.Between)
+}
+
+// Leaps reports whether a baseline is that of a counter which leaps in only some windows. Only its beat says anything of its line.
+func (d *Detector) Leaps(l Baseline) bool { return l.Beat*1e9*(1-oftenZero) > float64(d.buffer.length) }
 
 // Disown keeps a series' present excursion from teaching what healthy lines do.
 func (d *Detector) Disown(line int, metric string) {

@@ -33,6 +33,8 @@ type Baseline struct {
 	Alerting bool
 	// Delay says that its name is that of a delay.
 	Delay bool
+	// Fitful says that it is traffic that often stands still. Its level then says little, even of the same line.
+	Fitful bool
 	// Stopped says that it has had no sample for longer than its verdict stands.
 	Stopped bool
 	// Reading says how its samples are read. It is empty if that is not known.
@@ -83,8 +85,8 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 			level := Baseline{Metric: s.name(m), Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
-			level.Delay = m.quantity == delay
 			level.Below, level.Above, level.Since = s.reach(m, level.Usual)
+			level.Delay, level.Fitful = m.quantity == delay, s.fitful(m)
 			if b.Beat.known(s.Reader.Interval) {
 				level.Beat, level.Leap = float64(b.Beat.Period)/1e9, float64(b.Beat.Leap)
 			}

@@ -1,0 +1,173 @@
+package collector
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A use gives the bytes of one line's next poll. The first polls of different lines have different numbers.
+type use func(poll int, random *rand.Rand) float64
+
+func refreshedEvery(polls int) func() use {
+	return func() use {
+		return func(poll int, random *rand.Rand) float64 {
+			if poll%polls != 0 {
+				return 0
+			}
+			return 1e6 * (1 + 0.05*random.NormFloat64())
+		}
+	}
+}
+
+func mostlyIdle() use {
+	return func(_ int, random *rand.Rand) float64 {
+		if random.Float64() > 0.3 {
+			return 0
+		}
+		return 1e6 * math.Exp(random.NormFloat64())
+	}
+}
+
+// household has a keepalive at every third poll, and a session of about 20 polls in 120.
+func household() use {
+	on := false
+	return func(poll int, random *rand.Rand) (bytes float64) {
+		if on = on != (random.Float64() < map[bool]float64{false: 0.01, true: 0.05}[on]); on {
+			bytes = 1e6 * math.Exp(0.5*random.NormFloat64())
+		}
+		if poll%3 == 0 {
+			bytes += 60
+		}
+		return bytes
+	}
+}
+
+// using returns a model of 20 lines, each with a link and one metric of its use. That of L3 stands still while stopped is set.
+func using(metric string, of func() use, stopped *bool) func(string, int64) levels {
+	lines, random := names(0, 20), rand.New(rand.NewPCG(1, 1))
+	uses, totals := map[string]use{}, map[string]float64{}
+	for _, line := range lines {
+		uses[line] = of()
+	}
+	return func(line string, window int64) levels {
+		bytes := math.Round(uses[line](int(window)+slices.Index(lines, line), random))
+		if line == "L3" && *stopped {
+			bytes = 0
+		}
+		if metric == "throughput_bps" {
+			return levels{"ifOperStatus": 1, metric: bytes}
+		}
+		totals[line] += bytes
+		return levels{"ifOperStatus": 1, metric: 1e9 + totals[line]}
+	}
+}
+
+// successorOf starts a collector that is given another's reserves and, if handed is set, its baselines. The lines are blind at first.
+func successorOf(t *testing.T, old *bench, handed bool) *bench {
+	var all []uint32
+	for position := range uint32(20) {
+		all = append(all, position)
+	}
+	answers := map[bool]map[uint32]wire.Expected{}
+	for _, reserve := range []bool{true, !handed} {
+		answers[reserve] = old.onHandover(wire.Handover{Epoch: 1, Asked: slices.Clone(all), Reserve: reserve}).Answers
+	}
+	old.stop()
+	b := newBenchKeeping(t, "", wire.Expected{})
+	b.tell(troubleOf(nil, all))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	others := b.ask
+	b.ask = func(question wire.Handover) {
+		if question.Accusations != nil {
+			others(question)
+			return
+		}
+		answer := question.Reply()
+		answer.Answers = answers[question.Reserve]
+		go b.onHandover(*answer)
+	}
+	return b
+}
+
+func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		use    func() use
+		handed bool
+	}{
+		"cached for two polls":     {refreshedEvery(2), false},
+		"cached for three":         {refreshedEvery(3), false},
+		"idle":                     {mostlyIdle, false},
+		"a household":              {household, false},
+		"a household, handed over": {household, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				old, model := newBenchOn(t, "", nil), using("ifHCInOctets", c.use, new(false))
+				old.feedModel(200, model)
+				b := successorOf(t, old, c.handed)
+				b.feedModel(60, model)
+				b.tell(troubleOf(nil, nil))
+				reports := b.feedModel(200, model)
+				for position := range uint32(20) {
+					wantStory(t, reports, position, `\.+`)
+				}
+			})
+		})
+	}
+}
+
+func TestACachedCounterThatStopsUnseenAlertsByItsReserve(t *testing.T) {
+	for _, polls := range []int{2, 3, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			stopped := false
+			old, model := newBenchOn(t, "", nil), using("ifHCInOctets", refreshedEvery(polls), &stopped)
+			old.feedModel(200, model)
+			b := successorOf(t, old, false)
+			stopped = true
+			wantStory(t, b.feedModel(25*polls, model), 3, `.*A{5}`)
+			stopped = false
+			wantStory(t, b.feedModel(100, model), 3, `.{30}\.+`)
+		})
+	}
+}
+
+// Its link was down too briefly for a hand-over, and came back unseen.
+func TestAReserveNeedsNoLevelOfIdleTrafficToShowARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, idle := newBenchOn(t, "", nil), using("ifHCInOctets", mostlyIdle, new(false))
+		b.tell(troubleOf(l3, l3))
+		b.answering(wire.Expected{Complete: true, Earlier: true, Failing: []string{"ifHCInOctets"}, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 20.5, Now: 20.5, Noise: 0.02}}})
+		wantStory(t, b.feedModel(120, func(line string, window int64) levels {
+			all := idle(line, window)
+			all["snr_margin_db"] = 20.5
+			return all
+		}), 3, `\?{0,80}\.+`)
+	})
+}
+
+func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		metric string
+		use    func() use
+		want   int
+	}{
+		"steady traffic":           {"ifHCInOctets", refreshedEvery(1), 1},
+		"a gauge of idle traffic":  {"throughput_bps", mostlyIdle, 0},
+		"a gauge that is always 0": {"throughput_bps", func() use { return func(int, *rand.Rand) float64 { return 0 } }, 1},
+		"errors":                   {"ifInErrors", refreshedEvery(3), 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchOn(t, "", nil)
+			b.feedModel(100, using(c.metric, c.use, new(false)))
+			if got := b.offered(3); !got.Complete || len(got.Baselines) != c.want {
+				t.Errorf("%s: it offers %+v", name, got)
+			}
+		})
+	}
+}
