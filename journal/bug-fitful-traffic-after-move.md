@@ -1,6 +1,6 @@
 # Traffic that often stands still alerted, or was blind, after a move
 
-Found by the tester of the series, three times, on real processes. The release 4fb5333 had no reserves, and was right.
+Found by the tester of the series, on real processes. The release 4fb5333 had no reserves, and was right. The last row was shown only in a unit test.
 
 **How it showed.** With no fault and no config, collectors were replaced or lost their disks.
 

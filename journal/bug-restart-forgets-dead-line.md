@@ -2,7 +2,7 @@
 
 A lead from earlier work, which the developer of the moves reproduced.
 
-**How it showed.** A dead line was evacuated, and repaired while its new collectors restarted. It stayed blind until it was accepted.
+**How it showed.** On real processes, a dead line was evacuated, and repaired while its new collectors restarted. It stayed blind until it was accepted.
 
 **Cause.** Such a line's first answer counts as its repair if it had not answered for three windows. That count was not saved.
 
