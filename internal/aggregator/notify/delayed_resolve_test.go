@@ -2,6 +2,7 @@ package notify_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -211,4 +212,29 @@ func TestAnIncidentThatNeverPagedDoesNotAtItsEnd(t *testing.T) {
 
 func TestKnownIssueAPageThatACrashedAlertmanagerForgotStaysOpenIfItIsAcknowledgedMeanwhile(t *testing.T) {
 	knownbug.Shows(t, !acknowledgedWhileAway(t, true), "it ended with no page before it, which Alertmanager tells no pager")
+}
+
+// If they gossip, the second takes its alert for a new one, once the first has sent "resolved".
+func TestKnownIssueAnAlertmanagerThatRestartsInTheLastFlushFiresAfterItsPeerHasResolved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a", "b")
+		a, b := managers["a"], managers["b"]
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(1, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(4*360, port...)
+		c.Play(25)
+		b.restart()
+		for ended := false; !ended; a.with(func() { ended = len(a.ends) > 0 }) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		synctest.Wait()
+		b.with(func() { b.silences = slices.Clone(a.silences) }) // The receipt reaches it.
+		time.Sleep(time.Second)
+		b.with(func() { knownbug.Shows(t, len(b.firing()) > 0, "it fires on the second, and has ended on the first") })
+		time.Sleep(15 * time.Second)
+		b.expect(t, nil, critical, critical)
+	})
 }

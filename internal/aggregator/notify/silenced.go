@@ -22,7 +22,8 @@ func (n *Notifier) mute(ctx context.Context, incidents []incident.Incident, sile
 		}
 		if i.State.Live() && (muted.By == 0) != (i.Muted.By == 0) {
 			if muted.By != 0 && !muted.Since.After(i.Opened) && now.Sub(i.Opened) > n.Schedule.Lag+firstLook*n.Schedule.Window {
-				muted.Since = now.UTC() // It has come under an older silence, and may have fired until now.
+				// It has come under an older silence, and may have fired. Its end must be past by Alertmanager's clock too.
+				muted.Since = now.Add(-n.Schedule.Window).UTC()
 			}
 			command.Marks = append(command.Marks, state.MuteMark{Incident: i.ID, Muted: muted})
 		}
