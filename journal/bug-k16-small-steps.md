@@ -16,6 +16,9 @@ Found by the project's own trials, and the review of weakened tests. One was men
 
 The last was not kept: the level would lag behind a daily cycle, and it still misses two in five.
 
+Learning nothing while the count has evidence was tried too. From an evidence of 1.5, 3 and 4.5, it found 19, 17 and 16 of the 20 at three times the noise.
+But each time a healthy line alerted in `TestNoiseThatGrowsWithUseIsNoFault`, since a baseline that waits also stops following growing noise. So it was not kept.
+
 **Cost.** Obvious faults are clear in fewer of their windows in two of `lab/trial`'s stories: `lte-cqi` 78.8% for 80.6%, and `wifi-rssi` 91.7% for 92.0%. 4fb5333 had 73.6% and 90.4%. The real traces were not run again.
 
 **Test.** `TestAStepOfFourTimesAWhiteNoiseAlertsAtOneSampleAWindow`. Still open: `TestKnownIssueASmallStepAtOneSampleAWindowIsMissed`.
