@@ -104,3 +104,24 @@ func TestLiarsCannotEraseThatAProbeHasWorked(t *testing.T) {
 		}
 	})
 }
+
+func TestAReserveSaysSinceWhenItsLevelHasStoodIfEveryAggregatorWouldStoreThat(t *testing.T) {
+	for older, want := range []float64{1003, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			if older == 1 {
+				r.level = new(state.KeepReservesApart).Kind().CommandLevel() - 1
+			}
+			kept := r.renew(nil, func(seat int, question *wire.Handover) *wire.Handover {
+				answer, since := question.Reply(), []float64{0, 1002, 1003, 1004, 1e9}[seat] // The first and the last lie.
+				for _, position := range question.Asked {
+					answer.Answers[position] = wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: 20, Noise: 0.3, Since: since}}}
+				}
+				return answer
+			})
+			if len(kept) != 1 || kept[0].Since != want {
+				t.Errorf("the reserve is %+v, want one since %g", kept, want)
+			}
+		})
+	}
+}

@@ -91,7 +91,11 @@ func (x *Exchange) closeReserves(head *state.Head) *state.KeepReserves {
 					bySeat[seat] = said[position]
 				}
 			}
-			if !fresh.Complete && keepsApart(head) {
+			if !keepsApart(head) {
+				for i := range fresh.Baselines {
+					fresh.Baselines[i].Since = 0
+				}
+			} else if !fresh.Complete {
 				fresh.Apart = levelsApart(fresh.Expected, bySeat, majority)
 			}
 			old := kept.Window > 0 && head.Last-kept.Window > int64(state.ReserveRenewal/head.Schedule.Window)
@@ -183,6 +187,7 @@ func agreedLevel(levels []wire.Baseline, majority int) (b wire.Baseline, agreed 
 	var below, above float64
 	b.Below, below = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Below })
 	b.Above, above = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Above })
+	b.Since, _ = fdr.Median(levels, majority, func(b wire.Baseline) float64 { return b.Since })
 	b.Now, b.Evidence, b.Alerting = b.Usual, 0, false
 	return b, agreed && b.Valid() && below <= 2*b.Noise+b.Below/2 && above <= 2*b.Noise+b.Above/2
 }

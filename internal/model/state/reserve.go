@@ -81,7 +81,7 @@ func (k *KeepReserves) apply(c *change) ([]byte, error) {
 	return nil, nil
 }
 
-// KeepReservesApart is a KeepReserves whose reserves may have an Apart, which earlier levels would not store.
+// KeepReservesApart is a KeepReserves whose reserves may have an Apart, and baselines a Since, which earlier levels would not store.
 type KeepReservesApart struct{ KeepReserves }
 
 // Kind implements Command.
