@@ -17,6 +17,9 @@ Found by the last tester of the fixes for series.
 | No need of three rises | A cache of 15 s made `lab/trial` invalid, with 6,522 windows at 1e-3 for 2,752. |
 | The same rule with a stated tolerance | Where 30% of polls were stale, false alerts rose from 2,872 to 8,437. So it applies only without one. |
 
+**After a move.** With a stale poll in every four or five, successors were blind in each, for good. Its zero passed for a fault that comes and goes.
+Such a poll is now compared with the reserve by the rate before it: `TestAStalePollIsNoDepartureFromAReserve`.
+
 **Cost.** 24 bytes a series, and baselines of format 6.
 
 **Still open.** Where about a fifth of all lines' polls are stale, a young collector misses the fall. Where a third are, any does. The third row is the attempt: `TestKnownIssueAFallOfTrafficAmidManyStalePollsReadsHealthy`.

@@ -64,6 +64,7 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 		st.Far, st.Gross, st.Began = st.Away, st.Away, !st.Away
 		return st
 	}
+	last := s.lastLevel()
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
 	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = b.Fractional, b.Varied, l.Usual
 	y := other.lastReference(m)
@@ -102,11 +103,11 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	}
 	st.Began, st.Learnt = apart(first) <= 1, b.Age >= seeds && worse(b.Level)
 	// Errors come in bursts, so one window of them says little.
-	st.Away = unread || st.Learnt || worse(b.Last) && !y.events && !m.errors()
-	lost := unread || b.Last == 0 && l.Usual > 0
-	st.Far = lost || max(apart(b.Last), apart(b.Level)*oneIf(st.Learnt)) > 2
-	st.Gross = lost || st.Far && max(math.Abs(b.Last-l.Usual), math.Abs(b.Level-l.Usual)*oneIf(st.Learnt)) > math.Abs(l.Usual)
-	st.Fits = !unread && apart(b.Last) <= 0.5
+	st.Away = unread || st.Learnt || worse(last) && !y.events && !m.errors()
+	lost := unread || last == 0 && l.Usual > 0
+	st.Far = lost || max(apart(last), apart(b.Level)*oneIf(st.Learnt)) > 2
+	st.Gross = lost || st.Far && max(math.Abs(last-l.Usual), math.Abs(b.Level-l.Usual)*oneIf(st.Learnt)) > math.Abs(l.Usual)
+	st.Fits = !unread && apart(last) <= 0.5
 	return st
 }
 

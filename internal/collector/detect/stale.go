@@ -27,3 +27,11 @@ func (s *stalePolls) rate(rise, elapsed float64) float64 {
 	*s = stalePolls{Before: rate, Rises: rises * uint8(oneIf(rise >= leastLeap))}
 	return rate
 }
+
+// lastLevel returns that of a series' last window, or the rate before if that was a counter's first poll with no rise.
+func (s *series) lastLevel() float64 {
+	if r := &s.Reader; r.Counter && s.Baseline.Last == 0 && r.Stale.Rises > 0 && r.Stale.Still < 1.5*float64(r.Interval) {
+		return r.Stale.Before
+	}
+	return s.Baseline.Last
+}

@@ -60,3 +60,23 @@ func TestOnlyARiseThatMakesUpForStalePollsIsSpreadOverThem(t *testing.T) {
 		}
 	}
 }
+
+// Each one passed for a fault that comes and goes, so the line's successors were blind in those polls for good.
+func TestAStalePollIsNoDepartureFromAReserve(t *testing.T) {
+	b, total := newBench(t, 1, Config{}), 1e9
+	b.metric = "ifHCInOctets"
+	reserve := Baseline{Metric: b.metric, Usual: 1e5, Noise: 3e3, Reading: asCounter}
+	poll := func(rise float64) Standing {
+		total += rise
+		b.next(polled(constant(total)))
+		return b.Compare(0, reserve)
+	}
+	for i := range 60 {
+		if st := poll(1e6 * oneIf(i%4 != 2)); st.Away {
+			t.Fatalf("poll %d: %+v", i, st)
+		}
+	}
+	if poll(0); !poll(0).Away {
+		t.Error("a counter that has stopped is like its reserve")
+	}
+}
