@@ -22,12 +22,16 @@ blinded lines for any other reason in a slow window, so it allows none again, an
 
 ## A second look
 
-Eight drills failed at a load of 250, and passed later. We starved them on purpose, and found three causes, none in the product.
+Eight drills failed at a load of 250, and passed later. We starved them on purpose, and saw no wrong answer.
 
-| conditions | what failed | change |
-| --- | --- | --- |
-| 3 cores, 5 steady busy loops, 5 drills at a time | The collectors fell ever further behind, until no report made its cutoff. A drill needs 0.6 to 1 core, and all 28 ran at once, beside other packages. | At most one drill runs for every two cores. |
-| Not reproduced again | "Too many reports were late" counted windows in which the machine had held the collectors up. | A goroutine that only sleeps notes each stall. Windows with one are still checked one by one, but do not count towards the tenth. |
-| 2 cores, 90 loops for 2 s in every 6, 2 drills at a time | A line was undecided although four reports of seven were noted within 41 ms. The process then stalled for 1.5 s, probably before they had all left. | In a stall no report counts as prompt, but only for a line that the set named undecided. |
+| conditions | what failed |
+| --- | --- |
+| 3 cores, 5 steady busy loops, 5 drills at a time | The collectors fell ever further behind, until no report made its cutoff. The upgrade drill did the same beside the manual's test on 3 cores. |
+| 2 cores, 90 loops for 2 s in every 6, 2 drills at a time | A line was blind although four reports of seven were noted within 41 ms. The rest came 1.5 s later, so the process probably stalled before those four had all left. |
 
-Without a stall, the checks are as they were. The drills still run in real time, so they fail if a machine gives them less than they need for minutes.
+"Too many reports were late" did not show again. The worst run had 9 such windows of 146.
+
+A drill needs 0.6 to 1 core, and all of them ran at once, beside other packages. Now at most one runs for every two cores.
+
+We also tried to excuse the windows in which a sleeping goroutine had seen a stall. That was undone: 5 ms of stalls lifted two checks, even under a light load.
+So the checks are as they were, and the drills still fail on a machine that starves them.

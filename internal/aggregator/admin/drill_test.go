@@ -35,7 +35,6 @@ func TestMain(m *testing.M) {
 	dir := must.Get(os.MkdirTemp("", "quorvet-drill-"))
 	defer os.RemoveAll(dir)
 	binary = must.Get(cluster.Build(dir))
-	go stalls.watch()
 	m.Run()
 }
 

@@ -3,6 +3,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -45,19 +46,11 @@ func (s *sentReports) of(w *client.Window) []sentReport {
 	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool { return r.Window != w.Number || r.Epoch != w.Epoch || r.duty.Epoch != w.Epoch })
 }
 
-func slowest(reports []sentReport) (delay time.Duration) {
-	for _, r := range reports {
-		delay = max(delay, r.delay)
-	}
-	return delay
-}
-
 // sound checks that every window from the given one up to now was published with no blind
-// line, and with the given lines among its alerts. Only late reports excuse one that was not.
-// At most a tenth may be late for any other reason than that the machine held the collectors up.
+// line, and with the given lines among its alerts. Only late reports excuse one that was not, and at most a tenth.
 func (d *drill) sound(from int64, alerting ...string) {
 	d.Helper()
-	end, excused, held := d.now(), 0, 0
+	end, excused := d.now(), 0
 	for w, err := range d.operator.Follow(d.Context(), from) {
 		if err != nil {
 			d.Fatal(err)
@@ -70,13 +63,10 @@ func (d *drill) sound(from int64, alerting ...string) {
 			if err := d.excuse(w, missing); err != nil {
 				d.Fatalf("window %d of %d, in epoch %d: %v; after %d ms, %d blind, alerts %v", w.Number-from, end-from, w.Epoch, err, w.LatencyMS, w.BlindLines, w.Alerts)
 			}
-			if d.heldUp(w) {
-				held++
-			}
 		}
 		if w.Number >= end {
-			d.Logf("%d windows were sound, %d of them by their late lists; the machine held up %d of those", end-from+1, excused, held)
-			if int64(excused-held) > 1+(end-from)/10 {
+			d.Logf("%d windows were sound, %d of them by their late lists", end-from+1, excused)
+			if int64(excused) > 1+(end-from)/10 {
 				d.Fatal("too many reports were late")
 			}
 			return
@@ -84,24 +74,19 @@ func (d *drill) sound(from int64, alerting ...string) {
 	}
 }
 
-// heldUp reports whether the machine stalled this process while a window's reports were due.
-func (d *drill) heldUp(w *client.Window) bool {
-	return stalls.held(w.End, w.End.Add(max(prompt, slowest(d.sent.of(w)), time.Duration(w.LatencyMS)*time.Millisecond)))
-}
-
 // excuse checks that each fault which a set lacks was named undecided and alerted late,
 // and that each blind line had a majority of verdicts on the way, while the prompt ones left it open.
-// In a stall, a report can be noted long before it leaves. None then counts as prompt, but only for a line that was named undecided.
 func (d *drill) excuse(w *client.Window, missing []string) error {
 	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
 	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
-	blind, reports, held := d.blind(w), d.sent.of(w), d.heldUp(w)
+	blind, reports := d.blind(w), d.sent.of(w)
 	if !late.Complete || len(blind) != w.BlindLines {
 		return fmt.Errorf("%d blind lines are listed, and the late list is %+v", len(blind), late)
 	}
 	for _, line := range missing {
 		if !slices.Contains(blind, line) || !slices.Contains(undecided.Lines, line) || !alerts(&client.Window{Alerts: late.Alerts}, line) {
-			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest(reports))
+			slowest := slices.MaxFunc(append(reports, sentReport{}), func(a, b sentReport) int { return cmp.Compare(a.delay, b.delay) })
+			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest.delay)
 		}
 	}
 	for _, line := range d.unexplained(w) {
@@ -115,7 +100,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 			if members++; slices.Contains(r.NoData, uint32(position)) {
 				continue
 			}
-			if delays = append(delays, r.delay); r.delay <= prompt && (!held || !slices.Contains(undecided.Lines, line)) {
+			if delays = append(delays, r.delay); r.delay <= prompt {
 				onTime++
 				if i := slices.Index(r.Lines, uint32(position)); i >= 0 && r.P[i] >= fdr.Strong {
 					strong++
