@@ -6,3 +6,4 @@
 - **A lost answer to `apply`.** A repeat waits for the change if it is under way, and says that nothing would change if it is done. A repeated `enrol` or `replace` says that the name is enrolled, and keeps its folder.
 - **A trial restore beside a live cluster, from a copied folder with `members.json`.** With one and with three voters at other addresses, the live cluster kept its leader and served throughout. A restart of a live voter meanwhile was not tried.
 - **`audit simulate` has no baselines (W39).** That is a limit of one tool, which its page states. The property tests of `handover` run real collectors in the same simulated clusters, through gaps, restarts and moves. Each of the five bugs that it could not see has its own test.
+- **The record check's needlessly blind lines (K48).** A run of 238 windows with seven aggregators had 19 such windows, each with one to five lines, and never a whole committee. Those that we traced were lines that had alerted before their real collectors knew them, or had just been repaired. Those collectors abstain on purpose, and two liars of five did the rest.
