@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -61,5 +63,25 @@ func TestAReportHasItsCopyThoughFourOfTheFirstFiveArePaused(t *testing.T) {
 		c.kill("f")
 		time.Sleep(time.Minute)
 		c.wantLinks("cg")
+	})
+}
+
+// Two owners are silent. The third's last word is no sign that the links which are left work.
+func TestACollectorThatIsSentAwayStillLooksPastItsSilentOwners(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		schedule := c.uplink.Assignment().Schedule()
+		window := schedule.At(time.Now())
+		time.Sleep(time.Until(schedule.Close(window)))
+		c.locked(func() { c.nodes["a"].frozen, c.nodes["c"].frozen = true, true })
+		c.send(window)
+		time.Sleep(overdue / 2)
+		c.tell("b", wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
+		c.kill("b")
+		time.Sleep(overdue/2 + 100*time.Millisecond)
+		c.locked(func() {
+			if got := c.nodes["d"].windows; !slices.Contains(got, window) {
+				c.t.Errorf("the next aggregator has %v", got)
+			}
+		})
 	})
 }

@@ -15,7 +15,7 @@ const restoreAfter = 2 * wire.PingInterval
 
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
-	if kind != wire.KindRequest { // An aggregator that is cut off from the others asks too.
+	if kind != wire.KindRequest && kind != wire.KindRefusal { // An aggregator that is cut off from the others sends these too.
 		u.received.Add(1)
 	}
 	switch kind {

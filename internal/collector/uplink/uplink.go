@@ -53,7 +53,7 @@ type Uplink struct {
 	clock      clock
 	assignment atomic.Pointer[wire.Assignment]
 	refused    atomic.Uint64
-	received   atomic.Uint64 // frames other than requests, on all links
+	received   atomic.Uint64 // frames other than requests and refusals, on all links
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
 
