@@ -7,6 +7,7 @@
 **Cause.** A collector dials further aggregators if none of its own has sent anything 1.5 s after a report. The refusal that ended one link counted, so it stayed with the two that were useless.
 
 **Fix.** A refusal does not count, like a request. One that leaves the link open is followed by a Status, which does.
+That alone did not cure the seed. The collector's one urgent dial went back to the aggregator that had sent it away, and its others were spare ones, which wait for the set. That dial now goes to another.
 
 **Test.** `TestACollectorThatIsSentAwayStillLooksPastItsSilentOwners`.
 

@@ -85,9 +85,10 @@ func (u *Uplink) fleetLinked() time.Time {
 	return u.linkedAt.Add(firstLinks + time.Duration(u.luck*float64((wire.Owners-1)*firstLinks)))
 }
 
-// claimFirst reports whether a dial that starts now is the one for a first link.
+// claimFirst reports whether a dial that starts now is the one for a first link. A collector that looks
+// past its silent owners does not spend that on one that has sent it away, since spare links wait for the set.
 func (u *Uplink) claimFirst(r *route) bool {
-	if u.hasLink() || u.firstInFlight(time.Now()) > 0 {
+	if u.hasLink() || u.firstInFlight(time.Now()) > 0 || r.refused && u.linked() > 0 {
 		return false
 	}
 	u.first = r

@@ -76,11 +76,11 @@ func TestACollectorThatIsSentAwayStillLooksPastItsSilentOwners(t *testing.T) {
 		c.send(window)
 		time.Sleep(overdue / 2)
 		c.tell("b", wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
-		c.kill("b")
+		c.locked(func() { c.nodes["b"].frozen = true }) // It keeps new handshakes waiting.
 		time.Sleep(overdue/2 + 100*time.Millisecond)
 		c.locked(func() {
-			if got := c.nodes["d"].windows; !slices.Contains(got, window) {
-				c.t.Errorf("the next aggregator has %v", got)
+			if got := c.nodes["d"].windows; !slices.Contains(got, window) || c.nodes["d"].hinted[len(c.nodes["d"].hinted)-1] {
+				c.t.Errorf("the next aggregator has %v, on links that were spare: %v", got, c.nodes["d"].hinted)
 			}
 		})
 	})

@@ -34,6 +34,8 @@ type route struct {
 	// mute says that the last failure was a timeout. An aggregator that is only busy turns a handshake away sooner.
 	mute  bool
 	retry time.Time
+	// refused says that the aggregator itself ended the last link.
+	refused bool
 	// retrySpare is retry for a spare link, after a handshake has failed.
 	retrySpare time.Time
 }
@@ -160,7 +162,7 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	} else {
 		r.rebuffs = 0
 	}
-	r.failures, r.mute = r.failures+1, errors.Is(why, os.ErrDeadlineExceeded)
+	r.failures, r.mute, r.refused = r.failures+1, errors.Is(why, os.ErrDeadlineExceeded), refused
 	return r.failures == 1
 }
 
