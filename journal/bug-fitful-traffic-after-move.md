@@ -20,4 +20,7 @@ A counter with a known beat stays in the reserve, but is compared only by its be
 
 **What failed on the way.** Passing on the share of zeros, in a new field, cured the cached counters. Households still alerted after a hand-over: 1,833 times in 12,000 line-windows.
 
+The first fix also took any sparse metric of unknown direction for traffic. The tester of the fixes showed that faults of such counts, like `collisions`, were then learnt after lost disks.
+Now only a name makes traffic (`TestASparseCountOfAnUnknownNameIsHandedOver`), and idle traffic under another name is a known issue.
+
 **Cost.** A change of such traffic that begins while nobody knows the line is learnt, unless it is the stop of a cached counter. Its own collector tests no fall of it either, from three zeros in ten.

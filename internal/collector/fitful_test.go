@@ -4,10 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A use gives the bytes of one line's next poll. The first polls of different lines have different numbers.
@@ -170,4 +172,32 @@ func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
 			}
 		})
 	}
+}
+
+// It may count errors, whose level is all that shows a fault.
+func TestASparseCountOfAnUnknownNameIsHandedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchOn(t, "", nil)
+		b.feedModel(100, using("collisions", mostlyIdle, new(false)))
+		if got := b.offered(3); len(got.Baselines) != 1 {
+			t.Errorf("it offers %+v", got)
+		}
+	})
+}
+
+func TestKnownIssueIdleTrafficUnderAnUnknownNameAlertsAfterAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, model := newBenchOn(t, "", nil), using("downstream", mostlyIdle, new(false))
+		old.feedModel(200, model)
+		b := successorOf(t, old, false)
+		b.feedModel(60, model)
+		b.tell(troubleOf(nil, nil))
+		reports, unwell := b.feedModel(200, model), 0
+		for position := range uint32(20) {
+			if strings.Trim(story(reports, position), ".") != "" {
+				unwell++
+			}
+		}
+		knownbug.Shows(t, unwell > 0, "%d healthy lines of 20 alert or are blind", unwell)
+	})
 }

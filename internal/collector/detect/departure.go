@@ -110,7 +110,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
-	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !m.unanswered(b.Last) && !at.trial {
+	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
@@ -135,12 +135,9 @@ func (t *sideTest) misleads() bool {
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
 func (s *series) neverLive(m *metric) bool {
 	b := &s.Baseline
-	zero := b.Level == 0 && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live) || m.unanswered(b.Level)
+	zero := b.Level == 0 && !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live)
 	return b.Noise == 0 && !s.Departed && (zero || b.Level == noLight && m.quantity == decibels)
 }
-
-// unanswered reports whether a level is the delay that some pollers give for a lost probe.
-func (m *metric) unanswered(level float64) bool { return level == 0 && m.quantity == delay && m.live }
 
 // endExcursions drops what was counted against a level that has moved.
 func (s *series) endExcursions() {

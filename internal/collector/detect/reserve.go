@@ -11,11 +11,12 @@ import (
 // Where nothing else bounds it, a series may have drifted by driftShare of its level. A rate or a signal has not fallen by over mostFall.
 const driftShare, mostFall = 0.1, 2.0 / 3
 
-// From a share of oftenZero, the zeros of a series decide what level it learns. From nearlyAlways, anything else may be a fault.
-const oftenZero, nearlyAlways = 0.25, 0.95
+// From a share of oftenZero, the zeros of a series decide what level it learns.
+const oftenZero = 0.25
 
 // A counter's name says whether it counts a line's traffic, and whether a prober keeps it.
 var (
+	volumeName  = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|throughput`) // Frames can be pauses.
 	trafficName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|frames|traffic`)
 	proberName  = regexp.MustCompile(`(?i)ping|probe|icmp`)
 )
@@ -115,20 +116,17 @@ func (m *metric) local(l Baseline) bool {
 	if m.role != noRole {
 		return m.role != linkState
 	}
-	counts := l.Reading != asGauge && (l.Reading != "" && m.traffic() || m.quantity == usage)
+	traffic := l.Reading != "" && trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
+	counts := l.Reading != asGauge && (traffic || m.quantity == usage)
 	return m.quantity != decibels && !m.errors() && !counts && !signalName.MatchString(m.name)
 }
 
-// traffic reports whether the metric's name says that it measures the use of a line.
-func (m *metric) traffic() bool {
-	return m.quantity == usage || trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
-}
-
-// fitful reports whether a series is traffic that often stands still. Under another name, it must also often move.
+// fitful reports whether a series is traffic that often stands still.
+// Under an unknown name it could be a count of errors, whose level must be passed on.
 func (s *series) fitful(m *metric) bool {
 	b := &s.Baseline
-	unnamed := m.config.Bad == "" && m.role == noRole && !m.signed && !m.status && b.Varied && b.Zeros < nearlyAlways
-	return m.config.Bad != High && (m.traffic() || unnamed) && (b.Zeros > oftenZero || b.Between)
+	volume := m.quantity == usage || volumeName.MatchString(m.name) && !proberName.MatchString(m.name)
+	return m.config.Bad != High && volume && (b.Varied || s.Reader.Counter) && (b.Zeros > oftenZero || b.Between)
 }
 
 // Leaps reports whether a baseline is that of a counter which leaps in only some windows. Only its beat says anything of its line.
