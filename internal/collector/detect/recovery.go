@@ -106,10 +106,15 @@ func (t *sideTest) beginFault(distance float64) {
 	t.series.Fault = fault{Onset: distance, Stands: distance, Under: distance < 0, Bounds: [2]float64{t.reach(high), t.reach(low)}}
 }
 
-// completeOnset takes the window after a fault's first. If the fault began late in that one, only this one shows its level.
+// completeOnset takes the window after a fault's first. That one did not show the fault's level if the fault began late in it, or if it had a spike.
 func (t *sideTest) completeOnset(silent bool) {
-	s, f := t.series, &t.series.Fault
-	if distance := t.distance(); s.Departed && f.P > 0 && f.Seconds == 0 && !f.Unsteady && !silent && math.Abs(distance) > max(2*math.Abs(f.Onset), t.far) {
+	s, f, distance := t.series, &t.series.Fault, t.distance()
+	if !s.Departed || f.P == 0 || f.Seconds > 0 || f.Unsteady || silent || math.Abs(distance) <= t.far {
+		return
+	}
+	late := math.Abs(f.Onset) < t.bound && math.Abs(distance) > 2*math.Abs(f.Onset)
+	spike := !t.m.errors() && distance*f.Onset > 0 && 2*math.Abs(distance) < math.Abs(f.Onset)
+	if late || spike {
 		f.Onset, f.Stands, f.Under = distance, distance, distance < 0
 	}
 }

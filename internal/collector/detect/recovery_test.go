@@ -281,3 +281,24 @@ func TestTrafficThatStopsLateInAWindowIsNotLearnt(t *testing.T) {
 		}
 	}
 }
+
+// A repair may leave a twentieth of a deep fault, and one spike passed for the fault's depth.
+func TestASpikeEarlyInAFaultDoesNotMakeTheRestARepair(t *testing.T) {
+	for _, rises := range [][]float64{{100, 3000}, {100, 100, 3000}, {3000}} {
+		b, wander, rise := newBench(t, 40, Config{}), make([]float64, 40), 0.0
+		b.metric, b.alert = "rtt_ms", alertAt
+		s := polled(func(line, _ int) float64 {
+			wander[line] = 0.9*wander[line] + 0.436*b.random.NormFloat64()
+			return 20 + wander[line] + rise*oneIf(line < 4)
+		})
+		b.quiet(200, s)
+		for _, rise = range rises {
+			b.next(s)
+		}
+		rise = 30
+		b.alertsOf(5, s)
+		if p := slices.Max(b.next(s)[:4]); !(p <= alertAt) {
+			t.Errorf("after rises of %v, a line has p = %g", rises, p)
+		}
+	}
+}
