@@ -63,6 +63,9 @@ All were on a shared machine of 32 cores. **`audit all` did not pass in either r
 | 58237ec | 13 | `all`, seed 154271 | **Passed,** in 18 minutes and 186 minutes of processor time. |
 | 57cbd38 | 1 | `simulate --seed 910001`, 26 hours | Two breaks, both bugs: [split copies](bug-split-copies-leave-lines-undecided.md) and [a renewed cutoff](bug-late-hearer-renews-a-cutoff.md). |
 | 58237ec | 1 | `simulate --seed 920001`, 16 hours | None |
+| ce223ae | 2 | `simulate --seed 1070001`, 54 hours | Three: [a bug](bug-owners-that-lose-only-the-leader.md), [the checker's error](bug-audit-wants-a-page-for-an-ended-fault.md), and [probably another](bug-audit-allows-one-lost-packet.md). |
+| between fixes | 2 | From seeds 1071001 and 1072001, 27 hours each | [One bug](bug-restarted-third-owner-blinds-a-committee.md) in the first. |
+| e0b8158 | 5 | `simulate --seed 1073001`, 50 hours | `not-blinded` twice: [one is fixed](bug-refusal-passes-for-a-working-link.md), and [one is a known issue](bug-split-line-is-blind-while-a-collector-moves.md). |
 
 **The seven windows of `members`** are explained by its logs. An outage had left 30 sets that could still be on time, and each of those needs a commit of its own before its label.
 Commits took about as long as a window, so the queue stayed 14.5 s old for 15 s. An election of 2.3 s then deferred its head. That is [K23](bug-k23-starved-aggregators.md).

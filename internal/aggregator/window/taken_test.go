@@ -294,3 +294,20 @@ func TestANewLeaderHasNoDoubtOfALateAlertThatIsCommitted(t *testing.T) {
 		}
 	})
 }
+
+// One collector has yet to return to its first owner. The others are one short of a majority either way.
+func TestKnownIssueALineThatHangsOnOneReportAtAnotherOwnerIsBlind(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		owners := r.owners(0)
+		for seat := range seats - 1 {
+			r.post(0, seat, 0, []fdr.Report{strong(7), normal}[min(seat/(need-1), 1)], owners[0])
+		}
+		r.post(0, seats-1, 0, normal, owners[1])
+		got := r.result()
+		if len(got.found()) > 0 || !got.late.Complete {
+			t.Fatalf("%+v", got.late)
+		}
+		knownbug.Shows(t, got.BlindLines > 0, "%d lines are blind, though most of their collectors promptly found them healthy", got.BlindLines)
+	})
+}
