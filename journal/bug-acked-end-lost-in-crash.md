@@ -14,3 +14,6 @@
 It also paged at the end of an incident that had never paged (`TestAnIncidentThatNeverPagedDoesNotAtItsEnd`).
 
 **Still open.** If no leader saw the silence before the crash, nothing shows that one happened, and a page after the repair would be the worse guess. That is a known issue.
+
+**A second tester of the fixes** showed that a borrowed path did not know what the last one had seen. All paths to one URL now share that (`TestACrashIsNoticedThroughABorrowedPath`).
+A crash after the end can also bring the silence back without its receipt, and the alert then fires once more. That is a known issue, with no fix tried. Left to try: keep the receipts in the leader's memory too.

@@ -13,3 +13,6 @@
 **What failed on the way.** A record of cancels in the replicated state would be exact, but needs a new kind of command. Without it, a cancel that another change follows within one poll is seen only by that dry run.
 
 **Cost.** `apply --wait` sends its files once more.
+
+**The tester of the fixes** showed a regression: the wait failed if a later change only added lines. Such lines now count only if its own change retired some (`TestAWaitSucceedsThoughALaterChangeAddedLines`).
+It still misses a cancel that another change follows, unless it was given a file. That is a known issue. `quorvet changes --wait` waits for no change in particular, and succeeds after a cancel.

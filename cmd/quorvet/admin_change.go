@@ -68,14 +68,14 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 	if !f.Wait {
 		return nil
 	}
-	return awaitOwnChange(ctx, cluster, request, plan.Epoch)
+	return awaitOwnChange(ctx, cluster, request, plan)
 }
 
 // awaitOwnChange waits for the change that was staged as an epoch, and fails if something else ended it.
-func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, staged uint64) error {
+func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, plan client.ChangePlan) error {
 	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) error {
 		switch latest := max(p.Epoch, p.Staged); {
-		case latest < staged:
+		case latest < plan.Epoch:
 			return errors.New("the change is gone, since the cluster was restored from an earlier backup")
 		case p.What == "cancel" && !request.Cancel && !request.Force:
 			return fmt.Errorf("%s cancelled whatever had not taken effect", p.By)
@@ -89,7 +89,8 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 	if err != nil {
 		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
 	}
-	if request.Lines != nil && left.LinesAdded.Count+left.LinesRetired.Count+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
+	retired := min(left.LinesRetired.Count, plan.LinesRetired.Count) // If it retired none, those are a later change's new lines.
+	if request.Lines != nil && left.LinesAdded.Count+retired+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
 		return errors.New("a later change has taken its place: --dry-run shows what differs")
 	}
 	return nil

@@ -238,3 +238,16 @@ func TestKnownIssueAnAlertmanagerThatRestartsInTheLastFlushFiresAfterItsPeerHasR
 		b.expect(t, nil, critical, critical)
 	})
 }
+
+func TestKnownIssueACrashJustAfterALongAcknowledgedPageResolvedFiresItAgain(t *testing.T) {
+	longAcknowledged(t, false, func(m *manager, _ func()) {
+		time.Sleep(7 * time.Minute)
+		m.expect(t, nil, critical)
+		m.restart()
+		m.with(func() { // It has only what it last saved: the silence, still in force.
+			m.silences, m.silences[0].Status.State, m.silences[0].EndsAt = m.silences[:1], "", time.Now().Add(time.Hour)
+		})
+		time.Sleep(time.Minute)
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 1, "it has paged %q", m.pages) })
+	})
+}

@@ -113,11 +113,12 @@ type dispatch struct {
 	own      []*receiver
 	borrowed map[loan]*receiver
 	latest   *bulletin
+	silenced map[string]*sync.Map // by URL, for all paths to one Alertmanager
 }
 
 // connect starts a receiver for each target, which runs until ctx ends.
 func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) *dispatch {
-	d := &dispatch{Notifier: n, confirm: confirm, borrowed: map[loan]*receiver{}}
+	d := &dispatch{Notifier: n, confirm: confirm, borrowed: map[loan]*receiver{}, silenced: map[string]*sync.Map{}}
 	for _, target := range n.Targets {
 		d.own = append(d.own, d.start(ctx, n.direct(target)))
 	}
@@ -125,9 +126,12 @@ func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) er
 }
 
 func (d *dispatch) start(ctx context.Context, m manager) *receiver {
+	if d.silenced[m.url] == nil {
+		d.silenced[m.url] = new(sync.Map)
+	}
 	r := &receiver{
 		manager: m, confirm: d.confirm, logger: d.Logger, latest: make(chan bulletin, 1),
-		receivers: map[labels][]named{}, told: map[labels]bool{},
+		receivers: map[labels][]named{}, told: map[labels]bool{}, silenced: d.silenced[m.url],
 	}
 	ctx, r.stop = context.WithCancel(ctx)
 	d.running.Go(func() { r.run(ctx) })

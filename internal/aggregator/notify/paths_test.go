@@ -222,3 +222,25 @@ func TestANewClusterWithALagRaisesNoOutageBeforeItsFirstWindowIsDue(t *testing.T
 		managers["a"].expect(t, []string{outage}, outage)
 	})
 }
+
+func TestACrashIsNoticedThroughABorrowedPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		leader, _ := newNotifier(t, c)
+		lender, managers := newNotifier(t, c, "a")
+		m := managers["a"]
+		leader.Peers = peers{2: lender}
+		c.Go(lender.Probe)
+		c.Lead()
+		c.Go(leader.Lead)
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(1, port...)
+		m.answer(http.StatusServiceUnavailable)
+		c.Play(4, port...)
+		m.crash()
+		c.Play(3, port...)
+		c.Play(25)
+		m.expect(t, []string{critical}, critical, critical)
+	})
+}

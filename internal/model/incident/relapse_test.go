@@ -116,3 +116,12 @@ func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
 		t.Errorf("the incidents are %q", s.titles())
 	}
 }
+
+func TestKnownIssueAPortThatDiesJustAfterScatteredFaultsCountsAsAStormsRelapse(t *testing.T) {
+	s := newSmallPortsOf(t, 20, 40)
+	s.play(150, seen{clear: span(0, 800)})
+	s.play(8, seen{})
+	scattered := seen{clear: every(31, 21, 25)}
+	s.play(1, scattered)
+	knownbug.Shows(t, !s.pagesFor(span(0, 20), 1, func() seen { return scattered }), "the incidents are %q", s.titles())
+}
