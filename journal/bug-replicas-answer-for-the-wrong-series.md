@@ -19,3 +19,4 @@ The first, second and last rows were also shown fixed on real processes.
 
 **Still open.** Under a label such as `job`, two services that fail together give the same samples as one service with two pollers. If one series stops and the other recovers, either answer is wrong for one of them.
 Blindness would last for good at every failure of a poller during a fault, so the line reads healthy: `TestKnownIssueTwoProbesThatFailTogetherMayBeTakenForOne`.
+If `job` differs, the selectors hold nothing else, so this is so even for different targets.

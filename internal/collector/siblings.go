@@ -128,20 +128,19 @@ func renumbered(labels, earlier string) bool {
 }
 
 // standsForUp reports whether the series of a link's other state comes in place of the one for up, and not beside it.
-// Its label then changes with its value, so it is the same measurement. A set of states has only 0 and 1.
+// Its label then changes with its value, so it is the same measurement.
 func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.MetricID, uptime time.Duration) bool {
-	if sample.value != 0 {
-		return sample.value != 1
-	}
 	if sample.Slot.Stray {
 		metric, _ = c.placeStray(sample, line, metric, uptime)
 	}
-	s, before := &c.sources.of(metric).inUse[line], sample.Past.Zero
-	if sample.Past.Zero = sample.time.UnixMilli(); s.Series == sample.Source {
-		return !s.crowded
+	s := &c.sources.of(metric).inUse[line]
+	if sample.value == 1 || s.heard != 0 && s.Series != sample.Source && !s.overdue(uptime) {
+		sample.Past.Alone = false
+		return false
 	}
-	alone := before != 0 && float32(before-s.newest) > 1000*s.Gap/2 // Once, it may only have come first after a gap.
-	return alone && (s.heard == 0 || s.overdue(uptime) && !feed.Foreign(sample.Labels, s.Labels, true))
+	again := sample.Past.Alone // Once, it may only have come first after a gap.
+	sample.Past.Alone = true
+	return again || s.Series == sample.Source
 }
 
 // takeOver tests the held sample of a series that replaces an overdue one.

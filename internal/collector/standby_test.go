@@ -345,7 +345,7 @@ func blindAfterOneOfTwoStops(t *testing.T, first, second string) (blind int) {
 }
 
 func TestOneTargetsRepairDoesNotSpeakForAnother(t *testing.T) {
-	for _, tags := range [][2]string{{"server=x", "server=y"}, {"url=x", "url=y"}, {"ifName=tun0", "ifName=tunl0"}, {"ifName=Gi0/1", "ifName=Gi0/11"}} {
+	for _, tags := range [][2]string{{"server=x", "server=y"}, {"url=x", "url=y"}, {"ifName=tun0", "ifName=tunl0"}, {"ifName=WAN1", "ifName=WAN_LTE1"}, {"ifName=Gi0/1", "ifName=Gi0/11"}} {
 		if blind := blindAfterOneOfTwoStops(t, tags[0], tags[1]); blind < 10 {
 			t.Errorf("%v: %d of 10 windows were blind", tags, blind)
 		}

@@ -37,7 +37,7 @@ type Past struct {
 	Heard uint8 // samples, up to a few
 	Last  float64
 	Mean  float64 // of its last few
-	Zero  int64   // when it was last 0, in Unix milliseconds, if it is of a link's other state
+	Alone bool    // its last sample came while no other series fed its metric
 	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
 	Likes  uint8
 	Twin   int32

@@ -16,7 +16,7 @@ type Traits struct {
 	Labels string `json:"labels,omitempty"`
 	// Part fingerprints those that are known to, such as a direction.
 	Part uint32 `json:"part,omitempty"`
-	// Probe fingerprints every label but those that give a poll's result, or a link's state.
+	// Probe fingerprints every label but those that give a poll's result.
 	Probe uint32 `json:"probe,omitempty"`
 	// Subject fingerprints Labels, without those.
 	Subject uint32 `json:"-"`
@@ -53,10 +53,10 @@ func SetsApart(label, a, b string) bool {
 }
 
 // abbreviates reports whether an interface's name is another's, or short for it as Gi0/1 is for GigabitEthernet0/1.
-// Names in lower case are never shortened: tun0 is not tunl0.
+// Names in one case are never shortened: tun0 is not tunl0.
 func abbreviates(short, long string) bool {
 	at, longAt := strings.IndexFunc(short, unicode.IsDigit), strings.IndexFunc(long, unicode.IsDigit)
-	return short == long || at > 0 && longAt > 0 && unicode.IsUpper(rune(short[0])) && strings.HasPrefix(long, short[:at]) && short[at:] == long[longAt:]
+	return short == long || at > 1 && longAt > 0 && unicode.IsUpper(rune(short[0])) && unicode.IsLower(rune(short[1])) && strings.HasPrefix(long, short[:at]) && short[at:] == long[longAt:]
 }
 
 // Lasting returns those of a selector's labels that say which part it is. A device may renumber its interfaces, and an operator describe them anew.
@@ -83,10 +83,7 @@ func Foreign(a, b string, several bool) bool {
 		return ""
 	}
 	first, second := valueOf(a, interfaceNames...), valueOf(b, interfaceNames...)
-	if first == "" && second == "" {
-		first, second = valueOf(a, hostInterface), valueOf(b, hostInterface)
-	}
-	if several && first != "" && second != "" && unnumbered(first) != unnumbered(second) {
+	if several && first != "" && second != "" && first != second {
 		return true
 	}
 	first, second = valueOf(a, "way", "dir", "direction"), valueOf(b, "way", "dir", "direction")
@@ -97,14 +94,6 @@ var interfaceNames = []string{"ifname", "if_name", "interface"}
 
 // hostInterface names an interface in the series of node_exporter, whose names begin with hostNetwork. Elsewhere it may be a line's modem.
 const hostInterface, hostNetwork = "device", "node_network_"
-
-// unnumbered returns an interface's name, in lower case, without its number if it is a session's. That gets a new one when it is set up again.
-func unnumbered(name string) string {
-	if kind := strings.TrimRight(name, "0123456789."); slices.Contains([]string{"ppp", "pppoe", "pp", "virtual-access", "vi"}, kind) {
-		return kind
-	}
-	return name
-}
 
 // NamesOtherState reports whether a label that is named like the end of a metric's name gives a state other than up.
 // Exporters send such a set of series for a link, in which the one for its present state is 1.
@@ -157,7 +146,7 @@ func (ls labels) traits(naming Naming) Traits {
 	metric, total := string(ls.get(NameLabel)), isTotal(ls.get(NameLabel))
 	for _, l := range ls {
 		name := string(l.name)
-		result := isResult(name) && !total || namesState(metric, name, string(l.value))
+		result := isResult(name) && !total
 		if !result {
 			steady = append(steady, l)
 		}
