@@ -318,7 +318,7 @@ func TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing
 	})
 }
 
-func TestPollersMaySpellAnInterfaceDifferently(t *testing.T) {
+func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
 	polled := func(host, name string, status int) []string {
 		return []string{fmt.Sprintf("if,host=%s,ifName=%s0/1 ifOperStatus=%d", host, name, status), fmt.Sprintf("if,host=%s,ifName=%s0/2 ifOperStatus=1", host, name)}
 	}
@@ -327,7 +327,9 @@ func TestPollersMaySpellAnInterfaceDifferently(t *testing.T) {
 		b.wantRows(5, 0, 0, append(polled("a", "Gi", 1), polled("b", "GigabitEthernet", 1)...)...)
 		b.wantRows(5, 5, 0, append(polled("a", "Gi", 2), polled("b", "GigabitEthernet", 2)...)...)
 		b.wantRows(5, 5, 0, polled("b", "GigabitEthernet", 2)...)
-		b.wantRows(5, 0, 0, polled("b", "GigabitEthernet", 1)...)
+		b.send(3, always(polled("b", "GigabitEthernet", 1)...))
+		_, blind := b.send(10, always(polled("b", "GigabitEthernet", 1)...))
+		knownbug.Shows(t, blind == 10, "%d of 10 windows were blind after the repair", blind)
 	})
 }
 

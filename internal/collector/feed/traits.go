@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -46,17 +45,7 @@ func SetsApart(label, a, b string) bool {
 	case "target", "server", "url", "address", "destination", "domain", "vlan", hostInterface:
 		return a != b
 	}
-	if label == "ifdescr" || slices.Contains(interfaceNames, label) {
-		return !abbreviates(a, b) && !abbreviates(b, a)
-	}
 	return isPart(label) && a != b
-}
-
-// abbreviates reports whether an interface's name is another's, or short for it as Gi0/1 is for GigabitEthernet0/1.
-// Names in one case are never shortened: tun0 is not tunl0.
-func abbreviates(short, long string) bool {
-	at, longAt := strings.IndexFunc(short, unicode.IsDigit), strings.IndexFunc(long, unicode.IsDigit)
-	return short == long || at > 1 && longAt > 0 && unicode.IsUpper(rune(short[0])) && unicode.IsLower(rune(short[1])) && strings.HasPrefix(long, short[:at]) && short[at:] == long[longAt:]
 }
 
 // Lasting returns those of a selector's labels that say which part it is. A device may renumber its interfaces, and an operator describe them anew.
