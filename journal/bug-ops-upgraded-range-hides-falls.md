@@ -10,4 +10,4 @@ Found by the tester of the operator's tools.
 
 **Test.** `TestABaselineOfVersion2HasNeverBeenAtZero`, `TestASignalsRangeDownToZeroIsDroppedFromVersion5`.
 
-**Cost.** A gauge that really had ranged over half its level forgets that once. The wrong range fades by itself, and after about three days is too narrow for this repair, though still too wide. Only builds since the release made it.
+**Cost.** A gauge that really had ranged over half its level forgets that once. The tester of the fixes showed the false alert that can follow, which is a known issue. We kept the repair, since a hidden fall is worse. The wrong range fades by itself, and after about three days is too narrow for this repair, though still too wide. Only builds since the release made it.

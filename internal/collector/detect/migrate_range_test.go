@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -23,11 +24,7 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 }
 
 // Version 5 was saved by builds that converted version 2 with such a range, and by their heirs.
-func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
-	b := newBench(t, 20, Config{})
-	b.metric = "dsl_snr"
-	b.quiet(60, b.margin(30))
-	b.Remember(0, Baseline{Metric: b.metric, Usual: 30, Below: 29.99})
+func (b *bench) reloadAsVersion5() {
 	var saved bytes.Buffer
 	must.Do(b.Save(&saved))
 	file := saved.Bytes()[:saved.Len()-crc32.Size]
@@ -35,6 +32,28 @@ func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
 
 	b.Detector = New(Config{}, testWindow)
 	must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+}
+
+// It had stood at 7 before a move. The file does not say whether that level is true, or came of a wrong range.
+func TestKnownIssueAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "dsl_snr"
+	b.quiet(60, b.margin(16))
+	b.Remember(0, Baseline{Metric: b.metric, Usual: 16, Below: 9})
+	if got := b.Baselines(0)[0]; got.Below < 8 {
+		t.Fatalf("it does not remember the level: %+v", got)
+	}
+	b.reloadAsVersion5()
+	got := b.Baselines(0)[0]
+	knownbug.Shows(t, got.Below < 1, "a return to 7 would alert: %+v", got)
+}
+
+func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
+	b := newBench(t, 20, Config{})
+	b.metric = "dsl_snr"
+	b.quiet(60, b.margin(30))
+	b.Remember(0, Baseline{Metric: b.metric, Usual: 30, Below: 29.99})
+	b.reloadAsVersion5()
 	if got := b.Baselines(0)[0]; got.Below > 1 {
 		t.Errorf("it is handed over as %+v", got)
 	}
