@@ -6,9 +6,7 @@
 
 **Cause.** The test asserted a deadline that its machine could not meet, which is [K23](bug-k23-starved-aggregators.md). Its windows last 0.5 s and each needs a commit, so a queue grows once commits take longer.
 
-**Fix.** The test measures starvation itself: four times a second it does 10 ms of work. Any two seconds in which that took over five times as long go into the record as a fault, like slow disks.
-The rules about time hold at all other times, and those about answers hold throughout. The runs in simulated time, and the `audit` commands, excuse no starvation.
+**Tried, and undone.** The test measured starvation itself, and excused the rules about time while 10 ms of work took over five times as long.
+A second reader found that this also excused needless blindness and missing pages in those seconds, so the test was weaker than before. It is strict again.
 
-**Tests.** That one, and `TestEachBreachIsNamed` for the rule about readers.
-
-**Cost.** On a starved machine the test says little about time. Its report then counts the fault `starved`.
+**What is left.** It is K23, which `TestKnownIssueStarvedAggregatorsDeferWindows` shows. `TestEveryActKeepsThePromises` can fail at a load of over ten a core.

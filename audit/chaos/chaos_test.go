@@ -22,7 +22,7 @@ func prepare(t *testing.T, mutant string) Config {
 func TestEveryActKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	config := prepare(t, "")
-	config.Acts, config.Vouch, config.Shared = append([]string{"inventory"}, Acts()...), true, true
+	config.Acts, config.Vouch = append([]string{"inventory"}, Acts()...), true
 	result, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

@@ -56,8 +56,6 @@ type Config struct {
 	Scenario string
 	// Older has the programs of an earlier release, for the scenario that upgrades from it.
 	Older *Config
-	// Shared says that other work may starve the machine. The times at which it does are measured, and listed as faults.
-	Shared bool
 	// hunting says that the build is a mutant.
 	hunting bool
 }
@@ -165,7 +163,6 @@ func (r *run) perform() error {
 	for node := aggregators; node < len(r.public); node++ {
 		r.note(absent, record.Down, []int{node}, nil)
 	}
-	stopGauge := r.startGauge()
 	recorders := r.startRecorders()
 	r.note("collector-skew", record.None, nil, nil)
 	if r.sleep(3 * time.Second); r.hunting {
@@ -185,7 +182,6 @@ func (r *run) perform() error {
 		stopping.Go(recorder.Stop)
 	}
 	stopping.Wait()
-	stopGauge()
 	r.verify()
 	return r.faults.Save(r.recordDir())
 }

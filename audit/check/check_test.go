@@ -195,15 +195,12 @@ func TestEachBreachIsNamed(t *testing.T) {
 		"a late list incomplete":     {after: replace(`"complete":true`, `"complete":false`, record.AskLate), want: []Rule{NotHidden}},
 		"held up":                    {tell: func(t *told) { t.latency, t.seenAfter = 9800, 9800*time.Millisecond }, want: []Rule{NotHeld}},
 		"published, with slow disks": {tell: func(t *told) { t.seenAfter = 18 * time.Second }, after: around(30, "slow 0,1"), want: []Rule{Readable}},
-		"read late, on a starved machine": {
-			tell: func(t *told) { t.seenAfter = 18 * time.Second }, after: func(r *record.Record) { around(30, "slow 0,1,2")(r); r.Faults[0].Name = record.Starved },
-		},
-		"deferred, with slow disks": {tell: deferred, after: around(30, "slow 0,1")},
-		"blind for nothing":         {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
-		"no recovery":               {after: func(r *record.Record) { r.Probes = []record.Probe{{At: r.Close(victim)}}; around(2, "down 0")(r) }, want: []Rule{Recovers}},
-		"events that differ":        {after: events(`{"seq":1,"type":"opened"}`, `{"seq":1,"type":"merged"}`), want: []Rule{SameEvents}},
-		"events with a gap":         {after: events(`{"seq":1},{"seq":3}`), want: []Rule{SameEvents}},
-		"events lost":               {after: events(`{"seq":1},{"seq":2}`, `{"seq":1}`), want: []Rule{SameEvents}},
+		"deferred, with slow disks":  {tell: deferred, after: around(30, "slow 0,1")},
+		"blind for nothing":          {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
+		"no recovery":                {after: func(r *record.Record) { r.Probes = []record.Probe{{At: r.Close(victim)}}; around(2, "down 0")(r) }, want: []Rule{Recovers}},
+		"events that differ":         {after: events(`{"seq":1,"type":"opened"}`, `{"seq":1,"type":"merged"}`), want: []Rule{SameEvents}},
+		"events with a gap":          {after: events(`{"seq":1},{"seq":3}`), want: []Rule{SameEvents}},
+		"events lost":                {after: events(`{"seq":1},{"seq":2}`, `{"seq":1}`), want: []Rule{SameEvents}},
 		"false alerts": {after: func(r *record.Record) {
 			for i := range r.Reports[:3*13] { // 13 windows of 250
 				r.Reports[i].Faulty = nil

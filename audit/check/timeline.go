@@ -161,10 +161,6 @@ func (t timeline) working(from, to record.Time) bool {
 
 func (t timeline) split(from, to record.Time) bool { return t.stood(record.Split, from, to) }
 
-func (t timeline) starved(from, to record.Time) bool {
-	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Name == record.Starved && f.Start <= to && f.End >= from })
-}
-
 // marooned reports whether, at some moment, most voters reached each other and no collector.
 func (t timeline) marooned(from, to record.Time) bool {
 	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool {

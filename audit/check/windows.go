@@ -183,7 +183,7 @@ func (c *checker) checkPublished(w *window) {
 		c.fail(TrueLabel, w.Number, "it is published, and its set was still to come at %v", set.absent)
 	case labelled.absent > due.Add(labelling) && c.timeline.healthy(closed, due.Add(labelling)):
 		c.fail(TrueLabel, w.Number, "it is published, and its record was still to come at %v", labelled.absent)
-	case w.seen > due && c.timeline.connected(closed, due) && !c.timeline.starved(closed, w.seen):
+	case w.seen > due && c.timeline.connected(closed, due):
 		c.fail(Readable, w.Number, "it is published, and with a majority connected nobody had read its set before %v", w.seen)
 	}
 }

@@ -101,9 +101,6 @@ func (f Fault) Victims() []int {
 // Stopping names the time that a clean stop takes. It is the start of another fault, and does not count as one.
 const Stopping = "stopping"
 
-// Starved names a time at which the machine was short of processor time, for the readers too. Nobody injected it.
-const Starved = "starved"
-
 // Disturbs reports whether the fault excuses anything of a window.
 func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged }
 
