@@ -18,4 +18,4 @@ and stopped taking lines once chance had put it behind its pace.
 **Cost.** A resolved storm that returns at slow polls pages once, but under a new number: `TestKnownIssueAResolvedWideOutageThatReturnsOnSlowPollsGetsANewNumber`.
 Its first window is the same as that of scattered faults, and the number goes out with the first page. Only a later page could keep it, and that is the worse fault.
 
-**Still open.** A second tester of the fixes showed that a revived storm also takes a port that dies in the next window. Left to try: test the spread of all its lines again, for as long as it is coming back.
+A second tester of the fixes showed that a revived storm also [took a port that died in the next window](bug-revived-storm-swallows-port.md).

@@ -21,6 +21,7 @@ type tracked struct {
 	isNew        bool
 	moved        bool // its scope has changed
 	mustPage     bool // it has taken lines that would page by themselves
+	uneven       bool // its lines that are failing again are not spread over it
 	joined, left []uint32
 	released     []uint32 // these left to be grouped again, and may have come back
 	events       []EventType

@@ -22,6 +22,7 @@ func (t *Tracker) place(kind Kind, released []uint32) {
 		}
 	}
 	if kind == Fault {
+		t.checkReturns(fresh)
 		fresh = t.revive(fresh)
 	}
 	if fresh = t.rejoin(kind, fresh); len(fresh) == 0 {

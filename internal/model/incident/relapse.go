@@ -18,7 +18,18 @@ func keepsPace(storm *tracked, lines int, windows int64) bool {
 
 // comingBack reports whether a storm has just relapsed, and is growing again.
 func (t *Tracker) comingBack(c *tracked) bool {
-	return c.storm() && c.State == Open && c.Relapsed != 0 && keepsPace(c, c.Lines, max(1, t.window-c.Since))
+	return c.storm() && c.State == Open && c.Relapsed != 0 && !c.uneven && keepsPace(c, c.Lines, max(1, t.window-c.Since))
+}
+
+// checkReturns tests the spread again in each window of a return that has paged nobody, until a quarter of the storm is back.
+// It may have been only some scattered faults, and what follows them a new outage.
+func (t *Tracker) checkReturns(fresh []*trace) {
+	for _, c := range t.cases {
+		if t.comingBack(c) && t.justFlapped(c) && !dominant(c.Lines, c.Peak) {
+			own := slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.hadAs(Fault, line.line) })
+			c.uneven = len(own) > 0 && !t.spreadOver(own, c)
+		}
+	}
 }
 
 // revive opens again each recovering storm that has new clear faults all over it. It returns the other lines.

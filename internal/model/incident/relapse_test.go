@@ -117,11 +117,21 @@ func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAPortThatDiesJustAfterScatteredFaultsCountsAsAStormsRelapse(t *testing.T) {
-	s := newSmallPortsOf(t, 20, 40)
-	s.play(150, seen{clear: span(0, 800)})
-	s.play(8, seen{})
-	scattered := seen{clear: every(31, 21, 25)}
-	s.play(1, scattered)
-	knownbug.Shows(t, !s.pagesFor(span(0, 20), 1, func() seen { return scattered }), "the incidents are %q", s.titles())
+func TestAPortThatDiesJustAfterScatteredFaultsIsNoStormsRelapse(t *testing.T) {
+	// The more of them there are, the longer they keep a storm's pace.
+	for _, test := range []struct {
+		scattered   []uint32
+		after, poll int
+	}{
+		{every(31, 21, 25), 1, 1}, {every(13, 21, 59), 3, 1}, {every(5, 21, 155), 7, 1}, {every(5, 21, 155), 1, 6},
+	} {
+		s := newSmallPortsOf(t, 20, 40)
+		s.play(150, seen{clear: span(0, 800)})
+		s.play(8, seen{})
+		scattered := seen{clear: test.scattered}
+		s.play(test.after, scattered)
+		if !s.pagesFor(span(0, 20), test.poll, func() seen { return scattered }) {
+			t.Errorf("%d windows after %d faults, polled every %d: %q", test.after, len(test.scattered), test.poll, s.titles())
+		}
+	}
 }
