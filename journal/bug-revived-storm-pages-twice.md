@@ -11,7 +11,7 @@ and stopped taking lines once chance had put it behind its pace.
 **Fix.** A resolved storm is no longer revived by so few. A recovering one is not revived once a newer incident has its place, and merges those that single lines opened meanwhile.
 
 **What failed on the way.** The first fix merged critical incidents too, and let the pace allow for chance. The tester of the fixes showed that each could swallow a page, so both are undone
-(`TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm`, `TestAPortThatDiesInARecoveringNodePages`). Three draws of the 240 still page again, and a port that keeps a small storm's pace is still taken for it. Both are known issues.
+(`TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm`, `TestAPortThatDiesInARecoveringNodePages`). Three draws of the 240 still page again, which is a known issue. A port that kept a small storm's pace [was taken for it](bug-slow-port-joins-recovering-node.md).
 
 **Tests.** `TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout`, and `TestASmallStormThatReturnsOnSlowPollsIsOneIncident`, of whose 240 draws 40 failed.
 

@@ -15,10 +15,10 @@
 | Polls 1 or 3 windows apart | 221 | 0 |
 | Polls 6 or 30 windows apart | 75 | 16 |
 
-No draw that had paged was missed.
+[A later fix](bug-slow-port-joins-recovering-node.md) brought the 16 down to 7. No draw that had paged was missed.
 
 **What failed on the way.** Testing only windows with 5 or 10 new lines, to spare small storms, missed more ports and saved no page.
 
-**Still open.** One or two lines a window cannot be told from a draw. The storm keeps those, and the rest of a small port can be too few to page: `TestKnownIssueAPortThatDiesOnSlowPollsCanPassForItsNodesRelapse`.
+**Still open.** One or two lines a window cannot be told from a draw. The storm keeps those, and the rest of a small port can be too few to page: `TestKnownIssueASmallPortThatDiesOnSlowPollsCanVanishInItsNodesRelapse`.
 
 **Cost.** A true return can fail the test by chance. On fresh seeds, 12 of 2,200 small storms came back as several incidents, where 10 did. A storm's lines are gone through in up to 11 more windows of a slow return. That was not timed.

@@ -134,7 +134,10 @@ func (t *Tracker) spreads(host *tracked, c *cluster) bool {
 // straggles reports whether a cluster is a lone line of a port or node that has
 // just failed. Lines that are polled seldom show a brief fault after their neighbours.
 func (t *Tracker) straggles(c *cluster, host *tracked) bool {
-	s := host.Scope.site()
+	s, line := host.Scope.site(), c.lines[0]
+	if t.mostlyOver(host) && t.clear(line) && host.hadAs(Fault, line.line) {
+		return false // It has failed anew, and may be the first of a port.
+	}
 	return host.State.Live() && c.site.tier == tierLine && (s.tier == tierPort || s.tier == tierNode) &&
 		t.window-host.Window < 2*young && notable(host.Peak, t.topology.size(s))
 }

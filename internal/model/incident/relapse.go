@@ -82,6 +82,10 @@ func (t *Tracker) spreadOver(lines []*trace, c *tracked) bool {
 		if sum*float64(len(had))/drawn-drawn > freedom+4*math.Sqrt(2*freedom)+drawn/10 {
 			return false
 		}
+		// The statistic is too lenient with a few lines that are all in one place.
+		if share := all[t.topology.from(level, lines[0].line)] / float64(len(had)); len(some) == 1 && math.Pow(share, drawn-1) < 0.02 {
+			return false
+		}
 	}
 	return true
 }

@@ -95,9 +95,33 @@ func TestAPortThatDiesInARecoveringNodePages(t *testing.T) {
 	}
 }
 
-// The first three lines of a dead port can pass for a draw from the whole node.
-func TestKnownIssueAPortThatDiesOnSlowPollsCanPassForItsNodesRelapse(t *testing.T) {
-	knownbug.Shows(t, !portDiesInARecoveringNode(t, 3, 6, 9, 12, 14, 16), "it is part of the node's incident, and pages nobody")
+func TestTheFirstThreeLinesOfADeadPortDoNotPassForItsNodesRelapse(t *testing.T) {
+	if !portDiesInARecoveringNode(t, 3, 6, 9, 12, 14, 16) {
+		t.Error("it is part of the node's incident, and pages nobody")
+	}
+}
+
+func TestAPortThatDiesOnSlowPollsPagesJustAfterItsNodesBriefOutage(t *testing.T) {
+	for _, lasted := range []int{10, 40} {
+		for _, poll := range []int{6, 15, 30} {
+			s := newSmallPortsOf(t, 12, 20)
+			s.play(lasted, seen{clear: span(0, 240)})
+			s.play(8, seen{})
+			s.failPolledAtRandom(nil, span(0, 12), poll, 1)
+			if holder := s.holder(0); holder.ID == 1 || !holder.Paging() {
+				t.Errorf("after %d windows, polled every %d: %q", lasted, poll, s.titles())
+			}
+		}
+	}
+}
+
+// One line a window looks like a draw from the whole node, and those that are left are too few to page.
+func TestKnownIssueASmallPortThatDiesOnSlowPollsCanVanishInItsNodesRelapse(t *testing.T) {
+	s, scattered := newSmallPortsOf(t, 12, 20), seen{clear: every(5, 13, 45)}
+	s.play(150, seen{clear: span(0, 240)})
+	s.play(8, seen{})
+	s.play(1, scattered)
+	knownbug.Shows(t, !s.pagesFor(span(0, 12), 30, func() seen { return scattered }), "the incidents are %q", s.titles())
 }
 
 func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
