@@ -16,4 +16,8 @@ It also paged at the end of an incident that had never paged (`TestAnIncidentTha
 **Still open.** If no leader saw the silence before the crash, nothing shows that one happened, and a page after the repair would be the worse guess. That is a known issue.
 
 **A second tester of the fixes** showed that a borrowed path did not know what the last one had seen. All paths to one URL now share that (`TestACrashIsNoticedThroughABorrowedPath`).
-A crash after the end can also bring the silence back without its receipt, and the alert then fires once more. That is a known issue, with no fix tried. Left to try: keep the receipts in the leader's memory too.
+A crash after the end can also bring the silence back without its receipt, and the alert then fires once more. That is a known issue.
+
+**Tried for that, and not kept.** The leader kept the receipts in its memory too. A real Alertmanager was then killed after it had taken the end, and before its next flush.
+It had lost the last page, and the pager never got "resolved". Without that memory, the one more "firing" brings it. The leader cannot see which side of the flush a crash fell on, and a page that stays open is the worse fault.
+Trusting the memory only after a whole flush would shorten the 15 minutes, but would not end them. That was not tried.

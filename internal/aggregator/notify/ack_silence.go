@@ -53,13 +53,10 @@ func (h ackSilence) awaitsReceipt() bool { return strings.HasPrefix(h.Comment, m
 func (h ackSilence) remade() bool { return strings.HasPrefix(h.Comment, remadeNote) }
 
 // lost reports whether Alertmanager has restarted without a silence that it had.
-func (r *receiver) lost(ctx context.Context, a alert, silences []ackSilence) bool {
-	seen, had := r.silenced.Load(a.Labels)
-	if !had || slices.ContainsFunc(silences, func(h ackSilence) bool { return h.names(a) }) {
-		return false
-	}
-	var now status
-	return r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &now) == nil && !now.Started.Before(seen.(time.Time))
+// Its start is compared only with its own earlier word, since its clock may be wrong.
+func (r *receiver) lost(a alert, silences []ackSilence, started time.Time) bool {
+	then, had := r.silenced.Load(a.Labels)
+	return had && !started.Equal(then.(time.Time)) && !slices.ContainsFunc(silences, func(h ackSilence) bool { return h.names(a) })
 }
 
 type matcher struct {
@@ -133,18 +130,19 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 	if err != nil {
 		return err
 	}
+	running, _ := r.readStatus(ctx) // Silences must not depend on it. An unknown start differs from every known one.
 	for _, a := range b.taken {
 		length := ackSilenceLength
 		if a.Labels.Name == outageName {
 			length = outageSilenceLength
 		}
 		note := madeNote
-		if r.lost(ctx, a, silences) {
+		if r.lost(a, silences, running.Started) {
 			note = remadeNote
 		}
 		silence := newAckSilence(a, note, b.now.Add(length))
 		if at := slices.IndexFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) }); at >= 0 {
-			if r.silenced.Store(a.Labels, b.now); silences[at].EndsAt.Sub(b.now) > length*2/3 {
+			if r.silenced.Store(a.Labels, running.Started); silences[at].EndsAt.Sub(b.now) > length*2/3 {
 				continue
 			}
 			silence.ID, silence.StartsAt, silence.Comment = silences[at].ID, silences[at].StartsAt, silences[at].Comment
@@ -155,7 +153,7 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 		if err := r.post(ctx, "silences", silence); err != nil {
 			return err
 		}
-		r.silenced.Store(a.Labels, b.now)
+		r.silenced.Store(a.Labels, running.Started)
 	}
 	return nil
 }

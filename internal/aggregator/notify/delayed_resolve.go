@@ -75,7 +75,7 @@ func unsettled(a alert, silences []ackSilence) []ackSilence {
 }
 
 // lastFlush returns when a page will have followed each of an alert's silences under which its last may
-// have been forgotten, or zero if none is owed. No such page went out before Alertmanager started.
+// have been forgotten, or zero if none is owed. No such page went out before Alertmanager started. All times are by its clock.
 func (r route) lastFlush(a shownAlert, silences []ackSilence, started, now time.Time) (over time.Time) {
 	for _, h := range silences {
 		lifted := now
@@ -106,24 +106,24 @@ func (r *receiver) delayResolves(ctx context.Context, ends []alert, shown []show
 	}
 	routing, err := r.status.routing()
 	r.note(ctx, "reading its intervals", err)
-	receivers := map[labels][]named{}
+	held := map[labels]shownAlert{}
 	for _, a := range shown {
-		receivers[a.Labels] = a.Receivers
+		held[a.Labels] = a
 	}
 	for i, end := range ends {
 		acks := unsettled(end, silences)
-		if r.lost(ctx, end, silences) { // It is made again only as a record, and lifted at once.
+		if r.lost(end, silences, r.status.Started) { // It is made again only as a record, and lifted at once.
 			acks = []ackSilence{newAckSilence(end, remadeNote, now.Add(slack))}
 			r.note(ctx, "recording a lost silence", r.post(ctx, "silences", acks[0]))
 		}
-		routes, firing := receivers[end.Labels]
+		last, firing := held[end.Labels]
 		if listed && !firing { // It would be shown still, had it not ended, unless Alertmanager has restarted.
 			acks = slices.DeleteFunc(acks, func(h ackSilence) bool {
 				return h.lifted() && (r.status.Started.Before(h.EndsAt) || !h.awaitsReceipt())
 			})
 		}
-		over := routing.lastFlush(shownAlert{alert: end, Receivers: routes}, acks, r.status.Started, now)
-		switch wait := over.Sub(now); {
+		itsNow := now.Add(-last.behind())
+		switch wait := routing.lastFlush(last, acks, r.status.Started, itsNow).Sub(itsNow); {
 		case len(acks) == 0 || end.Labels.Name == outageName:
 		case wait > 0:
 			ends[i].EndsAt, due = now.Add(lifetime), min(wait, cmp.Or(due, wait))

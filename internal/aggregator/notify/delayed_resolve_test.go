@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -183,6 +184,34 @@ func TestAnAcknowledgedAlertFiresOnceMoreIfAlertmanagerHasCrashed(t *testing.T) 
 				m.expect(t, nil, m.pages...)
 			})
 		})
+	}
+}
+
+// The silence is lifted as the incident resolves, and Alertmanager's next flush can be 5 minutes later.
+func TestACrashedAlertmanagerGetsItsLastFlushWhateverItsClockSays(t *testing.T) {
+	for _, behind := range []time.Duration{-30 * time.Second, 0, 30 * time.Second, 3 * time.Minute} {
+		for _, crashes := range []bool{false, true} {
+			t.Run(fmt.Sprint(behind, " behind, crashes ", crashes), func(t *testing.T) {
+				delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+					m.with(func() { m.behind = behind })
+					c.Play(30, port...)
+					c.Must(t, acknowledgement(1))
+					c.Play(3, port...)
+					m.restart()
+					var firing []string
+					if crashes {
+						m.crash()
+						firing = []string{critical}
+					}
+					c.Play(3, port...)
+					c.Play(18 + 30)
+					m.expectSilences(t)
+					m.expect(t, firing, critical, critical)
+					c.Play(12)
+					m.expect(t, nil, critical, critical)
+				})
+			})
+		}
 	}
 }
 

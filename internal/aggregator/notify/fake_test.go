@@ -27,7 +27,7 @@ type alert struct {
 	Receivers                   []struct{ Name string }
 }
 
-func (a alert) firing() bool { return a.EndsAt.After(time.Now()) }
+func (a alert) firing(now time.Time) bool { return a.EndsAt.After(now) }
 
 // name is an alert's identity, within one cluster.
 func (a alert) name() string {
@@ -59,7 +59,10 @@ type manager struct {
 	started     time.Time
 	config      string
 	delay       time.Duration // of each answer
+	behind      time.Duration // its clock's error; the times that it holds are by its own
 }
+
+func (m *manager) now() time.Time { return time.Now().Add(-m.behind) }
 
 // network is a transport to managers, by host name.
 type network map[string]*manager
@@ -102,7 +105,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 		if i := slices.IndexFunc(m.silences, func(old ackSilence) bool { return old.ID == h.ID }); i >= 0 {
 			m.silences[i].EndsAt = h.EndsAt
 		} else {
-			h.StartsAt = time.Now()
+			h.StartsAt = m.now()
 			m.silences = append(m.silences, h)
 		}
 	case call == "GET status" && m.noStatus:
@@ -111,7 +114,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 		err = json.NewEncoder(w).Encode(map[string]any{"uptime": m.started, "config": map[string]string{"original": m.config}})
 	default:
 		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
-			m.silences[i].EndsAt, m.silences[i].Status.State = time.Now(), "expired"
+			m.silences[i].EndsAt, m.silences[i].Status.State = m.now(), "expired"
 		}
 	}
 	if err != nil {
@@ -130,18 +133,18 @@ func (m *manager) take(body io.Reader) int {
 			return http.StatusBadRequest
 		}
 		old := m.alerts[a.name()]
-		if a.UpdatedAt = time.Now(); a.firing() && !old.firing() {
+		if a.UpdatedAt = m.now(); a.firing(m.now()) && !old.firing(m.now()) {
 			m.pages = append(m.pages, a.name())
 		}
-		if a.firing() && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
+		if a.firing(m.now()) && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
 			a.EndsAt = old.EndsAt
 		}
 		if a.Receivers = []struct{ Name string }{{a.Labels["severity"]}}; m.oneReceiver {
 			a.Receivers[0].Name = "all"
 		}
-		if m.alerts[a.name()] = a; !a.firing() {
+		if m.alerts[a.name()] = a; !a.firing(m.now()) {
 			m.ends = append(m.ends, a.name())
-			if !slices.ContainsFunc(m.silences, func(h ackSilence) bool { return h.EndsAt.After(time.Now()) }) {
+			if !slices.ContainsFunc(m.silences, func(h ackSilence) bool { return h.EndsAt.After(m.now()) }) {
 				m.heard = append(m.heard, a.name())
 			}
 		}
@@ -151,7 +154,7 @@ func (m *manager) take(body io.Reader) int {
 }
 
 func (m *manager) firing() []alert {
-	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing() })
+	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing(m.now()) })
 }
 
 // expectSilences checks the silences in force, each as its matchers' values.
@@ -162,7 +165,7 @@ func (m *manager) expectSilences(t *testing.T, want ...string) {
 	defer m.mu.Unlock()
 	var got []string
 	for _, h := range m.silences {
-		if h.Status.State == "expired" || !h.EndsAt.IsZero() && !h.EndsAt.After(time.Now()) {
+		if h.Status.State == "expired" || !h.EndsAt.IsZero() && !h.EndsAt.After(m.now()) {
 			continue
 		}
 		var values []string
@@ -189,7 +192,7 @@ func (m *manager) answer(status int) {
 
 // restart has it forget its alerts, and the ends that it had yet to notify.
 func (m *manager) restart() {
-	m.with(func() { m.alerts, m.ends, m.started = map[string]alert{}, nil, time.Now() })
+	m.with(func() { m.alerts, m.ends, m.started = map[string]alert{}, nil, m.now() })
 }
 
 func (m *manager) expectEnds(t *testing.T, want ...string) {

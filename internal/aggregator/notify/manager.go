@@ -43,8 +43,18 @@ func (t Target) String() string { return t.url.Redacted() }
 func NewTransport() *http.Transport {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: 4 * resend, TLSHandshakeTimeout: requestTimeout, Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(true)
-	transport.DialContext = (&net.Dialer{Timeout: requestTimeout}).DialContext
+	transport.DialContext = dial
 	return transport
+}
+
+// dial makes a connection that discards what is unsent when it is closed. Otherwise the kernel
+// would go on sending a request that was given up, and old alerts could arrive after their ends.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: requestTimeout}).DialContext(ctx, network, address)
+	if socket, is := conn.(*net.TCPConn); is {
+		_ = socket.SetLinger(0) // The alerts must go out even so.
+	}
+	return conn, err
 }
 
 // Request is a call to the API of the Alertmanager whose Target has the URL.
@@ -103,6 +113,11 @@ func (r refusal) Error() string {
 // list reads the alerts or silences that carry the cluster's label.
 func (m *manager) list(ctx context.Context, what string, into any) error {
 	return m.call(ctx, Request{Method: http.MethodGet, Path: what, Filter: "cluster=" + strconv.Quote(m.cluster)}, into)
+}
+
+func (m *manager) readStatus(ctx context.Context) (s status, err error) {
+	err = m.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &s)
+	return s, err
 }
 
 func (m *manager) post(ctx context.Context, what string, value any) error {

@@ -4,17 +4,22 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -64,6 +69,48 @@ func TestAPageGoesOutIfAnyAggregatorCanSendIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stalled are peers that hold the next request after stall is set, until resumed is closed.
+type stalled struct {
+	peers
+	stall   *atomic.Bool
+	resumed chan struct{}
+}
+
+func (s stalled) Relay(ctx context.Context, id uint64, request notify.Request) (notify.Response, error) {
+	if !s.stall.CompareAndSwap(true, false) {
+		return s.peers.Relay(ctx, id, request)
+	}
+	go func() {
+		<-s.resumed
+		_, _ = s.peers.Relay(context.WithoutCancel(ctx), id, request) // Nobody waits for the answer.
+	}()
+	<-ctx.Done()
+	return notify.Response{}, ctx.Err()
+}
+
+func TestKnownIssueAlertsThatAStalledPeerRelaysLatePageAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		leader, _ := newNotifier(t, c)
+		peer, managers := newNotifier(t, c, "a")
+		path := stalled{peers{2: peer}, new(atomic.Bool), make(chan struct{})}
+		leader.Peers = path
+		c.Lead()
+		c.Go(leader.Lead)
+		c.Play(3, port...)
+		synctest.Wait()
+		path.stall.Store(true)
+		c.Play(25)
+		m := managers["a"]
+		m.expect(t, nil, critical)
+		close(path.resumed)
+		synctest.Wait()
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 1, "it has paged %q", m.pages) })
+		c.Play(2)
+		m.expect(t, nil, m.pages...)
+	})
 }
 
 type transport func(*http.Request) *http.Response
@@ -121,6 +168,24 @@ func TestAConnectionThatHasDiedIsNotUsedAgain(t *testing.T) {
 	}
 	if response, err := n.Relay(t.Context(), request); err != nil || response.Status != http.StatusOK {
 		t.Fatalf("%+v, %v", response, err)
+	}
+}
+
+// A plain close would leave what is unsent with the kernel, to arrive whenever the path is back.
+func TestARequestThatIsGivenUpIsResetAndNotSentOn(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	n := &notify.Notifier{Targets: make([]notify.Target, 1), Transport: notify.NewTransport()}
+	must.Do(n.Targets[0].UnmarshalText([]byte("http://" + listener.Addr().String())))
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go n.Relay(ctx, notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts"}) //nolint:errcheck // It is given up.
+	conn := must.Get(listener.Accept())
+	defer conn.Close()
+	must.Get(conn.Read(make([]byte, 1)))
+	giveUp()
+	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with the error %v", err)
 	}
 }
 

@@ -43,7 +43,7 @@ type receiver struct {
 	told       map[labels]bool    // the ends that it has taken since it started
 	caughtUp   bool               // it has taken every bulletin since it was last told of old ends
 	silencing  chan struct{}      // is closed once the last making of silences is over
-	silenced   *sync.Map          // by labels: when it last had an alert's silence, until it is told of the end
+	silenced   *sync.Map          // by labels: its start when it last had an alert's silence, until it is told of the end
 	jobs       sync.WaitGroup
 	due        time.Duration // from its last bulletin until an end or a silence is due, or 0
 	cannotLift bool          // it refuses to lift silences, so no page could follow one

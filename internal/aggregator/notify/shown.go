@@ -3,7 +3,6 @@ package notify
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 )
@@ -24,6 +23,9 @@ type named struct {
 func (a shownAlert) fromWatchdog() bool {
 	return a.Labels.Name == outageName && a.EndsAt.Sub(a.UpdatedAt) < 10*outageLifetime
 }
+
+// behind returns how far Alertmanager's clock was behind the cluster's when it took the alert, or 0.
+func (a shownAlert) behind() time.Duration { return max(0, a.EndsAt.Sub(a.UpdatedAt)-lifetime) }
 
 // shown returns the alerts that a leader sent and that still fire, and whether a watchdog's does.
 func (r *receiver) shown(ctx context.Context) (alerts []shownAlert, watchdog bool, err error) {
@@ -83,8 +85,7 @@ func (r *receiver) remember(b bulletin, shown []shownAlert) {
 
 // askStatus finds out whether Alertmanager has restarted, and so may have lost ends that it had yet to notify.
 func (r *receiver) askStatus(ctx context.Context) {
-	var now status
-	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &now)
+	now, err := r.readStatus(ctx)
 	if r.note(ctx, readingStatus, err); err != nil {
 		return
 	}
