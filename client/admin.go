@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -113,6 +114,17 @@ type ChangeProgress struct {
 	Holding Names `json:"holding"`
 }
 
+// StagedChange says why an epoch was staged, whether or not it took effect. Only a restore can give its number to another.
+type StagedChange struct {
+	Epoch uint64 `json:"epoch"`
+	What  string `json:"what,omitempty"`
+	By    string `json:"by,omitempty"`
+	// ReadyWindow is the first after its warm-up.
+	ReadyWindow int64 `json:"ready_window,omitempty"`
+	// Unfinished says that more steps must follow it.
+	Unfinished bool `json:"unfinished,omitempty"`
+}
+
 // Committee is one committee of the current epoch. Only operators may see it.
 type Committee struct {
 	Index   int      `json:"committee"`
@@ -170,6 +182,11 @@ func (c *Client) Change(ctx context.Context, change ChangeRequest) (ChangePlan, 
 // Progress says how far the changes under way have come.
 func (c *Client) Progress(ctx context.Context) (ChangeProgress, error) {
 	return decode[ChangeProgress](c.read(ctx, "/v1/changes", adminPatience))
+}
+
+// StagedChange returns the change that was staged as an epoch. It fails with ErrNotFound if there is none, or if it has expired.
+func (c *Client) StagedChange(ctx context.Context, epoch uint64) (StagedChange, error) {
+	return decode[StagedChange](c.read(ctx, fmt.Sprint("/v1/changes/", epoch), adminPatience))
 }
 
 // Committees yields the committees that have lines.

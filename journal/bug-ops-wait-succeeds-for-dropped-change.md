@@ -15,4 +15,4 @@
 **Cost.** `apply --wait` sends its files once more.
 
 **The tester of the fixes** showed a regression: the wait failed if a later change only added lines. Such lines now count only if its own change retired some (`TestAWaitSucceedsThoughALaterChangeAddedLines`).
-It still misses a cancel that another change follows, unless it was given a file. That is a known issue. `quorvet changes --wait` waits for no change in particular, and succeeds after a cancel.
+A cancel that another change follows was [mended later](bug-ops-wait-misses-epochs.md). `quorvet changes --wait` waits for no change in particular, and succeeds after a cancel.

@@ -18,7 +18,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // changeFlags are shared by the commands that stage an epoch. Embed them last.
@@ -71,31 +70,6 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 	return awaitOwnChange(ctx, cluster, request, plan)
 }
 
-// awaitOwnChange waits for the change that was staged as an epoch, and fails if something else ended it.
-func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, plan client.ChangePlan) error {
-	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) error {
-		switch latest := max(p.Epoch, p.Staged); {
-		case latest < plan.Epoch:
-			return errors.New("the change is gone, since the cluster was restored from an earlier backup")
-		case p.What == "cancel" && !request.Cancel && !request.Force:
-			return fmt.Errorf("%s cancelled whatever had not taken effect", p.By)
-		}
-		return nil
-	})
-	if err != nil || request.Lines == nil && request.Collectors == nil {
-		return err
-	}
-	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: request.Lines, Collectors: request.Collectors, DryRun: true})
-	if err != nil {
-		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
-	}
-	retired := min(left.LinesRetired.Count, plan.LinesRetired.Count) // If it retired none, those are a later change's new lines.
-	if request.Lines != nil && left.LinesAdded.Count+retired+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
-		return errors.New("a later change has taken its place: --dry-run shows what differs")
-	}
-	return nil
-}
-
 // enrol makes the folders of a change's new collectors before it sends the change.
 // If the answer were lost, a repeat would find them enrolled, and could not tell them from the old.
 func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, request client.ChangeRequest) (client.ChangePlan, error) {
@@ -119,31 +93,6 @@ func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, r
 		return plan, fmt.Errorf("the change is staged, but a folder was not made (`quorvet admin renew --collector NAME` makes it): %w", err)
 	}
 	return plan, nil
-}
-
-// awaitChanges tells standard error whenever the progress reads differently. It ends early if check fails.
-func awaitChanges(ctx context.Context, cluster *client.Client, check func(client.ChangeProgress) error) error {
-	for shown := ""; ; {
-		began := time.Now()
-		progress, err := cluster.Progress(ctx)
-		if err != nil && !errors.Is(err, client.ErrUnavailable) {
-			return err
-		}
-		var text bytes.Buffer
-		if display.ChangeProgress(&text, progress); err == nil && text.String() != shown {
-			shown = text.String()
-			fmt.Fprint(os.Stderr, "\n", shown)
-		}
-		if err == nil {
-			if err := check(progress); err != nil || progress.Done {
-				return err
-			}
-		}
-		// On a large fleet an answer is costly, so ask less often.
-		if err := clock.Sleep(ctx, max(time.Second, 20*time.Since(began))); err != nil {
-			return errors.New("stopped waiting; the change goes on")
-		}
-	}
 }
 
 type applyCommand struct {
@@ -217,7 +166,7 @@ func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err == nil && c.Wait {
-		err = awaitChanges(ctx, cluster, func(client.ChangeProgress) error { return nil })
+		err = awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) { return p.Done, nil })
 	}
 	if err != nil {
 		return err

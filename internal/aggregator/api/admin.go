@@ -36,6 +36,7 @@ func (s *server) adminRoutes() []route {
 	return []route{
 		{post, changesPath, operators, fresh, s.change},
 		{get, changesPath, operators, fresh, s.progress},
+		{get, changesPath + "/{epoch}", operators, fresh, s.stagedChange},
 		{get, "/v1/committees", operators, fresh, s.committees},
 		{post, "/v1/revocations", operators, fresh, s.revoke},
 		{post, "/v1/aggregators", operators, fresh, s.changeMembers},
@@ -71,6 +72,21 @@ func (s *server) change(c *call) (any, error) {
 }
 
 func (s *server) progress(c *call) (any, error) { return s.Admin.Progress(c.Context()) }
+
+func (s *server) stagedChange(c *call) (any, error) {
+	number := c.pathNumber("epoch")
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	epoch, err := s.Store.Epoch(uint64(number))
+	if errors.Is(err, state.ErrNoEpoch) {
+		return nil, refuse(http.StatusNotFound, "%v: it has not been staged, or has expired", err)
+	} else if err != nil {
+		return nil, err
+	}
+	change := epoch.Change
+	return client.StagedChange{Epoch: epoch.Number, What: change.What, By: change.By, ReadyWindow: change.Ready, Unfinished: change.Unfinished}, nil
+}
 
 func (s *server) committees(c *call) (any, error) {
 	head := s.Store.Head()

@@ -487,6 +487,17 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangePlan'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/changes/{epoch}:
+    get:
+      operationId: stagedChange
+      tags: [operator]
+      summary: Why an epoch was staged, whether or not it took effect.
+      parameters: [{name: epoch, in: path, required: true, schema: {type: integer, format: int64}}]
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/StagedChange'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/committees:
     get:
       operationId: committees
@@ -1182,6 +1193,15 @@ components:
         stale_seats: {type: integer, format: int64}
         lines_to_move: {$ref: '#/components/schemas/Names'}
         holding: {$ref: '#/components/schemas/Names'}
+    StagedChange:
+      type: object
+      required: [epoch]
+      properties:
+        epoch: {type: integer, format: int64}
+        what: {type: string}
+        by: {type: string}
+        ready_window: {type: integer, format: int64, description: "The first window after its warm-up."}
+        unfinished: {type: boolean, description: "More steps must follow it."}
     Committees:
       type: object
       required: [items]

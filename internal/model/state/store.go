@@ -40,6 +40,9 @@ var (
 	ErrLost      = errors.New("the window was lost in a restore")
 )
 
+// ErrNoEpoch says that an epoch has not been staged, or has expired.
+var ErrNoEpoch = errors.New("there is no epoch")
+
 // Store is the state machine, and the way to read it. Its reading methods are
 // safe for concurrent use.
 type Store struct {
@@ -197,7 +200,7 @@ func readEpoch(r raftlog.Reader, number uint64) (*placement.Epoch, error) {
 		return nil, err
 	}
 	if encoded == nil {
-		return nil, fmt.Errorf("there is no epoch %d", number)
+		return nil, fmt.Errorf("%w %d", ErrNoEpoch, number)
 	}
 	return placement.UnmarshalEpoch(encoded)
 }

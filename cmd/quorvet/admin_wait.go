@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// awaitOwnChange waits for the change that was staged as an epoch, and fails if something else ended it.
+func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, plan client.ChangePlan) error {
+	trail := changeTrail{cluster: cluster, own: plan.Epoch, cancellable: !request.Cancel && !request.Force}
+	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) {
+		done, err := trail.follow(ctx, p)
+		if done && !p.Done {
+			fmt.Fprintln(os.Stderr, "This change has taken effect. A later one is under way.")
+		}
+		return done, err
+	})
+	if err != nil || request.Lines == nil && request.Collectors == nil {
+		return err
+	}
+	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: request.Lines, Collectors: request.Collectors, DryRun: true})
+	if err != nil {
+		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
+	}
+	retired := min(left.LinesRetired.Count, plan.LinesRetired.Count) // If it retired none, those are a later change's new lines.
+	if request.Lines != nil && left.LinesAdded.Count+retired+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
+		return errors.New("a later change has taken its place: --dry-run shows what differs")
+	}
+	return nil
+}
+
+// changeTrail reads every epoch from a change's own onwards, since any number may be staged between two questions.
+type changeTrail struct {
+	cluster     *client.Client
+	own         uint64
+	cancellable bool
+	// seen are the epochs that were read, from own.
+	seen []client.StagedChange
+}
+
+var errChangeGone = errors.New("the change is gone, since the cluster was restored from an earlier backup")
+
+// follow reads on, and says whether the change has taken effect. It fails if the change was dropped, and may be called again after client.ErrUnavailable.
+func (t *changeTrail) follow(ctx context.Context, progress client.ChangeProgress) (done bool, _ error) {
+	latest := max(progress.Epoch, progress.Staged)
+	if latest < t.own {
+		return false, errChangeGone
+	}
+	if err := t.rewind(ctx, latest); err != nil {
+		return false, err
+	}
+	finished := func(c client.StagedChange) bool { return c.Epoch == progress.Epoch && !c.Unfinished }
+	for epoch := t.own + uint64(len(t.seen)); !slices.ContainsFunc(t.seen, finished); epoch++ {
+		if epoch > latest {
+			return false, nil
+		}
+		change, err := t.read(ctx, epoch)
+		if err != nil {
+			return false, err
+		}
+		if change.What == "cancel" && t.cancellable {
+			return false, fmt.Errorf("%s cancelled whatever had not taken effect", change.By)
+		}
+		t.seen = append(t.seen, change)
+	}
+	return true, nil
+}
+
+// rewind forgets the epochs that a restore has undone. Other changes may have their numbers by now.
+func (t *changeTrail) rewind(ctx context.Context, latest uint64) error {
+	for ; len(t.seen) > 0; t.seen = t.seen[:len(t.seen)-1] {
+		last := t.seen[len(t.seen)-1]
+		if last.Epoch > latest {
+			continue
+		}
+		if now, err := t.read(ctx, last.Epoch); err != nil || now == last {
+			return err
+		}
+		if last.Epoch == t.own {
+			return errChangeGone
+		}
+	}
+	return nil
+}
+
+func (t *changeTrail) read(ctx context.Context, epoch uint64) (client.StagedChange, error) {
+	change, err := t.cluster.StagedChange(ctx, epoch)
+	if err != nil {
+		err = fmt.Errorf("the change could not be checked: %w", err)
+	}
+	return change, err
+}
+
+// awaitChanges tells standard error whenever the progress reads differently. It ends once check fails, or says that it is done.
+func awaitChanges(ctx context.Context, cluster *client.Client, check func(client.ChangeProgress) (bool, error)) error {
+	for shown := ""; ; {
+		began := time.Now()
+		progress, err := cluster.Progress(ctx)
+		pause := max(time.Second, 20*time.Since(began)) // On a large fleet an answer is costly, so ask less often.
+		if err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		var text bytes.Buffer
+		if display.ChangeProgress(&text, progress); err == nil && text.String() != shown {
+			shown = text.String()
+			fmt.Fprint(os.Stderr, "\n", shown)
+		}
+		if err == nil {
+			if done, err := check(progress); done || err != nil && !errors.Is(err, client.ErrUnavailable) {
+				return err
+			}
+		}
+		if err := clock.Sleep(ctx, pause); err != nil {
+			return errors.New("stopped waiting; the change goes on")
+		}
+	}
+}

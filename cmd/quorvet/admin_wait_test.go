@@ -1,0 +1,126 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// answering stages every change as epoch 5, and then gives one progress, and one answer to dry runs.
+// Its epochs are those given, and the one that the progress tells of.
+func answering(t *testing.T, progress client.ChangeProgress, left client.ChangePlan, between ...client.StagedChange) terminal {
+	c := terminal{apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(api http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var request client.ChangeRequest
+			switch {
+			case r.URL.Path != "/v1/changes":
+				api.ServeHTTP(w, r)
+			case r.Method == http.MethodGet:
+				must.Do(json.NewEncoder(w).Encode(progress))
+			case json.NewDecoder(r.Body).Decode(&request) == nil && request.DryRun:
+				must.Do(json.NewEncoder(w).Encode(left))
+			default:
+				must.Do(json.NewEncoder(w).Encode(client.ChangePlan{Epoch: 5, Steps: 1}))
+			}
+		})
+	}}), t}
+	latest := client.StagedChange{Epoch: max(progress.Epoch, progress.Staged), What: progress.What, By: progress.By}
+	stage(c.Cluster, slices.Concat([]client.StagedChange{{Epoch: min(5, latest.Epoch-1)}}, between, []client.StagedChange{latest})...)
+	return c
+}
+
+// stage commits epochs that change nothing.
+func stage(c *apitest.Cluster, changes ...client.StagedChange) {
+	for _, change := range changes {
+		epoch := placement.Cancel(c.Head().Current.Epoch, nil)
+		epoch.Number, epoch.Change = change.Epoch, placement.Change{What: change.What, By: change.By, Ready: change.ReadyWindow, Unfinished: change.Unfinished}
+		c.Commit(&state.Stage{Epoch: must.Get(epoch.MarshalBinary()), After: 1})
+	}
+}
+
+func TestAWaitSucceedsThoughALaterChangeAddedLines(t *testing.T) {
+	list := filepath.Join(t.TempDir(), "lines.csv")
+	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
+	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesRetired: client.Names{Count: 1}})
+	c.expect("apply "+c.Dir+" --wait --lines "+list, "", "Staged as epoch 5")
+}
+
+// The change was cancelled, and some lines were added, between two of its questions.
+func TestAWaitSeesACancelThatAnotherChangeFollows(t *testing.T) {
+	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "lines"}, client.ChangePlan{Epoch: 8, Steps: 1},
+		client.StagedChange{Epoch: 6, What: "cancel", By: "ana"})
+	cluster := c.Client(identity.Operator)
+	err := awaitOwnChange(t.Context(), cluster, client.ChangeRequest{PerLine: 9}, client.ChangePlan{Epoch: 5})
+	if err == nil || !strings.Contains(err.Error(), "ana cancelled") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWaitFailsIfItsChangeWasDropped(t *testing.T) {
+	list := filepath.Join(t.TempDir(), "lines.csv")
+	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
+	for want, end := range map[string]struct {
+		progress client.ChangeProgress
+		toAdd    int
+	}{
+		"Staged as epoch 5":         {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 0},
+		"error: ana cancelled":      {client.ChangeProgress{Epoch: 4, Staged: 6, What: "cancel", By: "ana"}, 0},
+		"error: the change is gone": {client.ChangeProgress{Epoch: 4, Done: true}, 0},
+		"error: a later change":     {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 1},
+	} {
+		c := answering(t, end.progress, client.ChangePlan{LinesAdded: client.Names{Count: end.toAdd}})
+		c.expect("apply "+c.Dir+" --wait --lines "+list, "", want)
+	}
+}
+
+func TestACancelFailsAWaitOnlyIfItsChangeHadStepsLeft(t *testing.T) {
+	for _, unfinished := range []bool{false, true} {
+		c := apitest.New(t, apitest.Options{Replicas: 1})
+		stage(c, client.StagedChange{Epoch: 2, What: "collectors", Unfinished: unfinished},
+			client.StagedChange{Epoch: 3, What: "lines"}, client.StagedChange{Epoch: 4, What: "cancel"})
+		trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+		if done, err := trail.follow(t.Context(), client.ChangeProgress{Epoch: 2, Staged: 4, What: "cancel"}); done == unfinished || (err != nil) != unfinished {
+			t.Errorf("with steps left %v, got %v, %v", unfinished, done, err)
+		}
+	}
+}
+
+func TestAWaitTellsItsEpochsFromThoseOfARestoredCluster(t *testing.T) {
+	own, step := client.StagedChange{Epoch: 2, What: "rotation", ReadyWindow: 40}, client.StagedChange{Epoch: 3, What: "rotation", ReadyWindow: 90}
+	holding := func(epochs ...client.StagedChange) *client.Client {
+		c := apitest.New(t, apitest.Options{Replicas: 1})
+		stage(c, epochs...)
+		return c.Client(identity.Operator)
+	}
+	for name, restored := range map[string]struct {
+		epochs []client.StagedChange
+		want   string
+	}{
+		"nothing was undone":     {[]client.StagedChange{own, step}, "<nil>"},
+		"a step was undone":      {[]client.StagedChange{own}, "<nil>"},
+		"a step was taken again": {[]client.StagedChange{own, {Epoch: 3, What: "rotation", ReadyWindow: 200}}, "<nil>"},
+		"it was then cancelled":  {[]client.StagedChange{own, {Epoch: 3, What: "cancel", By: "ana"}, {Epoch: 4, What: "lines"}}, "ana cancelled"},
+		"another has its number": {[]client.StagedChange{{Epoch: 2, What: "lines", ReadyWindow: 200}}, "the change is gone"},
+		"an epoch is not kept":   {[]client.StagedChange{{Epoch: 4, What: "lines"}}, "could not be checked: there is no epoch 3"},
+	} {
+		trail := changeTrail{cluster: holding(own, step), own: own.Epoch, cancellable: true}
+		must.Get(trail.follow(t.Context(), client.ChangeProgress{Epoch: 1, Staged: step.Epoch}))
+		trail.cluster = holding(restored.epochs...)
+		progress := client.ChangeProgress{Epoch: 1, Staged: restored.epochs[len(restored.epochs)-1].Epoch}
+		if done, err := trail.follow(t.Context(), progress); done || !strings.Contains(fmt.Sprint(err), restored.want) {
+			t.Errorf("%s: got %v, %v", name, done, err)
+		}
+	}
+}
