@@ -12,4 +12,4 @@
 
 **Cost.** That one removal takes 30 s longer. If the operator keeps no collector's folder, only the old rule applies.
 
-**Still open.** The tester of the fixes showed that `renew` rewrites the operator's copy of `cluster.json`, so that the removal sees nothing to do. That is a known issue. Left to try: have `renew` leave the file alone.
+The tester of the fixes showed that [a renewal hid this](bug-ops-renewal-hides-stranded-collector.md).

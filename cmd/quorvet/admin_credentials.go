@@ -102,7 +102,11 @@ func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	for _, member := range members {
 		err = errors.Join(err, home.WriteAggregator(member))
 	}
-	if err := errors.Join(err, home.WriteCollectors(c.Collector)); err != nil {
+	redirected, collectorsErr := home.RenewCollectors(c.Collector)
+	if redirected > 0 {
+		fmt.Printf("The folders of %d collectors named no present aggregator. Copy their new cluster.json to their machines too.\n", redirected)
+	}
+	if err := errors.Join(err, collectorsErr); err != nil {
 		return err
 	}
 	fmt.Printf("Renewed %d certificates, for %s. Copy key.pem and cert.pem to each node.\n",

@@ -110,7 +110,7 @@ func (o *Operator) Distrust(index int) error {
 			return err
 		}
 		o.authority.Cert = identity.WithRemoved(ca, index)
-		listed := file{identity.CAFile, o.authority.Cert, public}
+		listed := o.caFile()
 		err = replaceFile(o.Dir, listed)
 		for _, member := range o.Aggregators {
 			dir := AggregatorDir(o.Dir, member.Index)
@@ -166,9 +166,25 @@ func (o *Operator) replaceCluster(dir string) error {
 func (o *Operator) StrandedCollectors(members []Member) []string {
 	names, _ := o.CollectorNames() // They may all have been moved away.
 	return slices.DeleteFunc(names, func(name string) bool {
-		own, err := LoadCluster(CollectorDir(o.Dir, name))
-		return err != nil || slices.ContainsFunc(members, func(m Member) bool { return slices.Contains(own.Addresses(), m.Address) })
+		own, sound := o.collectorsCluster(name)
+		return !sound || own.namesAny(members)
 	})
+}
+
+// RenewCollectors is WriteCollectors that leaves no folder stranded. It returns how many got a new cluster.json.
+func (o *Operator) RenewCollectors(names []string) (int, error) {
+	lost := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		own, sound := o.collectorsCluster(name)
+		return sound && own.namesAny(o.Aggregators)
+	})
+	if err := o.WriteCollectors(names); err != nil {
+		return 0, err
+	}
+	return len(lost), o.Redirect(lost, o.Aggregators)
+}
+
+func (c Cluster) namesAny(members []Member) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return slices.Contains(c.Addresses(), m.Address) })
 }
 
 // Redirect writes the given aggregators into collectors' folders.

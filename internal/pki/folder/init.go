@@ -164,7 +164,13 @@ func (o *Operator) found(epoch *placement.Epoch) error {
 	for i, collector := range epoch.Collectors {
 		names[i] = collector.Name
 	}
-	if err := o.writeCollectors(names, o.firstOwners(epoch)); err != nil {
+	first := o.firstOwners(epoch)
+	err = o.writeCollectors(names, func(name string) []file {
+		own := *o
+		own.First = first[name]
+		return own.publicFiles()
+	})
+	if err != nil {
 		return err
 	}
 	var tokens []file

@@ -105,13 +105,15 @@ func replaceFiles(dir string, files ...file) error {
 	return durable.SyncDir(filepath.Dir(dir))
 }
 
+func (o *Operator) caFile() file { return file{identity.CAFile, o.authority.Cert, public} }
+
 func (o *Operator) publicFiles() []file {
-	return []file{{identity.CAFile, o.authority.Cert, public}, {clusterFile, o.encode(), public}}
+	return []file{o.caFile(), {clusterFile, o.encode(), public}}
 }
 
 // writeNode gives a node a new key and certificate. The certificate is written
 // after its key, since a running node reloads when the certificate changes.
-func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, extra ...file) error {
+func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, files ...file) error {
 	pair, err := o.authority.Issue(id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
 	if err != nil {
 		return err
@@ -121,13 +123,27 @@ func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, e
 	if id.Role == identity.Collector {
 		write = writeFiles // There are thousands, and a renewal makes any of them again.
 	}
-	return write(dir, slices.Concat(o.publicFiles(), extra, credentials)...)
+	return write(dir, slices.Concat(files, credentials)...)
 }
 
-// WriteCollectors makes or renews the folders of the named collectors.
-func (o *Operator) WriteCollectors(names []string) error { return o.writeCollectors(names, nil) }
+// WriteCollectors makes or renews the folders of the named collectors. It keeps a
+// cluster.json that is sound, since that is the only record of the addresses that the collector's machine has.
+func (o *Operator) WriteCollectors(names []string) error {
+	return o.writeCollectors(names, func(name string) []file {
+		if _, sound := o.collectorsCluster(name); sound {
+			return []file{o.caFile()}
+		}
+		return o.publicFiles()
+	})
+}
 
-// PrepareCollectors is WriteCollectors for a change that may yet be refused. Even after an error, undo removes the folders that are new.
+// collectorsCluster reads a collector's cluster.json, and says whether it is whole and of this cluster.
+func (o *Operator) collectorsCluster(name string) (Cluster, bool) {
+	own, err := LoadCluster(CollectorDir(o.Dir, name))
+	return own, err == nil && own.ID == o.ID
+}
+
+// PrepareCollectors makes whole folders for a change that may yet be refused. Even after an error, undo removes the folders that are new.
 func (o *Operator) PrepareCollectors(names []string) (undo func() error, err error) {
 	made := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		_, err := os.Lstat(CollectorDir(o.Dir, name))
@@ -138,18 +154,16 @@ func (o *Operator) PrepareCollectors(names []string) (undo func() error, err err
 			err = errors.Join(err, os.RemoveAll(CollectorDir(o.Dir, name)))
 		}
 		return err
-	}, o.WriteCollectors(names)
+	}, o.writeCollectors(names, func(string) []file { return o.publicFiles() })
 }
 
-// writeCollectors also takes each one's Cluster.First, by name.
-func (o *Operator) writeCollectors(names []string, first map[string]string) error {
+// writeCollectors gives each one credentials, and the files for its name.
+func (o *Operator) writeCollectors(names []string, files func(name string) []file) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range names {
 		group.Go(func() error {
-			own := *o
-			own.First = first[name]
-			return own.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil)
+			return o.writeNode(CollectorDir(o.Dir, name), identity.Identity{Role: identity.Collector, Name: name}, nil, files(name)...)
 		})
 	}
 	return group.Wait()
@@ -170,5 +184,5 @@ func (o *Operator) writeAggregator(member Member, extra ...file) error {
 		hosts = append(hosts, host)
 	}
 	id := identity.Identity{Role: identity.Aggregator, Name: strconv.Itoa(member.Index)}
-	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, append(extra, aggregatorsKeyFile(o.Tokens.current()))...)
+	return o.writeNode(AggregatorDir(o.Dir, member.Index), id, hosts, slices.Concat(o.publicFiles(), extra, []file{aggregatorsKeyFile(o.Tokens.current())})...)
 }
