@@ -7,3 +7,4 @@
 - **A trial restore beside a live cluster, from a copied folder with `members.json`.** With one and with three voters at other addresses, the live cluster kept its leader and served throughout. A restart of a live voter meanwhile was not tried.
 - **`audit simulate` has no baselines (W39).** That is a limit of one tool, which its page states. The property tests of `handover` run real collectors in the same simulated clusters, through gaps, restarts and moves. Each of the five bugs that it could not see has its own test.
 - **The record check's needlessly blind lines (K48).** A run of 238 windows with seven aggregators had 19 such windows, each with one to five lines, and never a whole committee. Those that we traced were lines that had alerted before their real collectors knew them, or had just been repaired. Those collectors abstain on purpose, and two liars of five did the rest.
+- **A restore from a folder with a stale `cluster.json`.** We tried backups from before and after a growth, two replacements and a move, with only that file stale and with the whole folder as `init` made it. In 7 of the 12 runs it served with the right voters. It waited, and named whom for, if it had missed the move, or if nothing in it knew of the replacements.

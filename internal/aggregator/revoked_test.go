@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -244,6 +246,26 @@ func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
 		if members := must.Get(c.Operator(2).Status(t.Context())).Aggregators; len(members) != 3 {
 			t.Errorf("the members are %+v", members)
 		}
+	})
+}
+
+// The files would be the same if 4fb5333 had removed it a second time, after the backup.
+func TestKnownIssueARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		entry := fmt.Appendf(nil, `{"aggregator/0": {"at_ms": %d}}`, time.Now().UnixMilli())
+		restoreBefore(t, c, false, func() { time.Sleep(time.Minute) })
+		start(c.Aggregators)
+		c.Await("the cluster to be whole", c.Whole)
+		restoreBefore(t, c, false, func() {
+			for index, a := range c.Aggregators {
+				a.Stop()
+				must.Do(os.WriteFile(revokedPath(c, index), entry, 0o600))
+			}
+		})
+		start(c.Aggregators)
+		time.Sleep(20 * time.Second)
+		members := must.Get(c.Operator(1).Status(t.Context())).Aggregators
+		knownbug.Shows(t, len(members) < 3, "%d of the backup's 3 voters are left", len(members))
 	})
 }
 
