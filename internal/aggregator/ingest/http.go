@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -31,11 +32,13 @@ const (
 	reportedLineCost = 2 * time.Nanosecond
 	// namedLineCost is for each line whose name is looked at.
 	namedLineCost = 150 * time.Nanosecond
+	// assignedLineCost is for each line of an assignment in JSON. Finding its name and copying it each miss the cache.
+	assignedLineCost = 500 * time.Nanosecond
 )
 
 // compute does some of a request's work, once the processor has time for it.
-func compute(r *http.Request, price time.Duration, work func()) *wire.Refusal {
-	return tooBusy(listener.Compute(r.Context(), price, work))
+func (in *Server) compute(r *http.Request, price time.Duration, work func()) *wire.Refusal {
+	return tooBusy(in.budget(r.Context(), price, work))
 }
 
 func tooBusy(err error) *wire.Refusal {
@@ -93,11 +96,18 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly && !noRoom {
 			w.Header().Set("Connection", "close")
 		}
-		reply(w, refusal.Code, map[string]string{"error": refusal.Reason})
+		reply(w, refusal.Code, encode(map[string]string{"error": refusal.Reason}))
 	}
 }
 
-func reply(w http.ResponseWriter, code int, body any) {
+// encode returns an answer's body. One that grows with the caller's lines must be encoded within compute.
+func encode(answer any) []byte {
+	var body bytes.Buffer
+	_ = json.NewEncoder(&body).Encode(answer) // Every answer is plain data.
+	return body.Bytes()
+}
+
+func reply(w http.ResponseWriter, code int, body []byte) {
 	timeout := bodyTimeout
 	if code >= http.StatusBadRequest {
 		timeout = refusalTimeout
@@ -105,7 +115,7 @@ func reply(w http.ResponseWriter, code int, body any) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout))
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body)
+	_, _ = w.Write(body)
 }
 
 func (c caller) pay(price int) *wire.Refusal {
@@ -124,14 +134,18 @@ func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 	if refusal := c.pay(largest); refusal != nil {
 		return refusal
 	}
-	var assignment *wire.Assignment
-	if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { assignment = c.assignment() }); refusal != nil {
+	var body []byte
+	refusal := in.compute(r, time.Duration(c.mostLines())*assignedLineCost, func() {
+		assignment := c.assignment()
+		assignment.Decided = c.head.Final
+		in.nameFaulty(c, assignment)
+		body = encode(assignment)
+	})
+	if refusal != nil {
 		return refusal
 	}
 	in.seen(c)
-	assignment.Decided = c.head.Final
-	in.nameFaulty(c, assignment)
-	reply(w, http.StatusOK, assignment)
+	reply(w, http.StatusOK, body)
 	return nil
 }
 
@@ -148,13 +162,13 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		}
 		defer c.meter.uploading.Unlock()
 	}
-	body, refusal := c.readReport(w, r)
+	body, refusal := in.readReport(w, r, c)
 	if refusal != nil {
 		return refusal
 	}
 	var answer *receipt
 	taken, price := in.Reports.Taken(c.id), time.Duration(len(body))*parsedByteCost+time.Duration(c.mostLines())*reportedLineCost
-	if busy := compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
+	if busy := in.compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
 		return busy
 	}
 	if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
@@ -165,7 +179,7 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		return notServing()
 	}
 	if refusal == nil {
-		reply(w, http.StatusAccepted, answer)
+		reply(w, http.StatusAccepted, encode(answer))
 	}
 	return refusal
 }
@@ -183,11 +197,11 @@ func (in *Server) excusesRepeat(c caller, answer *receipt, refusal *wire.Refusal
 }
 
 // readReport returns the body of a JSON report, if it is within the caller's limits.
-func (c caller) readReport(w http.ResponseWriter, r *http.Request) ([]byte, *wire.Refusal) {
+func (in *Server) readReport(w http.ResponseWriter, r *http.Request, c caller) ([]byte, *wire.Refusal) {
 	// The exact limit takes a walk through every name, which a short report does not need.
 	limit := jsonOverhead + jsonPerLine*c.mostLines()
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
-		if refusal := compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit = c.jsonLimit() }); refusal != nil {
+		if refusal := in.compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit = c.jsonLimit() }); refusal != nil {
 			return nil, refusal
 		}
 	}

@@ -4,6 +4,7 @@
 package ingest
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -55,6 +57,8 @@ type Server struct {
 	statuses    statuses
 	directory   directory
 	largest     atomic.Pointer[largestReport]
+	// budget is listener.Compute.
+	budget func(request context.Context, price time.Duration, work func()) error
 }
 
 type meter struct {
@@ -69,7 +73,7 @@ type meter struct {
 }
 
 // New returns an ingest server.
-func New(config Config) *Server { return &Server{Config: config} }
+func New(config Config) *Server { return &Server{Config: config, budget: listener.Compute} }
 
 // Links returns how many collectors' frame connections are open.
 func (in *Server) Links() int { return int(in.links.Load()) }

@@ -1,0 +1,16 @@
+# Liars stalled the cluster by asking for their assignments
+
+**Found by** the lead, who ran each of the demo's attacks at full size.
+
+**How it showed.** With `--attack fetch`, 1,200 liars each ask every aggregator three times a window for `GET /v1/assignment`, which their limits allow.
+On a busy machine, leaders were voted out, and all four windows were deferred or missing, in both runs. On a calmer one, windows took 5.5 to 7.9 s, and 50,000 lines a window were blind.
+
+**Cause.** Only the list of names was built within the budget. Encoding it came after, and cost twice as much or more: with 2 million lines, each name is a miss of the cache.
+So liars took three times their 40% of the cores.
+
+**Fix.** The whole answer is made within the budget, at a price of 500 ns a line in place of 150. `reply` takes bytes, so it does no such work itself.
+The assignment's frame did not have this fault: it is made once for each committee, on one core.
+
+**Test.** `TestAnAssignmentIsEncodedWithinTheBudget`. The same demo, in one run beside that calmer one, took 135 to 313 ms a window, with no blind line.
+
+**Cost.** A program that reports in JSON pays the true price of its assignment, about 3 ms at full size. When thousands ask at once, they wait longer.
