@@ -89,6 +89,42 @@ func TestNoTextOfANoteIsLost(t *testing.T) {
 	b.until(notes + `("back,back,down,back,")`)
 }
 
+func TestAChangeThatFailsAfterItsPageWasLeftSaysSo(t *testing.T) {
+	answer := make(chan struct{}, 1)
+	defer close(answer)
+	c := apitest.New(t, apitest.Options{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost {
+				next.ServeHTTP(w, r)
+				return
+			}
+			<-answer
+			http.Error(w, `{"error": "refused"}`, http.StatusConflict)
+		})
+	}})
+	c.Decide(apitest.Lines(0, 48), nil)
+	c.Track()
+	b := newBrowser(t)
+	b.open(c.Replicas[0].Address, c.Token(identity.Operator))
+	b.visit("incident?id=1")
+	b.fill("text", "crew sent\r")
+	b.visit("silences?node=node-0")
+	b.sees("Starts (UTC)")
+	b.visit("incident?id=1")
+	b.fill("text", "back")
+	answer <- struct{}{}
+	b.sees("The note on incident 1 was not confirmed.")
+	b.until(`document.querySelector("[name=text]").value === "crew sent back"`)
+	b.activate("Close")
+
+	b.visit("silences?node=node-0")
+	b.fill("reason", "card swap\r")
+	b.visit("incident?id=1")
+	b.sees("Evidence as it opened")
+	answer <- struct{}{}
+	b.sees("The silence was not confirmed.")
+}
+
 func TestTheListOfWindowsCountsLateAlerts(t *testing.T) {
 	c, b := withIncidents(t, identity.Reader)
 	window := c.Head().Last + 1

@@ -100,7 +100,11 @@ const eventTable = (events) => table(events, {
   "What:main": (e) => [tag(e.type), e.by && h("strong", {}, e.by, " "), h("span", { class: "prose" }, e.text)],
 }, "Nothing is kept.");
 
-/** @type {Map<number, string>} unsent notes by incident, which outlast a visit to another page */
+/**
+ * By incident, the box with its unsent note, and the keys of notes whose outcome is not known, by their text.
+ * They outlast a visit to another page.
+ * @type {Map<number, {text: HTMLInputElement, keys: Map<string, string>}>}
+ */
 const drafts = new Map();
 
 /**
@@ -108,20 +112,18 @@ const drafts = new Map();
  * @param {number} id
  */
 function noteForm(context, id) {
-  const text = h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" });
-  text.value = drafts.get(id) ?? "";
-  text.addEventListener("input", () => drafts.set(id, text.value));
-  /** @type {Map<string, string>} the keys of notes whose outcome is not known, by their text */
-  const keys = new Map();
-  /** @param {string} value */
-  const show = (value) => drafts.set(id, (text.value = value));
-  return form("controls", (note) => {
+  const { text, keys } = drafts.get(id) ?? {
+    text: h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" }),
+    keys: new Map(),
+  };
+  drafts.set(id, { text, keys });
+  return form("controls", `The note on incident ${id}`, (note) => {
     const key = keys.get(note.text) ?? crypto.randomUUID();
     keys.delete(note.text);
-    show("");
+    text.value = "";
     return () => post(`incidents/${id}/notes`, note, key).then(context.refresh, (error) => {
       keys.set(note.text, key);
-      show(`${note.text} ${text.value}`.trim());
+      text.value = `${note.text} ${text.value}`.trim();
       throw error;
     });
   }, text, h("button", {}, "Add"));

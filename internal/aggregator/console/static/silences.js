@@ -22,7 +22,7 @@ function silenceForm(context) {
     await post("silences", { place, everything, seconds: Number(seconds), from: from ? `${from}:00Z` : undefined, reason });
     context.refresh();
   }
-  return form("fields", (values) => () => add(values),
+  return form("fields", "The silence", (values) => () => add(values),
     ["Region", "Node", "Port", "Line"].map((label) => {
       const name = label.toLowerCase();
       return labelled(label, h("input", { name, value: context.params.get(name) ?? "", placeholder: "any" }));

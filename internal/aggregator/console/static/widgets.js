@@ -151,10 +151,11 @@ export const labelled = (label, control) => h("label", {}, h("span", {}, label),
 /**
  * A form that runs its actions in turn, and shows why one failed. What is typed meanwhile stays.
  * @param {string} className
+ * @param {string} what names the action, for a failure that comes after the form's page was left
  * @param {(values: Record<string, string>) => () => Promise<unknown>} prepare is called at once, and returns the action
  * @param {Child[]} children
  */
-export function form(className, prepare, ...children) {
+export function form(className, what, prepare, ...children) {
   const failure = h("p", { class: "failure", role: "alert" });
   const element = h("form", { class: className }, children, failure);
   let running = "", turn = Promise.resolve();
@@ -171,7 +172,8 @@ export function form(className, prepare, ...children) {
         if (encode(values(element)) === mark) element.reset();
         draw(failure);
       } catch (error) {
-        draw(failure, sentence(error));
+        if (element.isConnected) draw(failure, sentence(error));
+        else ask(`${what} was not confirmed. ${sentence(error)}`);
       }
       if (turn === own) element.ariaBusy = null;
     }));
