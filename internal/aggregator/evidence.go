@@ -2,8 +2,10 @@ package aggregator
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -14,6 +16,8 @@ const nearest = wire.Owners + 2
 
 // mostQuestions bounds the calls for evidence that are out at once, since each takes a connection.
 const mostQuestions = 128
+
+var errHoldersAway = &client.Error{Code: http.StatusServiceUnavailable, Message: "the aggregators that may hold these reports do not answer"}
 
 // Evidence implements api.Cluster. For a collector that told aggregators
 // different things, it gives the strongest claim, since an alert may rest on that.
@@ -29,11 +33,16 @@ func (s *Server) Evidence(ctx context.Context, window int64, line uint32) ([]wir
 	}); err != nil || question.Epoch == 0 {
 		return nil, err
 	}
-	joined := s.verdicts(ctx, near, question, nil)
+	joined, unanswered := s.verdicts(ctx, near, question, nil)
 	if joined == nil || slices.ContainsFunc(joined, func(said wire.Testimony) bool { return said.Verdict == wire.Missing }) {
-		joined = s.verdicts(ctx, far, question, joined)
+		var more int
+		joined, more = s.verdicts(ctx, far, question, joined)
+		unanswered += more
 	}
-	if lost, err := s.mostlyLost(ctx, window, line, joined); lost || err != nil {
+	switch lost, err := s.mostlyLost(ctx, window, line, joined); {
+	case (lost || joined == nil) && unanswered >= wire.Copies && window > head.Last-wire.EvidenceWindows:
+		return nil, errHoldersAway
+	case lost || err != nil:
 		return nil, err
 	}
 	quarantined, err := s.store.QuarantinedIn(window)
@@ -85,16 +94,19 @@ func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far
 	return memberIDs(s.raftLog.Status()), nil
 }
 
-// verdicts adds what some aggregators were told to the testimonies so far, if any.
-func (s *Server) verdicts(ctx context.Context, ids []uint64, question reports.Question, joined []wire.Testimony) []wire.Testimony {
+// verdicts adds what some aggregators were told to the testimonies so far, if any. It counts those that do not answer.
+func (s *Server) verdicts(ctx context.Context, ids []uint64, question reports.Question, joined []wire.Testimony) (_ []wire.Testimony, unanswered int) {
 	weight := min(int64(len(ids)), mostQuestions)
 	if s.questions.Acquire(ctx, weight) != nil {
-		return joined
+		return joined, len(ids)
 	}
 	defer s.questions.Release(weight)
 	ctx, cancel := context.WithTimeout(ctx, pulse/2)
 	defer cancel()
 	for _, answer := range reports.VerdictsCall.CallAll(ctx, s.mesh, ids, question) {
+		if answer.Err != nil {
+			unanswered++
+		}
 		if joined == nil {
 			joined = answer.Reply
 		}
@@ -104,5 +116,5 @@ func (s *Server) verdicts(ctx context.Context, ids []uint64, question reports.Qu
 			}
 		}
 	}
-	return joined
+	return joined, unanswered
 }

@@ -115,10 +115,14 @@ func (s *server) evidence(c *call) (any, error) {
 	}
 	ids := s.Store.Head().Current.Inventory.Namesakes(line)
 	e, err := s.keptEvidence(window, ids)
-	for _, id := range ids { // At most one was in the window's inventory.
-		if err == nil && len(e.Testimonies) == 0 {
-			if e.Testimonies, err = s.Cluster.Evidence(c.Context(), window, id); len(e.Testimonies) > 0 {
-				e.Reason = s.Cluster.Why(c.Context(), window, id, e.Testimonies)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids { // At most one was in the window's inventory, so another's failure does not count against it.
+		if len(e.Testimonies) == 0 {
+			said, failure := s.Cluster.Evidence(c.Context(), window, id)
+			if err = cmp.Or(err, failure); len(said) > 0 {
+				e.Testimonies, e.Reason, err = said, s.Cluster.Why(c.Context(), window, id, said), nil
 			}
 		}
 	}
