@@ -55,8 +55,13 @@ func (h ackSilence) remade() bool { return strings.HasPrefix(h.Comment, remadeNo
 // lost reports whether Alertmanager has restarted without a silence that it had.
 // Its start is compared only with its own earlier word, since its clock may be wrong.
 func (r *receiver) lost(a alert, silences []ackSilence, started time.Time) bool {
-	then, had := r.silenced.Load(a.Labels)
-	return had && !started.Equal(then.(time.Time)) && !slices.ContainsFunc(silences, func(h ackSilence) bool { return h.names(a) })
+	seen, had := r.silenced.Load(a.Labels)
+	then, _ := seen.(time.Time)
+	return had && !started.Equal(then) && !slices.ContainsFunc(silences, func(h ackSilence) bool {
+		// A path that has another URL for it knows of no loss, and makes a plain one.
+		replacement := !h.remade() && !then.IsZero() && started.After(then) && h.StartsAt.After(started)
+		return h.names(a) && !replacement
+	})
 }
 
 type matcher struct {
@@ -141,7 +146,7 @@ func (r *receiver) addAckSilences(ctx context.Context, b bulletin) error {
 			note = remadeNote
 		}
 		silence := newAckSilence(a, note, b.now.Add(length))
-		if at := slices.IndexFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) }); at >= 0 {
+		if at := slices.IndexFunc(silences, func(h ackSilence) bool { return !h.lifted() && h.covers(a) }); at >= 0 && note == madeNote {
 			if r.silenced.Store(a.Labels, running.Started); silences[at].EndsAt.Sub(b.now) > length*2/3 {
 				continue
 			}

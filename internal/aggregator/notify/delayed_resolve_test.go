@@ -243,6 +243,20 @@ func TestKnownIssueAPageThatACrashedAlertmanagerForgotStaysOpenIfItIsAcknowledge
 	knownbug.Shows(t, !acknowledgedWhileAway(t, true), "it ended with no page before it, which Alertmanager tells no pager")
 }
 
+func TestKnownIssueAPageThatACrashedAlertmanagerForgotStaysOpenIfItEndsMeanwhile(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(1, port...)
+		m.answer(http.StatusServiceUnavailable)
+		c.Play(25)
+		m.crash()
+		c.Play(3)
+		m.expectEnds(t, critical)
+		m.with(func() {
+			knownbug.Shows(t, len(m.pages) == 1, "it ended with no page before it, which Alertmanager tells no pager")
+		})
+	})
+}
+
 // If they gossip, the second takes its alert for a new one, once the first has sent "resolved".
 func TestKnownIssueAnAlertmanagerThatRestartsInTheLastFlushFiresAfterItsPeerHasResolved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

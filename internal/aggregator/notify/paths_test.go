@@ -309,3 +309,53 @@ func TestACrashIsNoticedThroughABorrowedPath(t *testing.T) {
 		m.expect(t, []string{critical}, critical, critical)
 	})
 }
+
+// crashSeenByAnotherURL has a peer's path reach a crashed Alertmanager first, and reports whether the alert fires once more before its end.
+func crashSeenByAnotherURL(t *testing.T, crashes, ownPathReturns bool) (firesOn bool) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		leader, managers := newNotifier(t, c, "a")
+		lender, _ := newNotifier(t, c, "alias")
+		m := managers["a"]
+		m.restart() // So that it states a start.
+		var cut atomic.Bool
+		lender.Transport, leader.Peers = network{"alias": m}, peers{2: lender}
+		leader.Transport = transport(func(r *http.Request) *http.Response {
+			if cut.Load() {
+				return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}
+			}
+			return must.Get(managers.RoundTrip(r))
+		})
+		c.Lead()
+		c.Go(leader.Lead)
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(1, port...)
+		cut.Store(true)
+		if m.restart(); crashes {
+			m.crash()
+		}
+		c.Play(4, port...)
+		m.expectSilences(t, "test 1 critical")
+		cut.Store(!ownPathReturns)
+		c.Play(3, port...)
+		c.Play(18 + 30)
+		m.expectSilences(t)
+		m.with(func() { firesOn = len(m.firing()) > 0 })
+		c.Play(9)
+		m.expect(t, nil, critical, critical)
+	})
+	return firesOn
+}
+
+func TestACrashIsNoticedThoughAnotherURLHasMadeTheSilenceAgain(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		if firesOn := crashSeenByAnotherURL(t, crashes, true); firesOn != crashes {
+			t.Errorf("crashed %v, fires once more %v", crashes, firesOn)
+		}
+	}
+}
+
+func TestKnownIssueACrashThatOnlyAnotherURLSeesLeavesAPageOpen(t *testing.T) {
+	knownbug.Shows(t, !crashSeenByAnotherURL(t, true, false), "it ended with no page before it, which Alertmanager tells no pager")
+}
