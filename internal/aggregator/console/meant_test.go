@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,6 +124,30 @@ func TestAChangeThatFailsAfterItsPageWasLeftSaysSo(t *testing.T) {
 	b.sees("Evidence as it opened")
 	answer <- struct{}{}
 	b.sees("The silence was not confirmed.")
+}
+
+func TestAPageThatIsMinutesOldAcknowledgesNothing(t *testing.T) {
+	var offline atomic.Bool
+	c := apitest.New(t, apitest.Options{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if offline.Load() && r.Method == http.MethodGet {
+				http.Error(w, "offline", http.StatusBadGateway)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	c.Decide(apitest.Lines(0, 3), nil)
+	b := showing(t, c, "1")
+	b.sees("Acknowledge")
+	offline.Store(true)
+	b.sees("stale")
+	for range 40 {
+		c.Decide(apitest.Lines(0, 48), nil)
+	}
+	c.Track()
+	b.activate("Acknowledge")
+	b.sees("nothing was changed")
 }
 
 func TestTheListOfWindowsCountsLateAlerts(t *testing.T) {

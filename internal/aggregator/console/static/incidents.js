@@ -77,7 +77,8 @@ export function incidentsView(context) {
  * @param {string} now
  */
 function heading(context, i, now) {
-  const acknowledge = () => post(`incidents/${i.id}/acknowledge`).then(context.refresh);
+  // It gets one try. A second would carry a position that the page has never shown.
+  const acknowledge = () => post(`incidents/${i.id}/acknowledge`, {}, "", 1).then(context.refresh);
   return [
     h("div", { class: "heading" },
       h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), reason(i),
