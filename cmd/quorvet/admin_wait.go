@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -24,6 +26,9 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 		}
 		return done, err
 	})
+	if err == nil {
+		err = checkStillEnrolled(ctx, cluster, plan.Enrolled)
+	}
 	if err != nil || request.Lines == nil && request.Collectors == nil {
 		return err
 	}
@@ -31,11 +36,33 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 	if err != nil {
 		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
 	}
-	retired := min(left.LinesRetired.Count, plan.LinesRetired.Count) // If it retired none, those are a later change's new lines.
-	if request.Lines != nil && left.LinesAdded.Count+retired+left.LinesRewired.Count > 0 || len(left.Enrolled) > 0 {
+	revived := mayOverlap(left.LinesRetired, plan.LinesRetired) // Any others that it would retire are a later change's new lines.
+	if request.Lines != nil && (revived || left.LinesAdded.Count+left.LinesRewired.Count > 0) || len(left.Enrolled) > 0 {
 		return errors.New("a later change has taken its place: --dry-run shows what differs")
 	}
 	return nil
+}
+
+// checkStillEnrolled fails if a later change has dropped one of a change's new collectors.
+func checkStillEnrolled(ctx context.Context, cluster *client.Client, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	_, err := cluster.Change(ctx, client.ChangeRequest{Remove: names, DryRun: true})
+	refusal, refused := errors.AsType[*client.Error](err)
+	switch {
+	case refused && strings.Contains(refusal.Message, "is not enrolled, or is already leaving"):
+		return fmt.Errorf("a later change has taken its place: %w", err)
+	case err == nil || refused && refusal.Code == http.StatusBadRequest: // The names are checked before the fleet that they would leave.
+		return nil
+	}
+	return fmt.Errorf("the change has ended, but could not be checked: %w", err)
+}
+
+// mayOverlap says that two lists share a name, or could in the part that is not shown.
+func mayOverlap(a, b client.Names) bool {
+	cut := len(a.First) < a.Count || len(b.First) < b.Count
+	return cut && min(a.Count, b.Count) > 0 || slices.ContainsFunc(a.First, func(name string) bool { return slices.Contains(b.First, name) })
 }
 
 // changeTrail reads every epoch from a change's own onwards, since any number may be staged between two questions.

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -55,6 +56,54 @@ func TestAWaitSucceedsThoughALaterChangeAddedLines(t *testing.T) {
 	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
 	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesRetired: client.Names{Count: 1}})
 	c.expect("apply "+c.Dir+" --wait --lines "+list, "", "Staged as epoch 5")
+}
+
+// awaitRetirement waits for a change that retires some lines, after which its file would still retire others.
+func awaitRetirement(t *testing.T, own, left client.Names) error {
+	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesRetired: left})
+	return awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\n")}, client.ChangePlan{Epoch: 5, LinesRetired: own})
+}
+
+func TestAWaitFailsOnlyIfALineThatItRetiredIsBack(t *testing.T) {
+	own := client.Names{Count: 1, First: []string{"old"}}
+	for name, back := range map[string]bool{"new": false, "old": true} {
+		if err := awaitRetirement(t, own, client.Names{Count: 1, First: []string{name}}); (err != nil) != back {
+			t.Errorf("with the line %s, got %v", name, err)
+		}
+	}
+}
+
+func TestKnownIssueAWaitThatRetiresManyLinesFailsIfALaterChangeAddsOne(t *testing.T) {
+	own := client.Names{Count: 101}
+	for i := range 100 {
+		own.First = append(own.First, fmt.Sprint("old-", i))
+	}
+	err := awaitRetirement(t, own, client.Names{Count: 1, First: []string{"new"}})
+	knownbug.Shows(t, err != nil, "all of it took effect, and it says: %v", err)
+}
+
+func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
+	for refusal, dropped := range map[string]bool{`collector "new" is not enrolled, or is already leaving`: true, "too few collectors would be left": false} {
+		c := apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(api http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path != "/v1/changes":
+					api.ServeHTTP(w, r)
+				case r.Method == http.MethodGet:
+					must.Do(json.NewEncoder(w).Encode(client.ChangeProgress{Epoch: 3, Done: true}))
+				default:
+					w.WriteHeader(http.StatusBadRequest)
+					must.Do(json.NewEncoder(w).Encode(client.Error{Message: refusal}))
+				}
+			})
+		}})
+		stage(c, client.StagedChange{Epoch: 2, What: "collectors"}, client.StagedChange{Epoch: 3, What: "collectors"})
+		request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: "new", Replaces: "old"}}}
+		err := awaitOwnChange(t.Context(), c.Client(identity.Operator), request, client.ChangePlan{Epoch: 2, Enrolled: []string{"new"}})
+		if (err != nil) != dropped || dropped && !strings.Contains(err.Error(), "a later change") {
+			t.Errorf("after %q, got %v", refusal, err)
+		}
+	}
 }
 
 // The change was cancelled, and some lines were added, between two of its questions.
