@@ -18,12 +18,11 @@ A line that is twice its allowance beyond that is blind for four windows, and is
 **What failed on the way.** A poller may give a dead line a delay of 0. An heir learnt that, and alerted for good after the repair, as it had before this fix.
 A delay that has only ever been 0, while most lines' run well above that, was made to start no baseline.
 That passed the unit test, but not on real processes: the old collectors had learnt the 0 as an improvement, and handed it over. So no baseline learnt it.
-The tester of the fixes then showed that a near line whose delay rounds to 0 never alerted, even at 300 ms. A missed fault is worse, so both are undone (`TestADelayThatHasAlwaysRoundedToZeroAlertsWhenItRises`), and the 0 is a known issue.
-Left to try: pass over a 0 only while the line's probe fails.
+The tester of the fixes then showed that a near line whose delay rounds to 0 never alerted, even at 300 ms. A missed fault is worse, so both are undone (`TestADelayThatHasAlwaysRoundedToZeroAlertsWhenItRises`), and the 0 was [fixed later](bug-dead-lines-zeros-are-learnt.md).
 
 **Test.** `TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance`, `TestALaterMoveSaysNothingOfADeadLinesDistance` and `TestADeadLinesStandInForADelayIsNotItsDistance`.
 
 **Cost.** A faulty line that alone is much further from its new collectors alerts until it is accepted. That was so only if the other lines had not moved, and now is also if they have moved far less.
-Its samples are those of a line that came back slower. The first rise of a delay that was always exactly 0, unlike the other lines', is learnt.
+Its samples are those of a line that came back slower.
 
-**What is left.** Collectors that differ on a delay hand none over for a dead line: `TestKnownIssueAFaultIsLearntIfNoReserveOfItsLineCounts`.
+**What is left.** Collectors that differ on a delay hand none over for a dead line: see [that entry](bug-dead-line-returns-slower-from-many-distances.md).

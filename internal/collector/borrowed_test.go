@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // handing adds an answer about L3's baselines to those that the cluster gives.
@@ -254,15 +253,36 @@ func TestALaterMoveSaysNothingOfADeadLinesDistance(t *testing.T) {
 }
 
 // The heir is as far from the line as the collector that saw it die.
-func TestKnownIssueADeadLinesDelayOfZeroAlertsAfterAMoveAndARepair(t *testing.T) {
+func TestADeadLinesDelayOfZeroIsNotLearnt(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		for back, want := range map[float64]string{40: `[?A]{0,25}\.+`, 300: `[.?]{0,3}A+`} {
+			synctest.Test(t, func(t *testing.T) {
+				b, healthy, dead := newBenchOn(t, "", nil), answeringIn(40), levels{"probe_success": 0, "rtt_ms": 0}
+				b.feedLevels(60, healthy, healthy)
+				if b.feedLevels(100, healthy, dead); moves {
+					b = heirOf(t, b, nil)
+				}
+				wantStory(t, b.feedLevels(100, healthy, dead), 3, `\?*A+`)
+				wantStory(t, b.feedLevels(100, healthy, answeringIn(back)), 3, want)
+			})
+		}
+	}
+}
+
+// Its probe is polled in every third window, and it has a second one that never works.
+func TestADelayOfZeroCountsWhileAnyProbeAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		old, healthy, dead := newBenchOn(t, "", nil), answeringIn(40), levels{"probe_success": 0, "rtt_ms": 0}
-		old.feedLevels(60, healthy, healthy)
-		old.feedLevels(100, healthy, dead)
-		b := heirOf(t, old, nil)
-		wantStory(t, b.feedLevels(30, healthy, dead), 3, `\?*A+`)
-		after := story(b.feedLevels(40, healthy, healthy), 3)
-		knownbug.Shows(t, after[len(after)-1] == 'A', "after its repair it reads %s", after)
+		b, own := newBenchOn(t, "", nil), 0.0
+		model := func(line string, window int64) levels {
+			all := levels{"rtt_ms": map[bool]float64{true: own, false: 40.5}[line == "L3"], "tcp_success": 0}
+			if window%3 == 0 {
+				all["probe_success"] = 1
+			}
+			return all
+		}
+		b.feedModel(60, model)
+		own = 300.5
+		wantStory(t, b.feedModel(30, model), 3, `.{3}A+`)
 	})
 }
 
@@ -271,5 +291,16 @@ func TestADelayThatHasAlwaysRoundedToZeroAlertsWhenItRises(t *testing.T) {
 		b, others := newBenchOn(t, "", nil), answeringIn(40)
 		b.feedLevels(60, others, levels{"probe_success": 1, "rtt_ms": 0})
 		wantStory(t, b.feedLevels(30, others, answeringIn(300)), 3, `.{3}A+`)
+	})
+}
+
+func TestADeadLinesErrorsKeepTheirLevelThroughAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy, dead := newBenchOn(t, "", nil), levels{"ifOperStatus": 1, "crc_errors_rate": 20.5}, levels{"ifOperStatus": 2, "crc_errors_rate": 0}
+		b.feedLevels(60, healthy, healthy)
+		b.feedLevels(100, healthy, dead)
+		b = heirOf(t, b, nil)
+		wantStory(t, b.feedLevels(200, healthy, dead), 3, `\?*A+`)
+		wantStory(t, b.feedLevels(100, healthy, healthy), 3, `[?A]{0,25}\.+`)
 	})
 }

@@ -35,6 +35,30 @@ func mostlyIdle() use {
 	}
 }
 
+// zeroIn returns steady use of which one poll in so many has nothing.
+func zeroIn(polls int) func() use {
+	return func() use {
+		return func(poll int, random *rand.Rand) float64 {
+			if poll%polls == 0 {
+				return 0
+			}
+			return 1e6 * (1 + 0.05*random.NormFloat64())
+		}
+	}
+}
+
+// idleAtRandom returns use of which a share of the polls has nothing.
+func idleAtRandom(share float64) func() use {
+	return func() use {
+		return func(_ int, random *rand.Rand) float64 {
+			if random.Float64() < share {
+				return 0
+			}
+			return 1e6 * math.Exp(0.5*random.NormFloat64())
+		}
+	}
+}
+
 // household has a keepalive at every third poll, and a session of about 20 polls in 120.
 func household() use {
 	on := false
@@ -135,6 +159,55 @@ func TestACachedCounterThatStopsUnseenAlertsByItsReserve(t *testing.T) {
 			wantStory(t, b.feedModel(25*polls, model), 3, `.*A{5}`)
 			stopped = false
 			wantStory(t, b.feedModel(100, model), 3, `.{30}\.+`)
+		})
+	}
+}
+
+func TestStalePollsDoNotKeepRepairedTrafficAlerting(t *testing.T) {
+	for _, polls := range []int{4, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			stopped := false
+			b, model := newBenchOn(t, "", nil), using("ifHCInOctets", zeroIn(polls), &stopped)
+			b.feedModel(300, model)
+			stopped = true
+			wantStory(t, b.feedModel(100, model), 3, `.{40}A+`)
+			stopped = false
+			wantStory(t, b.feedModel(150, model), 3, `.{80}\.+`)
+		})
+	}
+}
+
+// Each spell of traffic is too short to be a repair.
+func TestTrafficThatKeepsStoppingIsNotTakenForStalePolls(t *testing.T) {
+	for _, spell := range [][2]int{{1, 1}, {3, 2}, {4, 4}, {3, 6}} {
+		synctest.Test(t, func(t *testing.T) {
+			stopped := false
+			b, model := newBenchOn(t, "", nil), using("ifHCInOctets", refreshedEvery(1), &stopped)
+			b.feedModel(100, model)
+			var reports []wire.Report
+			for i := range 30 {
+				stopped = true
+				reports = append(reports, b.feedModel(max(spell[1], 30*(1-i)), model)...)
+				stopped = false
+				reports = append(reports, b.feedModel(spell[0], model)...)
+			}
+			wantStory(t, reports, 3, `.{50}[A?]+`)
+		})
+	}
+}
+
+// No test of its fall is made, since such a line may be idle for hours.
+func TestKnownIssueTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			stopped := false
+			b, model := newBenchOn(t, "", nil), using("ifHCInOctets", idleAtRandom(0.35), &stopped)
+			if b.feedModel(300, model); moves {
+				b = successorOf(t, b, false)
+			}
+			stopped = true
+			got := story(b.feedModel(100, model), 3)
+			knownbug.Shows(t, strings.HasSuffix(got, ".........."), "traffic that has stopped reads %s", got)
 		})
 	}
 }

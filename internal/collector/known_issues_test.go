@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -95,5 +96,41 @@ func TestKnownIssueAFlooderBlindsALineThatNeedsALearnersVote(t *testing.T) {
 		b, healthy := newLearner(t, "", accusingL3), levels{"dsl_snr": 20.5}
 		got := story(b.feedLevels(200, healthy, healthy), 3)
 		knownbug.Shows(t, !strings.Contains(got, "."), "a healthy line reads %s", got)
+	})
+}
+
+// The old collectors were 36, 40 and 44 ms from every line. So the hand-over has no delay, and the reserve only names it.
+func TestKnownIssueADeadLineComesBackSlowerUnseenIfItsOldCollectorsDiffered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", wire.Expected{Baselines: []wire.Baseline{{Metric: "rtt_ms", Unknown: true, Usual: 40.5, Now: 40.5, Noise: 4}}})
+		probe := []string{"probe_success"}
+		b.tell(troubleOf(l3, nil))
+		b.handing(wire.Expected{Complete: true, Worked: probe, Failing: probe})
+		wantStory(t, b.feedLevels(40, answeringIn(40), levels{"probe_success": 0}), 3, `[?A]+A`)
+		got := story(b.feedLevels(100, answeringIn(40), answeringIn(290)), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a line that came back 250 ms slower reads %s", got)
+	})
+}
+
+// Nothing says which of the new numbers is the link that was down.
+func TestKnownIssueInterfacesWithOnlyNumbersThatChangeInAMoveLoseTheirFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := func(b *bench, windows, first, status int) string {
+			from := len(b.sent())
+			for range windows {
+				b.write("if,line=L3,ifIndex=%d ifOperStatus=%d\nif,line=L3,ifIndex=%d ifOperStatus=1\n", first, status, first+1)
+				time.Sleep(window)
+			}
+			return story(b.sent()[from:], 3)
+		}
+		old := newBenchOn(t, "", nil)
+		feed(old, 30, 1, 1)
+		if got := feed(old, 10, 1, 2); !strings.HasSuffix(got, "AAAAA") {
+			t.Fatalf("before the move it reads %s", got)
+		}
+		b := heirOf(t, old, nil)
+		time.Sleep(5 * window)
+		got := feed(b, 50, 11, 2)
+		knownbug.Shows(t, !strings.HasSuffix(got, "A"), "a link that is still down reads %s", got)
 	})
 }

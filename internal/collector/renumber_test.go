@@ -115,6 +115,61 @@ func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
 	}
 }
 
+// Each poller's backlog has the last six polls, series by series, and that of up comes some seconds after the others.
+func TestABacklogOfALinksOtherStatesIsNoOutage(t *testing.T) {
+	for _, interfaces := range [][]string{{"a"}, {"a", "b"}} {
+		for _, restart := range []bool{false, true} {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 1)))
+				b.wantRows(10, 0, 0, states("up", interfaces, "down", "testing", "up")...)
+				if restart {
+					b.stop()
+					b = newBench(t, data, assignment(0, names(0, 1)))
+				}
+				time.Sleep(6 * time.Second)
+				before := len(b.sent())
+				for _, row := range states("up", interfaces, "down", "testing", "up") {
+					for age := range time.Duration(6) {
+						b.write("if,line=L0%s %d\n", row[len("if"):], time.Now().Add((age-5)*time.Second).UnixMilli())
+					}
+					time.Sleep(time.Second)
+				}
+				b.wantRows(10, 0, 0, states("up", interfaces, "down", "testing", "up")...)
+				if alerting, _ := b.troubled(before); alerting > 0 {
+					t.Errorf("%d windows alerted", alerting)
+				}
+				b.wantRows(5, 5, 0, states("down", interfaces, "down", "testing", "up")...)
+			})
+		}
+	}
+}
+
+// states returns, for each interface, the series of some states, of which one is the present.
+func states(present string, interfaces []string, all ...string) (rows []string) {
+	for _, state := range all {
+		for _, name := range interfaces {
+			rows = append(rows, fmt.Sprintf("if,ifName=%s,ifOperStatus=%s ifOperStatus=%d", name, state, map[bool]int{true: 1}[state == present]))
+		}
+	}
+	return rows
+}
+
+func TestALinksSeriesForUpTakesItsPlaceBack(t *testing.T) {
+	for _, interfaces := range [][]string{{"a"}, {"a", "b"}} {
+		for _, order := range [][]string{{"down", "testing", "up"}, {"up", "down"}, {"down", "up", "testing"}} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 1)))
+				for range 2 {
+					b.wantRows(30, 0, 0, states("up", interfaces, order...)...)
+					b.wantRows(5, 5, 0, states("down", interfaces, order...)...)
+					b.send(10, always(states("up", interfaces, "down", "testing")...))
+				}
+			})
+		}
+	}
+}
+
 func TestOneDirectionDoesNotTakeTheBaselineOfTheOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 3)))

@@ -133,14 +133,37 @@ func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.Met
 	if sample.Slot.Stray {
 		metric, _ = c.placeStray(sample, line, metric, uptime)
 	}
-	s := &c.sources.of(metric).inUse[line]
+	m := c.sources.of(metric)
+	s := &m.inUse[line]
+	if s.Series == sample.Source && m.held != nil && besideUp(sample, s, m.held[line]) {
+		m.promote(line, metric, uptime, c.takeOver)
+	}
 	if sample.value == 1 || s.heard != 0 && s.Series != sample.Source && !s.overdue(uptime) {
-		sample.Past.Alone = false
+		sample.Past.Alone = 0
 		return false
 	}
-	again := sample.Past.Alone // Once, it may only have come first after a gap.
-	sample.Past.Alone = true
+	again := sample.Past.Alone != 0 && uptime >= sample.Past.Alone
+	switch { // At first it may only have come sooner. Only a 0 can be of a set.
+	case sample.Past.Alone != 0:
+	case sample.value != 0:
+		sample.Past.Alone = uptime
+	case s.heard == 0 || s.stopped(uptime):
+		sample.Past.Alone = uptime + backlogTime
+	default:
+		sample.Past.Alone = uptime + oneWrite
+	}
 	return again || s.Series == sample.Source
+}
+
+// backlogTime is how long a poller may take to send each series' backlog, after a start or a silence.
+const backlogTime = 10 * time.Second
+
+// besideUp reports whether a link's series for up, which is held, has run beside the one in use and not only between two of its polls.
+func besideUp(sample seriesSample, inUse *source, held reserve) bool {
+	if held.time.IsZero() || held.Slot.OtherState || sample.value != 0 || !feed.DifferInState(sample.Metric, sample.Labels, held.Labels) {
+		return false
+	}
+	return held.time.Sub(time.UnixMilli(inUse.newest)) < oneWrite || sample.time.Sub(held.time) < oneWrite
 }
 
 // takeOver tests the held sample of a series that replaces an overdue one.

@@ -348,11 +348,17 @@ func (all *sources) replace(uptime time.Duration, d *detect.Detector, take func(
 				if !s.silent(timeoutGaps, uptime) && d.AwaitProbe(line, detect.MetricID(metric), held.value) {
 					continue
 				}
-				if m.held[line] = (reserve{}); take(line, detect.MetricID(metric), held) {
-					s.Series, s.Traits, s.heard, s.since, s.former = held.Source, held.Traits, uptime, uptime, s.own
-				}
+				m.promote(line, detect.MetricID(metric), uptime, take)
 			}
 		}
+	}
+}
+
+// promote puts a line's held series in use, if take accepts its sample.
+func (m *metricSources) promote(line int, metric detect.MetricID, uptime time.Duration, take func(int, detect.MetricID, reserve) bool) {
+	s, held := &m.inUse[line], m.held[line]
+	if m.held[line] = (reserve{}); take(line, metric, held) {
+		s.Series, s.Traits, s.heard, s.since, s.former = held.Source, held.Traits, uptime, uptime, s.own
 	}
 }
 

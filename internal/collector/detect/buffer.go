@@ -212,6 +212,7 @@ type scratch struct {
 	values, sorted, badness []float64
 	thinned                 []float64
 	follows                 []bool
+	dead, works, polled     []bool // by line
 	rungs                   []uint8
 }
 

@@ -73,6 +73,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
+	t.outage = at.dead && b.Last == 0 && b.Age >= WarmUp
 	t.measure(m, s, values)
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
@@ -110,7 +111,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
-	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !at.trial {
+	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
@@ -156,6 +157,7 @@ type sideTest struct {
 	previous float64 // the level of the window before
 	window   time.Duration
 	teaches  bool
+	outage   bool // it is at zero because its line is dead, so its baseline learns nothing
 	buffers  *scratch
 
 	// These are of the side in hand.
@@ -175,7 +177,7 @@ func (t *sideTest) test(side int) float64 {
 	}
 	rated := 1.0
 	if t.m.testsRate() {
-		rated = s.Baseline.Rate.test(t.m, s, t.values)
+		rated = s.Baseline.Rate.test(t.m, s, t.values, t.outage)
 	}
 	if !t.teaches && c.idle() && rated == 1 && t.harmless() {
 		return 1

@@ -8,6 +8,7 @@
 //
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
+//   - dead.go keeps a dead line's zeros from being learnt.
 //   - counter.go turns a counter's totals into rates, stale.go allows for stale polls, and beat.go notices when a cached one stops.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
@@ -184,14 +185,14 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 }
 
 // test gives each line's samples of one metric, in one window, to its series.
-func (d *Detector) test(m *metric, b *batch, samples []sample) {
+func (d *Detector) test(m *metric, b *batch, samples []sample, dead []bool) {
 	if len(samples) == 0 {
 		return
 	}
 	m.grow(len(d.lines))
 	at, turns := d.moment(b), m.turns()
 	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
-		at.teaches = (int64(line)+b.window/turnLength)%turns == 0
+		at.teaches, at.dead = (int64(line)+b.window/turnLength)%turns == 0, dead[line]
 		m.series[line].step(m, group, at, &d.scratch)
 	}
 	m.advance()

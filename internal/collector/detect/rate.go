@@ -105,8 +105,8 @@ func (r *errorRate) hold(count, usual float64) {
 	}
 }
 
-// test returns the p-value of a window's values, and learns from them if the series is healthy.
-func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
+// test returns the p-value of a window's values, and learns from them if the series is healthy and its line has no outage.
+func (r *errorRate) test(m *metric, s *series, values []float64, outage bool) float64 {
 	interval, scale := float64(s.Reader.Interval)/1e9, 1.0
 	if s.Reader.Counter {
 		scale = interval
@@ -139,7 +139,7 @@ func (r *errorRate) test(m *metric, s *series, values []float64) float64 {
 	}
 	if seconds := interval * float64(len(values)); s.faulty() || s.HeldSince != 0 || r.Fault >= signEvidence || r.Risen >= repairEvidence {
 		r.Waiting = errorTally{}
-	} else if seconds > 0 {
+	} else if seconds > 0 && !outage {
 		r.learn(errors, errors-usual*float64(len(values)), seconds, r.Risen > 0)
 	}
 	if r.Repair >= signEvidence {

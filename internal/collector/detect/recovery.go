@@ -61,6 +61,10 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	if f.Probation == 0 {
 		t.beginFault(distance)
 	}
+	if told > alertAt && f.Within > 0 && len(t.values) == 1 && s.usualPause() { // Only the next poll can tell it from a relapse.
+		f.Again = 1
+		return told, s.Departed
+	}
 	outside, atFault := t.outsideNow(), t.nearerTheFault()
 	f.Within = min(f.Within+1, backAfter) * uint8(oneIf(!outside))
 	f.Again = min(f.Again+1, 2) * uint8(oneIf(outside && atFault))
@@ -174,7 +178,7 @@ func (t *sideTest) nearerTheFault() bool {
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
 func (t *sideTest) drifted(silent bool) bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
-	if t.side = low; t.unread() || s.stalled() || s.Departed && t.dead(b.Last) || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+	if t.side = low; t.unread() || s.stalled() || t.dead(b.Last) || t.outage || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
 	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {
@@ -244,7 +248,9 @@ func (s *series) wake(m *metric, start int64) {
 	held := s.HeldSince != 0 && s.HeldSince < start || s.Fault.Unsteady
 	move := b.Last - b.Level
 	cameAlive := math.Abs(move) > max(m.tolerance(b.Level), clip*b.Noise) && (len(m.sides) == 2 || m.improves(move))
-	if unlit := b.Level == 0 && b.Noise == 0 && m.live && !m.errors(); unlit || !held && (b.Noise == 0 || cameAlive) {
+	// The window that woke the line has been learnt from, but is not yet in the range.
+	zero := b.Least == 0 && b.Most == 0
+	if unlit := b.Level == 0 && b.Noise == 0 && m.live && !m.errors(); unlit || !held && (b.Noise == 0 || zero || cameAlive) {
 		s.forgetBaseline()
 		s.Retried = true
 	}

@@ -28,6 +28,8 @@ type moment struct {
 	trial bool
 	// teaches says that it is the series' turn to teach the tails.
 	teaches bool
+	// dead says that the line is: see deadLines. It only stops learning, so a forecast leaves it out.
+	dead bool
 }
 
 func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }

@@ -48,3 +48,24 @@ func TestSamplesThatWaitedThroughASilenceDoNotHideIt(t *testing.T) {
 		t.Errorf("a fault that began in the silence has p = %g", p)
 	}
 }
+
+// Its slow noise is so large that it might have drifted as far, to any other level.
+func TestNoLevelHasDriftedToZero(t *testing.T) {
+	for name, unseen := range map[string]func(*bench){
+		"in a silence": func(b *bench) { b.skip(2 * levelMemory) },
+		"in a move":    func(b *bench) { b.Inherit(0, b.Baselines(0)[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			b.metric = "throughput_bps"
+			busy := polled(func(int, int) float64 { return math.Round(1e6 * math.Exp(0.27*b.random.NormFloat64())) })
+			b.quiet(300, busy)
+			unseen(b)
+			stopped := with(polled(constant(0)), busy)
+			b.within(30, stopped)
+			b.alerting(30, stopped)
+			b.alertsOf(5, busy)
+			b.sighted(50, busy)
+		})
+	}
+}

@@ -35,3 +35,9 @@ func (s *series) lastLevel() float64 {
 	}
 	return s.Baseline.Last
 }
+
+// usualPause reports whether the last window was a first poll with no rise, of a counter that had many while it was healthy.
+func (s *series) usualPause() bool {
+	healthy := &s.Counts[low].History.Healthy
+	return s.lastLevel() != s.Baseline.Last && healthy.Bad > looseShare*healthy.Samples
+}

@@ -69,7 +69,7 @@ func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 	name := d.metrics[id].companion
 	other, paired := d.ids[name]
 	if !paired || name == "" || len(b.samples[id]) == 0 {
-		return b.samples[id], nil
+		return d.withoutUnanswered(b, id), nil
 	}
 	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, len(d.lines))...)
 	if d.scratch.newest = newest; int(other) < len(b.samples) {
@@ -120,7 +120,8 @@ func (d *Detector) testBatch(b *batch) {
 			d.buffer.add(s.line, MetricID(id), time.Unix(0, d.moment(b).timeOf(s)), s.value)
 		}
 	}
+	dead := d.deadLines(b)
 	for id, samples := range tested {
-		d.test(d.metrics[id], b, samples)
+		d.test(d.metrics[id], b, samples, dead)
 	}
 }

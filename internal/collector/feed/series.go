@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // A Series is one set of labels. A poller sends the same ones for days, so each
@@ -37,7 +38,8 @@ type Past struct {
 	Heard uint8 // samples, up to a few
 	Last  float64
 	Mean  float64 // of its last few
-	Alone bool    // its last sample came while no other series fed its metric
+	// Alone is the collector's uptime from which it may stand for a link's series for up, or 0 while that is coming.
+	Alone time.Duration
 	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
 	Likes  uint8
 	Twin   int32

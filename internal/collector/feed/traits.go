@@ -95,6 +95,17 @@ func NamesOtherState(metric, labels string) bool {
 	return false
 }
 
+// DifferInState reports whether two series' labels differ only in the state that they give a link.
+func DifferInState(metric, a, b string) bool {
+	rest := func(labels string) []string {
+		return slices.DeleteFunc(strings.Split(labels, ","), func(pair string) bool {
+			name, value, _ := strings.Cut(pair, "=")
+			return namesState(metric, name, value)
+		})
+	}
+	return a != b && slices.Equal(rest(a), rest(b))
+}
+
 // namesState reports whether a label is named like the end of a metric's name, and gives a link's state.
 func namesState(metric, name, value string) bool {
 	if name = strings.ToLower(name); !strings.HasSuffix(name, "state") && !strings.HasSuffix(name, "status") || !strings.HasSuffix(strings.ToLower(metric), name) {

@@ -1,0 +1,51 @@
+package detect
+
+import "slices"
+
+// A dead line has no errors and no traffic, and some pollers give it a delay of 0. None of that says what the line is like when it works.
+// A live line's errors or delay may be 0 too, so only its probes and links tell the two apart.
+
+// withoutUnanswered returns a metric's samples in a batch, less the delays of 0 on dead lines. No series may have taken the batch yet.
+func (d *Detector) withoutUnanswered(b *batch, id MetricID) []sample {
+	m, samples := d.metrics[id], b.samples[id]
+	if m.quantity != delay || m.config.Bad != High || m.setup || m.role != noRole || !slices.ContainsFunc(samples, func(s sample) bool { return s.value == 0 }) {
+		return samples
+	}
+	dead := d.deadLines(b)
+	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.value == 0 && dead[s.line] })
+}
+
+// deadLines says, by line, whether all its probes were lost in a batch or, if it has none, all its links were down.
+// One that is polled less often counts by its last sample. The result is valid until the next call.
+func (d *Detector) deadLines(b *batch) []bool {
+	cleared := func(flags *[]bool) []bool {
+		*flags = append((*flags)[:0], make([]bool, len(d.lines))...)
+		return *flags
+	}
+	dead := cleared(&d.scratch.dead)
+	for _, kind := range []liveness{implies, proves} {
+		works := cleared(&d.scratch.works)
+		for id, m := range d.metrics {
+			if m.role == noRole || m.liveness != kind {
+				continue
+			}
+			take := func(line int, value float64) {
+				works[line] = works[line] || m.role.failure(value) < 1
+				dead[line] = !works[line]
+			}
+			polled := cleared(&d.scratch.polled)
+			if id < len(b.samples) {
+				for _, s := range b.samples[id] {
+					polled[s.line] = true
+					take(int(s.line), s.value)
+				}
+			}
+			for line := range m.series {
+				if s := &m.series[line]; !polled[line] && s.Reader.LastTime != 0 && s.Until >= b.start {
+					take(line, s.Reader.LastValue)
+				}
+			}
+		}
+	}
+	return dead
+}

@@ -1,0 +1,83 @@
+package detect
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+// An outage feeds each line a sign of life and one other metric, once a window. Line 0's is so many times its usual level.
+type outage struct {
+	*bench
+	sign   string
+	usual  float64
+	totals map[int]float64 // nil for a gauge
+}
+
+// run counts the windows in which line 0 reads healthy, and those in which it alerts.
+func (o *outage) run(windows int, up, times float64) (healthy, alerts int) {
+	metric, _ := o.Metric(o.metric)
+	sign, _ := o.Metric(o.sign)
+	for range windows {
+		for line := range o.Lines() {
+			state, value := 1.0, math.Round(o.usual+math.Sqrt(o.usual)*o.random.NormFloat64()/2)
+			if line == 0 {
+				state, value = up, value*times
+			}
+			if o.totals != nil {
+				o.totals[line] += value
+				value = 1000 + o.totals[line]
+			}
+			o.Observe(line, metric, timeOf(10*o.window), value)
+			o.Observe(line, sign, timeOf(10*o.window), state)
+		}
+		p := o.Close(int64(firstTest + o.window))[0]
+		o.window++
+		healthy, alerts = healthy+int(oneIf(p > alertAt)), alerts+int(oneIf(p <= alertAt))
+	}
+	return healthy, alerts
+}
+
+func TestTheZerosOfADeadLineAreNotItsLevels(t *testing.T) {
+	for _, c := range []struct {
+		metric, sign string
+		usual        float64
+		counter      bool
+	}{
+		{"rtt_ms", "probe_success", 1000, false},
+		{"rtt_ms", "ifOperStatus", 1000, false},
+		{"crc_errors_rate", "probe_success", 20, false},
+		{"crc_errors_total", "ifOperStatus", 20, true},
+		{"fec_corrected_total", "ifOperStatus", 1000, true},
+	} {
+		for before, dead := range map[int]int{0: 100, 100: 1000} {
+			t.Run(fmt.Sprint(c.metric, "/", c.sign, "/", before), func(t *testing.T) {
+				o := &outage{bench: newBench(t, 10, Config{}), sign: c.sign, usual: c.usual}
+				if o.metric = c.metric; c.counter {
+					o.totals = map[int]float64{}
+				}
+				o.run(before, 1, 1)
+				if healthy, _ := o.run(dead, 0, 0); healthy > 5 {
+					t.Errorf("%d windows of the outage are healthy", healthy)
+				}
+				o.run(2*WarmUp, 1, 1)
+				if healthy, _ := o.run(100, 1, 1); healthy < 100 {
+					t.Errorf("%d of 100 windows are healthy after the repair", healthy)
+				}
+				if _, alerts := o.run(30, 1, 100); alerts < 20 {
+					t.Errorf("%d of 30 windows alert at a hundred times the level", alerts)
+				}
+			})
+		}
+	}
+}
+
+func TestALineThatComesBackFromALongOutageWithMoreErrorsAlerts(t *testing.T) {
+	o := &outage{bench: newBench(t, 10, Config{}), sign: "ifOperStatus", usual: 20, totals: map[int]float64{}}
+	o.metric = "crc_errors_total"
+	o.run(100, 1, 1)
+	o.run(1000, 0, 0)
+	if healthy, _ := o.run(50, 1, 100); healthy > 5 {
+		t.Errorf("%d of 50 windows are healthy", healthy)
+	}
+}
