@@ -68,6 +68,57 @@ func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
 	}
 }
 
+func TestAnInterfaceThatIsAddedInARestartTakesNoOthersPlace(t *testing.T) {
+	light := func(name string, level int) string {
+		return fmt.Sprintf("optic,ifName=%s rx_power_dbm=%d", name, level)
+	}
+	for name, c := range map[string]struct {
+		healthy, before, added, after string
+		alerting                      int
+	}{
+		"a link is down":   {link(1, "wan0", 1), link(1, "wan0", 2), link(2, "lan0", 1), link(1, "wan0", 2), 10},
+		"and renumbered":   {link(1, "wan0", 1), link(1, "wan0", 2), link(1, "lan0", 1), link(2, "wan0", 2), 10},
+		"light has fallen": {light("wan0", -18), light("wan0", -27), light("lan0", -17), light("wan0", -27), 10},
+		"it is weaker":     {light("wan0", -18), light("wan0", -18), light("lan0", -25), light("wan0", -18), 0},
+		"only a new name":  {link(1, "ppp0", 1), link(1, "ppp0", 2), link(2, "ppp1", 2), link(2, "ppp1", 2), 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 1)))
+				b.send(30, always(c.healthy))
+				b.wantRows(10, c.alerting, 0, c.before)
+				for range 2 {
+					b.stop()
+					b = newBench(t, data, assignment(0, names(0, 1)))
+					b.send(3, always())
+				}
+				b.send(30, always(c.added, c.after))
+				b.wantRows(10, c.alerting, 0, c.added, c.after)
+			})
+		})
+	}
+}
+
+// A hand-over gives a line's only series of a metric no labels.
+func TestKnownIssueAnInterfaceThatOnlyNewCollectorsAreSentCanTakeAnothersFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := func(b *bench, windows int, rows ...string) string {
+			from := len(b.sent())
+			for range windows {
+				b.write("%s\n", strings.ReplaceAll(strings.Join(rows, "\n"), "if,", "if,line=L3,"))
+				time.Sleep(window)
+			}
+			return story(b.sent()[from:], 3)
+		}
+		old := newBenchOn(t, "", nil)
+		feed(old, 30, link(1, "wan0", 1))
+		feed(old, 10, link(1, "wan0", 2))
+		got := feed(heirOf(t, old, nil), 100, link(2, "lan0", 1), link(1, "wan0", 2))
+		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a link that is still down reads %s", got)
+	})
+}
+
 func TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved(t *testing.T) {
 	for _, first := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -147,7 +147,7 @@ func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.Met
 	case sample.Past.Alone != 0:
 	case sample.value != 0:
 		sample.Past.Alone = uptime
-	case s.heard == 0 || s.stopped(uptime):
+	case s.newest == 0 || s.stopped(uptime):
 		sample.Past.Alone = uptime + backlogTime
 	default:
 		sample.Past.Alone = uptime + oneWrite
