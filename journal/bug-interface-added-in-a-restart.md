@@ -16,4 +16,5 @@ Another must come twice without it, as a renamed interface does.
 An interface that is renamed during a restart is tested from its second poll.
 
 **What is left.** A hand-over or a reserve gives a line's only series no labels, so a new collector still goes by the order: `TestKnownIssueAnInterfaceThatOnlyNewCollectorsAreSentCanTakeAnothersFault`.
-A fix needs a new field in both, and a new command level. Labels that name a probe's target are not saved, since a corrected address must keep its baseline.
+The tester showed that on real processes, with successors whose pollers sent one more interface, and with disks that were lost 15 windows after it was added.
+A fix needs a new field in both, and a new command level, and was not tried. Labels that name a probe's target are not saved, since a corrected address must keep its baseline.
