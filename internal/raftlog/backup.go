@@ -69,13 +69,16 @@ func Restore(dir string, backup io.Reader, options RestoreOptions) error {
 			"to name other voters, copy the operator's cluster.json here, and add --folder-members", indexes(core.Membership{Members: options.Members}.Voters()))
 	}
 	lineage := lineageAfter(max(image.header.Head.Lineage, members.read().Lineage), time.Now())
-	f, err := openFolder(options.FS, dir, options.Cluster)
+	f, err := lockFolder(options.FS, dir)
 	if err != nil {
 		return err
 	}
 	defer f.lock.Close()
 	if f.has(storeName) {
 		return fmt.Errorf("%s already holds data: move it away first", dir)
+	}
+	if err := f.checkLabel(options.Cluster); err != nil {
+		return fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	if err := f.fs.RemoveAll(f.path(restoringName)); err != nil {
 		return err

@@ -51,6 +51,19 @@ type folder struct {
 }
 
 func openFolder(files vfs.FS, dir, cluster string) (*folder, error) {
+	f, err := lockFolder(files, dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.checkLabel(cluster); err != nil {
+		_ = f.lock.Close()
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// lockFolder leaves the label as it is, so an older build can still open the folder.
+func lockFolder(files vfs.FS, dir string) (*folder, error) {
 	if files == nil {
 		files = vfs.Default
 	}
@@ -61,10 +74,6 @@ func openFolder(files vfs.FS, dir, cluster string) (*folder, error) {
 	}
 	if f.lock, err = files.Lock(f.path(lockName)); err != nil {
 		return nil, fmt.Errorf("lock the data folder %s (is another process using it?): %w", dir, err)
-	}
-	if err := f.checkLabel(cluster); err != nil {
-		_ = f.lock.Close()
-		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	return f, nil
 }

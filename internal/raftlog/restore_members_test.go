@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -40,6 +41,24 @@ func TestARestoreLeavesNoMajorityOfTheLastClusterOutside(t *testing.T) {
 		if !slices.Equal(got, c.want) || (err != nil) != (c.want == nil) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
+	}
+}
+
+func TestARefusedRestoreLeavesOldDataToTheBuildThatWroteIt(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	backup, n := c.backup(), c.nodes[1]
+	n.stop()
+	f := &folder{fs: n.disk, dir: n.dir}
+	check(t, f.writeLabel(label{1, testCluster}))
+	if n.restore(backup) == nil {
+		t.Fatal("it restored over data")
+	}
+	file, err := f.fs.Open(f.path(labelName))
+	check(t, err)
+	defer file.Close()
+	var found label
+	if check(t, json.NewDecoder(file).Decode(&found)); found.Version != 1 {
+		t.Errorf("the folder is marked as format %d", found.Version)
 	}
 }
 

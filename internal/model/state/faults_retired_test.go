@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -54,6 +55,23 @@ func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
 	if faults := r.Head().Faults; faults.Has(again) || faults.Has(again+1) {
 		t.Error("a fault that had ended came back with the line")
 	}
+}
+
+// A plain Stage is what 4fb5333 logged.
+func TestKnownIssueAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
+	r := faultsReplica(t, 1024, 3, 3)
+	play(t, r, 3, []uint32{5}, nil)
+	names := []string{"line"}
+	for id := 6; id < 1024; id++ {
+		names = append(names, fmt.Sprint("line-", id))
+	}
+	for _, command := range statetest.ChangeLines(r.Head(), strings.Join(names, "\n")) {
+		r.Must(t, command)
+	}
+	play(t, r, 100, nil, nil)
+	stageLines(t, r, "line-5")
+	again, _ := r.Head().Next.Inventory.Lookup("line-5")
+	knownbug.Shows(t, !r.Head().Faults.Has(again), "it comes back with no fault, so its collectors learn that as normal")
 }
 
 func TestALineThatNoWindowHasCoveredIsToldAsBlind(t *testing.T) {
