@@ -20,6 +20,6 @@ On real processes, with one and with three voters, a block of 257 windows was ov
 
 The old bug deletes nothing. Another attempt should not either: it could leave the stores alone, and write only a backup that names what it lacks. It must read item by item, and test with several levels.
 
-**What that also shows.** The present salvage reads by the same seeks. So it can fail on voters whose corrupt blocks differ, if those lie in different levels. It then changes nothing.
+**What that also shows.** The present salvage reads by the same seeks. So it can fail on voters whose corrupt blocks differ, if those lie in different levels. It then changes nothing. [That is partly fixed](bug-salvage-across-levels.md).
 
 **Test.** `TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups`.

@@ -47,10 +47,14 @@ func (n *node) rotHistory() { n.rotItem(3) }
 
 // rotItem first compacts the store. A compaction in the background would meet the block, and begin a repair before the test has looked.
 func (n *node) rotItem(seq uint64) {
+	n.compact()
+	n.flipItem(seq)
+}
+
+func (n *node) compact() {
 	db := n.raftLog.Load().replica.Load().store.db
 	check(n.c.t, db.Flush())
 	check(n.c.t, db.Compact(n.c.t.Context(), []byte{0}, []byte{0xff}, false))
-	n.flipItem(seq)
 }
 
 // flipItem damages an item in its table.

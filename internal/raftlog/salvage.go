@@ -143,6 +143,9 @@ func copyMutable(own *view, to *store) (err error) {
 }
 
 // copyStream takes items from each replica in turn, as far as it can read, until the stream ends or none gets any further.
+//
+// A read begins with a block of every level that its range reaches, so a corrupt block can fail it long before its items.
+// A range in which all replicas fail is therefore halved, down to one item.
 func (r *replica) copyStream(ctx context.Context, s *salvage, own *view, to *store, stream Stream, b bounds) (err error) {
 	batch := to.db.NewBatch()
 	_ = batch.DeleteRange(itemKey(stream, 0), itemKey(stream, b.first), nil)
@@ -155,7 +158,7 @@ func (r *replica) copyStream(ctx context.Context, s *salvage, own *view, to *sto
 		return err == nil && ctx.Err() == nil
 	}
 	sources := slices.Concat([]uint64{r.raftLog.cfg.ID}, s.peers)
-	for turn, fruitless := 0, 0; want.From < want.To; turn++ {
+	for turn, fruitless := 0, 0; want.From < b.next; turn++ {
 		var cause error
 		before := want.From
 		if turn%len(sources) == 0 {
@@ -169,13 +172,16 @@ func (r *replica) copyStream(ctx context.Context, s *salvage, own *view, to *sto
 		switch {
 		case err != nil || ctx.Err() != nil:
 			return errors.Join(err, ctx.Err())
-		case cause == nil:
-			want.From = want.To
-		case fruitless == len(sources):
+		case cause == nil, want.From == want.To:
+			want.From, want.To, fruitless = want.To, b.next, 0
+		case fruitless < len(sources):
+		case want.To-want.From > 1:
+			want.To, fruitless = want.From+(want.To-want.From)/2, 0
+		default:
 			return fmt.Errorf("no replica can read stream %d from item %d: %w", stream, want.From, cause)
 		}
 	}
-	s.copied[stream] = want.To
+	s.copied[stream] = b.next
 	return to.commit(batch, false)
 }
 

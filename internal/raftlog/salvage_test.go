@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -157,4 +158,55 @@ func TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups(t *testing.T) {
 	c.nodes[1].rotHistory()
 	err := c.nodes[1].raftLog.Load().Backup(t.Context(), io.Discard)
 	knownbug.Shows(t, errors.Is(err, ErrDamaged), "a backup gave: %v", err)
+}
+
+// damageTwoLevels corrupts the first item of a newer table on two voters, and an old item on the third.
+// Each command of the newer table first does something else. No repair begins until release is called.
+func damageTwoLevels(t *testing.T, first func(Tx, []byte) error) (c *cluster, release func()) {
+	c = startWithHistory(t, 3)
+	newer := uint64(len(c.acknowledged))
+	for _, n := range c.nodes {
+		n.compact()
+		n.machine.hook.Store(&first)
+	}
+	for i := range byte(10) {
+		c.propose(noise(20<<10, 10+i))
+	}
+	for _, n := range c.nodes {
+		check(t, n.raftLog.Load().Barrier(t.Context()))
+		check(t, n.raftLog.Load().replica.Load().store.db.Flush())
+	}
+	held, release := context.WithCancel(t.Context())
+	for _, n := range c.nodes {
+		n.raftLog.Load().replica.Load().post(func() { <-held.Done() })
+	}
+	for id, seq := range map[uint64]uint64{1: newer, 2: newer, 3: 3} {
+		if c.nodes[id].flipItem(seq); !errors.Is(c.nodes[id].readAll(), ErrDamaged) {
+			t.Fatalf("member %d found no damage", id)
+		}
+	}
+	return c, release
+}
+
+// A read begins with the first block of every newer table in its range.
+func TestCorruptBlocksInDifferentLevelsAreRepaired(t *testing.T) {
+	c, release := damageTwoLevels(t, func(Tx, []byte) error { return nil })
+	release()
+	for _, n := range c.nodes {
+		n.awaitRepair()
+	}
+	c.agree()
+}
+
+// A table that records an expiry reaches back to the oldest item, so no range leaves it out.
+func TestKnownIssueACorruptBlockInATableWithAnExpiryHidesOlderItems(t *testing.T) {
+	c, _ := damageTwoLevels(t, func(tx Tx, _ []byte) error { tx.Trim(history, 1); return nil })
+	readable := 0
+	for _, n := range c.nodes {
+		err := n.raftLog.Load().Read(func(r Reader) error { return r.Items(history, 3, 4, false, func(uint64, []byte) bool { return true }) })
+		if !errors.Is(err, ErrDamaged) {
+			readable++
+		}
+	}
+	knownbug.Shows(t, readable == 0, "%d voters can read an item that is intact on two", readable)
 }
