@@ -694,6 +694,7 @@ components:
         error: {type: string}
         next: {type: integer, format: int64, description: "With 410, the first later window or event that exists."}
         blind_lines: {type: integer, format: int64, description: "With 409, the lines that a quarantine would blind."}
+        decided: {type: integer, format: int64, description: "With a report's 409, the last window whose late alerts are final. Drop every report up to it."}
     Summary:
       type: object
       required: [window, start, end, status, epoch, alert_count, blind_lines, degraded_lines, latency_ms, previous, digest]

@@ -96,7 +96,11 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if refusal.Code != http.StatusConflict && refusal.Code != http.StatusTooEarly && !noRoom {
 			w.Header().Set("Connection", "close")
 		}
-		reply(w, refusal.Code, encode(map[string]string{"error": refusal.Reason}))
+		answer := map[string]any{"error": refusal.Reason}
+		if refusal.Code == http.StatusConflict { // Or a collector would try each stale report in turn, while its others ran out of time.
+			answer["decided"] = in.Head().Final
+		}
+		reply(w, refusal.Code, encode(answer))
 	}
 }
 

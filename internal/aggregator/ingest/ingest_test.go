@@ -341,3 +341,14 @@ func TestAnAssignmentNamesTheAggregatorsThatDoNotVote(t *testing.T) {
 		t.Fatalf("revision %d has the non-voters %v", got.Revision, got.NonVoters)
 	}
 }
+
+// After a long outage a collector has hundreds of reports that are too late, ahead of those that are awaited.
+func TestAReportThatIsTooLateSaysWhichOthersAre(t *testing.T) {
+	var got struct {
+		Decided int64 `json:"decided"`
+	}
+	code, answer := newRig(t).post(fmt.Sprintf(`{"epoch":1,"window":%d}`, window-200))
+	if err := json.Unmarshal([]byte(answer), &got); err != nil || code != http.StatusConflict || got.Decided != window-81 {
+		t.Errorf("got %d %s", code, answer)
+	}
+}
