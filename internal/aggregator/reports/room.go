@@ -18,8 +18,30 @@ func Room(schedule wire.Schedule) int64 { return int64(fullFrom(schedule) / sche
 // Queued returns the seats whose collectors' allowances have been full within the last cutoff.
 // Their missing reports may be next in line.
 func (s *Store) Queued(active *state.ActiveEpoch) []Pick {
-	lately, full := time.Now().Add(-wire.Cutoff), fullFrom(s.head().Schedule)
-	return s.seats(active, func(a *account) bool { return a.held > full || a.fullAt.After(lately) })
+	full := fullFrom(s.head().Schedule)
+	return s.seats(active, func(a *account) bool { return a.held > full || a.wasFull() })
+}
+
+// wasFull reports whether room has been made in a full allowance within the last cutoff.
+func (a *account) wasFull() bool { return time.Since(a.fullAt) < wire.Cutoff }
+
+// Turnout splits the seats that have a report on a window by whether it had come by some time.
+// One that was only waiting for room counts as early.
+func (s *Store) Turnout(key Key, by time.Time) (early, recent []Pick) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[key]; w != nil {
+		for committee, slot := range w.slots {
+			var since uint64
+			for seat, came := range slot.cameMS {
+				if came > by.UnixMilli() {
+					since |= 1 << seat
+				}
+			}
+			early, recent = append(early, Pick{committee, slot.seats &^ since}), append(recent, Pick{committee, since})
+		}
+	}
+	return early, recent
 }
 
 // Gaining returns the seats whose collectors have gained on a backlog within a link's timeout.

@@ -73,6 +73,8 @@ type slot struct {
 	// copies are those of the seats that have come only as second copies.
 	seats, copies uint64
 	findings      []wire.Findings
+	// cameMS is when each came, or 0 if it had been kept out for want of room.
+	cameMS []int64
 }
 
 // New returns an empty report store that follows a state and the cluster's time.
@@ -272,7 +274,10 @@ func (s *Store) open(key Key, active *state.ActiveEpoch) *window {
 func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
 	members, slot := w.activeEpoch.Committees[committee].Members, &w.slots[committee]
 	if slot.findings == nil {
-		slot.findings = make([]wire.Findings, len(members))
+		slot.findings, slot.cameMS = make([]wire.Findings, len(members)), make([]int64, len(members))
+	}
+	if !s.account(members[seat]).wasFull() {
+		slot.cameMS[seat] = s.now().UnixMilli()
 	}
 	slot.findings[seat] = findings
 	slot.seats |= 1 << seat

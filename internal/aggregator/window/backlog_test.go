@@ -188,3 +188,137 @@ func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
 		}
 	})
 }
+
+// sendBacklog has each seat send its reports on so many windows, oldest first, from when it is back after an outage that ends now.
+func (r *rig) sendBacklog(windows int, each time.Duration, back func(committee, seat int) time.Duration) {
+	for w := range windows {
+		for i := range seats * committees {
+			if after := back(i/seats, i%seats); after < never {
+				r.send(i/seats, i%seats, max(0, time.Since(r.closed())+after+time.Duration(w)*each), weakFault())
+			}
+		}
+		r.window++
+	}
+	r.window -= int64(windows)
+}
+
+// One seat of each committee never reports.
+func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
+	for name, scene := range map[string]struct {
+		over, each, newLeaders time.Duration
+	}{
+		"over a minute":         {over: time.Minute},
+		"over three":            {over: 3 * time.Minute},
+		"sending slowly":        {over: 30 * time.Second, each: 8 * time.Second},
+		"under several leaders": {over: time.Minute, newLeaders: 7 * time.Second},
+	} {
+		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+			const windows = 8 // Two close after the outage.
+			resumed := time.Now()
+			r.sendBacklog(windows, scene.each, func(committee, seat int) time.Duration {
+				if seat == 0 {
+					return never
+				}
+				return time.Duration((seat-1)*committees+committee) * scene.over / ((seats - 1) * committees)
+			})
+			for turn := 1; scene.newLeaders > 0 && turn < 9; turn++ {
+				time.AfterFunc(time.Duration(turn)*scene.newLeaders, func() { r.elect(uint64(turn%5 + 1)) })
+			}
+			for w := range windows {
+				if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
+					t.Errorf("%s: window %d has %d alerts and %d blind lines", name, w, len(got.Alerts), got.BlindLines)
+				}
+				r.window++
+			}
+			if took, sent := time.Since(resumed), scene.over+windows*scene.each; took > 2*sent+wire.Cutoff {
+				t.Errorf("%s: the backlog was sent in %v, and took %v", name, sent, took)
+			}
+		})
+	}
+}
+
+// A tenth of the collectors lie. They send each window's reports one by one, and begin on the next when they have none left.
+func TestLiarsThatTrickleHoldABacklogOnlyBesideADeadSiteAndNotForLong(t *testing.T) {
+	for deadSeats, limit := range map[int]time.Duration{0: wire.Cutoff + time.Second, 2: 110 * time.Second} {
+		for _, gap := range []time.Duration{100 * ms, time.Second, 4 * time.Second} {
+			scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 3*time.Minute, func(t *testing.T, r *rig) {
+				const windows, liars = 18, seats * committees / 10
+				resumed := time.Now()
+				r.sendBacklog(windows, 0, func(committee, seat int) time.Duration {
+					return map[bool]time.Duration{true: never}[seat == 0 && committee < liars || seat >= seats-deadSeats]
+				})
+				for turn := range windows * liars {
+					r.send(turn%liars, 0, time.Since(r.closed())+3*time.Second+time.Duration(turn)*gap, normal)
+					if turn%liars == liars-1 {
+						r.window++
+					}
+				}
+				r.window--
+				if took := r.closed().Add(r.result().took).Sub(resumed); took > limit {
+					t.Errorf("with %d seats dead and a report every %v, the backlog took %v", deadSeats, gap, took)
+				}
+			})
+		}
+	}
+}
+
+// Aggregator 2 has every report of one committee. Its heartbeats come, and its answers take 7 s.
+func TestABacklogWaitsForAHolderThatIsSlowToMergeIt(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+		busyUntil := time.Now().Add(wire.Cutoff + 7*time.Second)
+		r.locked(func() {
+			r.lose = func(from, _ uint64, n note) bool {
+				return from == 2 && n.Delivery != nil && time.Now().Before(busyUntil)
+			}
+		})
+		r.prompt(1, weakFault())
+		for seat := range seats {
+			r.post(0, seat, 0, weakFault(), 2)
+		}
+		if got := r.result(); len(got.Alerts) != committees {
+			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		}
+	})
+}
+
+// A bare majority of one committee sees a fault. One of them is on a slow link, and gains a little on its backlog with each report.
+func TestALateListWaitsForALoneCollectorThatIsCatchingUp(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 2*time.Minute, func(t *testing.T, r *rig) {
+		const windows = 16
+		for w := range time.Duration(windows) {
+			r.prompt(1, normal)
+			for seat := range need {
+				r.send(0, seat, time.Duration(seat/(need-1))*(time.Since(r.closed())+w*4*time.Second), strong(5))
+			}
+			r.window++
+		}
+		r.window -= windows
+		for w := range windows {
+			if got := r.result(); len(got.found()) != 1 || w == 0 && got.took > 2*time.Minute+time.Second {
+				t.Errorf("window %d has the alerts %v, and its set took %v", w, got.found(), got.took)
+			}
+			r.window++
+		}
+	})
+}
+
+// A line of the first window hangs on a liar's report. It withholds that, and gains on the later windows for as long as they last.
+func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 10*time.Minute, func(t *testing.T, r *rig) {
+		resumed, first := time.Now(), r.window
+		for w := range time.Duration(100) {
+			for i := 1; i < seats*committees; i++ {
+				r.send(i/seats, i%seats, 0, map[bool]fdr.Report{true: strong(5), false: normal}[w == 0 && i < need])
+			}
+			if w > 0 {
+				r.send(0, 0, time.Since(r.closed())+w*4*time.Second, normal)
+			}
+			r.window++
+		}
+		r.window = first
+		got, outage := r.result(), resumed.Sub(r.closed())
+		if got.took-outage > wire.Cutoff+time.Second || got.final-outage > 5*time.Minute+wire.Cutoff {
+			t.Errorf("the set came %v after the outage, and the list %v", got.took-outage, got.final-outage)
+		}
+	})
+}

@@ -61,11 +61,56 @@ func (t *tally) queued() bool {
 }
 
 // awaitsBacklog reports whether a committee lacks a report that is behind older ones on a slow network.
-// Enough seats to alert must be gaining on the backlog, since a liar could drag its own out.
-func (t *tally) awaitsBacklog() bool {
+// A liar could drag its own backlog out, so enough seats to alert must be gaining on theirs.
+// A list holds up no alert, and for a while after an outage it waits for any seat that could end a doubt.
+func (t *tally) awaitsBacklog(m moment) bool {
+	anySeat := t.phase == open && m.now.Sub(m.resumed) < longestCatchUp
 	return t.lacks(func(a *account) []reports.Pick { return a.gaining }, func(c *committee, seats uint64) bool {
-		return count(seats) >= t.activeEpoch.Merger.Need() && (t.phase < open || len(c.doubts) > 0)
+		return (anySeat || count(seats) >= t.activeEpoch.Merger.Need()) && (t.phase < open || len(c.doubts) > 0)
 	})
+}
+
+// missed reports whether an outage has kept the window from its deadline.
+func (m moment) missed() bool { return m.interrupted && m.inBacklog }
+
+// answerWait bounds the wait for the answers to a last call. After an outage, a holder has a whole backlog to merge.
+func (m moment) answerWait() time.Duration {
+	if m.missed() {
+		return wire.Cutoff
+	}
+	return lastWait
+}
+
+// halfway returns the middle of the wait, which adds up over outages, or the zero time if none has interrupted the window.
+func (m moment) halfway() time.Time {
+	if !m.interrupted {
+		return time.Time{}
+	}
+	return m.now.Add(-(m.waited + m.now.Sub(m.start)) / 2)
+}
+
+// awaitsReturn reports whether collectors are still coming back from an outage, or sending what they kept through it.
+//
+// The latter half of the wait must have brought a share of the window's reports that grows with the wait. So the dead
+// cannot prolong it, and liars soon run out. Nor can liars begin it: over an eighth must have been missing halfway.
+func (t *tally) awaitsReturn(m moment) bool {
+	earlySeats, recentSeats := make([]uint64, len(t.committees)), make([]uint64, len(t.committees))
+	for _, a := range t.holders {
+		for _, pick := range a.early {
+			earlySeats[pick.Committee] |= pick.Seats
+		}
+		if t.calledAt.Sub(a.answers) <= m.answerWait() {
+			for _, pick := range a.recent {
+				recentSeats[pick.Committee] |= pick.Seats
+			}
+		}
+	}
+	var seats, early, recent int
+	for i := range t.committees {
+		counted := t.committees[i].counted
+		seats, early, recent = seats+count(counted), early+count(earlySeats[i]&counted), recent+count(recentSeats[i]&^earlySeats[i]&counted)
+	}
+	return (t.returning || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*(m.waited+t.calledAt.Sub(m.start))
 }
 
 // lacks reports whether a report is missing from among the seats that the answers to the last call have named, where that matters.
@@ -166,7 +211,9 @@ func (t *tally) lastCall(m moment) time.Time {
 	if t.phase == open {
 		return t.cutoff(m)
 	}
-	if t.notePace(m); m.inBacklog {
+	if t.notePace(m); m.behindReturn {
+		return m.now.Add(repeat)
+	} else if m.inBacklog {
 		return t.cutoff(m)
 	}
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.

@@ -178,6 +178,9 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores
 	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over, Deserted: h.toldDeserted}
 	if !todo.answers.IsZero() {
 		last.Queued, last.Gaining = all.Reports.Queued(h.activeEpoch), all.Reports.Gaining(h.activeEpoch)
+		if !h.halfway.IsZero() {
+			last.Early, last.Recent = all.Reports.Turnout(key, h.halfway)
+		}
 	}
 	for _, pick := range todo.fetch {
 		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))

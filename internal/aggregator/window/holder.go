@@ -51,6 +51,8 @@ type holder struct {
 	call, called time.Time
 	answered     bool
 	replies      Arrivals
+	// halfway is that of the last request.
+	halfway time.Time
 }
 
 // holding is a holder's knowledge of one committee. Each mask has a bit for each seat.
@@ -76,14 +78,18 @@ type moment struct {
 	now time.Time
 	// start is the window's close, or the end of an outage since then, after which collectors send again.
 	start time.Time
-	// recovered is until when collectors may still be coming back from the last outage.
-	recovered time.Time
+	// resumed is when the last outage ended, and recovered until when collectors may still be coming back from it.
+	resumed, recovered time.Time
 	// waited is for how long the window's reports could be taken before that outage.
 	waited time.Duration
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
 	// decided says that the window's set is committed, and inBacklog that it has no reason left to hurry.
 	decided, inBacklog bool
+	// interrupted says that the window had begun when the last outage ended.
+	interrupted bool
+	// behindReturn says that an earlier set is waiting for collectors to return. Only the leader knows it.
+	behindReturn bool
 	// finalBefore is the last window that was final a cutoff ago. Only the leader knows it.
 	finalBefore int64
 	// silent reports whether an aggregator has missed its heartbeats.
@@ -136,6 +142,7 @@ func (h *holder) take(r *request, now time.Time) {
 	if h.requested, h.answered, h.toldOver = true, false, false; !r.Call.Equal(h.call) {
 		h.call, h.called, h.replies = r.Call, now, Arrivals{}
 	}
+	h.halfway = r.Halfway
 	for _, w := range r.Wants {
 		c := &h.committees[w.Committee]
 		c.wanted, c.counted, c.told, c.merged, c.fetch, c.fetched = true, w.Counted, 0, w.Merged, w.Fetch, 0

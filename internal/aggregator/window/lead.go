@@ -114,16 +114,19 @@ func (all *tallies) step(head *state.Head, finalBefore int64) time.Duration {
 		members[i] = a.ID
 	}
 	voters, pause := all.Voters(), untilNextClose(head.Schedule, now)
-	advance := func(t *tally) {
+	advance := func(t *tally, behindReturn bool) {
 		m := at(t.key.Window)
-		m.finalBefore = finalBefore
+		m.finalBefore, m.behindReturn = finalBefore, behindReturn && m.inBacklog
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
 	}
+	returning := false
 	for window, newest := head.Decided()+1, all.backlog.newestActive(head, now); window <= newest; window++ {
-		advance(all.tally(head, keyOf(head, window)))
+		t := all.tally(head, keyOf(head, window))
+		advance(t, returning)
+		returning = returning || t.phase == gathering && t.returning
 	}
 	all.proposeSets(head)
 	for _, window := range head.Open {
@@ -132,7 +135,7 @@ func (all *tallies) step(head *state.Head, finalBefore int64) time.Duration {
 			all.Logger.Warn("cannot read a window's undecided lines and late alerts", "window", window, "error", err)
 			continue
 		}
-		advance(t)
+		advance(t, false)
 	}
 	all.proposeLateLists(head)
 	return pause

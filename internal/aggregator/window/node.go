@@ -20,7 +20,8 @@
 // collectors, and send on any reports that are split between them.
 //
 // A backlog is no rush. A window that is past its deadline waits for all of its reports, or for a
-// whole cutoff in which they could have been taken. See [tally.cutoff] and [tally.awaitsRoom].
+// whole cutoff in which they could have been taken. It waits longer while collectors are still returning.
+// See [tally.cutoff], [tally.awaitsReturn] and [tally.awaitsRoom].
 //
 // Two step functions make every decision: [holder] on each aggregator, and [tally]
 // on the leader. [Node] gives them the time, the network and the log.
@@ -333,8 +334,9 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		start := later(closed, resumed)
 		inBacklog := now.Sub(closed) > wire.Deadline || now.Sub(start) >= wire.Cutoff && now.Sub(head.Schedule.Close(head.Decided()+1)) > wire.Deadline
 		return moment{
-			now: now, start: start, recovered: recovered, waited: waited, lostAt: lostAt,
-			decided: decided, inBacklog: inBacklog, silent: func(id uint64) bool { return silent[id] },
+			now: now, start: start, resumed: resumed, recovered: recovered, waited: waited, lostAt: lostAt,
+			decided: decided, inBacklog: inBacklog, interrupted: closed.Sub(resumed) < head.Schedule.Window,
+			silent: func(id uint64) bool { return silent[id] },
 		}
 	}
 }

@@ -44,6 +44,8 @@ type delivery struct {
 	// Queued comes with an answer. It has the seats whose collectors have lately had no room for their reports.
 	// Gaining has those that are still sending a backlog.
 	Queued, Gaining []reports.Pick
+	// Early and Recent come with the answer to a request that has a Halfway. They have the seats whose reports came by then, and since.
+	Early, Recent []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
 	// Deserted says that none of the holder's own committees had reported by the last cutoff, nor has yet.
@@ -54,8 +56,10 @@ type delivery struct {
 type request struct {
 	reports.Key
 	// Call is the time of the leader's last call, if it has made one.
-	Call  time.Time
-	Wants []want
+	Call time.Time
+	// Halfway is the middle of the wait so far, if an outage has interrupted the window.
+	Halfway time.Time
+	Wants   []want
 }
 
 // want is what the leader lacks of one committee. Each mask has a bit for each seat.

@@ -26,6 +26,10 @@ const (
 	longestDetour = 2750 * time.Millisecond
 	// comeback is how long collectors take to try again after an outage.
 	comeback = 3 * time.Second
+	// longestReturn is when the wait for collectors to return ends, even if all are still coming. A tenth of them get a tenth of it.
+	longestReturn = 1000 * time.Second
+	// longestCatchUp is how long after an outage a late list waits for a few collectors that are gaining on their backlogs.
+	longestCatchUp = 5 * time.Minute
 	// repeat is how often a request is sent again.
 	repeat = time.Second
 )
@@ -69,6 +73,8 @@ type tally struct {
 	// wave is how many reports had been merged at waveAt, when they last grew by an eighth of all.
 	wave   int
 	waveAt time.Time
+	// returning says that the last answers showed collectors to be still coming back from an outage.
+	returning bool
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
@@ -117,6 +123,7 @@ type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
 	queued, gaining           []reports.Pick
+	early, recent             []reports.Pick
 	over, deserted            bool
 }
 
@@ -170,7 +177,7 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		}
 	}
 	if a.deserted = d.Deserted; !d.Answers.IsZero() {
-		a.queued, a.gaining = d.Queued, d.Gaining
+		a.queued, a.gaining, a.early, a.recent = d.Queued, d.Gaining, d.Early, d.Recent
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, packed := range d.Views {
@@ -204,16 +211,19 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	lastCall := t.lastCall(m)
 	called := !t.calledAt.Before(lastCall)
 	heard := t.heardByMost(m, voters) && called
-	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
+	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait && !m.missed())
 	wants, news, lacking, mendable := t.wants(m, live, lastCall, heard && answered)
 	if t.phase == open && t.noteAsked(wants) {
 		called, heard, news = false, false, true // A holder is gone, and the others need their time to get its reports again.
 	}
-	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
+	waited := m.now.Sub(t.calledAt) >= m.answerWait() && m.now.Sub(t.unansweredAt) >= shortWait
+	if heard && (answered || m.now.Sub(t.calledAt) >= repeat) {
+		t.returning = m.missed() && t.awaitsReturn(m)
+	}
 	detoured := t.awaitsDetour(m, lastCall)
 	lacking = lacking || detoured
 	switch {
-	case lacking && heard && (detoured || t.awaitsRoom(m) || t.awaitsBacklog()):
+	case lacking && heard && (t.returning || detoured || t.awaitsRoom(m) || t.awaitsBacklog(m)):
 		if m.now.Sub(t.calledAt) < repeat {
 			return nil
 		}
@@ -227,12 +237,16 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 		return nil
 	}
 	t.requestedAt = m.now
-	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
+	return &request{Key: t.key, Call: t.calledAt, Halfway: m.halfway(), Wants: wants}
 }
 
 // resume takes back the end of a phase if its outcome could not be committed while the reasons
 // for it held: there has been an outage since, or a set that was in a hurry has become part of a backlog.
+// A set also takes back its last call while an earlier one waits for collectors, since they send their oldest reports first.
 func (t *tally) resume(m moment) {
+	if m.behindReturn {
+		t.phase, t.calledAt = gathering, time.Time{}
+	}
 	outage := m.start.After(t.ended.now)
 	if t.phase == gathered && (outage || m.inBacklog && !t.ended.inBacklog) || t.phase == finished && outage {
 		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
