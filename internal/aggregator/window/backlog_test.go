@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The collectors of one committee, and two of another, come back long after the rest.
@@ -320,5 +321,30 @@ func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 		if got.took-outage > wire.Cutoff+time.Second || got.final-outage > 5*time.Minute+wire.Cutoff {
 			t.Errorf("the set came %v after the outage, and the list %v", got.took-outage, got.final-outage)
 		}
+	})
+}
+
+// One committee's links time out while they carry its backlog, and for 15 s the next ones bring nothing new.
+func TestKnownIssueALullOnSlowLinksEndsABacklog(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 2*time.Minute, func(t *testing.T, r *rig) {
+		const windows = 12
+		for w := range time.Duration(windows) {
+			r.prompt(1, normal)
+			for seat := range seats {
+				r.send(0, seat, time.Since(r.closed())+w*2*time.Second+w/6*13*time.Second, strong(5))
+			}
+			r.window++
+		}
+		r.window -= windows
+		lost := 0
+		for w := range windows {
+			if got := r.result(); len(got.found()) == 0 {
+				if lost++; w < windows/2 || got.BlindLines == 0 {
+					t.Errorf("window %d: %+v", w, got.Summary)
+				}
+			}
+			r.window++
+		}
+		knownbug.Shows(t, lost > 0, "%d of %d windows lost their clear fault", lost, windows)
 	})
 }
