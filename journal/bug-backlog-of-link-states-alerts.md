@@ -12,5 +12,7 @@ A sample of `up` between two polls of the other does not, so a flapping link und
 
 **Test.** `TestABacklogOfALinksOtherStatesIsNoOutage` and `TestALinksSeriesForUpTakesItsPlaceBack`.
 
+**What failed on the way.** The tester of the fix showed that a line with a second link read healthy during that wait. It is now blind: `TestALinkThatMayBeDownIsNotHealthyWhileItsBacklogIsAwaited`.
+
 **Cost.** 8 bytes a series. A link that is sent only as `down` 0 is tested up to 10 s later after a start or a silence.
 If a poller holds back `up` alone for longer, the link alerts until that comes.

@@ -152,7 +152,11 @@ func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.Met
 	default:
 		sample.Past.Alone = uptime + oneWrite
 	}
-	return again || s.Series == sample.Source
+	if again || s.Series == sample.Source {
+		return true
+	}
+	c.detector.NoteUntested(line, metric, sample.time) // The line's other links do not make it healthy meanwhile.
+	return false
 }
 
 // backlogTime is how long a poller may take to send each series' backlog, after a start or a silence.

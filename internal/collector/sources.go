@@ -51,8 +51,6 @@ type source struct {
 	since   time.Duration // and since when without a long silence
 	beside  uint8         // rises with each gap in which a series with other labels ran beside it, and falls if none did
 
-	// reserved says that it is from before the collector started, and only keeps the place for a series of its part.
-	reserved bool
 	// saved is the metric's last value from before the collector started, if nothing says which series that was of.
 	saved *float64
 
@@ -181,9 +179,6 @@ func (s *source) samePoll(sample seriesSample) bool {
 // sends reports whether a sample is of the series in use. A tag for the poll's result makes no other series, unless one poll has several.
 // A probe has only one: a timeout may share its stamp with the next poll.
 func (s *source) sends(sample seriesSample, probe bool) bool {
-	if s.reserved && (s.Part == sample.Part || renumbered(sample.Labels, s.Labels)) {
-		*s = source{}
-	}
 	if s.heard == 0 || s.Series == sample.Source {
 		return true
 	}
@@ -292,7 +287,7 @@ func (m *metricSources) hear(line int, sample seriesSample, uptime time.Duration
 		s.vote(m.held[line])
 		m.held[line] = reserve{}
 	}
-	s.Series, s.Traits, s.Value, s.stamp, s.heard, s.reserved = sample.Source, sample.Traits, value, sample.time.UnixMilli(), uptime, false
+	s.Series, s.Traits, s.Value, s.stamp, s.heard = sample.Source, sample.Traits, value, sample.time.UnixMilli(), uptime
 }
 
 // notePoll learns the series' pace. A gap in which another series came may be no slower pace, but polls that the other has stood in for.
@@ -345,11 +340,11 @@ func (s *source) vote(r reserve) {
 }
 
 // replace puts held series in place of overdue ones, if take accepts their samples.
-// A series whose gap is not yet known, or that has not come since the start, may just be slow, so another must first come twice without it.
+// A series whose gap is not yet known may just be slow, so another must first come twice without it.
 func (all *sources) replace(uptime time.Duration, d *detect.Detector, take func(line int, metric detect.MetricID, held reserve) bool) {
 	for metric, m := range all.byMetric {
 		for line, held := range m.held {
-			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 && !s.reserved || held.repeated) {
+			if s := &m.inUse[line]; !held.time.IsZero() && s.overdue(uptime) && (s.Gap != 0 || held.repeated) {
 				if !s.silent(timeoutGaps, uptime) && d.AwaitProbe(line, detect.MetricID(metric), held.value) {
 					continue
 				}
@@ -363,7 +358,7 @@ func (all *sources) replace(uptime time.Duration, d *detect.Detector, take func(
 func (m *metricSources) promote(line int, metric detect.MetricID, uptime time.Duration, take func(int, detect.MetricID, reserve) bool) {
 	s, held := &m.inUse[line], m.held[line]
 	if m.held[line] = (reserve{}); take(line, metric, held) {
-		s.Series, s.Traits, s.heard, s.since, s.former, s.reserved = held.Source, held.Traits, uptime, uptime, s.own, false
+		s.Series, s.Traits, s.heard, s.since, s.former = held.Source, held.Traits, uptime, uptime, s.own
 	}
 }
 
@@ -399,7 +394,7 @@ func (all *sources) move(from []string, to lineTable) {
 	}
 }
 
-// contests lists the sources of contested metrics, of siblings and of named parts, by the metric's key and by line.
+// contests lists the sources of contested metrics and of siblings, by the metric's key and by line.
 type contests map[string]map[string]source
 
 func (all *sources) contests(d *detect.Detector) contests {
@@ -409,7 +404,7 @@ func (all *sources) contests(d *detect.Detector) contests {
 			break
 		}
 		for line, s := range all.byMetric[id].inUse {
-			if s.contested() || s.heard != 0 && (s.Part != 0 || d.Selected(line, id)) {
+			if s.contested() || s.heard != 0 && d.Selected(line, id) {
 				if found[key] == nil {
 					found[key] = map[string]source{}
 				}
@@ -426,7 +421,7 @@ func (all *sources) restore(saved contests, d *detect.Detector) {
 	for id, key := range d.Keys() {
 		for line, name := range d.Lines() {
 			if s, ok := saved[key][name]; ok {
-				s.heard, s.reserved = 1, !s.contested() && !d.Selected(line, id)
+				s.heard = 1
 				all.of(id).inUse[line] = s
 			} else if last, unnamed := d.UnnamedLast(line, id); unnamed {
 				all.of(id).inUse[line].saved = new(finite(last))

@@ -81,3 +81,21 @@ func TestALineThatComesBackFromALongOutageWithMoreErrorsAlerts(t *testing.T) {
 		t.Errorf("%d of 50 windows are healthy", healthy)
 	}
 }
+
+// Learning only its polls with errors would raise its level.
+func TestALineThatOnlyIgnoresPingsKeepsItsRateOfErrors(t *testing.T) {
+	b, total := newBench(t, 20, Config{}), make([]float64, 20)
+	metric, _ := b.Metric("crc_errors_total")
+	probe, _ := b.Metric("ping_success")
+	for window := range 800 {
+		for line := range total {
+			total[line] += b.chance(0.2, 1)
+			b.Observe(line, metric, timeOf(10*window), total[line])
+			b.Observe(line, probe, timeOf(10*window), oneIf(line > 0 || window < 200))
+		}
+		b.Close(int64(firstTest + window))
+	}
+	if l := b.Baselines(0)[0]; l.Usual > 0.04 || l.Rate > 0.04 {
+		t.Errorf("0.02 errors a second were learnt as %+v", l)
+	}
+}

@@ -73,7 +73,8 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
-	t.outage = at.dead && b.Last == 0 && b.Age >= WarmUp
+	// The line may only ignore its probes. Leaving out just the zeros of a series that has some anyway would then raise its level.
+	t.outage = at.dead && b.Age >= WarmUp && (b.Last == 0 || b.Zeros > 0 || m.errors())
 	t.measure(m, s, values)
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
@@ -157,7 +158,7 @@ type sideTest struct {
 	previous float64 // the level of the window before
 	window   time.Duration
 	teaches  bool
-	outage   bool // it is at zero because its line is dead, so its baseline learns nothing
+	outage   bool // its line is dead, which may give it zeros, so its baseline learns nothing
 	buffers  *scratch
 
 	// These are of the side in hand.
