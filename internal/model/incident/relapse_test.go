@@ -1,12 +1,15 @@
 package incident_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // failPolledAtRandom fails some lines beside the old faults. Each is polled at a moment of its own. It returns the live incidents.
@@ -158,4 +161,29 @@ func TestAPortThatDiesJustAfterScatteredFaultsIsNoStormsRelapse(t *testing.T) {
 			t.Errorf("%d windows after %d faults, polled every %d: %q", test.after, len(test.scattered), test.poll, s.titles())
 		}
 	}
+}
+
+// Both lines of a tiny port can return in one window by chance, which then does not look like a draw from the storm.
+func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testing.T) {
+	const perNode = 255
+	builder := placement.NewBuilder(nil)
+	for n := range 40 {
+		for p, size := range []int{48, 48, 48, 48, 32, 16, 8, 4, 2, 1} {
+			for line := range size {
+				must.Get(builder.Add(fmt.Sprint(n, "-", p, "-", line), placement.Place{Region: fmt.Sprint("r", n/20), Node: fmt.Sprint("n", n), Port: fmt.Sprint("p", p)}))
+			}
+		}
+	}
+	epoch := epochOf(t, builder.Build())
+	var again []string
+	for seed := uint64(0); seed < 100 && again == nil; seed++ {
+		s, storm := newScene(t, 40*perNode), span(0, 3*perNode)
+		s.epoch = epoch
+		s.play(60, seen{clear: storm})
+		s.play(8, seen{})
+		if s.failPolledAtRandom(nil, storm, 30, seed); len(s.titles()) > 1 {
+			again = s.titles()
+		}
+	}
+	knownbug.Shows(t, again != nil, "the incidents are %q", again)
 }
