@@ -82,6 +82,14 @@ func TestKnownIssueAWaitThatRetiresManyLinesFailsIfALaterChangeAddsOne(t *testin
 	knownbug.Shows(t, err != nil, "all of it took effect, and it says: %v", err)
 }
 
+// Its file would add again a line that only the later change retired.
+func TestKnownIssueAWaitFailsIfALaterChangeRetiresAnotherLine(t *testing.T) {
+	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesAdded: client.Names{Count: 1, First: []string{"a"}}})
+	own := client.ChangePlan{Epoch: 5, LinesRetired: client.Names{Count: 1, First: []string{"old"}}}
+	err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\nb\n")}, own)
+	knownbug.Shows(t, err != nil, "all of it took effect, and it says: %v", err)
+}
+
 func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
 	for refusal, dropped := range map[string]bool{`collector "new" is not enrolled, or is already leaving`: true, "too few collectors would be left": false} {
 		c := apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(api http.Handler) http.Handler {
