@@ -14,3 +14,9 @@ The assignment's frame did not have this fault: it is made once for each committ
 **Test.** `TestAnAssignmentIsEncodedWithinTheBudget`. The same demo, in one run beside that calmer one, took 135 to 313 ms a window, with no blind line.
 
 **Cost.** A program that reports in JSON pays the true price of its assignment, about 3 ms at full size. When thousands ask at once, they wait longer.
+
+**What is left.** The tester of the liars ran 10,800 honest JSON programs at full size. With a fetch in every window and 1,200 liars that sent small reports, up to 624,000 lines of a set were blind, and 740,000 before this fix (one run each, on a busy machine).
+With silent liars, one of three runs was sound, and one overloaded the aggregators from its start. The third was slow.
+The lightest user goes first, and a fetch now counts in full. So liars that each use less can keep out a report that follows it within about a second, which the old price did not allow:
+`TestKnownIssueLiarsThatEachUseLittleKeepOutAJSONReporterThatFetches`. The fix stays, since the old fault stalled every collector.
+Keeping each committee's encoded answer, as for frames, would make a fetch cheap. That was not tried.
