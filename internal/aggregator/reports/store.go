@@ -93,6 +93,11 @@ func gone(head *state.Head, now time.Time, window int64) bool {
 	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.Horizon()
 }
 
+// stale reports whether a window is beyond the horizon, and has no open late list that a report could add to.
+func stale(head *state.Head, now time.Time, window int64) bool {
+	return window < head.Schedule.LastClosed(now)-head.Schedule.Horizon() && !slices.Contains(head.Open, window)
+}
+
 // epochFor is Head.EpochFor, also for a final window that still takes reports. It is nil if this store never saw that epoch.
 func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
 	s.mu.Lock()
@@ -128,7 +133,7 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
 	case key.Window <= over(head, now), active == nil:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
-	case gone(head, now, key.Window):
+	case stale(head, now, key.Window):
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
 	case key.Epoch > active.Number: // This replica may be the one that is behind.
 		return refuse(http.StatusTooEarly, "window %d is in epoch %d, not %d", key.Window, active.Number, key.Epoch)

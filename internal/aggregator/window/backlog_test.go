@@ -348,3 +348,98 @@ func TestKnownIssueALullOnSlowLinksEndsABacklog(t *testing.T) {
 		knownbug.Shows(t, lost > 0, "%d of %d windows lost their clear fault", lost, windows)
 	})
 }
+
+// sendStorm has the last committee report all its lines in so many windows, which fills its allowances at its first owner.
+func (r *rig) sendStorm(windows int) {
+	var storm fdr.Report
+	for position := range uint32(len(r.activeEpoch.Committees[committees-1].Lines)) {
+		storm.Lines, storm.P = append(storm.Lines, position), append(storm.P, fdr.Strong)
+	}
+	for range windows {
+		r.prompt(committees-1, storm)
+		r.window++
+	}
+	r.window -= int64(windows)
+}
+
+// gainInAStorm has a line of the first window hang on seat 0, which gains on the later windows, and reports that one last.
+// It returns that window's result, and how long after the outage its list was final.
+func gainInAStorm(t *testing.T) (got result, final time.Duration) {
+	const lines, windows = 3500, 40
+	scenarioOf(t, lines, wire.Schedule{Window: 10 * time.Second}, windows*10*time.Second, func(_ *testing.T, r *rig) {
+		resumed, first := time.Now(), r.window
+		r.sendStorm(windows)
+		for w := range time.Duration(windows) {
+			for i := 1; i < seats*(committees-1); i++ {
+				r.send(i/seats, i%seats, 0, map[bool]fdr.Report{true: strong(5), false: normal}[w == 0 && i < need])
+			}
+			r.send(0, 0, time.Since(r.closed())+(w+windows-1)%windows*4*time.Second, map[bool]fdr.Report{true: strong(5), false: normal}[w == 0])
+			r.window++
+		}
+		r.window = first
+		got = r.result()
+		final = time.Since(resumed)
+	})
+	return got, final
+}
+
+// Later sets would wait for the room that only a final list frees.
+func TestALoneSeatThatKeepsGainingHoldsNoListInAStorm(t *testing.T) {
+	if _, final := gainInAStorm(t); final > 3*wire.Cutoff {
+		t.Errorf("the list was final %v after the outage", final)
+	}
+}
+
+// An honest collector on a slow link does what that liar does.
+func TestKnownIssueALoneCollectorThatIsCatchingUpInAStormIsNotWaitedFor(t *testing.T) {
+	got, _ := gainInAStorm(t)
+	knownbug.Shows(t, len(got.undecided) > 0 && len(got.late.Alerts) == 0, "%d lines were undecided, and %d alerted late", len(got.undecided), len(got.late.Alerts))
+}
+
+// Three seats of each committee of seven lie. Each sends one report on the first window, and they take turns.
+func TestKnownIssueManyLiarsHoldABacklogForMinutes(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+		resumed := time.Now()
+		r.sendBacklog(1, 0, func(committee, seat int) time.Duration {
+			if seat >= seats-need {
+				return 0
+			}
+			return time.Duration(1+seat*committees+committee) * 2500 * ms
+		})
+		took := r.closed().Add(r.result().took).Sub(resumed)
+		knownbug.Shows(t, took > 110*time.Second, "the first set came %v after the outage", took)
+	})
+}
+
+// Over an eighth of the fleet returns in 14 s. The last collector, which a clear fault needs, returns after 24 s and sends a report every 0.4 s.
+func TestKnownIssueABacklogEndsWhileItsLastCollectorIsSending(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+		const windows = 5
+		for w := range time.Duration(windows) {
+			for i := range seats * committees {
+				committee, seat := i/seats, i%seats
+				var back time.Duration
+				if i == 0 {
+					back = 24*time.Second + w*400*ms
+				} else if committee > 0 && seat == 0 {
+					back = 7 * time.Second
+				} else if committee > 14 && seat == 1 {
+					back = 14 * time.Second
+				}
+				r.send(committee, seat, time.Since(r.closed())+back, map[bool]fdr.Report{true: strong(5), false: normal}[i < need])
+			}
+			r.window++
+		}
+		r.window -= windows
+		lost := 0
+		for w := range windows {
+			if len(r.result().found()) == 0 {
+				if lost++; w == 0 {
+					t.Error("the first window did not wait")
+				}
+			}
+			r.window++
+		}
+		knownbug.Shows(t, lost > 0, "%d of %d windows lost their clear fault", lost, windows)
+	})
+}

@@ -62,12 +62,22 @@ func (t *tally) queued() bool {
 
 // awaitsBacklog reports whether a committee lacks a report that is behind older ones on a slow network.
 // A liar could drag its own backlog out, so enough seats to alert must be gaining on theirs.
-// A list holds up no alert, and for a while after an outage it waits for any seat that could end a doubt.
+// For a while after an outage a list waits for any seat that could end a doubt, unless a storm needs the room that it keeps.
 func (t *tally) awaitsBacklog(m moment) bool {
-	anySeat := t.phase == open && m.now.Sub(m.resumed) < longestCatchUp
+	anySeat := t.phase == open && m.now.Sub(m.resumed) < longestCatchUp && !t.crowded()
 	return t.lacks(func(a *account) []reports.Pick { return a.gaining }, func(c *committee, seats uint64) bool {
 		return (anySeat || count(seats) >= t.activeEpoch.Merger.Need()) && (t.phase < open || len(c.doubts) > 0)
 	})
+}
+
+// crowded reports whether enough of any committee's seats to alert are running out of room, which only final lists free.
+func (t *tally) crowded() bool {
+	for _, seats := range t.named(func(a *account) []reports.Pick { return a.queued }) {
+		if count(seats) >= t.activeEpoch.Merger.Need() {
+			return true
+		}
+	}
+	return false
 }
 
 // missed reports whether an outage has kept the window from its deadline.
@@ -113,17 +123,22 @@ func (t *tally) awaitsReturn(m moment) bool {
 	return (t.returning || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*(m.waited+t.calledAt.Sub(m.start))
 }
 
-// lacks reports whether a report is missing from among the seats that the answers to the last call have named, where that matters.
-func (t *tally) lacks(named func(*account) []reports.Pick, matters func(c *committee, seats uint64) bool) bool {
+// named returns, by committee, the seats in one of the lists that came with the answers to the last call.
+func (t *tally) named(list func(*account) []reports.Pick) map[int]uint64 {
 	all := map[int]uint64{}
 	for _, a := range t.holders {
 		if !a.answers.Before(t.calledAt) {
-			for _, pick := range named(a) {
+			for _, pick := range list(a) {
 				all[pick.Committee] |= pick.Seats & t.committees[pick.Committee].counted
 			}
 		}
 	}
-	for i, seats := range all {
+	return all
+}
+
+// lacks reports whether a report is missing from among the named seats, where that matters.
+func (t *tally) lacks(list func(*account) []reports.Pick, matters func(c *committee, seats uint64) bool) bool {
+	for i, seats := range t.named(list) {
 		if c := &t.committees[i]; matters(c, seats) && seats&^(c.known|c.merged) != 0 {
 			return true
 		}

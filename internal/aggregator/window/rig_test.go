@@ -77,13 +77,18 @@ func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
 
 // scenarioOn starts a cluster that has not decided the windows of the last outage, which is then the time since it had a leader.
 func scenarioOn(t *testing.T, schedule wire.Schedule, outage time.Duration, play func(t *testing.T, r *rig)) {
+	scenarioOf(t, 50, schedule, outage, play)
+}
+
+// scenarioOf is scenarioOn with about so many lines in each committee.
+func scenarioOf(t *testing.T, lines int, schedule wire.Schedule, outage time.Duration, play func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{
 			t: t, schedule: schedule, window: schedule.At(time.Now().Add(-outage)), nodes: map[uint64]*Node{},
 			frozen: map[uint64]bool{}, slow: map[uint64]time.Duration{}, reports: map[sent]wire.Findings{}, asked: map[sent][]uint64{},
 			decided: map[int64]time.Time{}, alerted: map[uint32]time.Time{},
 		}
-		r.Replica = statetest.New(t, schedule, must.Get(placement.Synthetic(50*committees, seats*committees, seats, placement.Key{})), r.window)
+		r.Replica = statetest.New(t, schedule, must.Get(placement.Synthetic(lines*committees, seats*committees, seats, placement.Key{})), r.window)
 		r.activeEpoch = r.Head().Current
 		r.trip.Store(uint64(2 * hop))
 		r.voters.Store(&[]uint64{1, 2, 3, 4, 5})
