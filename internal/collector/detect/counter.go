@@ -30,6 +30,7 @@ type reader struct {
 	Spacing      float32 // the same, in the last window alone
 	Batch        float32 // nanoseconds that its recent late writes have spanned
 	Unconfirmed  bool    // only one gap has shown Interval
+	opening      uint8   // how many of its openingGaps are left
 
 	Rises, Falls uint8 // a restart is neither
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves

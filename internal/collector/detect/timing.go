@@ -24,7 +24,7 @@ func (s *series) noteTiming(m *metric, samples []sample, at moment) (elapsed tim
 		elapsed = time.Duration(last - r.LastTime)
 		r.learnInterval(float32(elapsed) / float32(len(samples)))
 	} else if len(samples) > 1 {
-		r.Interval = float32(last-first) / float32(len(samples)-1)
+		r.Interval, r.opening = float32(last-first)/float32(len(samples)-1), openingGaps
 	}
 	period := int64(min(r.Interval, max(float32(longestPeriod), mostWindows*float32(at.length))))
 	if r.Unconfirmed {
@@ -41,18 +41,27 @@ func (s *series) noteTiming(m *metric, samples []sample, at moment) (elapsed tim
 	return elapsed
 }
 
+// openingGaps is how many gaps after its first may show that a series is polled more slowly than it began.
+const openingGaps = 3
+
 // learnInterval takes the mean time between a window's samples.
 func (r *reader) learnInterval(spacing float32) {
 	first := r.Interval == 0
-	switch longer := max(spacing, r.Spacing); {
+	switch shorter, longer := min(spacing, r.Spacing), max(spacing, r.Spacing); {
 	case first, r.Unconfirmed && 2*spacing < r.Interval:
 		r.Interval = spacing
 	case r.Spacing > 0 && quickerBy*longer < r.Interval:
 		r.Interval = longer
+	case r.opening > 0 && shorter > 1.5*r.Interval && longer < 1.1*shorter: // Two outages are seldom of one length.
+		r.Interval = shorter
 	default:
 		r.Interval += (min(spacing, 2*r.Interval) - r.Interval) / 4
 	}
-	r.Spacing, r.Unconfirmed = spacing, first
+	if r.Spacing, r.Unconfirmed = spacing, first; first {
+		r.opening = openingGaps
+	} else if r.opening > 0 {
+		r.opening--
+	}
 }
 
 // trains marks the samples that came much sooner after the one before than the polling interval says, as a train of pings does.

@@ -1,7 +1,9 @@
 package detect
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -14,6 +16,40 @@ func TestAGapAfterTheFirstSampleIsNoPollingInterval(t *testing.T) {
 		b.blind(1000, off)
 		b.sighted(polls, on)
 		b.blind(100, off)
+	}
+}
+
+// pollsAt answers in the given seconds, and from the last of them on at a pace, unless that is 0.
+func pollsAt(pace int, seconds ...int) signal {
+	return func(_, second int) float64 {
+		if since := second - seconds[len(seconds)-1]; slices.Contains(seconds, second) || pace > 0 && since > 0 && since%pace == 0 {
+			return 1
+		}
+		return noSample
+	}
+}
+
+func TestFirstPollsThatComeCloseTogetherAreNoPollingInterval(t *testing.T) {
+	for _, pace := range []int{30, 60, 300} {
+		for _, first := range [][]int{{0, 1}, {0, 10}, {0, 1, 2}, {9, 11}, {0, pace, pace + 10}} {
+			t.Run(fmt.Sprint(pace, first), func(t *testing.T) {
+				b, s := newProbes(t, 1), pollsAt(pace, first...)
+				b.quiet((first[len(first)-1]+2*pace)/10, s)
+				b.sighted(pace, s)
+				b.quiet(pace/10, constant(noSample))
+				b.blind(100, constant(noSample))
+			})
+		}
+	}
+}
+
+func TestTwoOutagesAreNoPollingInterval(t *testing.T) {
+	for name, seconds := range map[string][]int{"unlike": {0, 10, 1010, 1610}, "after a habit": {0, 10, 20, 30, 1030, 2030}} {
+		t.Run(name, func(t *testing.T) {
+			b, s := newProbes(t, 1), pollsAt(0, seconds...)
+			b.quiet(seconds[len(seconds)-1]/10+2, s)
+			b.blind(100, s)
+		})
 	}
 }
 
