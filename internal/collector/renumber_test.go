@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -308,6 +309,28 @@ func TestOneOfAHostsDevicesNeverTakesOverFromAnother(t *testing.T) {
 		b.wantRows(5, 0, 5, device("eth0", 1))
 		b.wantRows(5, 0, 5, device("eth0", 1), device("tun1", 1))
 	})
+}
+
+func stateRow(name string, up bool) string {
+	if up {
+		return "if,ifName=" + name + ",ifOperStatus=up ifOperStatus=1"
+	}
+	return "if,ifName=" + name + ",ifOperStatus=down ifOperStatus=2"
+}
+
+func TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel(t *testing.T) {
+	for _, unusedFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			for _, up := range []bool{true, false, true, false, true} {
+				rows, alerting := []string{stateRow("wan0", up), stateRow("lan0", false)}, map[bool]int{false: 10}[up]
+				if unusedFirst {
+					slices.Reverse(rows)
+				}
+				b.wantRows(10, alerting, 0, rows...)
+			}
+		})
+	}
 }
 
 func TestKnownIssueAShortOutageUnderAStateLabelIsMissed(t *testing.T) {

@@ -142,6 +142,9 @@ func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.Met
 		sample.Past.Alone = 0
 		return false
 	}
+	if m.held != nil && ofAnotherPort(sample, s, m.held[line]) {
+		return false
+	}
 	again := sample.Past.Alone != 0 && uptime >= sample.Past.Alone
 	switch { // At first it may only have come sooner. Only a 0 can be of a set.
 	case sample.Past.Alone != 0:
@@ -157,6 +160,11 @@ func (c *Collector) standsForUp(sample seriesSample, line int, metric detect.Met
 	}
 	c.detector.NoteUntested(line, metric, sample.time) // The line's other links do not make it healthy meanwhile.
 	return false
+}
+
+// ofAnotherPort reports whether a sample is of another interface than the link in use, while that link's next state is held.
+func ofAnotherPort(sample seriesSample, inUse *source, held reserve) bool {
+	return sample.Part != inUse.Part && !held.time.IsZero() && feed.DifferInState(sample.Metric, held.Labels, inUse.Labels)
 }
 
 // backlogTime is how long a poller may take to send each series' backlog, after a start or a silence.

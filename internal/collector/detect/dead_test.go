@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // An outage feeds each line a sign of life and one other metric, once a window. Line 0's is so many times its usual level.
@@ -98,4 +100,64 @@ func TestALineThatOnlyIgnoresPingsKeepsItsRateOfErrors(t *testing.T) {
 	if l := b.Baselines(0)[0]; l.Usual > 0.04 || l.Rate > 0.04 {
 		t.Errorf("0.02 errors a second were learnt as %+v", l)
 	}
+}
+
+// slide runs windows in which line 0 goes from one multiple of its usual level to another, by equal ratios.
+func (o *outage) slide(windows int, up, from, to float64) {
+	for i := range windows {
+		o.run(1, up, math.Round(1000*from*math.Pow(to/from, float64(i)/float64(windows)))/1000)
+	}
+}
+
+func TestALineThatOnlyIgnoresPingsFollowsItsDailyCycle(t *testing.T) {
+	for _, c := range []struct {
+		metric       string
+		usual, times float64
+	}{{"throughput_bps", 1e3, 0.5}, {"throughput_bps", 1e3, 2}, {"crc_errors_rate", 40, 15}} {
+		t.Run(fmt.Sprint(c.metric, "/", c.times), func(t *testing.T) {
+			o := &outage{bench: newBench(t, 10, Config{}), sign: "probe_success", usual: c.usual}
+			o.metric = c.metric
+			o.run(10, 1, 1)
+			o.run(1, 1, 0)
+			o.run(100, 1, 1)
+			o.slide(4000, 0, 1, c.times)
+			o.run(3, 1, c.times)
+			if healthy, _ := o.run(100, 1, c.times); healthy < 100 {
+				t.Errorf("%d of 100 windows are healthy once it answers", healthy)
+			}
+		})
+	}
+}
+
+// alertsAfterStrays counts line 0's alerts after an outage in which it had 3% of its errors.
+func alertsAfterStrays(t *testing.T, usual float64) (alerts int) {
+	b, total := newBench(t, 20, Config{}), make([]float64, 20)
+	metric, _ := b.Metric("crc_errors_total")
+	probe, _ := b.Metric("ping_success")
+	for window := range 1300 {
+		for line := range total {
+			up := oneIf(line > 0 || window < 100 || window >= 1100)
+			total[line] += b.poisson(usual * max(up, 0.03))
+			b.Observe(line, metric, timeOf(10*window), total[line])
+			b.Observe(line, probe, timeOf(10*window), up)
+		}
+		if p := b.Close(int64(firstTest + window))[0]; window > 1103 && p <= alertAt {
+			alerts++
+		}
+	}
+	return alerts
+}
+
+func TestTheStrayErrorsOfADeadLineAreNotItsLevel(t *testing.T) {
+	for _, usual := range []float64{6, 20, 500} {
+		if alerts := alertsAfterStrays(t, usual); alerts > 0 {
+			t.Errorf("%v errors a poll alert in %d windows after the repair", usual, alerts)
+		}
+	}
+}
+
+// A line that only ignores pings, and whose errors have become rarer, gives the same samples.
+func TestKnownIssueADeadLinesStrayErrorsAreLearntIfItHadFew(t *testing.T) {
+	alerts := alertsAfterStrays(t, 1)
+	knownbug.Shows(t, alerts > 0, "its usual errors alert in %d windows after the repair", alerts)
 }

@@ -42,7 +42,8 @@ type excursion struct {
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
 // Doubtful says that the series may still be faulty, whatever the p-value.
 func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) (_ float64, doubtful bool) {
-	b, sorted := &s.Baseline, buffers.sorted[:0]
+	b, sorted, chances := &s.Baseline, buffers.sorted[:0], s.chances
+	s.chances = 0
 	for _, v := range values {
 		if s.Reader.Counter || !noReading(v) {
 			sorted = append(sorted, v)
@@ -73,8 +74,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
-	// The line may only ignore its probes. Leaving out just the zeros of a series that has some anyway would then raise its level.
-	t.outage = at.dead && b.Age >= WarmUp && (b.Last == 0 || b.Zeros > 0 || m.errors())
+	t.outage = s.followOutage(m, sorted, at)
 	t.measure(m, s, values)
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
@@ -83,17 +83,23 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	t.completeOnset(s.silence(elapsed, at))
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
-	if t.drifted(s.silence(elapsed, at)) {
+	switch {
+	case t.showsNoLevel() && s.Fault.Probation == 0: // It is no part of a fault, so the next window may still catch up.
+		s.chances = chances
+	case !t.showsNoLevel() && t.drifted(chances > 0):
 		if doubtful = s.Departed && s.Fault.Unsteady && int(b.Rejoined+1)*len(values) < backAfter; !doubtful {
 			s.endDeparture()
 		}
 		s.endExcursions()
 		if b.rejoin() {
 			s.Fault, s.Inherited = fault{}, false
+		} else {
+			s.chances = chances
 		}
 		return oneIf(warm && !s.habitual(m)), doubtful
+	default:
+		b.Rejoined, s.chances = 0, max(chances, 1)-1
 	}
-	b.Rejoined = 0
 	for _, side := range m.sides {
 		found := t.test(side)
 		if !warm {
@@ -158,7 +164,7 @@ type sideTest struct {
 	previous float64 // the level of the window before
 	window   time.Duration
 	teaches  bool
-	outage   bool // its line is dead, which may give it zeros, so its baseline learns nothing
+	outage   bool // its zeros may be a dead line's, so its baseline learns nothing
 	buffers  *scratch
 
 	// These are of the side in hand.

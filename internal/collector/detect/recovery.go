@@ -175,10 +175,16 @@ func (t *sideTest) nearerTheFault() bool {
 	return t.m.role == noRole && !t.atFormer && math.Abs(stands) > t.far && distance*math.Copysign(1, stands) > max(math.Abs(stands)/2, t.far)
 }
 
+// showsNoLevel reports whether the window says nothing of where the series stands while it works.
+func (t *sideTest) showsNoLevel() bool {
+	t.side = low
+	return t.unread() || t.series.stalled() || t.dead(t.series.Baseline.Last) || t.series.quietFor > 0
+}
+
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
 func (t *sideTest) drifted(silent bool) bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
-	if t.side = low; t.unread() || s.stalled() || t.dead(b.Last) || t.outage || b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
 		return false
 	}
 	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {
@@ -191,8 +197,13 @@ func (t *sideTest) drifted(silent bool) bool {
 	if distance*f.Onset > 0 && math.Abs(distance) >= math.Abs(f.Onset)/2 { // Most of the fault is left.
 		return false
 	}
+	onlySilent := f.Probation == 0 && !s.Inherited
+	if onlySilent && t.fellFar() {
+		return false
+	}
 	within := noise
-	if t.tolerance[low] <= clip*t.wander { // Such a tolerance says nothing about slow changes, so only the noise can.
+	// Such a tolerance says nothing about slow changes, so only the noise can. That of a counter would excuse a fall to half in any gap.
+	if t.tolerance[low] <= clip*t.wander && (!onlySilent || !s.Reader.Counter) {
 		within = 2 * wanderMargin * t.wander
 		within = min(max(within, leftOfFault*math.Abs(f.Onset)), mostDrift*within)
 	}
@@ -203,6 +214,12 @@ func (t *sideTest) drifted(silent bool) bool {
 	seen := b.Least-noise <= b.Last && b.Last <= b.Most+noise
 	return seen || math.Abs(distance) <= within || math.Abs(distance-(f.Stands-f.Onset)) <= noise ||
 		b.Rejoined > 0 && math.Abs(b.Last-b.Seeds[0]) <= 2*noise
+}
+
+// fellFar reports whether traffic is further under the least level that it has had than noise may excuse.
+func (t *sideTest) fellFar() bool {
+	s, b := t.series, &t.series.Baseline
+	return t.m.config.Bad != High && b.Least > 0 && b.Last < (1-mostFall)*b.Least && (s.Reader.Counter || volumeName.MatchString(t.m.name))
 }
 
 // improves reports whether a move is known to be for the better.

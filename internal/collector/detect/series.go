@@ -68,6 +68,10 @@ type series struct {
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
+	// chances counts the windows that may still show a drift in its last long silence: see drifted.
+	chances uint8
+	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
+	quietFor uint8
 	// untestedUntil is when another series, which is not tested, is no longer taken to be coming: see NoteUntested.
 	untestedUntil int64
 }
@@ -101,6 +105,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
+	if s.silence(elapsed, at) {
+		s.chances = 1 + uint8(oneIf(r.Counter)) // A stale poll can make one rate wrong.
+	}
 	if r.Counter && m.config.Bad != High {
 		stalled := s.stalled()
 		if s.Baseline.Beat.follow(previous, before, samples, at, r.Interval); stalled && !s.stalled() {

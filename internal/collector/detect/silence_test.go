@@ -1,9 +1,12 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // With short windows, the samples that waited at a clean stop count in the first window after a long one.
@@ -68,4 +71,87 @@ func TestNoLevelHasDriftedToZero(t *testing.T) {
 			b.sighted(50, busy)
 		})
 	}
+}
+
+// afterAnEvening returns traffic that has had an idle poll, and has slowly fallen to half before a long silence.
+func afterAnEvening(t *testing.T, counter bool) *outage {
+	o := &outage{bench: newBench(t, 10, Config{}), sign: "probe_success", usual: 1e3}
+	if o.metric = "throughput_bps"; counter {
+		o.metric, o.totals = "ifHCInOctets", map[int]float64{}
+	}
+	o.run(50, 1, 1)
+	o.run(1, 1, 0)
+	o.run(50, 1, 1)
+	o.slide(400, 1, 1, 0.5)
+	o.skip(2 * levelMemory)
+	return o
+}
+
+func TestTrafficThatIsBackAtAnEarlierLevelAfterASilenceIsHealthy(t *testing.T) {
+	const level = 0.9
+	for name, odd := range map[string]func(*outage){
+		"no odd poll":  func(*outage) {},
+		"a lost ping":  func(o *outage) { o.run(1, 0, level) },
+		"an idle poll": func(o *outage) { o.run(1, 1, 0) },
+		"both":         func(o *outage) { o.run(1, 0, 0) },
+	} {
+		for _, counter := range []bool{false, true} {
+			for before := range seeds {
+				t.Run(fmt.Sprint(name, "/", counter, "/", before), func(t *testing.T) {
+					o := afterAnEvening(t, counter)
+					o.run(before, 1, level)
+					odd(o)
+					if _, alerts := o.run(100, 1, level); alerts > 0 {
+						t.Errorf("%d of 100 windows alert", alerts)
+					}
+					if _, alerts := o.run(30, 1, 0.5); alerts < 20 {
+						t.Errorf("%d of 30 windows alert after a sudden fall", alerts)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestNoisyTrafficThatFallsInASilenceAlerts(t *testing.T) {
+	for _, c := range []struct {
+		metric       string
+		noise, times float64
+	}{{"throughput_bps", 0.2, 0.1}, {"ifHCInOctets", 0.2, 0.1}, {"ifHCInOctets", 0.13, 0.5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			b, times := newBench(t, 20, Config{}), 1.0
+			s := signal(func(line, _ int) float64 {
+				return math.Round(1e6 * (1 + c.noise*b.random.NormFloat64()) * max(times, oneIf(line > 0)))
+			})
+			if b.metric = c.metric; c.metric == "ifHCInOctets" {
+				s = running(s)
+			}
+			b.quiet(400, polled(s))
+			b.skip(2 * levelMemory)
+			times = c.times
+			if alerts := b.alertsOf(100, polled(s)); alerts < 50 {
+				t.Errorf("%d of 100 windows alert", alerts)
+			}
+		})
+	}
+}
+
+// The poll after a stale one has twice the rate, which is no level that the line has had.
+func TestOneWrongRateAfterASilenceDoesNotKeepABaselineFromCatchingUp(t *testing.T) {
+	for before := 1; before <= seeds; before++ {
+		o := afterAnEvening(t, true)
+		o.run(before, 1, 0.9)
+		o.run(1, 1, 1.8)
+		if _, alerts := o.run(100, 1, 0.9); alerts > 0 {
+			t.Errorf("after %d polls, %d of 100 windows alert", before, alerts)
+		}
+	}
+}
+
+func TestKnownIssueTwoWrongRatesAfterASilenceKeepABaselineFromCatchingUp(t *testing.T) {
+	o := afterAnEvening(t, true)
+	o.run(1, 1, 0.9)
+	o.run(2, 1, 1.8)
+	_, alerts := o.run(100, 1, 0.9)
+	knownbug.Shows(t, alerts > 50, "%d of 100 windows alert at a level that the line has had", alerts)
 }
