@@ -15,7 +15,7 @@ A line is dead in a window if all its probes are lost or, with no probe, all its
 
 **What failed on the way.** A first version had only the first row, and only probes.
 The tester of the fix then showed that a working line which ignores pings learnt only its polls with errors, and later missed a twelvefold rise.
-So errors, and any series that has had zeros, now learn nothing on a dead line: `TestALineThatOnlyIgnoresPingsKeepsItsRateOfErrors`.
+So errors, and any series that has had zeros, were made to learn nothing on a dead line: `TestALineThatOnlyIgnoresPingsKeepsItsRateOfErrors`. That [froze healthy lines](bug-ignored-pings-freeze-a-baseline.md), and was narrowed.
 
 **Cost.** One more pass over a window's probes and links, after its report. A metric with a delay of 0 takes another in each forecast. Neither was timed.
 A baseline that has already learnt the 0 needs an acceptance.

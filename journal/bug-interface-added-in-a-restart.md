@@ -18,4 +18,8 @@ That mended the case on real processes, but the tester of the fix showed worse, 
 
 **In a move.** A hand-over or a reserve gives a line's only series no labels, so a new collector goes by the order too: `TestKnownIssueAnInterfaceThatOnlyNewCollectorsAreSentCanTakeAnothersFault`.
 The tester showed that on real processes, with successors whose pollers sent one more interface, and with disks that were lost 15 windows after it was added.
-A fix needs a new field in both, and a new command level, and was not tried.
+
+**What failed there.** The hand-over named an only series by its interface, as it does one of several. That needs no new field, and the link that was down alerted.
+But the heir then took the line for one with several interfaces. If its only one was renamed later, the line was blind for good, where it had alerted and recovered.
+An heir whose poller spelt the name otherwise, or left it out, was blind for 15 windows of the fault. So it was not kept.
+An heir cannot tell a renamed interface from an added one until the old name has failed to come, which is the wait that failed in a restart.
