@@ -8,4 +8,6 @@
 
 **Fix.** Beyond the horizon, only a window whose own list is open takes reports.
 
-**Test.** `TestBeyondTheHorizonOnlyAnOpenListTakesReports`.
+**Test.** `TestBeyondTheHorizonOnlyAnOpenListTakesReports`. The tester's script loses none of the 87, after outages of 2 and 6 hours.
+
+**What is left.** The 409 names no later window until the open list is final, so such programs spend its 10 s on stale reports. After 6 hours, all 87 alerts came in late lists.

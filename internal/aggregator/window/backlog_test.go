@@ -412,7 +412,7 @@ func TestKnownIssueManyLiarsHoldABacklogForMinutes(t *testing.T) {
 }
 
 // Over an eighth of the fleet returns in 14 s. The last collector, which a clear fault needs, returns after 24 s and sends a report every 0.4 s.
-func TestKnownIssueABacklogEndsWhileItsLastCollectorIsSending(t *testing.T) {
+func TestABacklogWaitsForTheRestOfItsLastCollectorsReports(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 		const windows = 5
 		for w := range time.Duration(windows) {
@@ -431,15 +431,11 @@ func TestKnownIssueABacklogEndsWhileItsLastCollectorIsSending(t *testing.T) {
 			r.window++
 		}
 		r.window -= windows
-		lost := 0
 		for w := range windows {
 			if len(r.result().found()) == 0 {
-				if lost++; w == 0 {
-					t.Error("the first window did not wait")
-				}
+				t.Errorf("window %d lost its clear fault", w)
 			}
 			r.window++
 		}
-		knownbug.Shows(t, lost > 0, "%d of %d windows lost their clear fault", lost, windows)
 	})
 }

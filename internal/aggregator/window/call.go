@@ -120,7 +120,7 @@ func (t *tally) awaitsReturn(m moment) bool {
 		counted := t.committees[i].counted
 		seats, early, recent = seats+count(counted), early+count(earlySeats[i]&counted), recent+count(recentSeats[i]&^earlySeats[i]&counted)
 	}
-	return (t.returning || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*(m.waited+t.calledAt.Sub(m.start))
+	return (t.returning || t.behind || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*(m.waited+t.calledAt.Sub(m.start))
 }
 
 // named returns, by committee, the seats in one of the lists that came with the answers to the last call.
@@ -291,6 +291,6 @@ func (t *tally) recoveredAt(m moment) time.Time {
 
 // recovering reports whether that wait is still on.
 func (t *tally) recovering(m moment) bool {
-	return t.phase == gathering && m.now.Before(t.recoveredAt(m)) &&
+	return t.phase == gathering && (m.behindReturn || m.now.Before(t.recoveredAt(m))) &&
 		slices.ContainsFunc(t.committees, func(c committee) bool { return c.merged != c.counted })
 }

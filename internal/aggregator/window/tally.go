@@ -75,6 +75,8 @@ type tally struct {
 	waveAt time.Time
 	// returning says that the last answers showed collectors to be still coming back from an outage.
 	returning bool
+	// behind says that an earlier set has waited for them since this window's last answers. It takes that wait over.
+	behind bool
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
@@ -218,7 +220,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	}
 	waited := m.now.Sub(t.calledAt) >= m.answerWait() && m.now.Sub(t.unansweredAt) >= shortWait
 	if heard && (answered || m.now.Sub(t.calledAt) >= repeat) {
-		t.returning = m.missed() && t.awaitsReturn(m)
+		t.returning, t.behind = m.missed() && t.awaitsReturn(m), false
 	}
 	detoured := t.awaitsDetour(m, lastCall)
 	lacking = lacking || detoured
@@ -245,7 +247,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 // A set also takes back its last call while an earlier one waits for collectors, since they send their oldest reports first.
 func (t *tally) resume(m moment) {
 	if m.behindReturn {
-		t.phase, t.calledAt = gathering, time.Time{}
+		t.phase, t.calledAt, t.behind = gathering, time.Time{}, true
 	}
 	outage := m.start.After(t.ended.now)
 	if t.phase == gathered && (outage || m.inBacklog && !t.ended.inBacklog) || t.phase == finished && outage {
