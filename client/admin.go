@@ -40,6 +40,8 @@ type ChangeRequest struct {
 	DryRun   bool  `json:"dry_run,omitempty"`
 	// AcceptRisks goes ahead with a change whose plan lists risks.
 	AcceptRisks bool `json:"accept_risks,omitempty"`
+	// ListLines asks for the plan's ChangedLines and PendingLines.
+	ListLines bool `json:"list_lines,omitempty"`
 }
 
 // Enrolment is a new collector. It inherits the seat of the one that it Replaces, if any.
@@ -69,6 +71,10 @@ type ChangePlan struct {
 	// LinesMoved go to another committee, and LinesRewired to another place in the topology or another address.
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
+	// ChangedLines lists in full those that are added, retired or rewired, and PendingLines
+	// those that were to be, by a change that was already under way.
+	ChangedLines []string `json:"changed_lines,omitempty"`
+	PendingLines []string `json:"pending_lines,omitempty"`
 	// AlertsAtRisk are faulty, and are evacuated or forced to another committee without
 	// their baselines. They stay blind until they improve or are accepted.
 	AlertsAtRisk Names `json:"alerts_at_risk"`

@@ -9,8 +9,8 @@
 
 **Fix.** Every change that enrols ends with a dry run that removes its new collectors, which is refused if one has gone. Retired lines are compared by name.
 
-**Test.** `TestAWaitFailsIfALaterChangeDroppedItsNewCollector` and `TestAWaitFailsOnlyIfALineThatItRetiredIsBack`.
+**Test.** `TestAWaitFailsIfALaterChangeDroppedItsNewCollector` and `TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers`.
 
-**Still open.** A plan names only 100 lines. Beyond that the wait cannot tell, and fails as before: `TestKnownIssueAWaitThatRetiresManyLinesFailsIfALaterChangeAddsOne`. Left to try: a plan that names them all.
+A plan named only 100 lines, so beyond that the wait still failed. That was [mended later](bug-ops-wait-fails-after-other-change.md).
 
 **Cost.** One more dry run.

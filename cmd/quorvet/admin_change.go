@@ -42,6 +42,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		return err
 	}
 	request.DryRun, request.AcceptRisks, request.WarmUpMS = f.DryRun, f.AcceptRisks, f.WarmUp.Milliseconds()
+	request.ListLines = f.Wait && !f.DryRun && request.Lines != nil
 	var plan client.ChangePlan
 	if enrols {
 		plan, err = enrol(ctx, home, cluster, request)
@@ -54,7 +55,9 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		return err
 	}
 	if f.JSON {
-		err = display.Object(os.Stdout, plan)
+		shown := plan
+		shown.ChangedLines, shown.PendingLines = nil, nil
+		err = display.Object(os.Stdout, shown)
 	} else {
 		display.ChangePlan(os.Stdout, plan)
 	}
@@ -74,7 +77,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 // If the answer were lost, a repeat would find them enrolled, and could not tell them from the old.
 func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, request client.ChangeRequest) (client.ChangePlan, error) {
 	trial := request
-	trial.DryRun = true
+	trial.DryRun, trial.ListLines = true, false
 	expected, err := cluster.Change(ctx, trial)
 	if err != nil {
 		return expected, err

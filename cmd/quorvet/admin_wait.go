@@ -29,16 +29,24 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 	if err == nil {
 		err = checkStillEnrolled(ctx, cluster, plan.Enrolled)
 	}
-	if err != nil || request.Lines == nil && request.Collectors == nil {
+	if err != nil || request.Lines == nil {
 		return err
 	}
-	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: request.Lines, Collectors: request.Collectors, DryRun: true})
+	return checkLinesStand(ctx, cluster, request.Lines, plan)
+}
+
+// checkLinesStand fails if a line that a change altered is not as its file says. So it does for one
+// that an earlier change was about to alter, since the file overrode that. Any other is a later change's affair.
+func checkLinesStand(ctx context.Context, cluster *client.Client, file []byte, plan client.ChangePlan) error {
+	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: file, DryRun: true, ListLines: true})
 	if err != nil {
 		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
 	}
-	revived := mayOverlap(left.LinesRetired, plan.LinesRetired) // Any others that it would retire are a later change's new lines.
-	if request.Lines != nil && (revived || left.LinesAdded.Count+left.LinesRewired.Count > 0) || len(left.Enrolled) > 0 {
-		return errors.New("a later change has taken its place: --dry-run shows what differs")
+	slices.Sort(left.ChangedLines)
+	for _, name := range slices.Concat(plan.ChangedLines, plan.PendingLines) {
+		if _, differs := slices.BinarySearch(left.ChangedLines, name); differs {
+			return errors.New("a later change has taken its place: --dry-run shows what differs")
+		}
 	}
 	return nil
 }
@@ -57,12 +65,6 @@ func checkStillEnrolled(ctx context.Context, cluster *client.Client, names []str
 		return nil
 	}
 	return fmt.Errorf("the change has ended, but could not be checked: %w", err)
-}
-
-// mayOverlap says that two lists share a name, or could in the part that is not shown.
-func mayOverlap(a, b client.Names) bool {
-	cut := len(a.First) < a.Count || len(b.First) < b.Count
-	return cut && min(a.Count, b.Count) > 0 || slices.ContainsFunc(a.First, func(name string) bool { return slices.Contains(b.First, name) })
 }
 
 // changeTrail reads every epoch from a change's own onwards, since any number may be staged between two questions.

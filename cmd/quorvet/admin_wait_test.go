@@ -33,7 +33,7 @@ func answering(t *testing.T, progress client.ChangeProgress, left client.ChangeP
 			case json.NewDecoder(r.Body).Decode(&request) == nil && request.DryRun:
 				must.Do(json.NewEncoder(w).Encode(left))
 			default:
-				must.Do(json.NewEncoder(w).Encode(client.ChangePlan{Epoch: 5, Steps: 1}))
+				must.Do(json.NewEncoder(w).Encode(client.ChangePlan{Epoch: 5, Steps: 1, ChangedLines: map[bool][]string{true: {"new"}}[request.ListLines]}))
 			}
 		})
 	}}), t}
@@ -54,40 +54,32 @@ func stage(c *apitest.Cluster, changes ...client.StagedChange) {
 func TestAWaitSucceedsThoughALaterChangeAddedLines(t *testing.T) {
 	list := filepath.Join(t.TempDir(), "lines.csv")
 	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
-	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesRetired: client.Names{Count: 1}})
+	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{ChangedLines: []string{"later"}})
 	c.expect("apply "+c.Dir+" --wait --lines "+list, "", "Staged as epoch 5")
 }
 
-// awaitRetirement waits for a change that retires some lines, after which its file would still retire others.
-func awaitRetirement(t *testing.T, own, left client.Names) error {
-	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesRetired: left})
-	return awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\n")}, client.ChangePlan{Epoch: 5, LinesRetired: own})
-}
-
-func TestAWaitFailsOnlyIfALineThatItRetiredIsBack(t *testing.T) {
-	own := client.Names{Count: 1, First: []string{"old"}}
-	for name, back := range map[string]bool{"new": false, "old": true} {
-		if err := awaitRetirement(t, own, client.Names{Count: 1, First: []string{name}}); (err != nil) != back {
-			t.Errorf("with the line %s, got %v", name, err)
+func TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers(t *testing.T) {
+	own := client.ChangePlan{Epoch: 5, LinesRetired: client.Names{Count: 200}, PendingLines: []string{"saved"}}
+	for i := range own.LinesRetired.Count {
+		own.ChangedLines = append(own.ChangedLines, fmt.Sprint("old-", i))
+	}
+	for name, fails := range map[string]bool{"other": false, "old-150": true, "saved": true} {
+		one := client.Names{Count: 1, First: []string{name}}
+		for _, left := range []client.ChangePlan{{LinesAdded: one}, {LinesRetired: one}, {LinesRewired: one}} {
+			left.ChangedLines = one.First
+			c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, left)
+			if err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\n")}, own); (err != nil) != fails {
+				t.Errorf("with the line %s, got %v", name, err)
+			}
 		}
 	}
 }
 
-func TestKnownIssueAWaitThatRetiresManyLinesFailsIfALaterChangeAddsOne(t *testing.T) {
-	own := client.Names{Count: 101}
-	for i := range 100 {
-		own.First = append(own.First, fmt.Sprint("old-", i))
-	}
-	err := awaitRetirement(t, own, client.Names{Count: 1, First: []string{"new"}})
-	knownbug.Shows(t, err != nil, "all of it took effect, and it says: %v", err)
-}
-
-// Its file would add again a line that only the later change retired.
-func TestKnownIssueAWaitFailsIfALaterChangeRetiresAnotherLine(t *testing.T) {
-	c := answering(t, client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, client.ChangePlan{LinesAdded: client.Names{Count: 1, First: []string{"a"}}})
-	own := client.ChangePlan{Epoch: 5, LinesRetired: client.Names{Count: 1, First: []string{"old"}}}
-	err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Lines: []byte("line\na\nb\n")}, own)
-	knownbug.Shows(t, err != nil, "all of it took effect, and it says: %v", err)
+// Epoch 5 took effect, and then 6 was staged and cancelled. The epochs do not say which of them took effect.
+func TestKnownIssueAWaitThatSleepsThroughALaterCancelFails(t *testing.T) {
+	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "cancel", By: "ana"}, client.ChangePlan{}, client.StagedChange{Epoch: 6, What: "lines"})
+	err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Rotate: true}, client.ChangePlan{Epoch: 5})
+	knownbug.Shows(t, err != nil, "it says: %v", err)
 }
 
 func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
@@ -130,14 +122,14 @@ func TestAWaitFailsIfItsChangeWasDropped(t *testing.T) {
 	must.Do(os.WriteFile(list, []byte("line\nnew\n"), 0o600))
 	for want, end := range map[string]struct {
 		progress client.ChangeProgress
-		toAdd    int
+		left     []string
 	}{
-		"Staged as epoch 5":         {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 0},
-		"error: ana cancelled":      {client.ChangeProgress{Epoch: 4, Staged: 6, What: "cancel", By: "ana"}, 0},
-		"error: the change is gone": {client.ChangeProgress{Epoch: 4, Done: true}, 0},
-		"error: a later change":     {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, 1},
+		"Staged as epoch 5":         {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, nil},
+		"error: ana cancelled":      {client.ChangeProgress{Epoch: 4, Staged: 6, What: "cancel", By: "ana"}, nil},
+		"error: the change is gone": {client.ChangeProgress{Epoch: 4, Done: true}, nil},
+		"error: a later change":     {client.ChangeProgress{Epoch: 6, Done: true, What: "lines"}, []string{"new"}},
 	} {
-		c := answering(t, end.progress, client.ChangePlan{LinesAdded: client.Names{Count: end.toAdd}})
+		c := answering(t, end.progress, client.ChangePlan{ChangedLines: end.left})
 		c.expect("apply "+c.Dir+" --wait --lines "+list, "", want)
 	}
 }

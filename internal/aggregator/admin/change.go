@@ -113,6 +113,9 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
 	}
 	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window
+	if request.ListLines {
+		plan.ChangedLines, plan.PendingLines = changedLines(current, next), changedLines(current, latest(head))
+	}
 	if !busy && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
 		next, plan.Steps = nil, 0
 	}

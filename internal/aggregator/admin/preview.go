@@ -46,6 +46,15 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 	return plan, nil
 }
 
+// changedLines names the lines that a later epoch adds, retires or rewires. A change's first step has its whole inventory.
+func changedLines(before, after *placement.Epoch) (lines []string) {
+	d := placement.Compare(before, after)
+	for _, line := range slices.Concat(d.LinesAdded, d.LinesRetired, d.LinesRewired) {
+		lines = append(lines, after.Inventory.Name(line))
+	}
+	return lines
+}
+
 // alertsAtRisk returns the faulty lines that go to collectors who will not be told their baselines.
 func alertsAtRisk(d placement.Difference, forced bool, faults *state.ActiveFaults, constraints placement.Constraints) []uint32 {
 	lines := slices.Clone(d.LinesEvacuated)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -229,5 +230,25 @@ func TestAMomentsBlindnessEndsNoWarmUp(t *testing.T) {
 				t.Fatalf("%s: after %d blind windows, it does not wait for collectors that are not running", name, blindFor)
 			}
 		}
+	}
+}
+
+func TestAPlanListsEveryLineThatItOrAnEarlierChangeAlters(t *testing.T) {
+	head, _ := newHead(t, 14)
+	apply := func(from, to int) client.ChangePlan {
+		file := []byte("line\n")
+		for id := from; id < to; id++ {
+			file = fmt.Appendln(file, fmt.Sprint("line-", id))
+		}
+		return stageFor(t, head, client.ChangeRequest{Lines: file, ListLines: true})
+	}
+	first, second := apply(150, 400), apply(150, 280)
+	for _, name := range []string{"line-149", "line-399"} {
+		if !slices.Contains(first.ChangedLines, name) || !slices.Contains(second.PendingLines, name) {
+			t.Errorf("%s is not listed", name)
+		}
+	}
+	if len(first.PendingLines) > 0 || !slices.Contains(second.ChangedLines, "line-149") || slices.Contains(second.ChangedLines, "line-399") {
+		t.Errorf("the first has %d lines pending, and the second changes %v", len(first.PendingLines), second.ChangedLines)
 	}
 }

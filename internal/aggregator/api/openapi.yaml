@@ -1154,6 +1154,7 @@ components:
         warm_up_ms: {type: integer, format: int64, description: "At most 365 days."}
         dry_run: {type: boolean}
         accept_risks: {type: boolean}
+        list_lines: {type: boolean, description: "Asks for the plan's changed_lines and pending_lines."}
     ChangePlan:
       type: object
       required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, alerts_at_risk, retired, skipped, seats_changed, committees, per_line, spares, capture_probability]
@@ -1165,6 +1166,8 @@ components:
         lines_retired: {$ref: '#/components/schemas/Names'}
         lines_moved: {$ref: '#/components/schemas/Names'}
         lines_rewired: {$ref: '#/components/schemas/Names'}
+        changed_lines: {type: array, items: {type: string}, description: "Every line that is added, retired or rewired."}
+        pending_lines: {type: array, items: {type: string}, description: "Every line that was to be, by a change that was already under way."}
         alerts_at_risk: {$ref: '#/components/schemas/Names'}
         enrolled: {type: array, items: {type: string}}
         retired: {$ref: '#/components/schemas/Names'}
