@@ -12,6 +12,7 @@ Without the second list, it would succeed after saving a line from one change an
 The list of collectors is no longer sent again: the new ones are checked by name, and one that is leaving cannot be listed back.
 
 **Test.** `TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers` and `TestAPlanListsEveryLineThatItOrAnEarlierChangeAlters`.
+On real processes, it now exits 0 if another line is retired, or one is added after it retired 150. It still exits 1 if one of its lines is brought back or lost.
 
 **Cost.** A new field in the API, which an older aggregator refuses: upgrade the cluster before you use `apply --lines --wait`. The answer grows with the lines that change.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A list waits for a lone seat only while no committee has enough seats to alert that are nearly out of room. A minority of liars cannot bring that about.
 
-**Test.** `TestALoneSeatThatKeepsGainingHoldsNoListInAStorm`. In the tester's script with 1 s windows, the longest wait for a set is 0.4 s.
+**Test.** `TestALoneSeatThatKeepsGainingHoldsNoListInAStorm`. In the tester's script with 1 s windows, the longest wait for a set is 0.4 s, and after an outage of 70 s none of 85 windows loses a fault.
 
 **Cost.** An honest minority on slow links is not waited for in such a storm either, as before that wait was added. It sends what the liar sends:
 `TestKnownIssueALoneCollectorThatIsCatchingUpInAStormIsNotWaitedFor`. Freeing room without final lists would change the protocol, and was not tried.

@@ -11,6 +11,9 @@
 **Test.** `TestCorruptBlocksInDifferentLevelsAreRepaired`. In one run on real processes with such damage, one voter's salvage failed before the fix, though the cluster was still repaired. None failed after it.
 
 **Still open.** A table that records an expiry reaches back to the oldest item, so no range leaves it out: `TestKnownIssueACorruptBlockInATableWithAnExpiryHidesOlderItems`.
-Pebble's source shows that a read of one key seeks in that table too. A fix would have to read the tables without Pebble, and was not tried. Every voter must be damaged at once, which is beyond the promises.
+Pebble's source shows that a read of one key seeks in that table too. Every voter must be damaged at once, which is beyond the promises.
+
+**What was tried.** Each block recorded the range of its items as a Pebble block property, and a scan skipped the blocks outside its own. Both voters in that test could then read the item, and the cluster was repaired.
+It was not kept. It changes what every table stores and how all history is read, helps only in tables written afterwards, and was never run on real processes or with older builds.
 
 **Cost.** A salvage that cannot succeed asks each peer about 30 more times before it gives up.
