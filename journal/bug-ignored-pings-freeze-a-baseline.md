@@ -3,6 +3,7 @@
 Found by a tester of the lines, on real processes. It was a regression, from [the fix for a dead line's zeros](bug-dead-lines-zeros-are-learnt.md).
 
 **How it showed.** A line's traffic, calls or errors followed their daily cycle while it ignored pings. Once it answered, it alerted until the cycle came back.
+A line that had never answered alerted every day, and a rise of its errors was found late.
 
 **Cause.** While a line's probes were lost, a baseline of errors, or of a series that had ever been 0, learnt nothing.
 

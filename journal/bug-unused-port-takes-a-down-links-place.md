@@ -11,3 +11,6 @@ Found by a tester of the lines, on real processes. 7d1164d had it too.
 **Test.** `TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel`. Of 252 mixes of ports, labels, paces and pollers, 102 ended wrongly before and none after.
 
 **Cost.** None known. An outage of up to two polls is [still missed](bug-state-labels-devices-and-sessions.md).
+
+**Still open.** After a restart during the outage, the port that comes first gets the place, as at 7d1164d: `TestKnownIssueAnUnusedPortTakesADownLinksPlaceInARestart`.
+Which series fed a metric is not saved, and [saving it failed](bug-interface-added-in-a-restart.md). Nothing else was tried.

@@ -333,6 +333,21 @@ func TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel(t *testing.T) {
 	}
 }
 
+// Which series fed the metric is not saved, and both are down.
+func TestKnownIssueAnUnusedPortTakesADownLinksPlaceInARestart(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, unused := newBench(t, data, assignment(0, names(0, 1))), stateRow("lan0", false)
+		b.wantRows(10, 0, 0, unused, stateRow("wan0", true))
+		b.wantRows(5, 5, 0, unused, stateRow("wan0", false))
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 1)))
+		b.wantRows(5, 5, 0, unused, stateRow("wan0", false))
+		alerting, _ := b.send(30, always(unused, stateRow("wan0", true)))
+		knownbug.Shows(t, alerting == 30, "%d of 30 windows alerted after the repair", alerting)
+	})
+}
+
 func TestKnownIssueAShortOutageUnderAStateLabelIsMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, rows := newBench(t, "", assignment(0, names(0, 1))), []string{"if,ifOperStatus=down ifOperStatus=2", "if,ifOperStatus=up ifOperStatus=1"}
