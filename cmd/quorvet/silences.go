@@ -50,6 +50,8 @@ type silenceCommand struct {
 func (silenceCommand) Help() string {
 	return `An incident does not page while all its affected lines are in silenced places. It is still recorded, and no alert set changes.
 
+A level that you leave out stands for any. Give - for lines that have none, as in --node - --port p1.
+
 Example:
 
 	quorvet silence fleet --region north --node n17 --for 2h --reason "line card swap"`

@@ -794,7 +794,7 @@ components:
         problems: {type: array, items: {type: object, properties: {window: {type: integer, format: int64}, problem: {type: string}}}}
     Place:
       type: object
-      description: A part of the topology. A member that is left out stands for any.
+      description: A part of the topology. A member that is left out stands for any. In a silence, a region, node or port of "-" stands for lines that have none.
       properties:
         region: {type: string}
         node: {type: string}

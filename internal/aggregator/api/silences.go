@@ -83,7 +83,7 @@ func (s *server) requestedSilence(c *call, request client.SilenceRequest) incide
 // holdsLine guards against a misspelt place, which would silence nothing.
 func holdsLine(lines *placement.Inventory, place incident.Place) bool {
 	for id := range uint32(lines.Len()) {
-		if lines.Active(id) && place.Covers(incident.Place(placeOf(lines, id))) {
+		if lines.Active(id) && place.Holds(incident.Place(placeOf(lines, id))) {
 			return true
 		}
 	}

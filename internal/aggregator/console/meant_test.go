@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -205,4 +206,20 @@ func TestAFilterThatIsNotValidLeavesThePageUsable(t *testing.T) {
 	b.until(`document.querySelector("tbody")?.innerText.includes("48 lines faulty") && document.querySelector("#pulse").textContent === "live"`)
 	b.visit("line?search=line-1&cursor=x&span=y")
 	b.sees("The address is not valid")
+}
+
+func TestTheSilenceOfferedForAPortWithNoNodeIsForNoOtherPort(t *testing.T) {
+	c, b := withIncidents(t, identity.Operator)
+	list := "line,region,node,port\n"
+	for line := range c.Head().Current.Inventory.Len() {
+		list += fmt.Sprintf("line-%d,region-0,%s,port-%d\n", line, []string{"", "harbour"}[min(1, line/48)], max(0, line/48-1))
+	}
+	c.Commit(statetest.ChangeLines(c.Head(), list)...)
+	c.Decide(apitest.Lines(0, 48), nil)
+	c.Track()
+	b.visit("incident?id=1")
+	b.sees("region-0/port-0")
+	b.activate("Silence…")
+	b.fill("reason", "splicing\r")
+	b.sees("splicing (ana)", "region-0 / - / port-0")
 }

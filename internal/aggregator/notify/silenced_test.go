@@ -148,3 +148,18 @@ func TestAnIncidentThatShrinksIntoAnOlderSilenceEndsAtARestartedAlertmanager(t *
 		m.expectEnds(t, critical)
 	})
 }
+
+func TestASilenceForAPortWithNoNodeSparesThatPortOfANode(t *testing.T) {
+	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		list := "line,region,node,port\n"
+		for line := range 960 {
+			list += fmt.Sprintf("line-%d,region-0,%s,port-%d\n", line, []string{"", "harbour"}[line/480], line/48%10)
+		}
+		c.Must(t, statetest.ChangeLines(c.Head(), list)...)
+		c.Must(t, silence(time.Hour, incident.Place{Region: "region-0", Node: "-", Port: "port-0"}))
+		c.Play(40, incidentstest.Lines(0, 48, 1)...)
+		m.expect(t, nil)
+		c.Play(2, append(incidentstest.Lines(0, 48, 1), incidentstest.Lines(480, 48, 1)...)...)
+		m.expect(t, []string{"QuorvetFault critical 2"}, "QuorvetFault critical 2")
+	})
+}

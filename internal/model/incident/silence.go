@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,15 @@ type Silence struct {
 	Reason  string    `json:"reason"`
 	Created Stamp     `json:"created"`
 	Lifted  *Stamp    `json:"lifted,omitempty"` // set if it was ended early
+}
+
+// unnamed, in a silence's place, stands for a level that a line lacks. No inventory file can give it as a name.
+const unnamed = "-"
+
+// Holds reports whether a silence for the place is one for a line.
+func (p Place) Holds(line Place) bool {
+	line.Region, line.Node, line.Port = cmp.Or(line.Region, unnamed), cmp.Or(line.Node, unnamed), cmp.Or(line.Port, unnamed)
+	return p.Covers(line)
 }
 
 // Over reports whether the silence has expired or was lifted.
@@ -60,7 +70,7 @@ func Cover(inForce []Silence, lines []uint32, inventory *placement.Inventory) Mu
 	for _, line := range lines {
 		at := inventory.Place(line)
 		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
-		first := slices.IndexFunc(inForce, func(s Silence) bool { return s.Place.Covers(place) })
+		first := slices.IndexFunc(inForce, func(s Silence) bool { return s.Place.Holds(place) })
 		if first < 0 {
 			return Mute{}
 		}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -48,20 +47,4 @@ func TestAnIncidentFollowsItsLinesToAnotherPlace(t *testing.T) {
 		s.play(1, seen{clear: span(0, port)})
 		s.expectHeadline("48 lines faulty in " + want)
 	}
-}
-
-// The console offers an incident's place for a silence, in which a level that is left out stands for any.
-func TestKnownIssueThePlaceOfAPortWithNoNodeCoversThatPortOfEveryNode(t *testing.T) {
-	s, builder := newScene(t, 10*node), placement.NewBuilder(nil)
-	for line := range uint32(10 * node) {
-		place := s.epoch.Inventory.Place(line)
-		if line < port {
-			place.Node = ""
-		}
-		must.Get(builder.Add(s.epoch.Inventory.Name(line), place))
-	}
-	s.epoch = epochOf(t, builder.Build())
-	s.play(1, seen{clear: append(span(0, port), span(5*node, port)...)})
-	bare, other := s.holder(0).Scope.Place, s.holder(5*node).Scope.Place
-	knownbug.Shows(t, bare != other && bare.Covers(other), "%q covers %q", bare, other)
 }

@@ -71,6 +71,12 @@ export function incidentsView(context) {
   };
 }
 
+/** @param {Place} place of an incident. In a silence, a wider level that it lacks would stand for any, and "-" stands for none. */
+function ownPlace(place) {
+  if (place.line || !(place.node || place.port)) return { ...place };
+  return { region: "-", node: "-", ...place };
+}
+
 /**
  * @param {Context} context
  * @param {Incident} i
@@ -86,7 +92,7 @@ function heading(context, i, now) {
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
       context.me.role === "operator" && i.state !== "merged" && h("div", { class: "actions" },
         i.acknowledged ? h("button", { disabled: true }, "Taken") : button("Acknowledge", acknowledge, { class: "primary" }),
-        i.kind !== "outage" && h("a", { class: "button", href: address("silences", { ...i.place }) }, "Silence…"))),
+        i.kind !== "outage" && h("a", { class: "button", href: address("silences", ownPlace(i.place)) }, "Silence…"))),
     h("div", { class: "figures" },
       figure("Lines affected", count(i.lines), `${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
       figure(i.ended ? "Lasted" : "Open for", between(i.opened, i.ended ?? now), link("window", { number: i.window }, `since ${moment(i.opened)}`)),
