@@ -19,6 +19,6 @@
 
 **What failed on the way.** Testing only windows with 5 or 10 new lines, to spare small storms, missed more ports and saved no page.
 
-**Still open.** One or two lines a window cannot be told from a draw. The storm keeps those, and the rest of a small port can be too few to page: `TestKnownIssueASmallPortThatDiesOnSlowPollsCanVanishInItsNodesRelapse`.
+One or two lines a window cannot be told from a draw. The storm keeps those, [until its return stalls](bug-dead-port-in-stalled-return.md).
 
 **Cost.** A true return can fail the test by chance. On fresh seeds, 12 of 2,200 small storms came back as several incidents, where 10 did. A storm's lines are gone through in up to 11 more windows of a slow return. That was not timed.

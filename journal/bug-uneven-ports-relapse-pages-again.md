@@ -6,6 +6,11 @@
 
 **Cause.** By reading: each window of the return is tested for its spread, and one chance failure gives its lines new incidents. Pearson's statistic has a heavy tail where ports are tiny.
 
-**Open.** The earlier fix is kept, since the bug before it was a missed page. Left to try: leave ports that are too small to page out of the statistic.
+**Partly fixed.** While a storm is coming back, the test allows for the variance that tiny places add. Of 200 draws, 21 paged again, and now 4 do. It was not run on real processes.
 
-**Test.** `TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain`.
+**What failed on the way.** By itself, that hid a dead port of 16 lines in 5 of 200 draws. With [the second look at a stalled return](bug-dead-port-in-stalled-return.md) it hides none.
+A fault in 16 lines of a port of 48 was missed in 5 of 200 draws, with the allowance and without.
+
+**Still open.** Chance can bring several lines of a small port back at once, just as its death would. A missed page is the worse fault, so the test was loosened no further.
+
+**Tests.** `TestTinyPortsSeldomMakeARelapsePageAgain`, and `TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain`.

@@ -79,7 +79,16 @@ func (t *Tracker) spreadOver(lines []*trace, c *tracked) bool {
 			some[s]++
 		}
 		freedom := float64(len(all) - 1)
-		if sum*float64(len(had))/drawn-drawn > freedom+4*math.Sqrt(2*freedom)+drawn/10 {
+		variance := 2 * freedom
+		if c.State == Open { // A return is tested in window after window, so it needs what tiny places add to the variance.
+			inverses := 0.0
+			for _, line := range had {
+				size := all[t.topology.from(level, line)]
+				inverses += 1 / (size * size)
+			}
+			variance += max(0, inverses*float64(len(had))-float64(len(all)*len(all))) / drawn
+		}
+		if sum*float64(len(had))/drawn-drawn > freedom+4*math.Sqrt(variance)+drawn/10 {
 			return false
 		}
 		// The statistic is too lenient with a few lines that are all in one place.

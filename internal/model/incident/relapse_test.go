@@ -119,12 +119,41 @@ func TestAPortThatDiesOnSlowPollsPagesJustAfterItsNodesBriefOutage(t *testing.T)
 }
 
 // One line a window looks like a draw from the whole node, and those that are left are too few to page.
-func TestKnownIssueASmallPortThatDiesOnSlowPollsCanVanishInItsNodesRelapse(t *testing.T) {
-	s, scattered := newSmallPortsOf(t, 12, 20), seen{clear: every(5, 13, 45)}
-	s.play(150, seen{clear: span(0, 240)})
+func TestASmallPortThatDiesOnSlowPollsDoesNotVanishInItsNodesRelapse(t *testing.T) {
+	for _, poll := range []int{6, 15, 30} {
+		for seed := range uint64(10) {
+			s, scattered := newSmallPortsOf(t, 12, 20), every(5, 13, 45)
+			s.play(60, seen{clear: span(0, 240)})
+			s.play(8, seen{})
+			s.play(1, seen{clear: scattered})
+			s.failPolledAtRandom(scattered, span(0, 12), poll, seed)
+			if len(s.titles()) != 2 || !s.saved[0].Paging() {
+				t.Errorf("polled every %d, seed %d: %q", poll, seed, s.titles())
+			}
+		}
+	}
+}
+
+// The scattered faults alone could bring so many lines of a port back.
+func TestKnownIssuePartOfAPortThatFailsOnSlowPollsCanVanishInItsNodesRelapse(t *testing.T) {
+	s, scattered := newSmallPortsOf(t, 20, 12), seen{clear: every(5, 21, 43)}
+	s.play(60, seen{clear: span(0, 240)})
 	s.play(8, seen{})
 	s.play(1, scattered)
 	knownbug.Shows(t, !s.pagesFor(span(0, 12), 30, func() seen { return scattered }), "the incidents are %q", s.titles())
+}
+
+func TestAPortThatIsLeftOfARelapseDoesNotPage(t *testing.T) {
+	for _, lasts := range []int{1, 15, 40} {
+		s := newSmallPortsOf(t, 12, 20)
+		s.play(60, seen{clear: span(0, 240)})
+		s.play(8, seen{})
+		s.play(1, seen{clear: span(12, 228)})
+		s.play(lasts, seen{clear: span(0, 240)})
+		if s.play(70, seen{clear: span(0, 12)}); len(s.saved) != 1 {
+			t.Errorf("after %d windows: %q", lasts, s.titles())
+		}
+	}
 }
 
 func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
@@ -163,8 +192,8 @@ func TestAPortThatDiesJustAfterScatteredFaultsIsNoStormsRelapse(t *testing.T) {
 	}
 }
 
-// Both lines of a tiny port can return in one window by chance, which then does not look like a draw from the storm.
-func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testing.T) {
+// unevenRelapses returns the draws in which a relapse over ports of 1 to 48 lines pages again, on the slowest polls.
+func unevenRelapses(t *testing.T, draws int) (again []uint64) {
 	const perNode = 255
 	builder := placement.NewBuilder(nil)
 	for n := range 40 {
@@ -175,15 +204,26 @@ func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testi
 		}
 	}
 	epoch := epochOf(t, builder.Build())
-	var again []string
-	for seed := uint64(0); seed < 100 && again == nil; seed++ {
+	for seed := range uint64(draws) {
 		s, storm := newScene(t, 40*perNode), span(0, 3*perNode)
 		s.epoch = epoch
 		s.play(60, seen{clear: storm})
 		s.play(8, seen{})
 		if s.failPolledAtRandom(nil, storm, 30, seed); len(s.titles()) > 1 {
-			again = s.titles()
+			again = append(again, seed)
 		}
 	}
-	knownbug.Shows(t, again != nil, "the incidents are %q", again)
+	return again
+}
+
+func TestTinyPortsSeldomMakeARelapsePageAgain(t *testing.T) {
+	if again := unevenRelapses(t, 100); len(again) > 3 {
+		t.Errorf("the draws %v paged again", again)
+	}
+}
+
+// Several lines of a small port can return in one window by chance, just as if that port had died.
+func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testing.T) {
+	again := unevenRelapses(t, 200)
+	knownbug.Shows(t, again != nil, "the draws %v paged again", again)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // polling plays a poll every 30 windows, for each character: a weak verdict at
@@ -71,4 +72,14 @@ func TestALineThatIsPolledLateJoinsItsNodesFault(t *testing.T) {
 	if s.play(1, seen{clear: span(0, 1)}); len(s.saved) != 1 || s.saved[0].State != incident.Open {
 		t.Errorf("%+v", s.saved)
 	}
+}
+
+// Their samples stop together, but their verdicts run out over a whole poll, like modems that are switched off.
+func TestKnownIssueScatteredLinesThatGoBlindOnSlowPollsOpenNoIncident(t *testing.T) {
+	s := newSmallPortsOf(t, 20, 5)
+	s.play(40, seen{})
+	for window := range 60 {
+		s.play(1, seen{blind: every(19, 0, 7*min(window+1, 30))})
+	}
+	knownbug.Shows(t, len(s.saved) == 0, "210 of 4,000 lines are blind, and the incidents are %q", s.titles())
 }

@@ -127,6 +127,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.releaseFaulty()
 	t.place(Fault, nil)
 	t.split()
+	t.splitDeadPorts()
 	if w.Status == wire.Published {
 		t.place(Blind, t.releaseBlind())
 	} else {
