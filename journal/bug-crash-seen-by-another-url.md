@@ -14,4 +14,7 @@
 
 **Still open.** If the path that saw the first silence does not return, no other knows of it: `TestKnownIssueACrashThatOnlyAnotherURLSeesLeavesAPageOpen`.
 A borrowed path also keeps its record after another has told the end, so a second crash soon afterwards fired the alert once more.
-One record for all URLs was not tried. By reading, the second of two Alertmanagers would seem to have lost each silence that the first got sooner.
+
+**Tried, and not kept.** A path with no record of its own, and no silence, used that of another URL if its Alertmanager had started later. That mended the known issue's test.
+But a second Alertmanager that had been down at the acknowledgement then fired after the incident's end, though it had never paged. Both were seen with stand-ins, and not on real processes.
+Left to try: learn before a crash which URLs state the same start, and share a record only among those.
