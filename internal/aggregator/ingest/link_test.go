@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -174,4 +175,29 @@ func TestRevocationEndsAnOpenLink(t *testing.T) {
 	if kind, _, err := wire.ReadFrame(conn, 1<<10); kind != wire.KindRefusal {
 		t.Errorf("a frame of kind %d, %v", kind, err)
 	}
+}
+
+// A new link may carry each recent window once at no charge, since an honest collector cannot know which are final.
+func TestKnownIssueOldReportsOnNewLinksPassTheLimitOnRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, who := bare(t)
+		schedule := in.Head().Schedule
+		in.Now = func() time.Time { return schedule.Close(window) }
+		in.Reports = reports.New(in.Head, in.Now)
+		began, sent := time.Now(), 0
+		for range 3 {
+			near, far := net.Pipe()
+			go io.Copy(io.Discard, near) //nolint:errcheck // It ends by Close.
+			go in.ServeLink(far, who)
+			for w := window - 2*schedule.Horizon() + 1; w < window; w++ {
+				if _, err := near.Write(wire.Frame(wire.KindCopy, (&wire.Report{Epoch: 1, Window: w}).Encode())); err == nil {
+					sent++
+				}
+			}
+			near.Close()
+		}
+		took := time.Since(began)
+		time.Sleep(time.Hour)
+		knownbug.Shows(t, sent > burst && took == 0, "%d frames were read in %v, and a burst is %d", sent, took, burst)
+	})
 }
