@@ -83,13 +83,33 @@ func TestSuspectsAreJudgedOnAllTheirReportsWhereverAndHoweverLateTheyCame(t *tes
 			return fdr.Report{}, name != "collector-3"
 		})
 		time.Sleep(36 * c.Schedule.Window)
-		var named []string
-		for suspect, err := range c.Operator().Suspects(t.Context()) {
-			must.Do(err)
-			named = append(named, suspect.Collector+" "+suspect.Behaviour)
-		}
-		if !slices.Equal(named, []string{"collector-1 flooding", "collector-3 withholding"}) {
+		if named := suspectsOf(t, c); !slices.Equal(named, []string{"collector-1 flooding", "collector-3 withholding"}) {
 			t.Errorf("named %q", named)
 		}
 	})
+}
+
+// A window is scored at its cutoff, by when many short ones have been decided.
+func TestSuspectsAreNamedUnderShortWindows(t *testing.T) {
+	config := simcluster.Config{Aggregators: 3, Collectors: 9, PerLine: 9, Window: 250 * time.Millisecond}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {
+			if name == "collector-1" {
+				return simcluster.Faulty(lines...)(name, window, lines)
+			}
+			return fdr.Report{}, name != "collector-3"
+		})
+		time.Sleep(30 * time.Second)
+		if named := suspectsOf(t, c); !slices.Equal(named, []string{"collector-1 flooding", "collector-3 withholding"}) {
+			t.Errorf("named %q", named)
+		}
+	})
+}
+
+func suspectsOf(t *testing.T, c *simcluster.Cluster) (named []string) {
+	for suspect, err := range c.Operator().Suspects(t.Context()) {
+		must.Do(err)
+		named = append(named, suspect.Collector+" "+suspect.Behaviour)
+	}
+	return named
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// opinionsCall takes the caller's last decided window.
+	// opinionsCall takes the last window that the caller could have scored.
 	opinionsCall peer.Method[int64, []suspects.Opinion] = "suspects"
 	// reportsCall returns those of the wanted reports that an aggregator holds.
 	reportsCall peer.Method[wantedReports, []reports.Batch] = "reports for review"
@@ -93,7 +93,7 @@ func (s *Server) Suspects(ctx context.Context) ([]suspects.Finding, error) {
 	ctx, cancel := context.WithTimeout(ctx, pulse)
 	defer cancel()
 	var opinions []suspects.Opinion
-	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), s.store.Head().Last) {
+	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), s.reports.Over()) {
 		opinions = append(opinions, answer.Reply...)
 	}
 	return suspects.Combine(opinions), nil

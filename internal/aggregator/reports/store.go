@@ -88,6 +88,15 @@ func over(head *state.Head, now time.Time) int64 {
 	return max(head.First-1, min(head.Final, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
 }
 
+// Over returns the last window that takes no more reports, and so can be reviewed.
+func (s *Store) Over() int64 {
+	head := s.head()
+	if head.Current == nil {
+		return 0
+	}
+	return over(head, s.now())
+}
+
 // gone reports whether a window is beyond the horizon. One that has its set is not, since late alerts may rest on its reports.
 func gone(head *state.Head, now time.Time, window int64) bool {
 	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.Horizon()
