@@ -411,10 +411,12 @@ func TestKnownIssueManyLiarsHoldABacklogForMinutes(t *testing.T) {
 	})
 }
 
-// Over an eighth of the fleet returns in 14 s. The last collector, which a clear fault needs, returns after 24 s and sends a report every 0.4 s.
-func TestABacklogWaitsForTheRestOfItsLastCollectorsReports(t *testing.T) {
-	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
+// lostToTheLastCollector has over an eighth of the fleet return in 14 s. The last collector, which a clear fault needs,
+// returns after 24 s and sends a report every 0.4 s. It returns how many of five windows lose that fault.
+func lostToTheLastCollector(t *testing.T, meanwhile func(r *rig)) (lost int) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(_ *testing.T, r *rig) {
 		const windows = 5
+		meanwhile(r)
 		for w := range time.Duration(windows) {
 			for i := range seats * committees {
 				committee, seat := i/seats, i%seats
@@ -431,11 +433,26 @@ func TestABacklogWaitsForTheRestOfItsLastCollectorsReports(t *testing.T) {
 			r.window++
 		}
 		r.window -= windows
-		for w := range windows {
+		for range windows {
 			if len(r.result().found()) == 0 {
-				t.Errorf("window %d lost its clear fault", w)
+				lost++
 			}
 			r.window++
 		}
 	})
+	return lost
+}
+
+func TestABacklogWaitsForTheRestOfItsLastCollectorsReports(t *testing.T) {
+	if lost := lostToTheLastCollector(t, func(*rig) {}); lost > 0 {
+		t.Errorf("%d windows lost their clear fault", lost)
+	}
+}
+
+func TestANewLeaderGoesOnWaitingForABacklogsLastCollector(t *testing.T) {
+	for after := 11 * time.Second; after < 26*time.Second; after += 2 * time.Second {
+		if lost := lostToTheLastCollector(t, func(r *rig) { time.AfterFunc(after, func() { r.elect(2) }) }); lost > 0 {
+			t.Errorf("with a new leader after %v, %d windows lost their clear fault", after, lost)
+		}
+	}
 }

@@ -103,6 +103,7 @@ func (m moment) halfway() time.Time {
 //
 // The latter half of the wait must have brought a share of the window's reports that grows with the wait. So the dead
 // cannot prolong it, and liars soon run out. Nor can liars begin it: over an eighth must have been missing halfway.
+// A new leader cannot know whether it had begun, and assumes so of a set that is a second past its cutoff.
 func (t *tally) awaitsReturn(m moment) bool {
 	earlySeats, recentSeats := make([]uint64, len(t.committees)), make([]uint64, len(t.committees))
 	for _, a := range t.holders {
@@ -120,7 +121,9 @@ func (t *tally) awaitsReturn(m moment) bool {
 		counted := t.committees[i].counted
 		seats, early, recent = seats+count(counted), early+count(earlySeats[i]&counted), recent+count(recentSeats[i]&^earlySeats[i]&counted)
 	}
-	return (t.returning || t.behind || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*(m.waited+t.calledAt.Sub(m.start))
+	waited := m.waited + t.calledAt.Sub(m.start)
+	begun := t.returning || t.behind || t.phase == gathering && waited >= wire.Cutoff+time.Second
+	return (begun || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*waited
 }
 
 // named returns, by committee, the seats in one of the lists that came with the answers to the last call.
