@@ -8,7 +8,7 @@
 
 **Fix.** A missed set that is still undecided a second after its cutoff is taken to be in that wait. It ends by the same share of recent reports. Late lists are unchanged.
 
-**Test.** `TestANewLeaderGoesOnWaitingForABacklogsLastCollector`. With a new leader after 18 s, all five of its windows lost their fault before.
+**Test.** `TestANewLeaderGoesOnWaitingForABacklogsLastCollector`. With a new leader after 18 s, all five of its windows lost their fault before. The tester's script has the alert in all 40 sets, in each of three runs.
 
 **On the way.** A margin of 5 s left a gap: a leader that was elected after 15 s still lost them. One that is elected within the remaining second must find the eighth missing.
 
