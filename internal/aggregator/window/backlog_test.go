@@ -456,3 +456,20 @@ func TestANewLeaderGoesOnWaitingForABacklogsLastCollector(t *testing.T) {
 		}
 	}
 }
+
+// Most of the fleet takes a minute to send what it kept. All of it reports the first window after the outage at once.
+func TestKnownIssueAWindowJustAfterAnOutageIsDeferredBehindASlowBacklog(t *testing.T) {
+	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 25*time.Second, func(t *testing.T, r *rig) {
+		const missed = 3
+		r.sendBacklog(missed, 0, func(committee, seat int) time.Duration {
+			return time.Duration(seat*committees+committee) * time.Minute / (seats * committees)
+		})
+		r.window += missed
+		r.prompt(0, weakFault())
+		got := r.result()
+		if len(got.Alerts) != committees {
+			t.Errorf("it has %d alerts", len(got.Alerts))
+		}
+		knownbug.Shows(t, got.Status == wire.Deferred, "it is %v after %v", got.Status, got.took)
+	})
+}
