@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options with their numbers, and why one won. An entry describes its own day.
 For how Quorvet works now, read [the manual](../README.md#documentation).
 
-Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix and its test. They are not listed here.
+Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, its fix and its test. They are not listed here.
 
 | subject | entries |
 | --- | --- |

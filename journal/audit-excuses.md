@@ -1,6 +1,6 @@
 # What the checker may excuse
 
-Several rules had been loosened after failures. ([Later work](bug-k44-audit-does-not-pass.md) narrowed the excuses below.) We took every excuse out, checked kept records again, and put back only what the design allows.
+Several rules had been loosened after failures. ([Later work](bugs/k44-audit-does-not-pass.md) narrowed the excuses below.) We took every excuse out, checked kept records again, and put back only what the design allows.
 The records were 30 simulated clusters of 30 minutes, and all eleven scenarios of seed 559385 at a load of up to 185.
 [`excuses_test.go`](../audit/check/excuses_test.go) has a case for each excuse that went or stayed.
 

@@ -120,4 +120,4 @@ The three seeds then passed 4 runs each, where 5 runs in 9 had failed. `lab/dete
 
 Of 140 random runs, 139 passed. **Not fixed:** in the other (seed 6484320875007014146, 2 replays in 6), a line was dead for over 450 windows, and its spare baseline was never renewed.
 Its level drifted about 0.1 dB with no tolerance, so its heirs alerted on it after the repair. A refresh covers only 16 of a committee's faults, drawn at random every 384 windows.
-[Renewing them in order, and more often](bug-stale-spare-baseline-alerts.md), came later.
+[Renewing them in order, and more often](bugs/stale-spare-baseline-alerts.md), came later.

@@ -42,8 +42,8 @@ overdue by a quarter. It tells a replica from another measurement by its values 
 
 ## When it stays unlike
 
-It is tested too, under a name made of its labels: see [the bug](bug-k39-second-series-untested.md).
-Testing it as `NAME (series 2)` was tried first, and [undone](bug-clients-second-series-learns-its-fault.md).
+It is tested too, under a name made of its labels: see [the bug](bugs/k39-second-series-untested.md).
+Testing it as `NAME (series 2)` was tried first, and [undone](bugs/clients-second-series-learns-its-fault.md).
 
 ## What remote write answers
 

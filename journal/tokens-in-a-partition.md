@@ -22,7 +22,7 @@ unless something outside the protocol tells the two apart.
 Whoever can write to an aggregator's folder already has the token key, so the file gives nobody a new power. It lapses by its
 modification time, because a file that only had to exist would be forgotten. Ten minutes is a judgement, not a measurement: longer than a reboot, and shorter than it takes to walk someone out.
 
-`status` and `vouch` are how an outage is ended, so they stayed open until [a later fix](bug-revoked-token-reads-status.md). What a cut-off replica can disclose was all committed before the revocation.
+`status` and `vouch` are how an outage is ended, so they stayed open until [a later fix](bugs/revoked-token-reads-status.md). What a cut-off replica can disclose was all committed before the revocation.
 
 Backups, committees and collectors' names show who sits where, which is worth more to a thief than history is. They get no lease: they need a barrier, or the file.
 The manual already had the last survivor's backup begin with that file.

@@ -11,7 +11,7 @@ A review of 4fb5333 found 29 promises that its manual had narrowed. This is what
 | Published in 15 s, or deferred | Without a majority nothing can be committed, so the label must come afterwards. Labels that are read late are listed. |
 | A tenth of the collectors may lie | No placement with committees of 21 withstands an attacker who knows it. |
 | Liars cannot hide outages | Holds for clear faults. A weak fault is near the threshold, where the loss of any vote can decide. |
-| Lines are placed by a hash | A keyed hash makes every draw. That placement also [depends on the order of changes](bug-placement-depends-on-history.md) is listed. |
+| Lines are placed by a hash | A keyed hash makes every draw. That placement also [depends on the order of changes](bugs/placement-depends-on-history.md) is listed. |
 | No clear fault is hidden | A report now has two copies. It is lost only with its collector and both holders. |
 | Blindness never reads as all clear | Restored after crashes. Faults that are learnt with no reserve are listed. |
 | No dead site holds up a window | Restored up to 80% of the fleet, at a wait of 2.5 s. More is listed. |
@@ -32,4 +32,4 @@ A review of 4fb5333 found 29 promises that its manual had narrowed. This is what
 | Revocations survive a restore | Restored while any folder survives. With none, nothing knows of them. |
 | A revocation acts at once | An aggregator that is cut off cannot hear of it. Listed. |
 | The install steps work | The five-machine steps ran with `--probe` in network namespaces. Docker, real arm64 and Grafana were not tried. |
-| The audit passes as documented | [It does](bug-k44-audit-does-not-pass.md#on-cores-of-its-own), on 13 cores. |
+| The audit passes as documented | [It does](bugs/k44-audit-does-not-pass.md#on-cores-of-its-own), on 13 cores. |
