@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,11 @@ func (s *Server) explainHandshake(m raftlog.Member, err error) {
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
 		s.outdated.Do(func() {
 			s.Logger.Error("another aggregator's certificate is out of date, or this machine's clock is wrong: see to that, and do not vouch", "peer", m.ID-1, "error", err)
+		})
+	}
+	if strings.HasSuffix(err.Error(), "no application protocol") { // crypto/tls exports no type for a peer's alert.
+		s.outdated.Do(func() {
+			s.Logger.Error("another aggregator runs a different release: stop all aggregators, and start them all with one program", "peer", m.ID-1)
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -28,7 +27,6 @@ type health struct {
 	peer.Small
 	// Wall is the machine's own clock, and Now the cluster's, or zero while that is unknown.
 	Wall, Now  time.Time
-	Level      int
 	Version    string
 	Log        raftlog.Status
 	LastWindow int64
@@ -49,7 +47,7 @@ type health struct {
 func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()
 	h := health{
-		Level: state.KnownCommandLevel, Version: s.Version, Log: s.raftLog.Status(),
+		Version: s.Version, Log: s.raftLog.Status(),
 		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(),
 	}
 	var err error
@@ -126,7 +124,6 @@ func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
 	if err != nil {
 		return
 	}
-	s.levels.Store(m.ID, h.Level)
 	if h.Uptime > 0 {
 		s.uptime.Adopt(h.Uptime, asked.Add(pulse))
 	}
@@ -205,9 +202,6 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 		if row.ClockOffsetMS = offset.Milliseconds(); offset.Abs() > time.Second {
 			warnings = append(warnings, fmt.Sprintf("The clock of aggregator %d is off by %v.", row.Index, offset.Round(time.Second)))
 		}
-	}
-	if h.Level < state.KnownCommandLevel {
-		warnings = append(warnings, fmt.Sprintf("Aggregator %d runs an older build: upgrade it.", row.Index))
 	}
 	if h.KeyError != "" {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d: %s.", row.Index, h.KeyError))

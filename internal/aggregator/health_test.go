@@ -5,11 +5,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -20,16 +18,6 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
-
-func TestStatusNamesAnAggregatorOfAnOlderBuild(t *testing.T) {
-	for level, warns := range map[int]bool{state.KnownCommandLevel - 1: true, state.KnownCommandLevel: false} {
-		h := health{Level: level, Expires: time.Time{}.AddDate(1, 0, 0)}
-		warnings := strings.Join(h.describe(&client.AggregatorStatus{Index: 2}), "")
-		if strings.Contains(warnings, "Aggregator 2 runs an older build") != warns {
-			t.Errorf("at level %d: %q", level, warnings)
-		}
-	}
-}
 
 // Its epoch has this one's number, and another committee.
 func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {

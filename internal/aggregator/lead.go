@@ -87,7 +87,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 				return err
 			}
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
-			if members := s.members(head); !slices.EqualFunc(members, head.Aggregators, state.Aggregator.SamePlace) {
+			if members := s.members(); !slices.EqualFunc(members, head.Aggregators, state.Aggregator.SamePlace) {
 				step = &state.SetAggregators{Aggregators: members} // Or collectors would be sent to the backup's, which may all be gone.
 			}
 		case head.Faults == nil && head.Cluster != "":
@@ -97,7 +97,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 		case head.Cluster == "":
 			step = &state.Bootstrap{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
 		case head.Aggregators == nil:
-			step = &state.SetAggregators{Aggregators: s.members(head)}
+			step = &state.SetAggregators{Aggregators: s.members()}
 		case head.Next == nil:
 			epoch, err := os.ReadFile(s.Folder.FirstEpochPath)
 			if err != nil {
@@ -155,7 +155,7 @@ func (s *Server) deciding() bool {
 func (s *Server) mirrorMembers(leading context.Context) error {
 	for {
 		head := s.store.Head()
-		if members := s.members(head); !slices.Equal(members, head.Aggregators) {
+		if members := s.members(); !slices.Equal(members, head.Aggregators) {
 			if _, err := s.commit(leading, &state.SetAggregators{Aggregators: members}); err != nil {
 				return err
 			}
@@ -166,19 +166,11 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 	}
 }
 
-// members lists the log's members, each with the level last heard from it. One
-// that is added starts at the cluster's, since it must read what the log already may hold.
-func (s *Server) members(head *state.Head) []state.Aggregator {
+// members lists the log's members, in order.
+func (s *Server) members() []state.Aggregator {
 	var members []state.Aggregator
 	for _, m := range s.raftLog.Status().Members {
-		member := state.Aggregator{ID: m.ID, Address: m.Address, Level: head.CommandLevel(), NonVoter: !m.Voter}
-		if i := slices.IndexFunc(head.Aggregators, func(a state.Aggregator) bool { return a.ID == m.ID }); i >= 0 {
-			member.Level = head.Aggregators[i].Level
-		}
-		if level, heard := s.levels.Load(m.ID); heard {
-			member.Level = level.(int)
-		}
-		members = append(members, member)
+		members = append(members, state.Aggregator{ID: m.ID, Address: m.Address, Level: state.KnownCommandLevel, NonVoter: !m.Voter})
 	}
 	slices.SortFunc(members, func(a, b state.Aggregator) int { return int(a.ID) - int(b.ID) })
 	return members

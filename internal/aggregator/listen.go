@@ -17,9 +17,9 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-// The ALPN names of what aggregators speak among themselves.
+// The ALPN names of what aggregators speak among themselves. A release that adds commands renames logProtocol, which keeps older builds out of the log.
 const (
-	logProtocol     = "quorvet-log/2"
+	logProtocol     = "quorvet-log/3"
 	peerProtocol    = "quorvet-peer/2"
 	revokedProtocol = "quorvet-revoked/1"
 )

@@ -72,8 +72,6 @@ type Server struct {
 	readerWhys *rate.Limiter
 	// outdated paces the complaints about peers' certificates.
 	outdated rate.Sometimes
-	// levels has the state.KnownCommandLevel that each member last told, by id.
-	levels sync.Map
 
 	// chores run for as long as the server, and duties while it leads and has an
 	// epoch. A duty that returns an error is run again.

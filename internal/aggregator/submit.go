@@ -3,7 +3,6 @@ package aggregator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
@@ -15,7 +14,6 @@ import (
 const submitCall peer.Method[submission, receipt] = "submit"
 
 type submission struct {
-	Kind    state.Kind
 	Command []byte
 }
 
@@ -40,7 +38,7 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 	}
 	for began := time.Now(); time.Since(began) < leaderWait; {
 		if leader := s.raftLog.Status().Leader; leader != 0 {
-			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Kind: command.Kind(), Command: encoded})
+			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Command: encoded})
 			if err != nil {
 				return nil, err
 			}
@@ -64,7 +62,7 @@ func (s *Server) catchUp(ctx context.Context) {
 }
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
-	outcome, err := s.propose(ctx, sub.Kind, sub.Command)
+	outcome, err := s.raftLog.Propose(ctx, sub.Command)
 	if errors.Is(err, raftlog.ErrNotLeader) {
 		return receipt{NotLeader: true}, nil
 	}
@@ -82,11 +80,7 @@ func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	var newest state.Kind
-	for _, command := range commands {
-		newest = max(newest, command.Kind())
-	}
-	outcome, err := s.propose(ctx, newest, encoded[0], encoded[1:]...)
+	outcome, err := s.raftLog.Propose(ctx, encoded[0], encoded[1:]...)
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +95,4 @@ func encodeAll(commands []state.Command) (encoded [][]byte, err error) {
 		}
 	}
 	return encoded, nil
-}
-
-// propose keeps out of the log any command that would stop an aggregator of an older build.
-func (s *Server) propose(ctx context.Context, kind state.Kind, command []byte, further ...[]byte) ([]byte, error) {
-	if !s.store.Head().Allows(kind) {
-		return nil, fmt.Errorf("this needs every aggregator to run a build with commands of level %d: finish the upgrade first", kind.CommandLevel())
-	}
-	return s.raftLog.Propose(ctx, command, further...)
 }

@@ -226,5 +226,5 @@ func TestRefusesAnotherFolder(t *testing.T) {
 	other.Cluster = "other"
 	refused(other, `belongs to cluster "test-cluster"`)
 	check(t, (&folder{fs: n.disk, dir: n.dir}).writeLabel(label{formatVersion + 1, testCluster}))
-	refused(n.config(), "format is version 5")
+	refused(n.config(), "format is version 6")
 }

@@ -10,9 +10,6 @@ import (
 // Collectors in different places agree on no level of a delay. If they agree on all else about it, the reserve keeps each
 // member's own level, and gives it back only to that member. So a liar's level misleads nobody else.
 
-// keepsApart reports whether every aggregator would store them.
-func keepsApart(head *state.Head) bool { return head.Allows(new(state.KeepReservesApart).Kind()) }
-
 // levelsApart returns such levels for the metrics that a reserve only names. answers is by seat.
 func levelsApart(reserve wire.Expected, answers []wire.Expected, majority int) (apart state.Apart) {
 	// They are agreed on as if every member had measured the same level.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -47,17 +46,6 @@ func TestEachMemberIsGivenOnlyItsOwnLevel(t *testing.T) {
 			if got := r.toldDelays(); !slices.Equal(got, append(delays[:4:4], 0)) {
 				t.Errorf("members that measure %v are told %v", delays, got)
 			}
-		}
-	})
-}
-
-func TestNoLevelsAreKeptApartWhileAnAggregatorWouldDropThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.level = new(state.KeepReservesApart).Kind().CommandLevel() - 1
-		r.renew(nil, atDistances(10, 20, 30, 40, 50))
-		if got := r.toldDelays(); !slices.Equal(got, make([]float64, 5)) {
-			t.Errorf("the members are told %v", got)
 		}
 	})
 }

@@ -209,18 +209,10 @@ func (x *Exchange) ask(head *state.Head, committee int, positions []uint32, why 
 // settle ends the polls that are over, and returns the commands that keep their results.
 func (x *Exchange) settle(head *state.Head) (commands []state.Command) {
 	for _, command := range x.close(head) {
-		if replace := (&state.ReplaceExpected{KeepExpected: *command}); head.Allows(replace.Kind()) {
-			commands = append(commands, replace)
-		} else {
-			commands = append(commands, command)
-		}
+		commands = append(commands, &state.ReplaceExpected{KeepExpected: *command})
 	}
-	switch command := x.closeReserves(head); {
-	case len(command.Lines) == 0:
-	case keepsApart(head):
+	if command := x.closeReserves(head); len(command.Lines) > 0 {
 		commands = append(commands, &state.KeepReservesApart{KeepReserves: *command})
-	default:
-		commands = append(commands, command)
 	}
 	return commands
 }

@@ -23,12 +23,11 @@ type rig struct {
 	replica *statetest.Replica
 	members []uint32
 	line    uint32
-	level   int // of the commands that its aggregators know
 }
 
 func newRig(t *testing.T) *rig {
 	epoch := must.Get(placement.Synthetic(100, 10, 5, placement.Key{}))
-	r := &rig{t: t, level: state.KnownCommandLevel, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, 1000), members: epoch.Committees[0].Members, line: epoch.Committees[0].Lines[0]}
+	r := &rig{t: t, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, 1000), members: epoch.Committees[0].Members, line: epoch.Committees[0].Lines[0]}
 	r.Exchange = New(Config{
 		Store: r.replica.Store, Logger: slog.New(slog.DiscardHandler), Yield: context.Context.Err,
 		Submit: func(_ context.Context, command state.Command) ([]byte, error) { return r.replica.Commit(command) },

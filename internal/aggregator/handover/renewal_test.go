@@ -31,7 +31,7 @@ func measuring(level float64) member {
 
 // renew plays a round of reserves, and returns that of a healthy line.
 func (r *rig) renew(alerts []wire.Alert, answers member) []wire.Baseline {
-	r.replica.Must(r.t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: r.ID, Level: r.level}}})
+	r.replica.Must(r.t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: r.ID, Level: state.KnownCommandLevel}}})
 	for range 2 * reserveRound {
 		window := r.replica.Head().Last + 1
 		time.Sleep(10 * time.Second)
@@ -105,23 +105,19 @@ func TestLiarsCannotEraseThatAProbeHasWorked(t *testing.T) {
 	})
 }
 
-func TestAReserveSaysSinceWhenItsLevelHasStoodIfEveryAggregatorWouldStoreThat(t *testing.T) {
-	for older, want := range []float64{1003, 0} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newRig(t)
-			if older == 1 {
-				r.level = new(state.KeepReservesApart).Kind().CommandLevel() - 1
+func TestAReserveSaysSinceWhenItsLevelHasStood(t *testing.T) {
+	const want = 1003.0
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		kept := r.renew(nil, func(seat int, question *wire.Handover) *wire.Handover {
+			answer, since := question.Reply(), []float64{0, 1002, 1003, 1004, 1e9}[seat] // The first and the last lie.
+			for _, position := range question.Asked {
+				answer.Answers[position] = wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: 20, Noise: 0.3, Since: since}}}
 			}
-			kept := r.renew(nil, func(seat int, question *wire.Handover) *wire.Handover {
-				answer, since := question.Reply(), []float64{0, 1002, 1003, 1004, 1e9}[seat] // The first and the last lie.
-				for _, position := range question.Asked {
-					answer.Answers[position] = wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: 20, Noise: 0.3, Since: since}}}
-				}
-				return answer
-			})
-			if len(kept) != 1 || kept[0].Since != want {
-				t.Errorf("the reserve is %+v, want one since %g", kept, want)
-			}
+			return answer
 		})
-	}
+		if len(kept) != 1 || kept[0].Since != want {
+			t.Errorf("the reserve is %+v, want one since %g", kept, want)
+		}
+	})
 }

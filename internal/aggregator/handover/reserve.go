@@ -91,11 +91,7 @@ func (x *Exchange) closeReserves(head *state.Head) *state.KeepReserves {
 					bySeat[seat] = said[position]
 				}
 			}
-			if !keepsApart(head) {
-				for i := range fresh.Baselines {
-					fresh.Baselines[i].Since = 0
-				}
-			} else if !fresh.Complete {
+			if !fresh.Complete {
 				fresh.Apart = levelsApart(fresh.Expected, bySeat, majority)
 			}
 			old := kept.Window > 0 && head.Last-kept.Window > int64(state.ReserveRenewal/head.Schedule.Window)

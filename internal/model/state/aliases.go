@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -18,7 +19,7 @@ func (a *ActiveEpoch) AliasKey() AliasKey { return a.Secret("aliases") }
 // keepAliasKey comes before the next epoch becomes the current one.
 func (c *change) keepAliasKey() error {
 	h := c.head
-	if h.Current.AliasKey() == h.Next.AliasKey() || h.CommandLevel() < 5 {
+	if h.Current.AliasKey() == h.Next.AliasKey() || h.keptNoAliasKeys() {
 		return nil
 	}
 	keys, err := loadAliasKeys(c.tx)
@@ -26,6 +27,13 @@ func (c *change) keepAliasKey() error {
 		return err
 	}
 	return c.save(keyAliasKeys, append(keys, h.Current.AliasKey()))
+}
+
+// keptNoAliasKeys reports whether this part of the log was written while a member ran level 4 or none had told a later one.
+// Replicas that applied it then stored no key, so one that replays it now must not either.
+func (h *Head) keptNoAliasKeys() bool {
+	return slices.ContainsFunc(h.Aggregators, func(a Aggregator) bool { return a.Level == 4 }) ||
+		!slices.ContainsFunc(h.Aggregators, func(a Aggregator) bool { return a.Level > 4 })
 }
 
 func loadAliasKeys(r raftlog.Reader) (keys []AliasKey, err error) {

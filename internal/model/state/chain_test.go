@@ -173,17 +173,7 @@ func TestAnEpochIsDeletedOnlyWithItsLastRecord(t *testing.T) {
 	}
 }
 
-func TestACommandWaitsForEveryAggregatorToKnowIt(t *testing.T) {
-	const newer = state.Kind(256 * state.KnownCommandLevel)
-	r := newChain(t, 10)
-	r.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel + 1}, {ID: 2, Level: state.KnownCommandLevel}}})
-	if r.Head().Allows(newer) || !r.Head().Allows(newer-1) {
-		t.Error("during an upgrade, only the older build's commands may be used")
-	}
-	r.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Level: state.KnownCommandLevel + 1}, {ID: 2, Level: state.KnownCommandLevel + 1}}})
-	if !r.Head().Allows(newer) {
-		t.Error("after it, the newer build's may")
-	}
+func TestACommandOfANewerBuildIsNotGuessedAt(t *testing.T) {
 	for _, unknown := range [][]byte{{1, 9, 0, 0, 0, 0, 2, '{', '}'}, {2, 0, 1, 0, 0, 0, 2, '{', '}'}} {
 		if _, err := state.Decode(unknown); err == nil {
 			t.Errorf("took %v", unknown)

@@ -17,14 +17,9 @@ import (
 // change: a command that must behave differently is a new kind.
 type Kind uint16
 
-// KnownCommandLevel is the highest level of commands that this build can apply.
-const KnownCommandLevel = 6
-
-// baseLevel is the level of the oldest build that can run beside this one.
-const baseLevel = 4
-
-// CommandLevel is the first KnownCommandLevel that has the kind. Each level has 256 kinds.
-func (k Kind) CommandLevel() int { return int(k>>8) + 1 }
+// KnownCommandLevel numbers the releases that added commands. Each level has 256 kinds, so level 7 has 1536 to 1791.
+// No command waits for a level: a build of another level can neither open a data folder nor join the log.
+const KnownCommandLevel = 7
 
 // Command is one change to the state. Its exported fields are stored as JSON.
 type Command interface {

@@ -272,7 +272,7 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 func (c *change) observe(record *wire.Record) {
 	h := c.head
 	next := h.Faults.after(record, h.Current.Inventory)
-	if next != h.Faults && h.Allows(new(KeepReserves).Kind()) { // Older aggregators would not store it.
+	if next != h.Faults {
 		c.noteJudged(next)
 	}
 	c.setFaults(next, onlyCounted)

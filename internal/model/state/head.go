@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -98,7 +97,7 @@ type Chain struct {
 type Aggregator struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
-	// Level is the KnownCommandLevel of its build, when last heard.
+	// Level is the KnownCommandLevel of the build that listed it. Only the replay of old logs needs it.
 	Level    int  `json:"level"`
 	NonVoter bool `json:"non_voter,omitempty"`
 }
@@ -188,20 +187,6 @@ func (h *Head) Address(id uint64) string {
 	}
 	return ""
 }
-
-// CommandLevel returns the highest level of commands that every aggregator can apply.
-func (h *Head) CommandLevel() int {
-	level := 0
-	for _, a := range h.Aggregators {
-		if a.Level >= baseLevel { // Any other must be upgraded before it can run.
-			level = min(cmp.Or(level, a.Level), a.Level)
-		}
-	}
-	return max(baseLevel, level)
-}
-
-// Allows reports whether every aggregator can apply a kind of command.
-func (h *Head) Allows(kind Kind) bool { return kind.CommandLevel() <= h.CommandLevel() }
 
 // IsRevoked reports whether an identity's credentials must be refused.
 func (h *Head) IsRevoked(who identity.Identity) bool {

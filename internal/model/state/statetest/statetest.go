@@ -31,7 +31,7 @@ func New(t testing.TB, schedule wire.Schedule, epoch *placement.Epoch, first int
 	}
 	members := &state.SetAggregators{}
 	for id := range uint64(5) {
-		members.Aggregators = append(members.Aggregators, state.Aggregator{ID: id + 1, Address: fmt.Sprint("127.0.0.1:", id+1), Level: 1})
+		members.Aggregators = append(members.Aggregators, state.Aggregator{ID: id + 1, Address: fmt.Sprint("127.0.0.1:", id+1), Level: state.KnownCommandLevel})
 	}
 	r.Must(t, &state.Bootstrap{Cluster: "test", Schedule: schedule}, members, &state.TrackFaults{},
 		&state.Stage{Epoch: encoded}, &state.Activate{Epoch: epoch.Number, First: first})
