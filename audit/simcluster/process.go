@@ -15,6 +15,7 @@ const ownProcess = "SIMCLUSTER_OWN_PROCESS"
 
 // Run is RunHere in a process of its own, which runs the calling test again. So a test or
 // subtest may call it once, outside any bubble, and must make its checks inside test.
+// It calls t.Parallel, so the caller must not.
 //
 // Libraries keep channels in global variables, and a channel cannot outlive the bubble that made it.
 func Run(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
@@ -23,6 +24,7 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
 		RunHere(t, config, test)
 		return
 	}
+	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^")+"$")
 	if deadline, ok := t.Deadline(); ok { // It must be the first to time out, and show its goroutines.
 		cmd.Args = append(cmd.Args, "-test.timeout="+(time.Until(deadline)*9/10).String())

@@ -71,7 +71,6 @@ func TestTheFirstPageSaysWhyOrGoesWithout(t *testing.T) {
 		"nobody can answer": {4 * time.Second, 4 * time.Second, dim, plain, unhindered + 300*time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			simcluster.Run(t, fiveFar, func(t *testing.T, c *simcluster.Cluster) {
 				c.Why = func(name string, _ int64, _ string) []wire.Reason {
 					if name < "collector-2" {

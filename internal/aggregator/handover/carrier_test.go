@@ -53,7 +53,6 @@ type carrier struct {
 
 // onCarrier warms a cluster up, and then breaks some lines and switches others off.
 func onCarrier(t *testing.T, config simcluster.Config, source telemetry.Source, faulty, off int, test func(*carrier)) {
-	t.Parallel()
 	config.Aggregators, config.Log = 3, io.Discard
 	simcluster.Run(t, config, func(t *testing.T, cluster *simcluster.Cluster) {
 		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), source: source, config: telemetry.Config(), stops: map[string]func(){}}

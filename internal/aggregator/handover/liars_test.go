@@ -66,7 +66,6 @@ const plotLines = 12
 
 // onPlot starts a new cluster. If links is set, each line has a link besides its level, and so a verdict before it is learnt.
 func onPlot(t *testing.T, perLine, committees int, links bool, first strategy, test func(*plot)) {
-	t.Parallel()
 	simcluster.Run(t, simcluster.Config{Aggregators: 1 + 2*committees, Lines: plotLines * committees, Collectors: perLine * committees, PerLine: perLine, Log: io.Discard}, func(t *testing.T, cluster *simcluster.Cluster) {
 		p := &plot{carrier: &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}}}
 		defer p.stopAll()
