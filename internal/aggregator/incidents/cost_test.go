@@ -57,26 +57,29 @@ func BenchmarkCost(b *testing.B) {
 
 type meter struct {
 	*statetest.Replica
+	ctx      context.Context // ends the fetches of evidence with the benchmark
 	pass     *pass
 	applying time.Duration // every replica spends this, between windows' commands
 }
 
 func newMeter(b *testing.B, lines int) *meter {
 	epoch := must.Get(placement.Synthetic(lines, 21, 21, placement.Key{}))
-	m := &meter{Replica: statetest.New(b, wire.Schedule{Window: 10 * time.Second}, epoch, 1000)}
+	m := &meter{ctx: b.Context(), Replica: statetest.New(b, wire.Schedule{Window: 10 * time.Second}, epoch, 1000)}
 	m.takeOver()
 	return m
 }
 
 func (m *meter) takeOver() {
 	m.pass = &pass{fetches: new(sync.WaitGroup), Runner: &Runner{
-		Store: m.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
+		Store: m.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler), Holds: NewHolds(),
+		Evidence: func(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, errNoTestimony },
+		Why:      func(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return wire.Reason{} },
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) {
 			defer func(began time.Time) { m.applying = time.Since(began) }(time.Now())
 			return m.Commit(command)
 		},
 	}}
-	must.Do(m.pass.resume(context.Background(), m.Head()))
+	must.Do(m.pass.resume(m.ctx, m.Head()))
 }
 
 func (m *meter) decide(faulty, blind []uint32, weak ...uint32) *state.Decide {
@@ -105,7 +108,7 @@ func (m *meter) phase(name string, windows int, next func() *state.Decide) {
 		must.Get(m.Commit(decide))
 		must.Get(m.Commit(&state.AppendRecord{Window: decide.Window}))
 		m.applying = 0
-		took, allocated := cost(func() { must.Do(m.pass.step(context.Background(), decide.Window)) })
+		took, allocated := cost(func() { must.Do(m.pass.step(m.ctx, decide.Window)) })
 		total, worst, applying, garbage = total+took, max(worst, took), max(applying, m.applying), max(garbage, allocated)
 	}
 	held := live()
@@ -114,7 +117,7 @@ func (m *meter) phase(name string, windows int, next func() *state.Decide) {
 	took, allocated := cost(func() {
 		m.takeOver()
 		for window := max(m.pass.committed+1, m.Head().Oldest); window <= m.Head().Last; window++ {
-			must.Do(m.pass.step(context.Background(), window))
+			must.Do(m.pass.step(m.ctx, window))
 		}
 	})
 	fmt.Printf("%-24s %5d ms %5d ms %6d ms %4d MiB %4d MiB | %5d ms %4d MiB\n", name, total.Milliseconds()/int64(windows),
