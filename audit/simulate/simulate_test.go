@@ -20,7 +20,6 @@ func TestShortRunsKeepThePromises(t *testing.T) {
 func keepThePromises(t *testing.T, runs map[string]Config) {
 	for name, config := range runs {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			config.Dir = t.TempDir()
 			Run(t, simcluster.Run, config, func(t *testing.T, result check.Result) {
 				var report strings.Builder
