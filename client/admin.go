@@ -68,9 +68,11 @@ type ChangePlan struct {
 
 	LinesAdded   Names `json:"lines_added"`
 	LinesRetired Names `json:"lines_retired"`
-	// LinesMoved go to another committee, and LinesRewired to another place in the topology or another address.
+	// LinesMoved go to another committee, and LinesRewired to another place in the topology or another address or ping limit.
 	LinesMoved   Names `json:"lines_moved"`
 	LinesRewired Names `json:"lines_rewired"`
+	// LinesDisplaced list an address that another line was given later. They are blind until they get one of their own.
+	LinesDisplaced Names `json:"lines_displaced"`
 	// ChangedLines lists in full those that are added, retired or rewired, and PendingLines
 	// those that were to be, by a change that was already under way.
 	ChangedLines []string `json:"changed_lines,omitempty"`

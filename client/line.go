@@ -68,6 +68,9 @@ type Evidence struct {
 	Line   string `json:"line"`
 	Window int64  `json:"window"`
 	Reason
+	// AddressTakenBy names the line that has been given this one's address, which leaves it blind. It tells of now, so
+	// it is left out if a window is asked for by number.
+	AddressTakenBy string `json:"address_taken_by,omitempty"`
 	// Testimonies begin with the strongest.
 	Testimonies []Testimony `json:"testimonies"`
 }

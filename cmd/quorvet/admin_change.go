@@ -99,7 +99,7 @@ func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, r
 }
 
 type applyCommand struct {
-	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node, port and address."`
+	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node, port, address and ping_limit."`
 	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
 	PerLine    int         `placeholder:"K" help:"Raise the number of collectors that test each line. See quorvet plan."`
 	Trust      bool        `help:"Declare that no collector is one that left a seat and came back under a new name."`

@@ -17,7 +17,7 @@ import (
 
 type initCommand struct {
 	Dir         string        `arg:"" help:"A new or empty folder. Keep it private: it can enrol any node."`
-	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node, port and address; or a count of synthetic lines."`
+	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node, port, address and ping_limit; or a count of synthetic lines."`
 	Collectors  string        `required:"" placeholder:"FILE|N" help:"CSV with a collector column and an optional host; or a count."`
 	Aggregators []string      `required:"" placeholder:"HOST:PORT" help:"Where each aggregator is dialled. The first five vote."`
 	Window      time.Duration `default:"10s" help:"The length of a window."`

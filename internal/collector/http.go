@@ -70,13 +70,18 @@ type targetGroup struct {
 }
 
 // targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
+// It leaves out displaced lines: a poller would take the name for a host, and report the line dead.
 func (r lineTable) targets(lineLabels []string) []targetGroup {
-	groups, addresses := make([]targetGroup, len(r.lines)), r.addresses()
+	groups, addresses := make([]targetGroup, 0, len(r.lines)), r.addresses()
 	for i, line := range r.lines {
-		groups[i] = targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}
-		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
-			groups[i].Labels[lineLabels[part]] = value
+		if r.displaced[line] {
+			continue
 		}
+		group := targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}
+		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
+			group.Labels[lineLabels[part]] = value
+		}
+		groups = append(groups, group)
 	}
 	return groups
 }

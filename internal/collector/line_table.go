@@ -16,6 +16,8 @@ type lineTable struct {
 	assignment *wire.Assignment // nil until the first arrives
 	lines      []string
 	index      map[string]int // of lines
+	// displaced lines have lost their addresses to others, so nothing can show that they are well.
+	displaced map[string]bool
 }
 
 // addresses returns where to probe each line. A line with no address has an empty one.
@@ -33,6 +35,12 @@ func newLineTable(a *wire.Assignment) lineTable {
 	r := lineTable{assignment: a, lines: slices.Clip(a.Lines), index: make(map[string]int, len(a.Lines))}
 	for i, name := range r.lines {
 		r.index[name] = i
+	}
+	r.displaced = map[string]bool{}
+	for _, duty := range a.Duties() {
+		for _, name := range duty.Displaced {
+			r.displaced[name] = true
+		}
 	}
 	if a.Next == nil {
 		return r

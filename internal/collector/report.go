@@ -52,7 +52,7 @@ func (r lineTable) findings(duty *wire.Duty, values []float64) (found fdr.Report
 			value = values[line]
 		}
 		switch {
-		case math.IsNaN(value):
+		case math.IsNaN(value), r.displaced[name] && !clearFault(value):
 			found.NoData = append(found.NoData, uint32(position))
 		case value <= duty.Cut:
 			p, _ := fdr.ParseP(value) // The test gives nothing under 0.

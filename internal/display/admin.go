@@ -26,6 +26,9 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	some(w, "lines added", p.LinesAdded)
 	some(w, "lines retired", p.LinesRetired)
 	some(w, "lines rewired", p.LinesRewired)
+	if some(w, "lines displaced", p.LinesDisplaced); p.LinesDisplaced.Count > 0 {
+		fmt.Fprintf(w, "%-20s other lines were given their addresses: they are blind until they get their own\n", "")
+	}
 	if some(w, "lines moved", p.LinesMoved); p.LinesMoved.Count == 0 {
 		fmt.Fprintf(w, "%-20s 0\n", "lines moved")
 	}

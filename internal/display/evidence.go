@@ -51,6 +51,9 @@ func Evidence(w io.Writer, format Format, all iter.Seq2[client.Evidence, error])
 		if evidence.Why != "" {
 			fmt.Fprintf(&reasons, "%s: %s\n", Plain(evidence.Line), Plain(evidence.Why))
 		}
+		if evidence.AddressTakenBy != "" {
+			fmt.Fprintf(&reasons, "%s: blind, since its address was given to %s\n", Plain(evidence.Line), Plain(evidence.AddressTakenBy))
+		}
 	}
 	if format != Text {
 		return withReason(testimonies, func(t testimony) client.Reason { return t.Reason }).Print(w, format, Each(rows))

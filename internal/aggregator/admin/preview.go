@@ -27,6 +27,7 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
 	}
 	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, constraints), line)
+	plan.LinesDisplaced = names(end.Inventory.Displaced(), line)
 	plan.Committees = watching(end)
 	plan.Spares -= plan.Committees * plan.PerLine
 	before := latest(head)

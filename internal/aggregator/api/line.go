@@ -129,7 +129,14 @@ func (s *server) evidence(c *call) (any, error) {
 	if e.Line = line; err == nil && len(e.Testimonies) == 0 {
 		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
 	}
-	return s.publicEvidence(window, e, s.maySeeSeats(c)), err
+	public := s.publicEvidence(window, e, s.maySeeSeats(c))
+	if head := s.Store.Head(); c.URL.Query().Get("window") == "" {
+		latest := cmp.Or(head.Next, head.Current).Inventory
+		if owner, displaced := latest.TakenBy(line); displaced {
+			public.AddressTakenBy = latest.Name(owner)
+		}
+	}
+	return public, err
 }
 
 // keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.

@@ -971,6 +971,7 @@ components:
         value: {type: number}
         expected: {type: number, description: "The baseline or limit that the value passed."}
         why: {type: string, description: "The same for people."}
+        address_taken_by: {type: string, description: "The line that has been given this one's address, which leaves it blind. Absent if a window is asked for by number."}
         testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}}
     EvidencePage:
       type: object
@@ -1084,6 +1085,8 @@ components:
         lines: {type: array, items: {type: string}}
         aggregators: {type: array, items: {type: string}, description: "Report to the first three that answer."}
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
+        displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines were given later. Report them under no_data, unless they have a clear fault."}
+        ping_limits: {type: array, items: {type: number}, description: "The pings a second that each line's modem answers, or 0 if that is not known. Absent if none is."}
         faulty: {type: array, items: {type: string}, description: The lines that have an active fault.}
         accepted:
           type: array
@@ -1165,6 +1168,7 @@ components:
         lines_added: {$ref: '#/components/schemas/Names'}
         lines_retired: {$ref: '#/components/schemas/Names'}
         lines_moved: {$ref: '#/components/schemas/Names'}
+        lines_displaced: {$ref: '#/components/schemas/Names'}
         lines_rewired: {$ref: '#/components/schemas/Names'}
         changed_lines: {type: array, items: {type: string}, description: "Every line that is added, retired or rewired."}
         pending_lines: {type: array, items: {type: string}, description: "Every line that was to be, by a change that was already under way."}

@@ -32,13 +32,17 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 	duty := &wire.Duty{Epoch: active.Number, FirstWindow: active.First, Cut: active.Merger.Cut().Float(), Lines: []string{}}
 	committee := c.committee(active)
 	if committee >= 0 {
-		duty.Lines = make([]string, 0, len(active.Committees[committee].Lines))
-		for _, line := range active.Committees[committee].Lines {
-			duty.Lines = append(duty.Lines, active.Inventory.Name(line))
-		}
 		// A new address counts as soon as it is staged, since the old one may be dead already.
-		duty.Addresses = cmp.Or(c.head.Next, active).Inventory.Addresses(active.Committees[committee].Lines)
-		duty.Accepted = c.head.Acceptances(active.Committees[committee].Lines)
+		lines, latest := active.Committees[committee].Lines, cmp.Or(c.head.Next, active).Inventory
+		duty.Lines = make([]string, 0, len(lines))
+		for _, line := range lines {
+			duty.Lines = append(duty.Lines, active.Inventory.Name(line))
+			if _, displaced := latest.TakenBy(line); displaced {
+				duty.Displaced = append(duty.Displaced, active.Inventory.Name(line))
+			}
+		}
+		duty.Addresses, duty.PingLimits = latest.Addresses(lines), latest.PingLimits(lines)
+		duty.Accepted = c.head.Acceptances(lines)
 	}
 	for _, id := range c.head.Owners(max(0, committee)) {
 		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))

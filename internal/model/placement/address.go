@@ -33,54 +33,41 @@ func parseAddress(text string) (a address, err error) {
 	return a, nil
 }
 
+func (a address) ip() [16]byte { return [16]byte(a[:16]) }
+
+func (a address) port() uint16 { return binary.BigEndian.Uint16(a[16:]) }
+
 func (a address) String() string {
-	ip, port := netip.AddrFrom16([16]byte(a[:16])).Unmap(), binary.BigEndian.Uint16(a[16:])
+	ip := netip.AddrFrom16(a.ip()).Unmap()
 	switch {
 	case a == address{}:
 		return ""
-	case port == 0:
+	case a.port() == 0:
 		return ip.String()
 	}
-	return netip.AddrPortFrom(ip, port).String()
+	return netip.AddrPortFrom(ip, a.port()).String()
 }
 
-func (v *Inventory) address(id uint32) address {
-	if int(id) >= len(v.addresses) {
+// Address returns what the inventory lists for an issued line, or last did: IP, IP:PORT or nothing.
+func (v *Inventory) Address(id uint32) string { return v.addresses.at(id).String() }
+
+// probed returns where a line is probed. A displaced line is not.
+func (v *Inventory) probed(id uint32) address {
+	if _, displaced := v.TakenBy(id); displaced {
 		return address{}
 	}
-	return v.addresses[id]
+	return v.addresses.at(id)
 }
 
-func (v *Inventory) setAddress(id uint32, a address) {
-	if a == v.address(id) {
-		return
-	}
-	if short := int(id) + 1 - len(v.addresses); short > 0 {
-		v.addresses = append(v.addresses, make([]address, short)...)
-	}
-	v.addresses[id] = a
+// Addresses returns where some lines are probed, or nil if none of them is.
+func (v *Inventory) Addresses(ids []uint32) []string {
+	return gather(ids, func(id uint32) string { return v.probed(id).String() })
 }
 
-// Address returns where an issued line is probed, or last was: IP, IP:PORT or nothing.
-func (v *Inventory) Address(id uint32) string { return v.address(id).String() }
-
-// Addresses returns those of some lines, or nil if none of them has one.
-func (v *Inventory) Addresses(ids []uint32) (all []string) {
-	for i, id := range ids {
-		if a := v.address(id); a != (address{}) {
-			if all == nil {
-				all = make([]string, len(ids))
-			}
-			all[i] = a.String()
-		}
-	}
-	return all
-}
-
-// AddressesLost counts the active lines that had an address in an earlier inventory, and now have none.
+// AddressesLost counts the active lines that were probed by an earlier inventory, and now are not.
 func (v *Inventory) AddressesLost(before *Inventory) (lost int) {
-	for id, a := range before.addresses {
-		if a != (address{}) && v.Active(uint32(id)) && v.address(uint32(id)) == (address{}) {
+	for id := range uint32(len(before.addresses)) {
+		if before.probed(id) != (address{}) && v.Active(id) && v.probed(id) == (address{}) {
 			lost++
 		}
 	}

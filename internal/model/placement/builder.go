@@ -37,7 +37,8 @@ func NewBuilder(previous *Inventory) *Builder {
 		placeOf: slices.Clone(previous.placeOf),
 		places:  slices.Clip(previous.places),
 
-		addresses: slices.Clone(previous.addresses),
+		addresses:  slices.Clone(previous.addresses),
+		pingLimits: slices.Clone(previous.pingLimits),
 	}
 	b := &Builder{previous: previous, next: next, index: indexNames(&next.names), placeIDs: map[Place]uint32{}}
 	for id, place := range next.places {

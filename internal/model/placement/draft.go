@@ -60,7 +60,7 @@ func cloneCommittees(committees []Committee) []Committee {
 }
 
 // SetInventory replaces the lines with an inventory that was built on the
-// current epoch's. Lines that stay keep their committees.
+// current epoch's, and that nothing uses yet. Lines that stay keep their committees.
 func (d *Draft) SetInventory(inventory *Inventory) error {
 	rule, err := fdr.DefaultParams(inventory.Count(), d.next.Rule.PerLine, d.next.Rule.Alpha())
 	if err != nil {
@@ -74,6 +74,7 @@ func (d *Draft) SetInventory(inventory *Inventory) error {
 			}
 		}
 	}
+	inventory.follow(d.next.Inventory, d.current.Inventory)
 	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
 	return nil
 }

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -21,15 +23,16 @@ import (
 //	names   a count, a byte with each name's length, then all their text
 //	placeOf each line's place, as a signed step from the line before
 //	homes   each line's committee plus one, or 0 if it is retired
+//	address a count, then 18 bytes for each line
+//	limits  a count, then each line's ping limit
+//	leases  a count, then a line and its lease for each, by ascending line
 //
-// Numbers are varints. An epoch with a Change.PerLine has widerVersion, and the
-// same layout: a build that knows only epochVersion could not carry its work on.
-// An epoch with addresses has addressVersion, and ends with their count and then 18 bytes for each.
+// Numbers are varints. Formats 1 and 2 end after the homes, and format 3 after the addresses.
 const (
 	epochMagic     = "QVEP"
-	epochVersion   = 1
-	widerVersion   = 2
+	firstVersion   = 1
 	addressVersion = 3
+	epochVersion   = 4
 )
 
 // MarshalBinary encodes the epoch with its whole inventory.
@@ -57,22 +60,24 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	for _, home := range e.homes() {
 		body = binary.AppendUvarint(body, uint64(home+1))
 	}
+	body = binary.AppendUvarint(body, uint64(len(v.addresses)))
+	for _, a := range v.addresses {
+		body = append(body, a[:]...)
+	}
+	body = binary.AppendUvarint(body, uint64(len(v.pingLimits)))
+	for _, limit := range v.pingLimits {
+		body = binary.AppendUvarint(body, uint64(limit))
+	}
+	body = binary.AppendUvarint(body, uint64(len(v.leases)))
+	for _, id := range slices.Sorted(maps.Keys(v.leases)) {
+		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(id)), uint64(v.leases[id]))
+	}
 
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
-	version := byte(epochVersion)
-	if e.Change.PerLine != 0 {
-		version = widerVersion
-	}
-	if len(v.addresses) > 0 {
-		version, body = addressVersion, binary.AppendUvarint(body, uint64(len(v.addresses)))
-		for _, a := range v.addresses {
-			body = append(body, a[:]...)
-		}
-	}
-	return packer.EncodeAll(body, append([]byte(epochMagic), version)), nil
+	return packer.EncodeAll(body, append([]byte(epochMagic), epochVersion)), nil
 }
 
 func appendText(b []byte, text string) []byte {
@@ -81,18 +86,27 @@ func appendText(b []byte, text string) []byte {
 
 // UnmarshalEpoch decodes an epoch, and checks that it is consistent.
 func UnmarshalEpoch(data []byte) (*Epoch, error) {
-	data, ok := bytes.CutPrefix(data, []byte(epochMagic))
-	if !ok || len(data) == 0 {
-		return nil, errors.New("not an encoded epoch")
+	version, err := versionOf(data)
+	if err != nil {
+		return nil, err
 	}
-	if data[0] < epochVersion || data[0] > addressVersion {
-		return nil, fmt.Errorf("the epoch has format version %d, and this build reads up to %d", data[0], addressVersion)
-	}
-	e, err := decodeEpoch(data[0], data[1:])
+	e, err := decodeEpoch(version, data[len(epochMagic)+1:])
 	if err != nil {
 		return nil, fmt.Errorf("damaged epoch: %w", err)
 	}
 	return e, nil
+}
+
+// versionOf returns the format of an encoded epoch, if this build reads it.
+func versionOf(data []byte) (byte, error) {
+	data, ok := bytes.CutPrefix(data, []byte(epochMagic))
+	if !ok || len(data) == 0 {
+		return 0, errors.New("not an encoded epoch")
+	}
+	if data[0] < firstVersion || data[0] > epochVersion {
+		return 0, fmt.Errorf("the epoch has format version %d, and this build reads up to %d", data[0], epochVersion)
+	}
+	return data[0], nil
 }
 
 func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
@@ -125,10 +139,21 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 		homes[id] = uint32(d.number(len(e.Committees))) - 1
 		v.active[id], homeOf[id] = homes[id] != nowhere, uint16(homes[id])
 	}
-	if version == addressVersion {
+	if version >= addressVersion {
 		v.addresses = make([]address, d.number(v.Len()))
 		for id := range v.addresses {
 			d.fill(v.addresses[id][:])
+		}
+	}
+	if version > addressVersion {
+		v.pingLimits = make([]pingLimit, d.number(v.Len()))
+		for id := range v.pingLimits {
+			v.pingLimits[id] = pingLimit(d.number(mostPings * pingLimitUnit))
+		}
+		v.leases = map[uint32]lease{}
+		for range d.number(len(v.addresses)) {
+			id := uint32(d.number(len(v.addresses) - 1))
+			v.leases[id] = lease(d.number(math.MaxInt32))
 		}
 	}
 	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {

@@ -46,8 +46,10 @@ type Inventory struct {
 	active  []bool
 	placeOf []uint32 // by line, an index into places
 	places  []Place
-	// addresses is by line, and may stop short if the last lines have none.
-	addresses []address
+
+	addresses  column[address]
+	pingLimits column[pingLimit]
+	leases     map[uint32]lease // by line
 
 	count    int
 	groupsOf [][levels]GroupID // by place
@@ -55,6 +57,9 @@ type Inventory struct {
 
 	indexOnce sync.Once
 	index     nameIndex
+
+	takenOnce sync.Once
+	takenBy   map[uint32]uint32 // by displaced line, the owner of its address
 }
 
 // summarise derives the counts and groups from the lines and places.

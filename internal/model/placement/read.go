@@ -21,6 +21,7 @@ var (
 		{Name: "node", Aliases: []string{"node id", "node name"}, Optional: true},
 		{Name: "port", Aliases: []string{"port id", "port name"}, Optional: true},
 		{Name: "address", Optional: true},
+		{Name: "ping_limit", Optional: true},
 	}
 	CollectorColumns = []table.Column{
 		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
@@ -30,11 +31,12 @@ var (
 )
 
 // ReadInventory reads the full list of lines, as CSV with a line column and
-// optional region, node, port and address. The result follows previous, which may be nil.
+// optional region, node, port, address and ping_limit. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder := NewBuilder(previous)
 	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
-	err := eachRow(r, LineColumns, func(row int, fields []string) error {
+	err := eachRow(r, LineColumns, func(rows *table.Reader, fields []string) error {
+		row := rows.Row()
 		id, err := builder.Add(fields[0], Place{Region: region(fields[1]), Node: optional(fields[2]), Port: optional(fields[3])})
 		switch {
 		case errors.Is(err, ErrDuplicate):
@@ -49,7 +51,12 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		if err != nil {
 			return err
 		}
-		builder.next.setAddress(id, address)
+		limit, err := parsePingLimit(rows, optional(fields[5]))
+		if err != nil {
+			return err
+		}
+		builder.next.addresses.set(id, address)
+		builder.next.pingLimits.set(id, limit)
 		place := builder.next.placeOf[id]
 		return spelt.check(place, builder.next.places[place], row)
 	})
@@ -83,7 +90,7 @@ func region(field string) string {
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
-	err := eachRow(r, CollectorColumns, func(row int, fields []string) error {
+	err := eachRow(r, CollectorColumns, func(rows *table.Reader, fields []string) error {
 		collector, err := NewCollector(fields[0], optional(fields[1]))
 		if err != nil {
 			return err
@@ -94,7 +101,7 @@ func ReadCollectors(r io.Reader) ([]Collector, error) {
 		if len(collectors) == MaxCollectors {
 			return fmt.Errorf("more than %d collectors", MaxCollectors)
 		}
-		rowOf[collector.Name], collector.Succeeds = row, optional(fields[2])
+		rowOf[collector.Name], collector.Succeeds = rows.Row(), optional(fields[2])
 		collectors = append(collectors, collector)
 		return nil
 	})
@@ -119,13 +126,13 @@ func NewCollector(name, host string) (Collector, error) {
 }
 
 // eachRow visits the rows of a list, which must not be empty.
-func eachRow(r io.Reader, columns []table.Column, visit func(row int, fields []string) error) error {
+func eachRow(r io.Reader, columns []table.Column, visit func(rows *table.Reader, fields []string) error) error {
 	empty := true
 	err := table.Each(r, columns, func(rows *table.Reader, fields []string) error {
 		if empty = false; fields[0] == "" {
 			return rows.Errorf("the %s column is empty", columns[0].Name)
 		}
-		if err := visit(rows.Row(), fields); err != nil {
+		if err := visit(rows, fields); err != nil {
 			return rows.Errorf("%w", err)
 		}
 		return nil

@@ -15,8 +15,11 @@ import (
 // and costs the same however many there are.
 func ReadSeating(r io.Reader) (*Epoch, error) {
 	head := make([]byte, len(epochMagic)+1)
-	if _, err := io.ReadFull(r, head); err != nil || string(head) != epochMagic+string(rune(epochVersion)) {
-		return nil, fmt.Errorf("not an encoded epoch of format version %d", epochVersion)
+	if _, err := io.ReadFull(r, head); err != nil {
+		return nil, fmt.Errorf("damaged epoch: %w", err)
+	}
+	if _, err := versionOf(head); err != nil {
+		return nil, err
 	}
 	unpacker, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1))
 	if err != nil {

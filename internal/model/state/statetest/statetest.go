@@ -114,7 +114,11 @@ func (r *Replica) Size() int {
 // ChangeLines returns the commands that put an inventory, given as CSV, in force after the next window.
 func ChangeLines(head *state.Head, lines string) []state.Command {
 	current := head.Current.Epoch
-	draft := placement.NewDraft(current, nil)
+	var staged *placement.Epoch
+	if head.Next != nil {
+		staged = head.Next.Epoch
+	}
+	draft := placement.NewDraft(current, staged)
 	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
 	next := must.Get(draft.Step(placement.Constraints{}))
 	return []state.Command{
