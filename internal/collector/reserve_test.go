@@ -127,8 +127,8 @@ func TestASuccessorHoldsOnlyALinesOwnLevelsToItsReserve(t *testing.T) {
 		others, odd float64
 		want        string
 	}{
-		"a longer way to all lines": {"ping_ttl", 40.5, 40.5, `[^A]{25}\.+`},
-		"a longer way to one":       {"ping_ttl", 60.5, 40.5, `[^A]{25}\.+`},
+		"a longer way to all lines": {"hop_limit", 40.5, 40.5, `[^A]{25}\.+`},
+		"a longer way to one":       {"hop_limit", 60.5, 40.5, `[^A]{25}\.+`},
 		"another poller's units":    {"snr_margin_db", 6.5, 6.5, `[^A]{25}\.+`},
 		"a fault":                   {"snr_margin_db", 60.5, 6.5, `\?+A+`},
 	} {

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // Outcome says what became of a sample.
@@ -38,7 +40,7 @@ const (
 	// MaxDelay is how long before the oldest open window a sample may be and still count in it.
 	MaxDelay = time.Minute
 	// MaxValue is the largest size of a sample.
-	MaxValue   = 1e30
+	MaxValue   = profile.MaxValue
 	maxBatches = 1 << 13
 	// maxSeconds keeps times, and differences between them, within int64 nanoseconds.
 	maxSeconds = math.MaxInt64/int64(time.Second) - 366*86400

@@ -34,6 +34,9 @@ const (
 	// A whole number whose noise is under stillNoise hardly ever moves.
 	stillNoise = 0.2
 
+	// No level of a line is as far from 0 as mostDecibels.
+	mostDecibels = 100
+
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
 	slowAt = 0.5
 )
@@ -57,8 +60,10 @@ type common struct {
 	live    bool    // most of them run well above zero
 	still   bool    // most of them are well above zero, and far steadier than a count of use
 	resting bool    // most of them stay near their anchors
-	varied  bool    // some have been neither 0 nor 1
-	even    bool    // most of those with many errors have them one by one
+	// converted says that levels which are declared in parts of a decibel look like whole decibels, as if the poller had divided them.
+	converted bool
+	varied    bool // some have been neither 0 nor 1
+	even      bool // most of those with many errors have them one by one
 	// restless says that alerts are the metric's normal life, so the lines that keep alerting get no verdicts from it.
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
@@ -71,6 +76,7 @@ func (m *metric) advance() {
 	var lines, restless, shifting, live, still, moving, erratic, uneven, even int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
+	peak, fractional := 0.0, false
 	var c common
 	c.good, c.poor = m.usualLevels()
 	outage := m.sharedOutage()
@@ -92,6 +98,7 @@ func (m *metric) advance() {
 		if b.Steps == trustedSteps {
 			c.step, c.coarse = min(cmp.Or(c.step, b.Step), b.Step), max(c.coarse, b.Step)
 		}
+		peak, fractional = max(peak, math.Abs(b.Level)), fractional || b.Fractional
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
@@ -111,6 +118,7 @@ func (m *metric) advance() {
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
 	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
+	c.converted = m.quantity == decibels && m.config.Scale < 1 && peak < mostDecibels && (fractional || !c.signed)
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines

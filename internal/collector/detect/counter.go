@@ -80,7 +80,7 @@ func (m *metric) warnOfKind(warnings []string) []string {
 // A counter rises, and falls only when it wraps or restarts. A series that may be either is read
 // as a counter, which is the safe way: a step in it is then one rate, and not a lasting change.
 func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bool) {
-	if m.config.Kind == Gauge || m.config.Kind == Counter {
+	if m.config.Settled() {
 		return m.config.Kind == Counter
 	}
 	byName := m.gaugesByName() && !r.Counter

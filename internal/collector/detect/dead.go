@@ -54,7 +54,7 @@ func (d *Detector) deadLines(b *batch) []bool {
 				continue
 			}
 			take := func(line int, value float64) {
-				works[line] = works[line] || m.role.failure(value) < 1
+				works[line] = works[line] || m.failure(value) < 1
 				dead[line] = !works[line]
 			}
 			polled := cleared(&d.scratch.polled)

@@ -36,8 +36,10 @@ import (
 const (
 	// WarmUp is how many windows with samples a metric of a line needs before its baseline is tested.
 	WarmUp = 20
-	// MaxMetrics is how many metrics are tested besides those that the config names. One that is no longer sent does not count.
+	// MaxMetrics is how many metrics are tested besides those that a profile or the config names. One that is no longer sent does not count.
 	MaxMetrics = 32
+	// mostMetrics bounds them all, since a declared name may have any words before it.
+	mostMetrics = 4096
 )
 
 // MetricID stands for a metric's name in one Detector.
@@ -107,8 +109,8 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 	if id, ok := d.ids[name]; ok {
 		return id, true
 	}
-	config, named := d.config.of(name, d.stem(name))
-	if config.Ignore || !named && d.places.full() {
+	config := d.meaning(name)
+	if config.Ignore || config.Key != name && config.Profile == "" && d.places.full() || len(d.metrics) >= mostMetrics {
 		return 0, false
 	}
 	return d.register(d.newMetric(strings.Clone(name))), true
@@ -132,8 +134,7 @@ func (d *Detector) register(m *metric) MetricID {
 // Ignores reports whether the config ignores a metric.
 func (d *Detector) Ignores(name string) bool {
 	name, _ = d.cutSelector(name)
-	config, _ := d.config.of(name, d.stem(name))
-	return config.Ignore
+	return d.meaning(name).Ignore
 }
 
 // Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.

@@ -43,7 +43,7 @@ func (m *metric) usualLevels() (good, poor float64) {
 // settling is the tolerance of a series whose noise is not known yet. A stated one may be within that noise, so it is at least the guessed one.
 func (m *metric) settling(level float64) float64 {
 	if m.quantity == decibels {
-		return max(m.tolerance(level), defaultDecibels)
+		return max(m.tolerance(level), m.decibels(level))
 	}
 	return max(m.tolerance(level), defaultTolerance*math.Abs(level))
 }

@@ -92,7 +92,7 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 		sum, weight = e.Mean, 1
 	}
 	if p < baseline && weight > 0 {
-		s.Value, s.Expected = sum/weight, oneIf(m.role == success || m.role == linkState)
+		s.Value, s.Expected = sum/weight, m.working()
 		if m.role == noRole {
 			s.Expected = *m.config.Limit
 		}

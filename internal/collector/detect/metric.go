@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // The stated null, unless the config says otherwise.
@@ -34,14 +36,14 @@ var signs = [...]float64{high: 1, low: -1}
 type metric struct {
 	name      string
 	rank      int    // see siblings.go
-	named     bool   // exactly, by the config, or else it has a rank: it takes no place
+	named     bool   // by a profile or exactly by the config, or else it has a rank: it takes no place
 	companion string // the metric whose 0 voids a sample of this one, if any
-	config    MetricConfig
+	config    profile.Meaning
 	role      role
 	// sides are those on which the baseline is tested. A metric that is only up or down has none.
 	sides               []int
 	counterName, status bool
-	likelyGauge         bool // see suggestsGauge
+	likelyGauge         bool
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
@@ -57,16 +59,12 @@ type metric struct {
 }
 
 func (d *Detector) newMetric(fullName string) *metric {
-	name := d.stem(fullName)
-	config, named := d.config.of(fullName, name)
-	m := &metric{name: fullName, named: named, role: roleOf(name, config)}
-	m.companion, m.setup = companionOf(fullName, name), strings.Contains(name, probeSetup)
-	m.counterName = counterName.MatchString(name) && !rateName.MatchString(name)
-	m.config = config.completed(name, m.role)
-	m.physical = gaugeName.MatchString(name) && !counterName.MatchString(name)
-	m.liveness, m.result = livenessOf(name, m.role), resultName.MatchString(name)
-	m.status, m.likelyGauge = statusName.MatchString(name), suggestsGauge(name)
-	m.quantity = quantityOf(name, m.config.Bad)
+	config := d.meaning(fullName)
+	m := &metric{name: fullName, config: config, named: config.Key == fullName || config.Profile != "", role: roleOf(config)}
+	m.companion, m.setup = companionOf(fullName, config.Stem), strings.Contains(config.Stem, probeSetup)
+	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
+	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code
+	m.liveness, m.result = livenessOf(m.role, m.quantity), config.Measures == profile.Result || config.Measures == profile.PollError
 	switch {
 	case m.setup:
 		m.config.Kind, m.config.Limit = Gauge, nil
@@ -87,13 +85,13 @@ func (m *metric) limited() bool { return m.role != noRole || m.config.Limit != n
 // pastLimit returns how much of a sample is past the limit, from 0 to 1.
 func (m *metric) pastLimit(v float64) float64 {
 	if m.role != noRole {
-		return m.role.failure(v)
+		return m.failure(v)
 	}
 	return oneIf(signs[m.sides[0]]*(v-*m.config.Limit) > 0 || noReading(v))
 }
 
 // oneProbe is the loss of one probe in twenty, in the metric's units.
-func (m *metric) oneProbe() float64 { return 0.05 / m.role.failure(1) }
+func (m *metric) oneProbe() float64 { return 0.05 / m.failure(1) }
 
 // allowed returns the share of a healthy line's samples that may be bad.
 func (m *metric) allowed() float64 {

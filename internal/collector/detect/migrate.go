@@ -85,8 +85,8 @@ func (old *seriesV2) migrate(m *metric, bad Direction) series {
 func (s *series) reachFrom(m *metric, level float64) {
 	held := s.HeldSince != 0
 	// A link's level is a running mean, which the window of a failure may have moved off its state.
-	if m.role != noRole && m.role.failure(level) < burstShare || m.role == linkState && (held || math.Round(level) == 1) {
-		if s.Reach = reached; held && m.role.failure(s.Reader.LastValue) >= cleanShare {
+	if m.role != noRole && m.failure(level) < burstShare || m.role == linkState && (held || m.failure(math.Round(level)) == 0) {
+		if s.Reach = reached; held && m.failure(s.Reader.LastValue) >= cleanShare {
 			s.Counts[limit].resume()
 		} else if held && m.role != linkState {
 			s.Counts[limit].Lull = unknownLull

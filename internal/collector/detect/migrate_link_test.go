@@ -43,7 +43,7 @@ func TestPartialLossThatAlertedInVersion2IsNotHealthy(t *testing.T) {
 
 func TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade(t *testing.T) {
 	b := newBench(t, 1, Config{})
-	b.metric = connectionResult
+	b.metric = "net_response_result_code"
 	m := b.newMetric(b.metric)
 	m.series = []series{{Reader: reader{LastTime: timeOf(-1).UnixNano(), Interval: 1e9}, Baseline: baseline{Level: 0.3, Age: 100}, Departed: true, HeldSince: 1}}
 	m.takeRole()

@@ -52,3 +52,16 @@ func TestNamesThatKeepChangingAreBounded(t *testing.T) {
 		t.Errorf("%d metrics are kept, want %d", len(b.metrics), mostKept)
 	}
 }
+
+func TestMetricsAreBounded(t *testing.T) {
+	d := New(Config{Metrics: map[string]MetricConfig{"named": {}}}, testWindow)
+	taken := 0
+	for i := range 2 * MaxMetrics {
+		if _, ok := d.Metric(fmt.Sprint(i)); ok {
+			taken++
+		}
+	}
+	if _, ok := d.Metric("named"); !ok || taken != MaxMetrics {
+		t.Errorf("took %d unnamed metrics, and the named one: %v", taken, ok)
+	}
+}

@@ -240,7 +240,7 @@ func (s *series) overdue(m *metric, at moment) bool {
 
 // accept makes the series' present level its baseline. A probe or a link that is down becomes one that has never worked.
 func (s *series) accept(m *metric) {
-	if m.role != noRole && m.role.failure(s.Reader.LastValue) == 1 && s.Counts[limit].Outage >= faultEvidence {
+	if m.role != noRole && m.failure(s.Reader.LastValue) == 1 && s.Counts[limit].Outage >= faultEvidence {
 		s.Counts[limit], s.Reach = count{}, untried
 	}
 	s.forgetBaseline()

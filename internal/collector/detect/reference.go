@@ -85,7 +85,10 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 
 	y.events, y.least = y.mostlyZero || (s.Reader.Counter || !b.Fractional) && size < 3*y.step, 1.5*y.step
-	if y.events {
+	if m.status && !b.Fractional { // A code is a name, so the one next door is as bad as any.
+		y.step, y.least = 1, 0.5
+		y.noise = max(b.Noise, y.step/3)
+	} else if y.events {
 		y.least = y.step / 2
 	} else { // A quiet stretch hides how slow a series' noise is, but the other lines show it.
 		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2*oneIf(!s.Reader.Counter)))

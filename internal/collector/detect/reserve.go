@@ -118,7 +118,7 @@ func (m *metric) local(l Baseline) bool {
 	}
 	traffic := l.Reading != "" && trafficName.MatchString(m.name) && !proberName.MatchString(m.name)
 	counts := l.Reading != asGauge && (traffic || m.quantity == usage)
-	return m.quantity != decibels && !m.errors() && !counts && !signalName.MatchString(m.name)
+	return m.quantity != decibels && !m.errors() && !counts && m.config.Bad != Low
 }
 
 // fitful reports whether a series is traffic that often stands still.

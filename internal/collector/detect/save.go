@@ -114,7 +114,7 @@ func (d *Detector) Load(data []byte) error {
 			continue
 		}
 		for i := range m.series {
-			if s := &m.series[i]; m.config.Kind == Gauge && s.Reader.Counter || m.config.Kind == Counter && !s.Reader.Counter {
+			if s := &m.series[i]; m.config.Stated.Kind == Gauge && s.Reader.Counter || m.config.Stated.Kind == Counter && !s.Reader.Counter {
 				s.forget()
 			}
 		}

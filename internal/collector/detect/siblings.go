@@ -128,7 +128,7 @@ func (d *Detector) AddSibling(line int, of MetricID, selector string) (_ MetricI
 
 // NoteWorked takes the least and the most of a new sibling's values from before it was tested. A probe or a link that has been up can fail.
 func (d *Detector) NoteWorked(line int, id MetricID, least, most float64) {
-	if m := d.metrics[id]; m.role != noRole && min(m.role.failure(least), m.role.failure(most)) < 1 {
+	if m := d.metrics[id]; m.role != noRole && min(m.failure(least), m.failure(most)) < 1 {
 		m.series[line].Reach = reached
 	}
 }

@@ -49,7 +49,7 @@ func (d *Detector) Admits(line int, id MetricID, v, mean float64, moved bool) bo
 // waited for its timeout. The last verdict then stands for one more poll.
 func (d *Detector) AwaitProbe(line int, id MetricID, v float64) bool {
 	m := d.metrics[id]
-	if m.liveness != proves || m.role.failure(v) >= cleanShare || line >= len(m.series) {
+	if m.liveness != proves || m.failure(v) >= cleanShare || line >= len(m.series) {
 		return false
 	}
 	d.Learn()
@@ -70,7 +70,7 @@ func (d *Detector) Alerting(line int, id MetricID) bool {
 func (d *Detector) IsProbe(id MetricID) bool { return d.metrics[id].liveness == proves }
 
 // Fails reports whether a value is that of a probe which was wholly lost.
-func (d *Detector) Fails(id MetricID, v float64) bool { return d.metrics[id].role.failure(v) == 1 }
+func (d *Detector) Fails(id MetricID, v float64) bool { return d.metrics[id].failure(v) == 1 }
 
 // IsLink reports whether a metric is the state of a link.
 func (d *Detector) IsLink(id MetricID) bool { return d.metrics[id].role == linkState }

@@ -1,9 +1,6 @@
 package detect
 
-import (
-	"regexp"
-	"time"
-)
+import "time"
 
 // A line's other metrics may go on when the line is dead: its port still has a temperature.
 // So once a metric has shown whether a line is up, the line is healthy only while that metric, or one as good, is sent.
@@ -19,14 +16,11 @@ const (
 	proves                // a probe's success or loss
 )
 
-// resultName is of Telegraf's probes, which send a code other than 0, and no measurement, when they fail with an error.
-var resultName = regexp.MustCompile(`(?i)(^|_)result_code$`)
-
-func livenessOf(name string, r role) liveness {
+func livenessOf(r role, q quantity) liveness {
 	switch {
 	case r != noRole && r != linkState:
 		return proves
-	case r == linkState || delayName.MatchString(name):
+	case r == linkState || q == delay:
 		return implies
 	}
 	return showsNothing

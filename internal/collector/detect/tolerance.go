@@ -1,12 +1,10 @@
 package detect
 
 import (
-	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // These apply where no tolerance is stated.
@@ -20,7 +18,7 @@ const (
 	impulseRate = 10
 )
 
-// A quantity is what a metric's name says that it measures, which says how far a healthy line may move.
+// A quantity is what a metric measures, which says how far a healthy line may move.
 type quantity uint8
 
 const (
@@ -34,22 +32,9 @@ const (
 	corrections
 )
 
-func quantityOf(name string, bad Direction) quantity {
-	switch errors := bad == High && errorName.MatchString(name); {
-	case decibelName.MatchString(name):
-		return decibels
-	case errors && correctedName.MatchString(name):
-		return corrections
-	case errors && impulseName.MatchString(name):
-		return impulses
-	case errors:
-		return failures
-	case delayName.MatchString(name):
-		return delay
-	case usageName.MatchString(name):
-		return usage
-	}
-	return unknown
+var quantities = map[profile.Measure]quantity{
+	profile.Usage: usage, profile.Decibels: decibels, profile.Delay: delay,
+	profile.Failures: failures, profile.Errors: impulses, profile.Corrections: corrections,
 }
 
 func (m *metric) errors() bool { return m.quantity >= failures }
@@ -60,22 +45,30 @@ func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors() 
 // tolerance returns the largest move from a level that is never a fault.
 func (m *metric) tolerance(level float64) float64 {
 	switch t := m.config.Tolerance; {
-	case t.Percent:
-		return t.Size / 100 * math.Abs(level)
 	case t.Stated:
-		return t.Size
+		return t.At(level)
+	case m.status:
+		return 0
 	case strings.Contains(m.name, probeDuration):
 		return max(level/2, probeSlack)
 	case m.quantity == decibels:
-		return defaultDecibels
+		return m.decibels(level)
 	case m.role != noRole:
-		return grossLoss / m.role.failure(1)
+		return grossLoss / m.failure(1)
 	case m.quantity == corrections:
 		return 9 * math.Abs(level)
 	case m.errors():
 		return errorsTolerance * math.Abs(level)
 	}
 	return defaultTolerance * math.Abs(level)
+}
+
+// decibels returns defaultDecibels in the metric's units.
+func (m *metric) decibels(level float64) float64 {
+	if m.converted {
+		return max(defaultDecibels, defaultTolerance*math.Abs(level))
+	}
+	return defaultDecibels / m.config.Scale
 }
 
 // passing returns the largest rise that a healthy series may make for a spell, as it does during a download or while a motor runs.
@@ -91,36 +84,4 @@ func (m *metric) passing(s *series) float64 {
 		return impulseRate * float64(s.Reader.Interval) / 1e9
 	}
 	return 0
-}
-
-// A Tolerance is the largest change in a metric that does no harm. The zero value is no statement.
-type Tolerance struct {
-	Stated bool
-	// Size is in the metric's units, or in percent of the line's level.
-	Size    float64
-	Percent bool
-}
-
-// UnmarshalYAML reads a number or a percentage.
-func (t *Tolerance) UnmarshalYAML(node *yaml.Node) error {
-	number, percent := strings.CutSuffix(node.Value, "%")
-	size, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	if err != nil || !(size >= 0 && size <= MaxValue) {
-		return fmt.Errorf("line %d: tolerance is %q: use a size of 0 or more with no unit, such as 0.5 or 10%%", node.Line, node.Value)
-	}
-	*t = Tolerance{Stated: true, Size: size, Percent: percent}
-	return nil
-}
-
-// A Share is written as a percentage.
-type Share float64
-
-// UnmarshalYAML reads a percentage.
-func (s *Share) UnmarshalYAML(node *yaml.Node) error {
-	var t Tolerance
-	if t.UnmarshalYAML(node) != nil || !t.Percent || t.Size < 1e-13 || t.Size > 50 {
-		return fmt.Errorf("line %d: allowed is %q: use a percentage above 0 and up to 50%%, such as 0.1%%", node.Line, node.Value)
-	}
-	*s = Share(t.Size / 100)
-	return nil
 }

@@ -21,7 +21,7 @@ func (d *Detector) Worked(line int) (metrics []string) {
 func (d *Detector) InheritWorked(line int, metric string) {
 	d.beforeChange()
 	name, _ := d.cutSelector(metric)
-	if r := roleOf(stemOf(name, len(name)), MetricConfig{}); r == success || r == linkState { // Its last word was a label there.
+	if r := roleOf(Config{}.Of(name, len(name))); r == success || r == linkState { // Its last word was a label there.
 		d.NoteLabels(name, len(name))
 	}
 	if m, s := d.find(line, metric); m != nil && m.role != noRole {
@@ -34,8 +34,7 @@ func (d *Detector) InheritWorked(line int, metric string) {
 // ShowsWorked reports whether a baseline is that of a probe or a link which has been up. It is from a release that tested the metric as a level.
 func (d *Detector) ShowsWorked(l Baseline) bool {
 	name, _ := d.cutSelector(l.Metric)
-	config, _ := d.config.of(name, d.stem(name))
-	r := roleOf(d.stem(name), config)
+	r := roleOf(d.meaning(name))
 	return (r == success || r == linkState) && (math.Round(l.Usual) == 1 || math.Round(l.Now) == 1)
 }
 

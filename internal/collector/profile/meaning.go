@@ -1,0 +1,160 @@
+package profile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+)
+
+// A Meaning is all that is known of a metric before its first sample.
+type Meaning struct {
+	Metric
+	// Stem is its name without any labels at the end.
+	Stem string
+	// Profile names the shipped profile that declares it, if any.
+	Profile string
+	// Stated is what the config says of it, and Key the name or pattern under which it does.
+	Stated Metric
+	Key    string
+
+	// These are what an undeclared name suggests. A series' own moves can overrule the first two.
+	LikelyCounter, LikelyGauge bool
+	Physical                   bool // it is a measurement, and not a count of things
+}
+
+// Of returns a metric's meaning. So many bytes at the end of its name are known to come from labels.
+func (c Config) Of(name string, ofLabels int) Meaning {
+	m := Meaning{Stem: stemOf(name, ofLabels)}
+	m.Stated, m.Key = c.entry(name)
+	m.Metric = m.Stated
+	switch declared, found := shipped().find(name, ofLabels); {
+	case found && declared.Ignore: // Only an entry of its own in the config brings it back.
+		m.Profile, m.Ignore = declared.profile, m.Ignore || m.Key == ""
+		if !m.Ignore {
+			m.Profile = ""
+			m.guess(name)
+		}
+	case found && m.Stated.allows(declared.Measures):
+		m.Profile, m.Metric = declared.profile, m.Stated.over(declared.Metric)
+		m.LikelyCounter = declared.Kind == Counter || declared.Kind == Auto
+	default:
+		m.guess(name)
+	}
+	m.complete()
+	return m
+}
+
+// allows reports whether what the config says of a metric leaves room for a measure.
+func (m Metric) allows(measure Measure) bool {
+	switch {
+	case m.Measures != "":
+		return m.Measures == measure
+	case measure != State && !measure.Probes():
+		return true
+	case m.Kind == Counter || m.Limit != nil:
+		return false
+	case measure == Success:
+		return m.Bad != High
+	}
+	return measure == State || m.Bad != Low
+}
+
+// complete fills in what a measure brings.
+func (m *Meaning) complete() {
+	if m.Measures == "" && m.Limit == nil && m.Kind != Counter && m.Healthy != nil {
+		m.Measures = State
+	}
+	if m.Restarts > 0 {
+		m.Kind = cmp.Or(m.Kind, Counter)
+	}
+	switch m.Measures {
+	case State:
+		if m.Kind = Gauge; len(m.Healthy) == 0 {
+			m.Healthy = []float64{1}
+		}
+	case Success:
+		m.Kind, m.Bad = Gauge, cmp.Or(m.Bad, Low)
+	case Loss, Result:
+		m.Kind, m.Bad, m.Scale = Gauge, cmp.Or(m.Bad, High), cmp.Or(m.Scale, 1)
+	case Decibels:
+		m.Scale = cmp.Or(m.Scale, 1)
+	case Delay, Failures, Errors, Corrections:
+		m.Bad = cmp.Or(m.Bad, High)
+	}
+	if m.Declared() && (m.Measures == Decibels || m.Measures == Delay || m.Measures == Code) {
+		m.Kind = cmp.Or(m.Kind, Gauge)
+	}
+}
+
+// Declared reports whether a profile or the config says what the metric measures, so that this is no guess.
+func (m Meaning) Declared() bool {
+	return m.Profile != "" || m.Stated.Measures != "" || m.Stated.Healthy != nil
+}
+
+// Settled reports whether no samples can change the metric's kind. Some pollers send a count for each poll
+// under the name of a profile's counter, so there the kind is only what is expected.
+func (m Meaning) Settled() bool { return m.Kind == Gauge || m.Stated.Kind == Counter || m.Restarts > 0 }
+
+// usualDistance is how much further a line may be from one collector than from another, in seconds of round trip.
+const usualDistance = 0.05
+
+// Local reports whether the metric's level may depend on who measures it. What a line's own equipment reports does not.
+func (m Meaning) Local() bool {
+	unknown := !m.Declared() && m.Measures == "" && m.Bad != Low && !m.LikelyCounter
+	return m.Distance.Stated || m.Measures == Delay || m.Measures.Probes() || unknown
+}
+
+// Allowance returns how far another collector's level may be from this one by distance alone, in the metric's units.
+func (m Meaning) Allowance(level float64) float64 {
+	switch {
+	case m.Distance.Stated:
+		return m.Distance.At(level)
+	case m.Measures != Delay:
+		return 0
+	case m.Scale == 0: // Its unit is not known.
+		return math.Abs(level)
+	}
+	return usualDistance / m.Scale
+}
+
+// Origin says where the meaning comes from.
+func (m Meaning) Origin() string {
+	switch {
+	case m.Key != "" && m.Profile != "":
+		return "config and profile " + m.Profile
+	case m.Profile != "" && (!m.Stated.Ignore || !m.Ignore):
+		return "profile " + m.Profile
+	case m.Stated.Ignore || m.Declared() || m.Stated.Bad != "" && m.Stated.Kind != "" && m.Stated.Kind != Auto:
+		return "config"
+	case m.Key != "":
+		return "config and guess"
+	}
+	return "guess"
+}
+
+// String describes the meaning in the config's own keys.
+func (m Meaning) String() string {
+	if m.Ignore {
+		return "ignore: true"
+	}
+	var keys []string
+	add := func(key string, value any, has bool) {
+		if has {
+			keys = append(keys, fmt.Sprint(key, ": ", value))
+		}
+	}
+	add("measures", m.Measures, m.Measures != "")
+	add("healthy", strings.ReplaceAll(fmt.Sprint(m.Healthy), " ", ", "), m.Measures == State)
+	add("kind", cmp.Or(m.Kind, Auto), m.Measures != State && !m.Measures.Probes())
+	add("bad", cmp.Or(m.Bad, Both), m.Measures != State && !m.Measures.Probes())
+	add("scale", m.Scale, m.Scale != 0 && m.Measures != Result)
+	add("tolerance", m.Tolerance, m.Tolerance.Stated)
+	if m.Limit != nil {
+		add("limit", *m.Limit, true)
+	}
+	add("span", m.Span, m.Span > 0)
+	add("restarts", m.Restarts, m.Restarts > 0)
+	add("on_change", true, m.OnChange)
+	return strings.Join(keys, ", ")
+}

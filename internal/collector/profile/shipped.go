@@ -1,0 +1,181 @@
+package profile
+
+import (
+	"cmp"
+	"embed"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+)
+
+//go:embed shipped/*.yaml
+var files embed.FS
+
+// Names lists the shipped profiles.
+func Names() (names []string) {
+	entries, _ := fs.ReadDir(files, "shipped") // It is embedded.
+	for _, e := range entries {
+		names = append(names, strings.TrimSuffix(e.Name(), ".yaml"))
+	}
+	return names
+}
+
+// Text returns a shipped profile's YAML.
+func Text(name string) ([]byte, error) {
+	if !slices.Contains(Names(), name) {
+		return nil, fmt.Errorf("there is no profile %q: use one of %s", name, strings.Join(Names(), ", "))
+	}
+	return files.ReadFile("shipped/" + name + ".yaml")
+}
+
+// A declaration is one entry of a shipped profile.
+type declaration struct {
+	Metric
+	profile string
+	// A pattern matches the names that go on from these words. The last need only begin a word, and may be empty.
+	words    []string
+	anchored bool // nothing may come before them
+}
+
+// An index holds all the shipped profiles.
+type index struct {
+	byName           map[string]declaration // by the folded name
+	patterns         []declaration          // longest first
+	labels, replicas []string
+}
+
+var shipped = sync.OnceValue(func() *index {
+	all := &index{byName: map[string]declaration{}}
+	for _, name := range Names() {
+		if err := all.load(name); err != nil {
+			panic(fmt.Errorf("the shipped profile %s: %w", name, err))
+		}
+	}
+	slices.SortFunc(all.patterns, func(a, b declaration) int {
+		first, second := strings.Join(a.words, "_"), strings.Join(b.words, "_")
+		return cmp.Or(len(second)-len(first), strings.Compare(first, second))
+	})
+	return all
+})
+
+func (all *index) load(profile string) error {
+	text, _ := Text(profile)
+	config, err := Parse(text)
+	all.labels, all.replicas = append(all.labels, config.Labels...), append(all.replicas, config.Replicas...)
+	for key, metric := range config.Metrics {
+		for _, name := range expand(key) {
+			d := declaration{Metric: metric, profile: profile}
+			if start, isPattern := strings.CutSuffix(name, "*"); isPattern {
+				if d.words, d.anchored = wordsOf(start), start[0] == '^'; strings.HasSuffix(start, "_") {
+					d.words = append(d.words, "")
+				}
+				all.patterns = append(all.patterns, d)
+			} else if other, taken := all.byName[Fold(name)]; taken {
+				return fmt.Errorf("%s is in %s too", name, other.profile)
+			} else {
+				all.byName[Fold(name)] = d
+			}
+		}
+	}
+	return err
+}
+
+// expand returns the names that a key such as "if{In,Out}Errors" stands for.
+func expand(key string) (names []string) {
+	before, rest, found := strings.Cut(key, "{")
+	if !found {
+		return []string{key}
+	}
+	choices, after, _ := strings.Cut(rest, "}")
+	for choice := range strings.SplitSeq(choices, ",") {
+		names = append(names, expand(before+strings.TrimSpace(choice)+after)...)
+	}
+	return names
+}
+
+// longestName bounds the work of a look-up.
+const longestName = 256
+
+// find returns the declaration of a metric. Pollers spell a name in their own ways, so case and punctuation do not count,
+// any words may come before it, and a unit or a label after it. The longest name that fits wins.
+// A declared name with an unknown word after it may measure something else, so it is left to the guess.
+func (all *index) find(name string, ofLabels int) (best declaration, found bool) {
+	if len(name) > longestName {
+		return best, false
+	}
+	own := name[:len(name)-min(ofLabels, len(name))]
+	if at := strings.IndexAny(own, "[{"); at > 0 { // Zabbix puts an item's parameters in brackets.
+		own = own[:at]
+	}
+	words, ownWords, longest, known := wordsOf(name), len(wordsOf(own)), 0, false
+	for from := range words {
+		run := ""
+		for to := from; to < len(words); to++ {
+			run += words[to]
+			d, declared := all.byName[run]
+			if known = known || declared; !declared || len(run) <= longest {
+				continue
+			}
+			if after := words[min(to+1, ownWords):ownWords]; d.mayEndIn(after) {
+				d.Scale = cmp.Or(unitOf(after, d.Measures), d.Scale)
+				best, found, longest = d, true, len(run)
+			}
+		}
+	}
+	if known {
+		return best, found
+	}
+	for _, d := range all.patterns {
+		for from := range ownWords {
+			if d.begins(words[from:]) && (from == 0 || !d.anchored) {
+				return d, true
+			}
+		}
+	}
+	return best, false
+}
+
+func (d declaration) begins(words []string) bool {
+	last := len(d.words) - 1
+	return last < len(words) && slices.Equal(words[:last], d.words[:last]) && strings.HasPrefix(words[last], d.words[last])
+}
+
+// mayEndIn reports whether some words after a declared name leave its meaning as it is.
+func (d declaration) mayEndIn(words []string) bool {
+	for _, word := range words {
+		_, isUnit := units[d.Measures][word]
+		switch {
+		case isUnit, word == "value", word == "gauge", word == "untyped", labelLike.MatchString("_"+word) && !strings.HasPrefix(word, "rate"):
+		case (d.Kind == Counter || d.Ignore) && slices.Contains([]string{"total", "counter", "count"}, word):
+		case (d.Measures == State || d.Ignore) && word == "info":
+		case d.Kind != Counter && d.Measures != State && slices.Contains([]string{"avg", "mean", "instant", "bps", "kbps", "mbps"}, word):
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// units gives the scale that a word at the end of a name stands for.
+var units = map[Measure]map[string]float64{
+	Delay:    {"s": 1, "sec": 1, "seconds": 1, "ms": 1e-3, "milliseconds": 1e-3, "usec": 1e-6, "microseconds": 1e-6},
+	Decibels: {"db": 1, "dbm": 1, "dbmv": 1},
+	Loss:     {"ratio": 1, "percent": 0.01, "pct": 0.01},
+}
+
+// unitOf returns the scale of the last unit among some words, or 0.
+func unitOf(words []string, of Measure) (scale float64) {
+	for _, word := range words {
+		scale = cmp.Or(units[of][word], scale)
+	}
+	return scale
+}
+
+func wordsOf(name string) []string {
+	return strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r < 0x80 })
+}
+
+// Fold returns a name in lower case, without its punctuation.
+func Fold(name string) string { return strings.Join(wordsOf(name), "") }

@@ -1,0 +1,54 @@
+# DSL lines: ADSL-LINE-MIB (RFC 2662), its extension (RFC 3440), ADSL2-LINE-MIB (RFC 4706), VDSL-LINE-MIB (RFC 3728) and VDSL2-LINE-MIB (RFC 5650).
+version: 1
+labels:
+  - xdsl2LineBand
+  - xdsl2ChStatusUnit|xdsl2PMLCurrUnit|xdsl2PMChCurrUnit|adsl2ChStatusUnit|adsl2PMLCurrUnit|adsl2PMChCurrUnit|vdslPhysSide
+metrics:
+  # Levels are in tenths of a decibel. The two large codes stand for "out of range" and "not available".
+  "adsl{Atuc,Atur}CurrSnrMgn": &margin {measures: decibels, scale: 0.1, bad: low, no_reading: [2147483646, 2147483647]}
+  "{xdsl2LineBandStatusSnrMargin, adsl2LineStatusSnrMarginDs, adsl2LineStatusSnrMarginUs}": *margin
+  "adsl{Atuc,Atur}CurrAtn": &attenuation {<<: *margin, bad: high}
+  "xdsl2LineBandStatus{Ln,Sig}Atten": *attenuation
+  "adsl2LineStatus{Ln,Sig}Atten{Ds,Us}": *attenuation
+  vdslPhysCurrSnrMgn: {measures: decibels, scale: 0.25, bad: low}
+  vdslPhysCurrAtn: {measures: decibels, scale: 0.25, bad: high}
+
+  # More speed is never a fault.
+  "adsl{Atuc,Atur}{CurrAttainableRate,ChanCurrTxRate}": &rate {kind: gauge, bad: low}
+  "{x,a}dsl2{ChStatusActDataRate,LineStatusAttainableRateDs,LineStatusAttainableRateUs}": *rate
+  "vdsl{PhysCurrAttainableRate,PhysCurrLineRate,ChanCurrTxRate}": *rate
+
+  # L1 and L2 save power on a line that works. In L3 it is silent.
+  "{x,a}dsl2LineStatusPwrMngState": {measures: state, states: {l0: 1, l1: 2, l2: 3, l3: 4}, healthy: [1, 2, 3]}
+
+  # Running totals.
+  "adsl{Atuc,Atur}ChanUncorrectBlks": &errors {measures: errors, kind: counter, span: 1m}
+  vdslChanBadBlks: *errors
+  "adsl{Atuc,Atur}ChanCorrectedBlks": &corrections {measures: corrections, kind: counter, span: 1m}
+  vdslChanFixedOctets: *corrections
+  "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,Inits,StatSesL,StatUasL}": &failures {measures: failures, kind: counter, span: 1m}
+  "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failures
+
+  # Counts for the present quarter of an hour.
+  "{x,a}dsl2PMChCurr15MCodingViolations": &errors15 {<<: *errors, restarts: 15m}
+  "{adslAtucChanPerfCurr15MinUncorrectBlks, adslAturChanPerfCurr15MinUncorrectBlks, vdslChanCurr15MinBadBlks}": *errors15
+  "{x,a}dsl2PM{ChCurr15MCorrectedBlocks,LCurr15MFecs}": &corrections15 {<<: *corrections, restarts: 15m}
+  "{adslAtucChanPerfCurr15MinCorrectedBlks, adslAturChanPerfCurr15MinCorrectedBlks, vdslChanCurr15MinFixedOctets}": *corrections15
+  "{x,a}dsl2PMLCurr15M{Es,Ses,Loss,Uas}": &failures15 {<<: *failures, restarts: 15m}
+  "{xdsl2PMLInitCurr15M,adsl2PMLCurrInit15M}{,Failed}FullInits": *failures15
+  "adsl{Atuc,Atur}PerfCurr15Min{Lofs,Loss,Lols,Lprs,ESs,Inits,SesL,UasL}": *failures15
+  "vdslPerfDataCurr15Min{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failures15
+
+  # Counts for the present day.
+  "{x,a}dsl2PMChCurr1DayCodingViolations": &errorsDay {<<: *errors, restarts: 24h}
+  "{adslAtucChanPerfCurr1DayUncorrectBlks, adslAturChanPerfCurr1DayUncorrectBlks, vdslChanCurr1DayBadBlks}": *errorsDay
+  "{x,a}dsl2PM{ChCurr1DayCorrectedBlocks,LCurr1DayFecs}": &correctionsDay {<<: *corrections, restarts: 24h}
+  "{adslAtucChanPerfCurr1DayCorrectedBlks, adslAturChanPerfCurr1DayCorrectedBlks, vdslChanCurr1DayFixedOctets}": *correctionsDay
+  "{x,a}dsl2PMLCurr1Day{Es,Ses,Loss,Uas}": &failuresDay {<<: *failures, restarts: 24h}
+  "{xdsl2PMLInitCurr1Day,adsl2PMLCurrInit1Day}{,Failed}FullInits": *failuresDay
+  "adsl{Atuc,Atur}PerfCurr1Day{Lofs,Loss,Lols,Lprs,ESs,Inits,SesL,UasL}": *failuresDay
+  "vdslPerfDataCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failuresDay
+
+  # The rest is settings, what a retrain has chosen, or the past.
+  "{adslAtu*, adslLine*, adslConf*, adslAlarm*, adsl2Line*, adsl2Ch*, adsl2PM*, adsl2SC*, adsl2LConf*}": &ignored {ignore: true}
+  "{xdsl2Line*, xdsl2Ch*, xdsl2PM*, xdsl2SC*, xdsl2LConf*, xdsl2LInv*, vdslLine*, vdslPhys*, vdslChan*, vdslPerf*}": *ignored

@@ -1,0 +1,16 @@
+# The labels that mean the same on every metric.
+version: 1
+
+# These say which part of a line is measured. Of names joined by |, only the first that a series has counts:
+# an interface that has a name keeps its baseline when the device numbers it anew.
+labels:
+  - ifName|interface|interface_name|ifDescr|ifIndex
+  - way|dir|direction
+  - lane
+  - channel|channel_id|channel_index
+  - band
+  - phase
+  - port
+
+# These say who measures. Series that differ only in them are one series, fed by one poller at a time.
+replicas: [ha, host, hostname, pod, agent, monitor, collector, "*replica*", "*poller*", "*scraper*", "*prometheus*", "*telegraf*", "*standby*"]

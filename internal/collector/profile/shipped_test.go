@@ -1,0 +1,84 @@
+package profile
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestPollersSpellingsFindTheirProfile(t *testing.T) {
+	t.Parallel()
+	for want, names := range map[string][]string{
+		"profile if-mib: measures: state, healthy: [1]": {
+			"ifOperStatus", "snmp_ifOperStatus", "ifOperStatus_info", "IF-MIB::ifOperStatus.12", "if_oper_status", "net.if.status[ifOperStatus.12]",
+			"net.if.status[eth0]", "ifOperStatus_dsl0", "node_network_up",
+		},
+		"profile if-mib: measures: errors, kind: counter, bad: high, span: 1m0s":               {"ifInErrors", "interface_ifOutErrors", "ifInErrors_total", "dot3HCStatsFCSErrors"},
+		"profile if-mib: measures: errors, kind: auto, bad: high":                              {"net.if.in.errors[ifInErrors.3]"},
+		"profile if-mib: measures: traffic, kind: auto, bad: both":                             {"net.if.in[ifHCInOctets.3]"},
+		"profile dsl: measures: decibels, kind: gauge, bad: low, scale: 0.1":                   {"adslAturCurrSnrMgn", "dsl_xdsl2LineBandStatusSnrMargin"},
+		"profile dsl: measures: decibels, kind: gauge, bad: low, scale: 1":                     {"adslAturCurrSnrMgn_db"},
+		"profile dsl: kind: gauge, bad: low":                                                   {"xdsl2ChStatusActDataRate", "adslAtucChanCurrTxRate_bps"},
+		"profile dsl: measures: errors, kind: counter, bad: high, span: 1m0s, restarts: 15m0s": {"xdsl2PMChCurr15MCodingViolations"},
+		"profile dsl: ignore: true":                                                            {"adslAtucPerfPrev1DayESs", "xdsl2PMLCurr15MTimeElapsed", "adslAtucChanPrevTxRate"},
+		"profile docsis: measures: state, healthy: [12]":                                       {"docsIf3CmStatusValue", "cm_docsIfCmStatusValue"},
+		"profile openconfig: measures: state, healthy: [1], on_change: true":                   {"interfaces_interface_state_oper_status", "/interfaces/interface/state/oper-status"},
+		"profile ping: measures: loss, scale: 1":                                               {"ping_loss_ratio", "ping_loss_percent", "ping.loss.ratio"},
+		"profile ping: measures: loss, scale: 0.01":                                            {"ping_loss_ratio_percent", "ping_percent_packet_loss", "icmppingloss[192.0.2.1,5]"},
+		"profile ping: measures: delay, kind: gauge, bad: high, scale: 1":                      {"ping_rtt_mean_seconds", "icmppingsec", "probe_duration_seconds"},
+		"profile ping: measures: delay, kind: gauge, bad: high, scale: 0.001":                  {"ping_rtt_avg_milliseconds", "ping.rtt.avg", "ping_average_response_ms"},
+		"profile exporters: ignore: true": {
+			"snmp_scrape_duration_seconds", "snmp_scrape_walk_duration_seconds", "scrape_samples_scraped", "node_scrape_collector_success",
+			"go_goroutines", "process_cpu_seconds_total", "internal_gather_gather_time_ns", "modem_exporter_build_info",
+		},
+	} {
+		for _, name := range names {
+			if m := (Config{}).Of(name, 0); m.Origin()+": "+m.String() != want {
+				t.Errorf("%s is %s: %s, want %s", name, m.Origin(), m, want)
+			}
+		}
+	}
+}
+
+func TestNamesThatOnlyResembleADeclaredOneAreGuessed(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"adsl_snr_margin", "adsl_line_attenuation", "gold_errors", "dsl_process_errors", "ifInErrors_rate", "line:ifInErrors:rate5m",
+		"ifOperStatus_changes", "probe_success_total", "adslAturCurrSnrMgn_smoothed",
+	} {
+		if m := (Config{}).Of(name, 0); m.Declared() || m.Ignore {
+			t.Errorf("%s is %s: %s", name, m.Origin(), m)
+		}
+	}
+}
+
+func TestTheConfigOverridesAProfileKeyByKey(t *testing.T) {
+	t.Parallel()
+	c, err := Parse([]byte(`
+metrics:
+  adslAturCurrSnrMgn: {tolerance: 30}
+  ifOperStatus: {healthy: [1, 5]}
+  "*Octets": {ignore: true}
+  ifMtu: {}
+  onu_state: {healthy: [5]}
+others: {ignore: true}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{
+		"adslAturCurrSnrMgn": "bad: low, scale: 0.1, tolerance: 30", "ifOperStatus": "healthy: [1, 5]", "ifHCInOctets": "ignore: true",
+		"ifMtu": "kind: auto", "onu_state": "measures: state, healthy: [5]", "ifInErrors": "ignore: true",
+	} {
+		if got := c.Of(name, 0).String(); !strings.Contains(got, want) {
+			t.Errorf("%s is %s, want %s", name, got, want)
+		}
+	}
+}
+
+func TestOnlyWhatAProberMeasuresDependsOnWhereItStands(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]float64{"probe_duration_seconds": 0.05, "rtt_ms": 50, "latency": 20, "adslAturCurrSnrMgn": 0, "crc_errors": 0} {
+		if m := (Config{}).Of(name, 0); m.Allowance(20) != want || m.Local() != (want > 0) {
+			t.Errorf("%s has the allowance %g, and local is %t", name, m.Allowance(20), m.Local())
+		}
+	}
+}
