@@ -41,6 +41,9 @@ type reader struct {
 	Looping      bool // a settled counter has restarted, and has not risen for long since
 
 	Stale stalePolls
+
+	// SwitchedAt is the time from which the samples are another poller's. No rate may be taken across it.
+	SwitchedAt int64
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.

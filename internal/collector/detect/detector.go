@@ -142,6 +142,7 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue || math.IsInf(v, 0)) {
 		return Invalid
 	}
+	d.noteScale(d.metrics[metric], v)
 	return d.buffer.add(uint32(line), metric, t, v)
 }
 
