@@ -32,9 +32,12 @@ type onDisk struct {
 	reader      *client.Client
 }
 
-func (*onDisk) Serving() bool                        { return true }
-func (*onDisk) Status(context.Context) client.Status { return client.Status{} }
-func (d *onDisk) Barrier(ctx context.Context) error  { return d.log.Barrier(ctx) }
+func (*onDisk) Serving() bool                       { return true }
+func (d *onDisk) Barrier(ctx context.Context) error { return d.log.Barrier(ctx) }
+
+func (*onDisk) Status(context.Context) client.Status {
+	return client.Status{Aggregators: []client.AggregatorStatus{{Serving: true}}}
+}
 
 func (d *onDisk) commit(b *testing.B, commands ...state.Command) {
 	for _, command := range commands {
