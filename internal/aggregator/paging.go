@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type paging struct {
 	peer.Small
 	Paths   []notify.Path
 	Failing bool
+	// Dropping has the trouble of each Alertmanager that does not keep its alerts, by URL.
+	Dropping map[string]string
 }
 
 // wireAlertmanagers is needed without any Alertmanager too, since a peer may have one.
@@ -34,7 +37,7 @@ func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 		Apart: func() bool { return s.raftLog.Status().Apart || s.contact.removed.Load() }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) {
-		return paging{Paths: notifier.Paths(), Failing: notifier.Failing()}, nil
+		return paging{Paths: notifier.Paths(), Failing: notifier.Failing(), Dropping: notifier.Dropping()}, nil
 	})
 	relayCall.Serve(s.mesh, notifier.Relay)
 	s.duties = append(s.duties, duty{"notifying", func(leading context.Context) error {
@@ -90,6 +93,9 @@ func (s *Server) pagingWarnings(ctx context.Context) (warnings []string) {
 		}
 		if used && len(answer.Reply.Paths) == 0 {
 			warnings = append(warnings, fmt.Sprintf("Aggregator %d was started without --alertmanager.", answer.ID-1))
+		}
+		for _, url := range slices.Sorted(maps.Keys(answer.Reply.Dropping)) {
+			warnings = append(warnings, fmt.Sprintf("The Alertmanager at %s lacks some alerts: %s.", url, answer.Reply.Dropping[url]))
 		}
 		for _, path := range answer.Reply.Paths {
 			if path.Trouble != "" {

@@ -2,51 +2,113 @@ package notify_test
 
 import (
 	"context"
-	"fmt"
-	"slices"
+	"encoding/binary"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func TestAnEndIsSentOnceItsSilenceCannotMuteIt(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		node := incidentstest.Lines(0, 960, 1)
 		c.Play(1, port...)
 		c.Must(t, acknowledgement(1))
-		c.Play(40)
-		m.expectSilences(t)
-		m.with(func() {
-			if !slices.Equal(m.heard, []string{critical}) {
-				t.Errorf("the ends that came with no silence in force are %q", m.heard)
-			}
-		})
+		m.expect(t, nil, critical)
+		if by := m.find(critical).Annotations["acknowledged_by"]; by != "ada" {
+			t.Errorf("its end says that %q acknowledged it", by)
+		}
+		c.Play(1, node...)
+		m.expect(t, []string{secondPage}, critical, secondPage)
+		c.Must(t, acknowledgement(1))
+		c.Play(10)
+		c.Play(2, node...) // It flaps.
+		m.expect(t, nil, critical, secondPage)
+		m.expectOpen(t, warning)
+		c.Play(30)
+		m.expectOpen(t)
+		c.Play(1, node...)
+		m.expect(t, []string{thirdPage}, critical, secondPage, thirdPage)
 	})
 }
 
-func TestAStallAfterAnAcknowledgedOutagePagesAgain(t *testing.T) {
-	for _, calm := range []int{10, 21} { // The outage is recovering, or has just ended.
-		synctest.Test(t, func(t *testing.T) {
-			c := incidentstest.New(t)
-			n, managers := newNotifier(t, c, "a")
-			c.Lead()
-			stop := c.Go(n.Lead)
-			time.Sleep(time.Minute)
-			c.Play(1)
-			c.Must(t, acknowledgement(1))
-			for range 2 {
-				c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
+func TestAnAcknowledgementThatNoLeaderSawStillEndsInANewPage(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1, port...)
+		c.stop()
+		c.Must(t, acknowledgement(1))
+		c.Play(1, incidentstest.Lines(0, 960, 1)...)
+		c.failOver()
+		m.expect(t, []string{secondPage}, critical, secondPage)
+	})
+}
+
+func TestAnAcknowledgedWarningStillPagesWhenItEscalates(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1, port[0])
+		c.Must(t, acknowledgement(1))
+		c.Play(1, port...)
+		m.expect(t, []string{critical}, critical)
+	})
+}
+
+// The log of an earlier release may hold an acknowledgement that outlived an escalation.
+func TestAnAcknowledgementThatWasNotEndedSilencesNoNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		m, commit := managers["a"], c.Runner.Commit
+		c.Runner.Commit = func(ctx context.Context, command state.Command) ([]byte, error) {
+			if _, tracks := command.(*state.Track); tracks {
+				const keepsAcks = 32
+				entry := must.Get(state.Encode(command))
+				binary.BigEndian.PutUint16(entry[1:], keepsAcks)
+				command = must.Get(state.Decode(entry))
 			}
-			c.Play(calm + 5)
-			stop()
-			time.Sleep(30 * time.Minute)
-			managers["a"].expectSilences(t)
-			managers["a"].with(func() {
-				if want := []string{outage, fmt.Sprint(outage, "  ", c.Head().Latest)}; !slices.Equal(managers["a"].pages, want) {
-					t.Errorf("after %d calm windows the pages are %q, want %q", calm, managers["a"].pages, want)
-				}
+			return commit(ctx, command)
+		}
+		c.Lead()
+		c.Go(n.Lead)
+		c.Play(1, port[0])
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+		m.expect(t, nil)
+		c.Play(1, port...)
+		m.expect(t, []string{critical}, critical)
+	})
+}
+
+func TestAnAcknowledgementSilencesNoNews(t *testing.T) {
+	for name, news := range map[string]func(*incidentstest.Cluster){
+		"it widens":  func(c *incidentstest.Cluster) { c.Play(1, incidentstest.Lines(0, 960, 1)...) },
+		"it reopens": func(c *incidentstest.Cluster) { c.Play(30); c.Play(1, port...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				c.Play(1, port[:12]...)
+				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+				c.Play(1, port...) // More lines in the same place, and a relapse, are no news.
+				c.Play(10)
+				c.Play(1, port...)
+				m.expect(t, nil, critical)
+				news(c.Cluster)
+				m.expect(t, []string{secondPage}, critical, secondPage)
+				c.Play(2, port...)
+				m.expect(t, []string{secondPage}, critical, secondPage)
 			})
 		})
 	}
+}
+
+func TestALateAcknowledgementOfAWarningDoesNotSilenceItsEscalation(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1, port[0])
+		afterTheNextClose := time.Now().Add(incidentstest.Schedule.Window + time.Second)
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: afterTheNextClose}})
+		c.Play(1, port...)
+		m.expect(t, []string{critical}, critical)
+	})
 }

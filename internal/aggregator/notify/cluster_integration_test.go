@@ -51,7 +51,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 		return index
 	}
 	var want []string
-	expect := func(p *pager, more ...string) {
+	expect := func(p *realManager, more ...string) {
 		t.Helper()
 		want = append(want, more...)
 		_ = pace.Until(ctx, func() bool { return len(p.heard()) >= len(want) }) // A timeout shows below.
@@ -81,6 +81,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	defer operator.Close()
 	_, err = operator.Acknowledge(ctx, 1)
 	check(t, err)
+	expect(first, "resolved QuorvetFault critical 1")
 
 	t.Log("the leader is killed as a second fault begins")
 	cut(0, 1)
@@ -134,5 +135,5 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	cut()
 	expect(late, "resolved QuorvetFault critical 4")
 	want = all
-	expect(first, "resolved QuorvetFault critical 1", "resolved QuorvetFault critical 4")
+	expect(first, "resolved QuorvetFault critical 4")
 }

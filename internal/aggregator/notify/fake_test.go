@@ -24,42 +24,55 @@ import (
 type alert struct {
 	Labels, Annotations         map[string]string
 	StartsAt, EndsAt, UpdatedAt time.Time
-	Receivers                   []struct{ Name string }
 }
 
 func (a alert) firing(now time.Time) bool { return a.EndsAt.After(now) }
 
 // name is an alert's identity, within one cluster.
 func (a alert) name() string {
-	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"] + " " + a.Labels["page"])
+	page := a.Labels["page"]
+	if a.Labels["incident"] == "" {
+		page = "" // It is a window.
+	}
+	return strings.TrimSpace(a.Labels["alertname"] + " " + a.Labels["severity"] + " " + a.Labels["incident"] + " " + page)
 }
 
-type ackSilence struct {
-	ID, CreatedBy    string
-	Comment          string
-	Matchers         []struct{ Name, Value string }
-	StartsAt, EndsAt time.Time
-	Status           struct{ State string }
+func (a alert) key() string { return a.name() + "|" + a.Labels["page"] + "|" + a.Labels["node"] }
+
+type matcher struct{ Name, Value string }
+
+type managerSilence struct {
+	ID, CreatedBy string
+	Matchers      []matcher
 }
 
-// manager stands in for one Alertmanager. It pages when an alert that is not firing starts to.
+// flush is the manual's group_interval.
+const flush = 10 * time.Second
+
+// manager stands in for one Alertmanager and its receivers. Like a real one, it tells
+// them of an alert unless it remembers having done so, and of an end only if it does.
 type manager struct {
-	mu          sync.Mutex
-	status      int  // 0 takes alerts, and -1 never answers
-	postOnly    bool // as behind a proxy that allows nothing else
-	noDelete    bool
-	noStatus    bool
-	oneReceiver bool // and not one for each severity
-	alerts      map[string]alert
-	silences    []ackSilence
-	pages       []string
-	posted      int      // alerts
-	ends        []string // every end that it was sent
-	heard       []string // those that came while no silence was in force
-	started     time.Time
-	config      string
-	delay       time.Duration // of each answer
-	behind      time.Duration // its clock's error; the times that it holds are by its own
+	mu       sync.Mutex
+	status   int  // 0 takes alerts, and -1 never answers
+	postOnly bool // as behind a proxy that allows nothing else
+	limit    int  // on the alerts of one name, or 0
+	delay    time.Duration
+	behind   time.Duration // its clock's error; the times that it holds are by its own
+
+	run      string // empty if it states another each time
+	alerts   map[string]alert
+	silences []managerSilence
+	told     map[string]bool // what it remembers to be firing at the receivers
+	saved    map[string]bool // the same, on its disk
+	posted   int             // alerts
+	ends     []string        // every end that it was sent
+
+	open  map[string]string // the name of each alert that is open at the receivers
+	pages []string          // every alert that they were told is firing
+}
+
+func newManager() *manager {
+	return &manager{run: rand.Text(), alerts: map[string]alert{}, told: map[string]bool{}, saved: map[string]bool{}, open: map[string]string{}}
 }
 
 func (m *manager) now() time.Time { return time.Now().Add(-m.behind) }
@@ -68,13 +81,14 @@ func (m *manager) now() time.Time { return time.Now().Add(-m.behind) }
 type network map[string]*manager
 
 func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
-	answer := httptest.NewRecorder()
+	answer, m := httptest.NewRecorder(), n[r.URL.Host]
 	var delay time.Duration
-	n[r.URL.Host].with(func() { delay = n[r.URL.Host].delay })
+	m.with(func() { delay = m.delay })
 	if delay > 0 && clock.Sleep(r.Context(), delay) != nil {
 		return nil, r.Context().Err()
 	}
-	switch status := n[r.URL.Host].serve(answer, r); {
+	var status int
+	switch m.with(func() { status = m.serve(answer, r) }); {
 	case status < 0:
 		<-r.Context().Done()
 		return nil, r.Context().Err()
@@ -85,40 +99,29 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var err error
+	var answer any
 	switch call := r.Method + " " + strings.TrimPrefix(r.URL.Path, "/api/v2/"); {
 	case m.status != 0:
 		return m.status
 	case call == "POST alerts":
 		return m.take(r.Body)
-	case m.postOnly, m.noDelete && r.Method == http.MethodDelete:
+	case m.postOnly:
 		return http.StatusForbidden
 	case call == "GET alerts":
-		err = json.NewEncoder(w).Encode(m.firing())
+		answer = m.firing()
 	case call == "GET silences":
-		err = json.NewEncoder(w).Encode(m.silences)
-	case call == "POST silences":
-		h := ackSilence{ID: rand.Text()}
-		err = json.NewDecoder(r.Body).Decode(&h)
-		if i := slices.IndexFunc(m.silences, func(old ackSilence) bool { return old.ID == h.ID }); i >= 0 {
-			m.silences[i].EndsAt = h.EndsAt
-		} else {
-			h.StartsAt = m.now()
-			m.silences = append(m.silences, h)
-		}
-	case call == "GET status" && m.noStatus:
-		return http.StatusServiceUnavailable
+		answer = m.silences
+	case call == "GET status" && m.run == "":
+		answer = map[string]string{"uptime": rand.Text()}
 	case call == "GET status":
-		err = json.NewEncoder(w).Encode(map[string]any{"uptime": m.started, "config": map[string]string{"original": m.config}})
+		answer = map[string]string{"uptime": m.run}
+	case strings.HasPrefix(call, "DELETE silence/"):
+		m.silences = slices.DeleteFunc(m.silences, func(s managerSilence) bool { return call == "DELETE silence/"+s.ID })
 	default:
-		if i := slices.IndexFunc(m.silences, func(h ackSilence) bool { return call == "DELETE silence/"+h.ID }); i >= 0 {
-			m.silences[i].EndsAt, m.silences[i].Status.State = m.now(), "expired"
-		}
+		return http.StatusNotFound
 	}
-	if err != nil {
-		return http.StatusBadRequest
+	if json.NewEncoder(w).Encode(answer) != nil {
+		return http.StatusInternalServerError
 	}
 	return 0
 }
@@ -132,90 +135,119 @@ func (m *manager) take(body io.Reader) int {
 		if a.StartsAt.IsZero() || a.EndsAt.Before(a.StartsAt) {
 			return http.StatusBadRequest
 		}
-		old := m.alerts[a.name()]
-		if a.UpdatedAt = m.now(); a.firing(m.now()) && !old.firing(m.now()) {
-			m.pages = append(m.pages, a.name())
+		old, namesakes := m.alerts[a.key()], slices.DeleteFunc(m.firing(), func(b alert) bool { return b.Labels["alertname"] != a.Labels["alertname"] })
+		if m.posted++; m.limit > 0 && len(namesakes) >= m.limit && !old.firing(m.now()) {
+			continue
 		}
-		if a.firing(m.now()) && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
+		if a.UpdatedAt = m.now(); a.firing(m.now()) && old.EndsAt.After(a.EndsAt) { // Only an end in the past shortens an alert.
 			a.EndsAt = old.EndsAt
 		}
-		if a.Receivers = []struct{ Name string }{{a.Labels["severity"]}}; m.oneReceiver {
-			a.Receivers[0].Name = "all"
-		}
-		if m.alerts[a.name()] = a; !a.firing(m.now()) {
+		if m.alerts[a.key()] = a; !a.firing(m.now()) {
 			m.ends = append(m.ends, a.name())
-			if !slices.ContainsFunc(m.silences, func(h ackSilence) bool { return h.EndsAt.After(m.now()) }) {
-				m.heard = append(m.heard, a.name())
-			}
 		}
-		m.posted++
+		m.notify()
 	}
 	return 0
+}
+
+// notify tells the receivers of new alerts at once, and of ends a flush later.
+func (m *manager) notify() {
+	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
+		a := m.alerts[key]
+		muted := slices.ContainsFunc(m.silences, func(s managerSilence) bool {
+			return !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
+		})
+		switch past := m.now().Add(-flush); {
+		case a.firing(m.now()) && !muted && !m.told[key]:
+			m.told[key], m.open[key], m.pages = true, a.name(), append(m.pages, a.name())
+		case !a.firing(past) && !a.UpdatedAt.After(past):
+			if delete(m.alerts, key); m.told[key] && !muted {
+				delete(m.told, key)
+				delete(m.open, key)
+			}
+		}
+	}
 }
 
 func (m *manager) firing() []alert {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing(m.now()) })
 }
 
-// expectSilences checks the silences in force, each as its matchers' values.
-func (m *manager) expectSilences(t *testing.T, want ...string) {
-	t.Helper()
-	synctest.Wait()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var got []string
-	for _, h := range m.silences {
-		if h.Status.State == "expired" || !h.EndsAt.IsZero() && !h.EndsAt.After(m.now()) {
-			continue
-		}
-		var values []string
-		for _, matcher := range h.Matchers {
-			values = append(values, matcher.Value)
-		}
-		got = append(got, strings.TrimSpace(strings.Join(values, " ")))
-	}
-	if !slices.Equal(got, want) {
-		t.Fatalf("the silences are %q, want %q", got, want)
-	}
-}
-
 // with runs f while no request is being served.
 func (m *manager) with(f func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.notify()
 	f()
 }
 
-func (m *manager) answer(status int) {
-	m.with(func() { m.status = status })
+func (m *manager) answer(status int) { m.with(func() { m.status = status }) }
+
+// save writes down what it has told, as it does every 15 minutes and when it stops cleanly.
+func (m *manager) save() { m.with(func() { m.saved = maps.Clone(m.told) }) }
+
+// crash has it start again from what it saved. It forgets its alerts, and the ends that it had yet to notify.
+func (m *manager) crash() {
+	m.with(func() { m.alerts, m.ends, m.told, m.run = map[string]alert{}, nil, maps.Clone(m.saved), rand.Text() })
 }
 
-// restart has it forget its alerts, and the ends that it had yet to notify.
 func (m *manager) restart() {
-	m.with(func() { m.alerts, m.ends, m.started = map[string]alert{}, nil, m.now() })
+	m.save()
+	m.crash()
 }
 
-func (m *manager) expectEnds(t *testing.T, want ...string) {
-	t.Helper()
+// find returns the alert of a name.
+func (m *manager) find(name string) (found alert) {
 	m.with(func() {
-		if !slices.Equal(m.ends, want) {
-			t.Errorf("it was told of the ends %q, want %q", m.ends, want)
+		for _, a := range m.alerts {
+			if a.name() == name {
+				found = a
+			}
 		}
 	})
+	return found
 }
 
-// expect checks what is firing, and every page so far.
+func of(severity string, names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.Contains(name, severity) })
+}
+
+// expect checks which pages are firing, and every page so far.
 func (m *manager) expect(t *testing.T, firing []string, pages ...string) {
 	t.Helper()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var got []string
-	for _, a := range m.firing() {
-		got = append(got, a.name())
+	m.expectOf(t, "critical", firing, pages)
+}
+
+// expectTickets does the same for tickets.
+func (m *manager) expectTickets(t *testing.T, firing []string, tickets ...string) {
+	t.Helper()
+	m.expectOf(t, "warning", firing, tickets)
+}
+
+func (m *manager) expectOf(t *testing.T, severity string, firing, pages []string) {
+	t.Helper()
+	synctest.Wait()
+	var got, told []string
+	m.with(func() {
+		for _, a := range m.firing() {
+			got = append(got, a.name())
+		}
+		got, told = of(severity, got), of(severity, m.pages)
+	})
+	if slices.Sort(got); !slices.Equal(got, firing) || !slices.Equal(told, pages) {
+		t.Fatalf("firing %q after %q, want %q after %q", got, told, firing, pages)
 	}
-	if slices.Sort(got); !slices.Equal(got, firing) || !slices.Equal(m.pages, pages) {
-		t.Fatalf("firing %q after pages %q, want %q after %q", got, m.pages, firing, pages)
-	}
+}
+
+// expectOpen checks which pages and tickets the receivers have been told of, and not of their ends.
+func (m *manager) expectOpen(t *testing.T, want ...string) {
+	t.Helper()
+	synctest.Wait()
+	m.with(func() {
+		if got := slices.Sorted(maps.Values(m.open)); !slices.Equal(got, want) {
+			t.Errorf("the receivers have %q open after %q, want %q", got, m.pages, want)
+		}
+	})
 }
 
 // newNotifier returns a notifier for a cluster, and the managers that it sends to.
@@ -226,10 +258,46 @@ func newNotifier(t *testing.T, c *incidentstest.Cluster, hosts ...string) (*noti
 		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
 	}
 	for i, host := range hosts {
-		managers[host] = &manager{alerts: map[string]alert{}}
+		managers[host] = newManager()
 		if err := n.Targets[i].UnmarshalText([]byte("http://" + host + "/")); err != nil {
 			t.Fatal(err)
 		}
 	}
 	return n, managers
+}
+
+// site is a cluster whose leader sends to some managers.
+type site struct {
+	*incidentstest.Cluster
+	notifier *notify.Notifier
+	managers network
+	stop     func() // the leader's sending
+}
+
+func withSite(t *testing.T, hosts []string, test func(*testing.T, *site)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{Cluster: incidentstest.New(t)}
+		s.notifier, s.managers = newNotifier(t, s.Cluster, hosts...)
+		s.Lead()
+		s.stop = s.Go(s.notifier.Lead)
+		test(t, s)
+	})
+}
+
+// failOver starts a leader that knows only the log.
+func (s *site) failOver() {
+	s.stop()
+	s.stop = s.Go(s.notifier.Lead)
+}
+
+// watch runs a watchdog that learns of the cluster's windows.
+func (s *site) watch() {
+	s.Go(func(ctx context.Context) {
+		s.notifier.Watch(ctx, func(context.Context) int64 { return s.Head().Latest })
+	})
+}
+
+// delivering runs a test on a cluster whose leader sends to one manager.
+func delivering(t *testing.T, test func(*testing.T, *site, *manager)) {
+	withSite(t, []string{"a"}, func(t *testing.T, s *site) { test(t, s, s.managers["a"]) })
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -24,13 +25,16 @@ const (
 // Target is the root of one Alertmanager's API.
 type Target struct{ url *url.URL }
 
+// apiPath matches what a URL may have beyond Alertmanager's root.
+var apiPath = regexp.MustCompile(`(/api/v2(/alerts)?)?/*$`)
+
 // UnmarshalText takes an Alertmanager's URL, which may hold a user and password.
 func (t *Target) UnmarshalText(text []byte) error {
 	u, err := url.Parse(string(text))
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return errors.New("an Alertmanager's address must be a URL such as http://alerts.example:9093")
 	}
-	u.Path, u.RawPath = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), "/api/v2/alerts")+"/api/v2", ""
+	u.Path, u.RawPath = apiPath.ReplaceAllString(u.Path, "")+"/api/v2", ""
 	t.url = u
 	return nil
 }
@@ -63,6 +67,8 @@ type Request struct {
 	// Filter is a matcher for a list, or empty.
 	Filter string
 	Body   []byte
+	// Asked is from the Path of the peer that relays it.
+	Asked time.Time
 }
 
 // Response is Alertmanager's answer, or that of something in its place.
@@ -93,7 +99,7 @@ func (t Target) exchange(ctx context.Context, client *http.Client, r Request) (R
 	return Response{Status: response.StatusCode, Type: response.Header.Get("Content-Type"), Body: body}, err
 }
 
-// manager is a client of one Alertmanager, for one cluster's alerts and silences.
+// manager is a client of one Alertmanager, for one cluster's alerts.
 type manager struct {
 	url      string
 	cluster  string
@@ -115,10 +121,8 @@ func (m *manager) list(ctx context.Context, what string, into any) error {
 	return m.call(ctx, Request{Method: http.MethodGet, Path: what, Filter: "cluster=" + strconv.Quote(m.cluster)}, into)
 }
 
-func (m *manager) readStatus(ctx context.Context) (s status, err error) {
-	err = m.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &s)
-	return s, err
-}
+// probe posts no alerts, which shows whether some would be taken.
+func (m *manager) probe(ctx context.Context) error { return m.post(ctx, "alerts", []alert{}) }
 
 func (m *manager) post(ctx context.Context, what string, value any) error {
 	body, err := json.Marshal(value)

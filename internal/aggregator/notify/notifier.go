@@ -1,9 +1,13 @@
 package notify
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,12 +41,34 @@ type Notifier struct {
 	Transport http.RoundTripper // from NewTransport
 	Logger    *slog.Logger
 
-	probes                  troubles // by URL
-	unreadable, undelivered atomic.Bool
+	probes     troubles // by URL
+	unreadable atomic.Bool
+	leading    atomic.Pointer[dispatch]
 }
 
 // Failing reports whether this aggregator leads, and gets the incidents to no Alertmanager.
-func (n *Notifier) Failing() bool { return n.unreadable.Load() || n.undelivered.Load() }
+func (n *Notifier) Failing() bool {
+	receivers := n.receivers()
+	return len(receivers) > 0 && (n.unreadable.Load() || !slices.ContainsFunc(receivers, (*receiver).works))
+}
+
+// Dropping says, by URL, which Alertmanagers take this leader's alerts and do not keep them.
+func (n *Notifier) Dropping() map[string]string {
+	dropping := map[string]string{}
+	for _, r := range n.receivers() {
+		if trouble := r.troubles.of(keeping); trouble != "" {
+			dropping[r.url] = trouble
+		}
+	}
+	return dropping
+}
+
+func (n *Notifier) receivers() []*receiver {
+	if d := n.leading.Load(); d != nil {
+		return d.receivers()
+	}
+	return nil
+}
 
 // Lead sends the incidents, as they change and again at intervals, until ctx
 // ends. Only the leader runs it: a replica that is behind would revive old ones.
@@ -53,8 +79,9 @@ func (n *Notifier) Lead(ctx context.Context) {
 		}
 	}
 	defer n.unreadable.Store(false)
-	defer n.undelivered.Store(false)
 	d := n.connect(ctx, n.Barrier)
+	n.leading.Store(d)
+	defer n.leading.CompareAndSwap(d, nil)
 	defer d.running.Wait()
 	if n.Peers != nil {
 		d.running.Go(func() { d.borrow(ctx) })
@@ -74,6 +101,8 @@ func (n *Notifier) Lead(ctx context.Context) {
 		case <-due.C:
 			expired = true
 		case <-n.Holds.Changed():
+			expired = true
+		case <-d.reported:
 			expired = true
 		case <-ctx.Done():
 		}
@@ -105,10 +134,10 @@ func (n *Notifier) version() (v version, err error) {
 
 // send offers all current alerts, and returns how soon to do so again.
 func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
-	b, next, err := n.read(ctx)
+	b, next, err := n.update(ctx, d.reports())
 	if n.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
-			n.Logger.Warn("cannot read the incidents to send", "error", err)
+			n.Logger.Warn("cannot bring the outbox up to date", "error", err)
 		}
 		return retry
 	}
@@ -116,38 +145,110 @@ func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
 	return next
 }
 
-func (n *Notifier) read(ctx context.Context) (_ bulletin, next time.Duration, err error) {
-	s := snapshot{cluster: n.Cluster, console: n.Console}
-	var incidents []incident.Incident
+// update commits what has changed of the notices, and returns them.
+func (n *Notifier) update(ctx context.Context, reports []report) (_ *bulletin, next time.Duration, err error) {
+	for {
+		outbox, err := n.Store.Outbox()
+		if err != nil {
+			return nil, 0, err
+		}
+		standings, next, err := n.read(ctx, outbox)
+		if err != nil {
+			return nil, 0, err
+		}
+		changes, err := n.changes(outbox, standings, reports)
+		if err != nil {
+			return nil, 0, err
+		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
+			return n.bulletin(outbox, standings), next, nil
+		}
+		if _, err := n.Commit(ctx, changes); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+func (n *Notifier) changes(outbox state.Outbox, standings []standing, reports []report) (*state.SetNotices, error) {
+	changes := &state.SetNotices{Revision: outbox.Revision, Notices: map[incident.ID][]state.Notice{}}
+	p := planner{cluster: n.Cluster, now: n.Now(), reports: reports}
+	tracked, err := n.Store.Tracked()
+	for _, s := range standings {
+		before := outbox.Notices[s.ID]
+		if outbox.Revision == 0 {
+			before = formerNotices(&s, n.Schedule.End(tracked))
+		}
+		if notices := p.plan(&s, before); !reflect.DeepEqual(notices, outbox.Notices[s.ID]) {
+			changes.Notices[s.ID] = notices
+		}
+	}
+	return changes, err
+}
+
+func (n *Notifier) bulletin(outbox state.Outbox, standings []standing) *bulletin {
+	b := new(bulletin)
+	for _, s := range standings {
+		for _, notice := range outbox.Notices[s.ID] {
+			e := entry{n.alert(&s.Incident, notice), notice.State, notice.Witnesses}
+			if s.held && e.state == state.NoticeFiring {
+				e.state = state.NoticeUnconfirmed // It too is neither sent nor ended.
+			}
+			if e.state != state.NoticeEnded || n.Now().Sub(notice.Until) < lifetime {
+				b.entries = append(b.entries, e)
+			}
+		}
+	}
+	slices.SortStableFunc(b.entries, func(a, b entry) int { return cmp.Compare(a.Labels.Severity, b.Labels.Severity) }) // "critical" sorts first.
+	return b
+}
+
+// read returns the incidents that are recent or have notices, and how soon a silence may change them.
+func (n *Notifier) read(ctx context.Context, outbox state.Outbox) (standings []standing, next time.Duration, err error) {
+	var all, released []incident.Incident
 	var silences []incident.Silence
+	var now time.Time
 	for changed := true; changed && err == nil; {
-		incidents, err = n.Holds.Without(func() ([]incident.Incident, error) { return n.Store.Current(n.Now().Add(-lifetime)) })
+		released, err = n.Holds.Without(func() (_ []incident.Incident, err error) {
+			all, err = n.Store.Current(n.Now().Add(-lifetime))
+			return slices.Clone(all), err
+		})
 		if err == nil {
 			silences, err = n.Store.Silences()
 		}
-		if s.now = n.Now(); err == nil {
-			changed, err = n.mute(ctx, incidents, silences, s.now)
+		if now = n.Now(); err == nil {
+			changed, err = n.mute(ctx, all, silences, now)
 		}
 	}
-	if err == nil {
-		s.taken, err = n.taken(incidents)
+	unconfirmed := n.unconfirmed(all)
+	for _, i := range all {
+		taken, failure := n.taken(&i)
+		standings, err = append(standings, standing{Incident: i, taken: taken, unconfirmed: unconfirmed[i.ID], held: !has(released, i.ID)}), cmp.Or(err, failure)
 	}
-	s.unconfirmed = n.unconfirmed(incidents)
-	return s.bulletin(incidents), untilChange(silences, s.now, resend), err
-}
-
-// taken finds the live incidents that are acknowledged, and have had no news since.
-func (n *Notifier) taken(incidents []incident.Incident) (map[incident.ID]bool, error) {
-	taken := map[incident.ID]bool{}
-	for _, i := range incidents {
-		if i.Acknowledged == nil || !i.State.Live() {
+	for id := range outbox.Notices {
+		if has(all, id) {
 			continue
 		}
-		history, err := n.Store.IncidentEvents(i.ID)
-		if err != nil {
-			return nil, err
+		old, failure := n.Store.Incident(id, now)
+		if errors.Is(failure, state.ErrNoIncident) {
+			old, failure = &incident.Incident{ID: id, State: incident.Resolved}, nil
 		}
-		taken[i.ID] = !incident.Renewed(history)
+		if err = cmp.Or(err, failure); failure == nil {
+			standings = append(standings, standing{Incident: *old})
+		}
 	}
-	return taken, nil
+	return standings, untilChange(silences, now, resend), err
+}
+
+// has searches incidents that ascend by id.
+func has(incidents []incident.Incident, id incident.ID) bool {
+	_, found := slices.BinarySearchFunc(incidents, id, func(i incident.Incident, id incident.ID) int { return cmp.Compare(i.ID, id) })
+	return found
+}
+
+// taken reports whether a live incident is acknowledged, and has had no news since.
+func (n *Notifier) taken(i *incident.Incident) (bool, error) {
+	if i.Acknowledged == nil || !i.State.Live() {
+		return false, nil
+	}
+	history, err := n.Store.IncidentEvents(i.ID)
+	return !incident.Renewed(history), err
 }

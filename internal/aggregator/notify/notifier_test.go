@@ -26,48 +26,40 @@ const (
 
 var port = incidentstest.Lines(48, 48, 1)
 
-// delivering runs a test on a cluster whose leader sends to one manager.
-func delivering(t *testing.T, test func(*testing.T, *incidentstest.Cluster, *manager)) {
-	synctest.Test(t, func(t *testing.T) {
-		c := incidentstest.New(t)
-		n, managers := newNotifier(t, c, "a")
-		c.Lead()
-		c.Go(n.Lead)
-		test(t, c, managers["a"])
-	})
-}
-
 func silence(d time.Duration, place incident.Place) state.Command {
 	now := time.Now()
 	return &state.AddSilence{Silence: incident.Silence{Place: place, From: now, Until: now.Add(d), Created: incident.Stamp{At: now}}}
 }
 
 func TestAnIncidentPagesOnceAsItGrowsAndResolves(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(1, port[0])
-		m.expect(t, []string{warning}, warning)
+		m.expect(t, nil)
+		m.expectTickets(t, []string{warning}, warning)
 		c.Play(1, port...)
 		c.Play(2000, incidentstest.Lines(0, 960, 1)...)
-		m.expect(t, []string{critical}, warning, critical)
+		m.expect(t, []string{critical}, critical)
+		m.expectTickets(t, []string{warning}, warning)
 		c.Play(18)
-		m.expect(t, nil, warning, critical)
+		m.expect(t, nil, critical)
+		m.expectTickets(t, nil, warning)
 	})
 }
 
 func TestAFlappingSourcePagesOnce(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		for range 10 {
 			c.Play(3, port...)
 			c.Play(14)
 		}
-		if m.expect(t, []string{critical}, critical); m.alerts[critical].Annotations["flapping"] != "true" {
-			t.Errorf("%v", m.alerts[critical])
+		if m.expect(t, []string{critical}, critical); m.find(critical).Annotations["flapping"] != "true" {
+			t.Errorf("%v", m.find(critical))
 		}
 	})
 }
 
 func TestAStormPagesOnce(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(3, incidentstest.Lines(0, 9600, 1)...)
 		m.expect(t, []string{critical}, critical)
 	})
@@ -85,7 +77,8 @@ func TestAFailoverNeitherLosesNorDoublesAPage(t *testing.T) {
 		managers["a"].expect(t, []string{critical}, critical)
 		c.Go(n.Lead)
 		const second = "QuorvetFault warning 2"
-		managers["a"].expect(t, []string{critical, second}, critical, second)
+		managers["a"].expect(t, []string{critical}, critical)
+		managers["a"].expectTickets(t, []string{warning, second}, warning, second)
 	})
 }
 
@@ -121,7 +114,7 @@ func TestADeadReceiverHoldsUpNoOther(t *testing.T) {
 }
 
 func TestMaintenanceUnderASilenceNeverPages(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Must(t, silence(3*time.Minute, incident.Place{Node: "node-0"}))
 		c.Play(10, port...)
 		c.Play(30) // The silence ends while the incident is recovering.
@@ -132,16 +125,18 @@ func TestMaintenanceUnderASilenceNeverPages(t *testing.T) {
 }
 
 func TestASilenceHoldsOnlyItsPlaceAndTime(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		const elsewhere = "QuorvetFault warning 2"
 		c.Play(1, port...)
 		time.Sleep(time.Second)
 		c.Must(t, silence(time.Minute, incident.Place{Node: "node-0"}))
 		c.Play(6, append(port, 5000)...)
-		m.expect(t, []string{elsewhere}, critical, elsewhere)
+		m.expect(t, nil, critical)
+		m.expectTickets(t, []string{elsewhere}, warning, elsewhere)
 		time.Sleep(time.Second)
 		synctest.Wait()
-		m.expect(t, []string{critical, elsewhere}, critical, elsewhere, critical)
+		m.expect(t, []string{secondPage}, critical, secondPage)
+		m.expectTickets(t, []string{warning + " 2", elsewhere}, warning, elsewhere, warning+" 2")
 	})
 }
 
@@ -174,6 +169,24 @@ func TestABadAddressIsRefused(t *testing.T) {
 			t.Errorf("%q was taken", address)
 		}
 	}
+}
+
+func TestAnAddressMayEndInThePathOfTheAPI(t *testing.T) {
+	for _, tail := range []string{"", "/", "/api/v2", "/api/v2/", "/api/v2/alerts"} {
+		var target notify.Target
+		if err := target.UnmarshalText([]byte("http://alerts/am" + tail)); err != nil || target.String() != "http://alerts/am/api/v2" {
+			t.Errorf("%q gives %v, %v", tail, target, err)
+		}
+	}
+}
+
+func TestAnAlertNamesTheNodeThatHoldsItsIncident(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1, port...)
+		if labels := m.find(critical).Labels; labels["node"] != "node-0" || labels["region"] != "region-0" {
+			t.Errorf("%v", labels)
+		}
+	})
 }
 
 func TestARelapseThatWaitsForItsReasonGoesOnFiring(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -61,7 +60,7 @@ func TestAPageGoesOutIfAnyAggregatorCanSendIt(t *testing.T) {
 				c.Play(3, port...)
 				managers["a"].expect(t, []string{critical}, critical)
 				c.Must(t, acknowledgement(1))
-				managers["a"].expectSilences(t, "test 1 critical")
+				managers["a"].expect(t, nil, critical)
 				c.Play(20)
 				if managers["a"].expect(t, nil, critical); leader.Failing() || first.Paths()[0].Trouble == "" {
 					t.Errorf("failing: %v, with the paths %v", leader.Failing(), first.Paths())
@@ -90,7 +89,7 @@ func (s stalled) Relay(ctx context.Context, id uint64, request notify.Request) (
 	return notify.Response{}, ctx.Err()
 }
 
-func TestKnownIssueAlertsThatAStalledPeerRelaysLatePageAgain(t *testing.T) {
+func TestAlertsThatAStalledPeerRelaysLatePageNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
 		leader, _ := newNotifier(t, c)
@@ -106,10 +105,7 @@ func TestKnownIssueAlertsThatAStalledPeerRelaysLatePageAgain(t *testing.T) {
 		m := managers["a"]
 		m.expect(t, nil, critical)
 		close(path.resumed)
-		synctest.Wait()
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 1, "it has paged %q", m.pages) })
-		c.Play(2)
-		m.expect(t, nil, m.pages...)
+		m.expect(t, nil, critical)
 	})
 }
 
@@ -162,7 +158,7 @@ func TestAConnectionThatHasDiedIsNotUsedAgain(t *testing.T) {
 	transport.TLSClientConfig.RootCAs.AddCert(server.Certificate())
 	n := &notify.Notifier{Targets: make([]notify.Target, 1), Transport: transport}
 	must.Do(n.Targets[0].UnmarshalText([]byte(server.URL)))
-	request := notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts"}
+	request := notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts", Asked: time.Now()}
 	if _, err := n.Relay(first, request); err == nil {
 		t.Fatal("the first request was answered")
 	}
@@ -179,7 +175,7 @@ func TestARequestThatIsGivenUpIsResetAndNotSentOn(t *testing.T) {
 	must.Do(n.Targets[0].UnmarshalText([]byte("http://" + listener.Addr().String())))
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
-	go n.Relay(ctx, notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts"}) //nolint:errcheck // It is given up.
+	go n.Relay(ctx, notify.Request{URL: n.Paths()[0].URL, Method: http.MethodPost, Path: "alerts", Asked: time.Now()}) //nolint:errcheck // It is given up.
 	conn := must.Get(listener.Accept())
 	defer conn.Close()
 	must.Get(conn.Read(make([]byte, 1)))
@@ -189,135 +185,22 @@ func TestARequestThatIsGivenUpIsResetAndNotSentOn(t *testing.T) {
 	}
 }
 
-func TestSomeoneIsToldWhenIncidentsAreNotTracked(t *testing.T) {
-	const stuck = "QuorvetNotTracking critical"
-	synctest.Test(t, func(t *testing.T) {
-		c := incidentstest.New(t)
-		n, managers := newNotifier(t, c, "a")
-		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
-		c.Go(n.Lead)
-		stop := c.Lead()
-		c.Play(100)
-		managers["a"].expect(t, nil)
-		stop()
-		c.Play(40)
-		managers["a"].expect(t, []string{stuck}, stuck)
-		c.Lead()
-		c.Play(7)
-		managers["a"].expect(t, nil, stuck)
-	})
-}
-
 func TestASlowAlertmanagerStillGetsAnAcknowledgement(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
 		m.with(func() { m.delay = 3 * time.Second })
 		c.Play(3, port...)
 		c.Must(t, acknowledgement(1))
 		c.Play(3, port...)
-		m.expectSilences(t, "test 1 critical")
+		m.expect(t, nil, critical)
 	})
 }
 
-func TestAnAcknowledgedOutageOfTheClusterIsSilencedWhileALeaderSaysSo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := incidentstest.New(t)
-		n, managers := newNotifier(t, c, "a")
-		c.Lead()
-		stop := c.Go(n.Lead)
-		time.Sleep(time.Minute)
-		c.Play(7)
-		c.Must(t, acknowledgement(1))
-		for range 12 {
-			c.Play(1)
-			managers["a"].expectSilences(t, "test QuorvetCannotPublish critical")
-		}
-		stop()
-		time.Sleep(time.Minute)
-		managers["a"].expectSilences(t)
-	})
-}
-
-func TestAnEndIsSentOnceUnlessAlertmanagerRestarts(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
-		c.Play(1, port...)
-		c.Play(40)
-		m.expectEnds(t, critical)
-		m.restart()
-		c.Play(10)
-		m.expectEnds(t, critical)
-	})
-}
-
-func TestARestartedAlertmanagerIsToldOfTheEndsThatItMissed(t *testing.T) {
-	for _, down := range []int{1, 180} {
-		delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
-			c.Play(1, port[0])
-			m.answer(http.StatusBadGateway)
-			c.Play(down, port...)
-			m.restart()
-			m.answer(0)
-			c.Play(3, port...)
-			m.expectEnds(t, warning)
-		})
-	}
-}
-
-func TestALongAcknowledgedOutageOfTheClusterEndsWithNoFurtherPage(t *testing.T) {
-	delivering(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
-		for window := range 4 * 360 {
-			time.Sleep(time.Until(incidentstest.Schedule.Close(c.Head().Last + 3)))
-			if c.Play(1); window == 0 {
-				c.Must(t, acknowledgement(1))
-			}
-		}
-		c.Play(21)
-		m.expect(t, nil, outage)
-	})
-}
-
-func TestANewClusterWithALagRaisesNoOutageBeforeItsFirstWindowIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := incidentstest.New(t)
-		n, managers := newNotifier(t, c, "a")
-		n.Schedule.Lag = 5 * time.Minute
-		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) })
-		time.Sleep(n.Schedule.Lag + 25*time.Second)
-		managers["a"].expect(t, nil)
-		time.Sleep(time.Minute)
-		managers["a"].expect(t, []string{outage}, outage)
-	})
-}
-
-func TestACrashIsNoticedThroughABorrowedPath(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := incidentstest.New(t)
-		leader, _ := newNotifier(t, c)
-		lender, managers := newNotifier(t, c, "a")
-		m := managers["a"]
-		leader.Peers = peers{2: lender}
-		c.Go(lender.Probe)
-		c.Lead()
-		c.Go(leader.Lead)
-		c.Play(3, port...)
-		c.Must(t, acknowledgement(1))
-		c.Play(1, port...)
-		m.answer(http.StatusServiceUnavailable)
-		c.Play(4, port...)
-		m.crash()
-		c.Play(3, port...)
-		c.Play(25)
-		m.expect(t, []string{critical}, critical, critical)
-	})
-}
-
-// crashSeenByAnotherURL has a peer's path reach a crashed Alertmanager first, and reports whether the alert fires once more before its end.
-func crashSeenByAnotherURL(t *testing.T, crashes, ownPathReturns bool) (firesOn bool) {
+func TestACrashThatOnlyAnotherURLSeesLeavesNoPageOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
 		leader, managers := newNotifier(t, c, "a")
 		lender, _ := newNotifier(t, c, "alias")
 		m := managers["a"]
-		m.restart() // So that it states a start.
 		var cut atomic.Bool
 		lender.Transport, leader.Peers = network{"alias": m}, peers{2: lender}
 		leader.Transport = transport(func(r *http.Request) *http.Response {
@@ -329,33 +212,22 @@ func crashSeenByAnotherURL(t *testing.T, crashes, ownPathReturns bool) (firesOn 
 		c.Lead()
 		c.Go(leader.Lead)
 		c.Play(3, port...)
-		c.Must(t, acknowledgement(1))
-		c.Play(1, port...)
 		cut.Store(true)
-		if m.restart(); crashes {
-			m.crash()
-		}
+		m.crash()
+		c.Must(t, acknowledgement(1))
 		c.Play(4, port...)
-		m.expectSilences(t, "test 1 critical")
-		cut.Store(!ownPathReturns)
-		c.Play(3, port...)
-		c.Play(18 + 30)
-		m.expectSilences(t)
-		m.with(func() { firesOn = len(m.firing()) > 0 })
-		c.Play(9)
-		m.expect(t, nil, critical, critical)
+		m.expectOpen(t, warning)
+		c.Play(20)
+		m.expectOpen(t)
 	})
-	return firesOn
 }
 
-func TestACrashIsNoticedThoughAnotherURLHasMadeTheSilenceAgain(t *testing.T) {
-	for _, crashes := range []bool{false, true} {
-		if firesOn := crashSeenByAnotherURL(t, crashes, true); firesOn != crashes {
-			t.Errorf("crashed %v, fires once more %v", crashes, firesOn)
-		}
-	}
-}
-
-func TestKnownIssueACrashThatOnlyAnotherURLSeesLeavesAPageOpen(t *testing.T) {
-	knownbug.Shows(t, !crashSeenByAnotherURL(t, true, false), "it ended with no page before it, which Alertmanager tells no pager")
+func TestPagesEndThoughOneAddressStandsForSeveralAlertmanagers(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		m.with(func() { m.run = "" })
+		c.Play(3, port...)
+		c.Play(22)
+		m.expect(t, nil, critical)
+		m.expectOpen(t)
+	})
 }

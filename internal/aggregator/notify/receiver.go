@@ -2,93 +2,106 @@ package notify
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 const (
 	batchSize = 256
 	retry     = time.Second
+	// notifyTime is how long an alert fires before Alertmanager counts as having told its receiver. It is over the manual's group_interval.
+	notifyTime = 15 * time.Second
+	// settleTime is how long Alertmanager must run on after an end. It allows for a receiver that is slow.
+	settleTime = time.Minute
+	// Beyond maxRestarts with no failure between them, the starts are those of several Alertmanagers behind one address.
+	maxRestarts = 4
 )
 
-// bulletin is all that an Alertmanager should know at one time.
+// bulletin is all that an Alertmanager should know, with the pages first.
 type bulletin struct {
-	now time.Time
-	// firing alerts are sent every time.
-	firing []alert
-	// ended alerts are sent once. An end that came again would keep its group alive, and the alert's return would wait for the group's turn.
-	ended []alert
-	// taken are the firing alerts that someone has acknowledged.
-	taken []alert
-	// unconfirmed are the firing alerts that a restore brought back, and that are not to be raised anew.
-	unconfirmed map[labels]bool
+	entries []entry
+	// raised is a watchdog's alert, and is nil in a leader's bulletin.
+	raised *alert
+}
+
+// entry is a notice, with its alert.
+type entry struct {
+	alert
+	state     state.NoticeState
+	witnesses []string
+}
+
+// report is what a receiver knows of the present run of its Alertmanager.
+type report struct {
+	run      string
+	notified map[labels]bool // fired for notifyTime
+	outlived map[labels]bool // ended for settleTime
+	dropped  map[labels]bool // taken, and then not listed
+}
+
+func (r *report) equal(other *report) bool {
+	if r == nil || other == nil {
+		return r == other
+	}
+	return r.run == other.run && maps.Equal(r.notified, other.notified) && maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped)
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
 type receiver struct {
 	manager
-	logger *slog.Logger
-	// confirm is set for a leader. It fails, or ends its context, once the bulletins are out of date.
-	confirm func(context.Context) error
-	latest  chan bulletin // holds at most the newest offer
+	*dispatch
+	wake     chan struct{}
+	stop     func()
+	troubles troubles
+	report   atomic.Pointer[report] // nil while Alertmanager cannot be reached
 
-	stop func()
-
-	status     status             // as last heard
-	receivers  map[labels][]named // of the alerts that it has listed, until it is told of their end
-	told       map[labels]bool    // the ends that it has taken since it started
-	caughtUp   bool               // it has taken every bulletin since it was last told of old ends
-	silencing  chan struct{}      // is closed once the last making of silences is over
-	silenced   *sync.Map          // by labels: its start when it last had an alert's silence, until it is told of the end
-	jobs       sync.WaitGroup
-	due        time.Duration // from its last bulletin until an end or a silence is due, or 0
-	cannotLift bool          // it refuses to lift silences, so no page could follow one
-	troubles   troubles
+	run string
+	// unnamed stands for the run of an Alertmanager that does not state its start. Any failure may have been a restart, and changes it.
+	unnamed string
+	// restarts counts the runs in quick succession since the last failure.
+	restarts  int
+	restarted time.Time
+	// fired and ended have when this run was first told so of each alert. No alert is in both.
+	fired, ended map[labels]time.Time
+	migrated     bool
+	watched      watched
 }
 
-const (
-	delivering    = "delivering alerts"
-	readingStatus = "reading its status"
-)
+const delivering = "delivering alerts"
 
 // works reports whether the last bulletin, if any, was taken.
 func (r *receiver) works() bool { return r.troubles.of(delivering) == "" }
 
-// offer replaces whatever the receiver has yet to be told. It never blocks,
-// and has one caller.
-func (r *receiver) offer(b bulletin) {
-	select {
-	case <-r.latest:
-	default:
-	}
-	r.latest <- b
-}
-
-// run delivers each offer, and tries again until it succeeds or a newer comes.
-func (r *receiver) run(ctx context.Context) {
-	defer r.jobs.Wait()
-	var b bulletin
-	var again, due <-chan time.Time
+// serve delivers the latest bulletin whenever there is a new one, and tries again until it succeeds.
+func (r *receiver) serve(ctx context.Context) {
+	var again <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case b = <-r.latest:
+		case <-r.wake:
 		case <-again:
-		case <-due:
-			b.now = b.now.Add(r.due)
 		}
-		err := r.deliver(ctx, b)
-		if again, due = nil, nil; err != nil {
-			again, r.caughtUp = time.After(retry), false
-		} else if r.due > 0 {
-			due = time.After(r.due)
+		deliver := r.deliver
+		if r.confirm == nil {
+			deliver = r.raise
 		}
-		r.note(ctx, delivering, err)
+		next, err := deliver(ctx, r.latest.Load())
+		if r.note(ctx, delivering, err); err != nil {
+			next = retry
+		}
+		if err != nil && !invalid(err) {
+			r.unnamed, r.restarts = rand.Text(), 0
+			r.publish(nil)
+		}
+		again = time.After(next)
 	}
 }
 
@@ -97,47 +110,150 @@ func (r *receiver) note(ctx context.Context, job string, err error) {
 	switch {
 	case !r.troubles.set(job, err) || ctx.Err() != nil:
 	case err != nil:
-		r.logger.Error("trouble with Alertmanager; trying again", "job", job, "url", r.url, "error", err)
+		r.Logger.Error("trouble with Alertmanager; trying again", "job", job, "url", r.url, "error", err)
 	default:
-		r.logger.Info("Alertmanager works again", "job", job, "url", r.url)
+		r.Logger.Info("Alertmanager works again", "job", job, "url", r.url)
 	}
 }
 
-// deliver fails only if alerts were not taken. The rest is tried again with the next bulletin.
-func (r *receiver) deliver(ctx context.Context, b bulletin) error {
-	if r.confirm == nil {
-		return r.raise(ctx, b)
+func (r *receiver) publish(now *report) {
+	if !r.report.Swap(now).equal(now) {
+		signal(r.reported)
 	}
-	prompt := r.silence(ctx, b) // First, since an Alertmanager that has restarted notifies at once.
-	sendErr := r.send(ctx, b.confirmed())
-	if sendErr != nil && !invalid(sendErr) {
-		return sendErr
-	}
-	superseded, err := r.end(ctx, b)
-	if err != nil {
-		return err
-	}
-	if taken := b.alsoTaken(superseded); len(taken) > 0 {
-		b.taken = append(taken, b.taken...)
-		prompt = r.silence(ctx, b)
-	}
-	if !prompt {
-		r.due = retry
-	}
-	err = r.liftAckSilences(ctx, b) // Last, or an alert that is over could page again.
-	refused, _ := errors.AsType[refusal](err)
-	r.cannotLift = refused.status/100 == 4
-	r.note(ctx, "lifting silences", err)
-	return sendErr
 }
 
-// raise delivers a watchdog's bulletin.
-func (r *receiver) raise(ctx context.Context, b bulletin) error {
-	if err := r.send(ctx, b.firing); err != nil || len(b.firing) == 0 {
-		return err
+// deliver sends a leader's bulletin, and returns how soon to do so again. It fails only if alerts were not taken.
+func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration, err error) {
+	live := r.firing(b.in(state.NoticeFiring))
+	if err = r.send(ctx, live); len(live) == 0 { // First, so that a page waits for nothing.
+		err = r.probe(ctx)
 	}
-	r.note(ctx, "keeping alerts firing", r.sustain(ctx, b.now))
-	return nil
+	if err != nil && !invalid(err) {
+		return 0, err
+	}
+	run := r.identify(ctx)
+	if run != r.run {
+		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]time.Time{}, false
+		r.publish(&report{run: run})
+		return retry / 10, err // The alerts may have gone to the run before.
+	}
+	if !r.migrated {
+		lifted, failure := r.liftFormerSilences(ctx)
+		if r.note(ctx, "lifting an older release's silences", failure); lifted {
+			clear(r.fired)
+			clear(r.ended)
+		}
+		r.migrated = failure == nil
+	}
+	shown, listErr := r.shown(ctx)
+	r.note(ctx, "listing alerts", listErr)
+	strays := r.strays(shown)
+	again, ends := r.endings(b)
+	if failure := r.send(ctx, slices.Concat(again, ends, strays)); failure != nil && !invalid(failure) {
+		return 0, failure
+	} else if err == nil {
+		err = failure
+	}
+	r.remember(b, slices.Concat(live, again), ends)
+
+	now := &report{run: run, dropped: map[labels]bool{}}
+	var toNotify, toSettle time.Duration
+	now.notified, toNotify = older(r.fired, notifyTime)
+	now.outlived, toSettle = older(r.ended, settleTime)
+	if listErr == nil && err == nil && run != r.unnamed {
+		now.dropped = r.dropped(ctx, live, shown)
+	}
+	r.noteDropped(ctx, len(now.dropped))
+	r.publish(now)
+	return min(toNotify, toSettle), err
+}
+
+// identify names the present run of Alertmanager. Its start is only compared with itself, so its clock may be wrong.
+func (r *receiver) identify(ctx context.Context) string {
+	if r.restarts > maxRestarts {
+		return r.unnamed
+	}
+	var status struct{ Uptime string }
+	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &status)
+	if r.note(ctx, "reading its start", err); status.Uptime == "" {
+		return r.unnamed
+	}
+	if status.Uptime != r.run {
+		if time.Since(r.restarted) > settleTime {
+			r.restarts = 0
+		}
+		r.restarts, r.restarted = r.restarts+1, time.Now()
+	}
+	return status.Uptime
+}
+
+func (b *bulletin) in(s state.NoticeState) (alerts []alert) {
+	for _, e := range b.entries {
+		if e.state == s {
+			alerts = append(alerts, e.alert)
+		}
+	}
+	return alerts
+}
+
+func (r *receiver) firing(alerts []alert) []alert {
+	for at := range alerts {
+		alerts[at].EndsAt = r.Now().Add(lifetime)
+	}
+	return alerts
+}
+
+// endings returns the alerts that are over. Those that have no witness running fire again, and the rest end.
+// An end is sent once to each run, since it keeps its group alive, and the group's next page would wait for its turn.
+func (r *receiver) endings(b *bulletin) (again, ends []alert) {
+	running := r.reports()
+	for _, e := range b.entries {
+		witnessed := slices.Contains(e.witnesses, r.run) || slices.ContainsFunc(running, func(other report) bool { return slices.Contains(e.witnesses, other.run) })
+		switch _, sent := r.ended[e.Labels]; {
+		case e.state == state.NoticeEnding && !witnessed:
+			again = append(again, e.alert)
+		case !sent && !e.EndsAt.IsZero():
+			ends = append(ends, e.alert)
+		}
+	}
+	return r.firing(again), ends
+}
+
+func (r *receiver) remember(b *bulletin, fired, ended []alert) {
+	move := func(alerts []alert, from, to map[labels]time.Time) {
+		for _, a := range alerts {
+			if delete(from, a.Labels); to[a.Labels].IsZero() {
+				to[a.Labels] = time.Now()
+			}
+		}
+	}
+	move(fired, r.ended, r.fired)
+	move(ended, r.fired, r.ended)
+	known := b.states()
+	for _, times := range []map[labels]time.Time{r.fired, r.ended} {
+		maps.DeleteFunc(times, func(l labels, _ time.Time) bool { return known[l] == "" })
+	}
+}
+
+func (b *bulletin) states() map[labels]state.NoticeState {
+	states := make(map[labels]state.NoticeState, len(b.entries))
+	for _, e := range b.entries {
+		states[e.Labels] = e.state
+	}
+	return states
+}
+
+// older returns the alerts whose times are of some age, and how soon the next will be.
+func older(times map[labels]time.Time, age time.Duration) (old map[labels]bool, next time.Duration) {
+	old, next = map[labels]bool{}, lifetime
+	for l, at := range times {
+		if left := age - time.Since(at); left <= 0 {
+			old[l] = true
+		} else {
+			next = min(next, left)
+		}
+	}
+	return old, next
 }
 
 // invalid reports whether Alertmanager may have refused only some alerts of a batch, and taken the rest.
@@ -161,4 +277,12 @@ func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
 		}
 	}
 	return failure
+}
+
+// signal wakes whoever waits on a channel with room for one value. It never blocks.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
 }

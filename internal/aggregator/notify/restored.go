@@ -10,7 +10,7 @@ import (
 )
 
 // A restore brings back the incidents that were live at the backup, and any of them may have ended since. Such an
-// incident is unconfirmed: it fires on if Alertmanager still has it, but is not raised anew. It is
+// incident is unconfirmed: it fires on if Alertmanager still has it, but is not sent again. It is
 // confirmed by a window that shows its trouble, or by staying open for incident.Memory windows.
 
 // lastLost returns the last window that a restore has lost, or 0.
@@ -68,20 +68,4 @@ func shows(window *wire.Record, kind incident.Kind, members []uint32) bool {
 		}
 	}
 	return 4*alerting >= len(members)
-}
-
-// confirmed returns the firing alerts that may be raised anew.
-func (b bulletin) confirmed() []alert {
-	return slices.DeleteFunc(slices.Clone(b.firing), func(a alert) bool { return b.unconfirmed[a.Labels] })
-}
-
-// stillShown returns the unconfirmed alerts that Alertmanager has.
-func (b bulletin) stillShown(shown []shownAlert) (alerts []alert) {
-	firing := byLabels(b.firing)
-	for _, a := range shown {
-		if b.unconfirmed[a.Labels] {
-			alerts = append(alerts, firing[a.Labels])
-		}
-	}
-	return alerts
 }

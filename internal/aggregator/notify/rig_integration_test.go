@@ -6,14 +6,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,57 +26,86 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-const managerConfig = `
-route: {receiver: pager, group_by: [alertname, cluster, incident], group_wait: 0s, group_interval: 500ms, repeat_interval: %.0fs}
-receivers: [{name: pager, webhook_configs: [{url: %q}]}]
-`
+// realManager is a real Alertmanager with the shipped route, and its two receivers.
+type realManager struct {
+	t            *testing.T
+	address, dir string
+	process      *exec.Cmd
 
-// pager is the far end of a real Alertmanager.
-type pager struct {
 	mu   sync.Mutex
-	told []string // such as "firing QuorvetFault critical 1"
+	told []string // such as "firing QuorvetFault critical 1", each time that it is in a notification
 }
 
-func (p *pager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (m *realManager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var body struct {
-		Status string
-		Alerts []alert
+		Alerts []struct {
+			Status string
+			alert
+		}
 	}
 	if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, a := range body.Alerts {
-		p.told = append(p.told, body.Status+" "+a.name())
+		m.told = append(m.told, a.Status+" "+a.name())
 	}
 }
 
-func (p *pager) heard() []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Clone(p.told)
+// heard returns what the pager has been told.
+func (m *realManager) heard() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return of("critical", m.told)
 }
 
-// startManager runs Alertmanager on an address until the test ends.
-func startManager(t *testing.T, address string, repeat time.Duration) *pager {
+// open returns the pages and tickets that have fired, and not been resolved since.
+func (m *realManager) open() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	open := map[string]bool{}
+	for _, told := range m.told {
+		if status, name, _ := strings.Cut(told, " "); status == "firing" {
+			open[name] = true
+		} else {
+			delete(open, name)
+		}
+	}
+	return slices.Sorted(maps.Keys(open))
+}
+
+// startManager runs Alertmanager on an address until the test ends. It repeats pages at an interval.
+func startManager(t *testing.T, address string, repeat time.Duration) *realManager {
+	m := &realManager{t: t, address: address, dir: t.TempDir()}
+	hook := httptest.NewServer(m)
+	t.Cleanup(hook.Close)
+	config := strings.NewReplacer(
+		"group_interval: 10s", fmt.Sprintf("group_interval: 1s\n  repeat_interval: %.0fs", repeat.Seconds()),
+		"- name:", fmt.Sprintf("- webhook_configs: [{url: %q}]\n    name:", hook.URL),
+	).Replace(string(must.Get(os.ReadFile("../../../deploy/alertmanager/alertmanager.yml"))))
+	check(t, os.WriteFile(filepath.Join(m.dir, "config.yml"), []byte(config), 0o600))
+	m.start()
+	t.Cleanup(func() { m.stop(syscall.SIGKILL) })
+	return m
+}
+
+func (m *realManager) start() {
 	program, err := exec.LookPath("prometheus-alertmanager") // Debian's name
 	if err != nil {
 		program = "alertmanager"
 	}
-	p, dir := new(pager), t.TempDir()
-	hook := httptest.NewServer(p)
-	t.Cleanup(hook.Close)
-	config := filepath.Join(dir, "config.yml")
-	check(t, os.WriteFile(config, fmt.Appendf(nil, managerConfig, repeat.Seconds(), hook.URL), 0o600))
-	cmd := exec.CommandContext(t.Context(), program,
-		"--config.file="+config, "--storage.path="+dir, "--web.listen-address="+address, "--cluster.listen-address=",
-		"--data.maintenance-interval=1s") // It forgets a page as soon as it may.
-	check(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed.
-	return p
+	m.process = exec.Command(program, "--config.file="+filepath.Join(m.dir, "config.yml"), "--storage.path="+m.dir, "--web.listen-address="+m.address, "--cluster.listen-address=")
+	check(m.t, m.process.Start())
+}
+
+// stop with SIGTERM lets it save what it has notified. SIGKILL does not.
+func (m *realManager) stop(signal syscall.Signal) {
+	_ = m.process.Process.Signal(signal) // It may have stopped already.
+	_ = m.process.Wait()
 }
 
 // startCollectors runs all of a one-committee cluster's collectors. They report

@@ -8,9 +8,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
-// firstLook is the windows in which a new incident is found silenced. None loses a line so soon.
-const firstLook = 5
-
 // mute brings the Muted of each incident up to date, and commits what has changed. It reports whether anything has.
 func (n *Notifier) mute(ctx context.Context, incidents []incident.Incident, silences []incident.Silence, now time.Time) (changed bool, err error) {
 	command := &state.Mute{At: now.UTC()}
@@ -21,10 +18,6 @@ func (n *Notifier) mute(ctx context.Context, incidents []incident.Incident, sile
 			return false, err
 		}
 		if i.State.Live() && (muted.By == 0) != (i.Muted.By == 0) {
-			if muted.By != 0 && !muted.Since.After(i.Opened) && now.Sub(i.Opened) > n.Schedule.Lag+firstLook*n.Schedule.Window {
-				// It has come under an older silence, and may have fired. Its end must be past by Alertmanager's clock too.
-				muted.Since = now.Add(-n.Schedule.Window).UTC()
-			}
 			command.Marks = append(command.Marks, state.MuteMark{Incident: i.ID, Muted: muted})
 		}
 		if i.Muted.By == 0 {

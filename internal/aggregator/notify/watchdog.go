@@ -3,7 +3,6 @@ package notify
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -66,25 +65,52 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 		}
 		switch {
 		case a.Labels.Name == "" && raised != "":
-			d.offer(bulletin{})
+			d.offer(&bulletin{})
 		case a.Labels.Name != "" && (a.Labels.Name != raised || time.Since(sent) >= resend):
-			if sent = time.Now(); a.Labels.Name == outageName {
-				a.Labels.Page = n.pageAfter(last)
-			}
-			d.offer(bulletin{now: n.Now(), firing: []alert{a}})
+			sent = time.Now()
+			d.offer(&bulletin{raised: &a})
 		}
 		raised = a.Labels.Name
 	}
 }
 
-// pageAfter returns the label that sets a stall apart from an outage that was acknowledged just before it, or "".
-// Alertmanager has notified that one's labels, and would not do so again when its silence runs out.
-func (n *Notifier) pageAfter(last int64) string {
-	before, _ := n.Store.Current(n.Schedule.End(last).Add(-outageSilenceLength)) // If it cannot be read, the plain alert goes out.
-	if slices.ContainsFunc(before, func(i incident.Incident) bool { return i.Kind == incident.Outage && i.Acknowledged != nil }) {
-		return strconv.FormatInt(last, 10)
+// watched is the last alert that a receiver has delivered for a watchdog, until its run has outlived the alert's end.
+type watched struct {
+	alert *alert
+	at    time.Time
+}
+
+// raise delivers a watchdog's bulletin, and returns how soon to do so again. Other aggregators may still be raising the
+// alert, so it is left to run out. If Alertmanager restarts meanwhile it is sent once more, or nothing would end its page.
+func (r *receiver) raise(ctx context.Context, b *bulletin) (next time.Duration, err error) {
+	a := b.raised
+	if a == nil && r.watched.alert == nil {
+		return lifetime, nil
+	} else if a == nil {
+		if err := r.probe(ctx); err != nil {
+			return 0, err
+		}
+		if r.identify(ctx) == r.run {
+			if time.Since(r.watched.at) > outageLifetime+settleTime {
+				r.watched = watched{}
+			}
+			return resend, nil
+		}
+		a = r.watched.alert
 	}
-	return ""
+	sent := *a
+	sent.EndsAt = r.Now().Add(outageLifetime)
+	if err := r.send(ctx, []alert{sent}); err != nil {
+		return 0, err
+	}
+	if r.watched = (watched{a, time.Now()}); b.raised != nil {
+		r.note(ctx, "keeping alerts firing", r.sustain(ctx))
+	}
+	if run := r.identify(ctx); run != r.run {
+		r.run = run
+		return retry, r.send(ctx, []alert{sent}) // It may have gone to the run before.
+	}
+	return 2 * resend, nil
 }
 
 // stall follows the last window whose changes to the incidents are committed.
@@ -101,10 +127,9 @@ func (s *stall) update(store *state.Store) {
 }
 
 func (n *Notifier) untracked(s stall) alert {
-	now := n.Now()
 	return alert{
-		Labels: labels{Name: stuckName, Cluster: n.Cluster, Severity: incident.Critical}, StartsAt: now.Add(-time.Since(s.since)),
-		EndsAt: now.Add(outageLifetime), GeneratorURL: n.Console,
+		Labels:   labels{Name: stuckName, Cluster: n.Cluster, Severity: incident.Critical, Page: strconv.FormatInt(s.tracked+1, 10)},
+		StartsAt: n.Now().Add(-time.Since(s.since)), GeneratorURL: n.Console,
 		Annotations: map[string]string{
 			"summary":     "windows are decided, but new faults open no incident",
 			"description": fmt.Sprintf("Incidents have followed no window after %d. See the leader's log.", s.tracked),
@@ -113,9 +138,9 @@ func (n *Notifier) untracked(s stall) alert {
 }
 
 func (n *Notifier) outage(last int64, age time.Duration) alert {
-	now := n.Now()
 	return alert{
-		Labels: outageLabels(n.Cluster), StartsAt: now.Add(-age), EndsAt: now.Add(outageLifetime), GeneratorURL: n.Console,
+		Labels:   noticeLabels(n.Cluster, 0, state.Notice{Name: outageName, Severity: incident.Critical, Number: last + 1}),
+		StartsAt: n.Now().Add(-age), GeneratorURL: n.Console,
 		Annotations: map[string]string{
 			"summary":     "the cluster is not publishing on time",
 			"description": fmt.Sprintf("The aggregator at %s can learn of no window after %d.", n.Console, last),

@@ -49,6 +49,7 @@ var commands = byKind(
 	restoreCommands,
 	faultCommands,
 	guardCommands,
+	outboxCommands,
 	retiredCommands,
 )
 

@@ -1,0 +1,132 @@
+package notify
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// loan is a peer's path.
+type loan struct {
+	peer uint64
+	url  string
+}
+
+// dispatch hands each bulletin to the receivers of the paths that are needed.
+type dispatch struct {
+	*Notifier
+	// confirm is set for a leader. It fails, or ends its context, once the bulletins are out of date.
+	confirm  func(context.Context) error
+	running  sync.WaitGroup
+	latest   atomic.Pointer[bulletin]
+	reported chan struct{} // yields a value when the reports have changed
+
+	mu       sync.Mutex
+	own      []*receiver
+	borrowed map[loan]*receiver
+	asked    map[loan]time.Time // the latest Path.Asked
+}
+
+// connect starts a receiver for each target, which runs until ctx ends.
+func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) *dispatch {
+	d := &dispatch{Notifier: n, confirm: confirm, reported: make(chan struct{}, 1), borrowed: map[loan]*receiver{}, asked: map[loan]time.Time{}}
+	for _, target := range n.Targets {
+		d.own = append(d.own, d.start(ctx, n.direct(target)))
+	}
+	return d
+}
+
+func (d *dispatch) start(ctx context.Context, m manager) *receiver {
+	r := &receiver{manager: m, dispatch: d, wake: make(chan struct{}, 1), unnamed: rand.Text()}
+	ctx, r.stop = context.WithCancel(ctx)
+	d.running.Go(func() { r.serve(ctx) })
+	return r
+}
+
+func (d *dispatch) receivers() []*receiver {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.AppendSeq(slices.Clone(d.own), maps.Values(d.borrowed))
+}
+
+// offer replaces whatever the receivers have yet to be told. It never blocks.
+func (d *dispatch) offer(b *bulletin) {
+	d.latest.Store(b)
+	for _, r := range d.receivers() {
+		signal(r.wake)
+	}
+}
+
+// reports returns one for each path that reaches an Alertmanager.
+func (d *dispatch) reports() (reports []report) {
+	for _, r := range d.receivers() {
+		if latest := r.report.Load(); latest != nil {
+			reports = append(reports, *latest)
+		}
+	}
+	return reports
+}
+
+// borrow keeps choosing among the peers' paths, until ctx ends.
+func (d *dispatch) borrow(ctx context.Context) {
+	for {
+		paths := d.Peers.Paths(ctx)
+		d.mu.Lock()
+		needed := d.needed(paths)
+		for peer, own := range paths {
+			for _, path := range own {
+				d.asked[loan{peer, path.URL}] = path.Asked
+			}
+		}
+		maps.DeleteFunc(d.borrowed, func(l loan, r *receiver) bool {
+			if !slices.Contains(needed, l) {
+				r.stop()
+			}
+			return !slices.Contains(needed, l)
+		})
+		for _, l := range needed {
+			if d.borrowed[l] == nil && d.latest.Load() != nil {
+				d.Logger.Warn("sending alerts through another aggregator", "aggregator", l.peer-1, "url", l.url)
+				d.borrowed[l] = d.start(ctx, manager{url: l.url, cluster: d.Cluster, exchange: func(ctx context.Context, request Request) (Response, error) {
+					d.mu.Lock()
+					request.Asked = d.asked[l]
+					d.mu.Unlock()
+					return d.Peers.Relay(ctx, l.peer, request)
+				}})
+				signal(d.borrowed[l].wake)
+			}
+		}
+		d.mu.Unlock()
+		if clock.Sleep(ctx, look) != nil {
+			return
+		}
+	}
+}
+
+// needed chooses the paths that stand in for those of the leader's that fail, or that it was not given.
+// An Alertmanager can have another URL on another machine. So a peer's other URLs are used too, unless as many as it has work already.
+func (d *dispatch) needed(paths map[uint64][]Path) (loans []loan) {
+	served := map[string]bool{}
+	for _, r := range d.own {
+		if r.works() && d.probes.of(r.url) == "" {
+			served[r.url] = true
+		}
+	}
+	for _, peer := range slices.Sorted(maps.Keys(paths)) {
+		short := len(served) < max(len(paths[peer]), len(d.own))
+		for _, path := range paths[peer] {
+			if l := (loan{peer, path.URL}); short && !served[l.url] && path.Trouble == "" {
+				if loans = append(loans, l); d.borrowed[l] == nil || d.borrowed[l].works() {
+					served[l.url] = true
+				}
+			}
+		}
+	}
+	return loans
+}

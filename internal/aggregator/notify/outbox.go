@@ -1,0 +1,125 @@
+package notify
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// maxWitnesses bounds a notice's list of them. The oldest go first.
+const maxWitnesses = 16
+
+// standing is what decides an incident's notices.
+type standing struct {
+	incident.Incident
+	taken       bool // it is acknowledged, and has had no news since
+	unconfirmed bool // a restore has brought it back
+	held        bool // its first page waits for its reason
+}
+
+// wants reports whether the incident should have a notice of a severity firing. An outage has only a page.
+func (s *standing) wants(severity incident.Severity) bool {
+	switch {
+	case !s.State.Live() || s.Muted.By != 0:
+		return false
+	case severity == incident.Warning:
+		return s.Kind != incident.Outage
+	}
+	return s.Severity == incident.Critical && !s.taken
+}
+
+// planner brings notices up to date.
+type planner struct {
+	cluster string
+	now     time.Time
+	reports []report // of the Alertmanagers that can be reached
+}
+
+// plan returns what an incident's notices should be. It leaves those that it is given alone.
+func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Notice) {
+	for _, severity := range []incident.Severity{incident.Critical, incident.Warning} {
+		var own []state.Notice
+		for _, n := range before {
+			if n.Severity == severity {
+				own = append(own, p.advance(s, n))
+			}
+		}
+		// A notice begins only if it can be sent. Otherwise every incident that came and went in Alertmanager's absence would page at its return.
+		if s.wants(severity) && !s.unconfirmed && len(p.reports) > 0 && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
+			own = append(own, p.begin(s, severity, own))
+		}
+		for at, n := range own {
+			// The last is kept while the incident could come back, to number the next.
+			if n.State != state.NoticeEnded || at == len(own)-1 && (s.State.Live() || p.now.Sub(s.Ended) < lifetime) {
+				notices = append(notices, n)
+			}
+		}
+	}
+	return notices
+}
+
+func (p *planner) advance(s *standing, n state.Notice) state.Notice {
+	l := noticeLabels(p.cluster, s.ID, n)
+	for _, r := range p.reports {
+		switch witness := slices.Contains(n.Witnesses, r.run); {
+		case n.State == state.NoticeEnding && witness && r.outlived[l]:
+			n.State, n.Witnesses = state.NoticeEnded, nil
+		case n.State != state.NoticeEnded && !witness && r.notified[l]:
+			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
+		}
+	}
+	// An acknowledgement that came and went between two looks calls for a new page too.
+	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
+	switch {
+	case !n.Until.IsZero():
+	case over && n.State == state.NoticeUnconfirmed: // It must not fire again for a fault that was repaired since the backup.
+		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
+	case over:
+		n.State, n.Until = state.NoticeEnding, p.until(s, n)
+	case s.unconfirmed:
+		n.State = state.NoticeUnconfirmed
+	default:
+		n.State = state.NoticeFiring
+	}
+	return n
+}
+
+// until returns the time of a notice's end, which is never before its start.
+func (p *planner) until(s *standing, n state.Notice) time.Time {
+	end := p.now
+	if !s.State.Live() && !s.Ended.IsZero() {
+		end = s.Ended
+	}
+	return slices.MaxFunc([]time.Time{end, n.From}, time.Time.Compare).UTC()
+}
+
+// refused reports whether an Alertmanager has no room for a page among the alerts of its name.
+func (p *planner) refused(s *standing, n state.Notice) bool {
+	l := noticeLabels(p.cluster, s.ID, n)
+	return n.Severity == incident.Critical && n.Name == names[s.Kind] && slices.ContainsFunc(p.reports, func(r report) bool { return r.dropped[l] })
+}
+
+func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {
+	n := state.Notice{
+		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Number: 1,
+		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages,
+	}
+	if s.Kind == incident.Outage {
+		n.Number = s.Window // as a watchdog numbers it
+	}
+	if len(earlier) > 0 {
+		last := earlier[len(earlier)-1]
+		if n.Number = max(n.Number, last.Number+1); last.Name != n.Name || p.refused(s, last) {
+			n.Name += fmt.Sprint("_", s.ID) // Alertmanager's limit is for each name.
+		}
+	}
+	for _, r := range p.reports { // Nobody has been told of it, so these have no page to make up for.
+		n.Witnesses = append(n.Witnesses, r.run)
+	}
+	slices.Sort(n.Witnesses)
+	n.Witnesses = slices.Compact(n.Witnesses)
+	return n
+}

@@ -1,0 +1,55 @@
+package notify
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// Releases up to 0.4.0 had no outbox, and kept each acknowledgement as a silence in Alertmanager. This file migrates both.
+
+// lastPage is the longest that those releases went on firing an acknowledged alert after its incident's end, with Alertmanager's defaults.
+const lastPage = 6 * time.Minute
+
+// formerNotices returns the alerts that such a release had sent for an incident, by the time that it stopped.
+// They have no witness, so one that is over fires before it ends.
+func formerNotices(i *standing, stopped time.Time) []state.Notice {
+	n := state.Notice{
+		Name: names[i.Kind], Severity: i.Severity, Region: i.Origin.Region, Number: int64(i.Repages) + 1,
+		State: state.NoticeFiring, From: i.Opened, Repages: i.Repages,
+	}
+	switch {
+	case i.held: // It has only just opened.
+		return nil
+	case i.Muted.By != 0:
+		n.State, n.Until = state.NoticeEnded, slices.MaxFunc([]time.Time{i.Muted.Since, i.Opened}, time.Time.Compare)
+	case i.State.Live():
+	case i.Acknowledged != nil && stopped.Sub(i.Ended) < lastPage:
+		n.State, n.Until = state.NoticeEnding, i.Ended
+	default:
+		n.State, n.Until = state.NoticeEnded, i.Ended
+	}
+	return []state.Notice{n}
+}
+
+// liftFormerSilences lifts the silences of such a release, under which no end would reach a pager. People's own are never touched.
+func (m *manager) liftFormerSilences(ctx context.Context) (lifted bool, err error) {
+	type matcher struct{ Name, Value string }
+	var silences []struct {
+		ID, CreatedBy string
+		Matchers      []matcher
+		Status        struct{ State string }
+	}
+	err = m.list(ctx, "silences", &silences)
+	for _, s := range silences {
+		if s.CreatedBy == "quorvet" && s.Status.State != "expired" && slices.Contains(s.Matchers, matcher{"cluster", m.cluster}) {
+			failed := m.call(ctx, Request{Method: http.MethodDelete, Path: "silence/" + s.ID}, nil)
+			lifted, err = lifted || failed == nil, errors.Join(err, failed)
+		}
+	}
+	return lifted, err
+}

@@ -1,0 +1,56 @@
+package notify_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+)
+
+// Release 0.4.0 has paged for an incident, and the cluster is upgraded.
+func TestAnUpgradeMissesNoPageAndLeavesNoneOpen(t *testing.T) {
+	t.Parallel()
+	for _, acknowledged := range []bool{false, true} {
+		for name, meanwhile := range map[string]func(*manager){"runs on": func(*manager) {}, "restarts": (*manager).restart, "crashes": (*manager).crash} {
+			t.Run(name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := incidentstest.New(t)
+					n, managers := newNotifier(t, c, "a")
+					m := managers["a"]
+					c.Lead()
+					c.Play(3, port...)
+					sent := alert{
+						Labels:   map[string]string{"alertname": "QuorvetFault", "cluster": "test", "severity": "critical", "incident": "1", "region": "region-0"},
+						StartsAt: time.Now(), UpdatedAt: time.Now(), EndsAt: time.Now().Add(4 * time.Hour),
+					}
+					m.with(func() { m.alerts[sent.key()] = sent })
+					theirs := []managerSilence{
+						{"a person's", "ada", []matcher{{"cluster", "test"}, {"incident", "9"}}},
+						{"another cluster's", "quorvet", []matcher{{"cluster", "other"}}},
+					}
+					m.with(func() { m.silences = slices.Clone(theirs) })
+					open := []string{critical, warning}
+					if acknowledged {
+						c.Must(t, acknowledgement(1))
+						m.with(func() {
+							m.silences = append(m.silences, managerSilence{"ours", "quorvet", []matcher{{"cluster", "test"}, {"incident", "1"}, {"severity", "critical"}, {"page", ""}}})
+						})
+						open = open[1:]
+					}
+					meanwhile(m)
+					c.Go(n.Lead)
+					c.Play(3, port...)
+					if m.expectOpen(t, open...); name != "crashes" && len(of("critical", m.pages)) != 1 {
+						t.Errorf("the pages are %q", m.pages)
+					}
+					c.Play(20)
+					if m.expectOpen(t); len(m.silences) != len(theirs) {
+						t.Errorf("the silences are %v", m.silences)
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package notify_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+)
+
+func TestSomeoneIsToldWhenIncidentsAreNotTracked(t *testing.T) {
+	const stuck = "QuorvetNotTracking critical"
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
+		c.Go(n.Lead)
+		stop := c.Lead()
+		c.Play(100)
+		managers["a"].expect(t, nil)
+		stop()
+		c.Play(40)
+		managers["a"].expect(t, []string{stuck}, stuck)
+		c.Lead()
+		c.Play(7)
+		managers["a"].expect(t, nil, stuck)
+	})
+}
+
+func TestANewClusterWithALagRaisesNoOutageBeforeItsFirstWindowIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		n.Schedule.Lag = 5 * time.Minute
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) })
+		time.Sleep(n.Schedule.Lag + 25*time.Second)
+		managers["a"].expect(t, nil)
+		time.Sleep(time.Minute)
+		managers["a"].expect(t, []string{outage}, outage)
+	})
+}
+
+func TestALongAcknowledgedOutageOfTheClusterEndsWithNoFurtherPage(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		for window := range 4 * 360 {
+			time.Sleep(time.Until(incidentstest.Schedule.Close(c.Head().Last + 3)))
+			if c.Play(1); window == 0 {
+				c.Must(t, acknowledgement(1))
+			}
+		}
+		c.Play(21)
+		m.expect(t, nil, outage)
+	})
+}
+
+func TestALongOutageIsNotRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		stop := c.Go(n.Lead)
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return c.Head().Latest }) })
+		c.Play(1, port...)
+		stop()
+		time.Sleep(9 * time.Hour)
+		managers["a"].expect(t, []string{outage, critical}, critical, outage)
+		managers["a"].expectTickets(t, []string{warning}, warning)
+	})
+}
+
+func TestALeaderLeavesAWatchdogsAlertAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) }) // It is cut off.
+		c.Play(30)
+		managers["a"].expect(t, []string{outage}, outage)
+	})
+}
+
+func TestTheEndOfOneOutageDoesNotEndAWatchdogsNextAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		time.Sleep(time.Minute)
+		c.Play(30)
+		managers["a"].expect(t, nil, outage)
+		c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) }) // It is cut off.
+		c.Play(30)
+		managers["a"].expect(t, []string{outage}, outage, outage)
+	})
+}
+
+func TestAStallAfterAnAcknowledgedOutagePagesAgain(t *testing.T) {
+	for _, calm := range []int{10, 21} { // The outage is recovering, or has just ended.
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			time.Sleep(time.Minute)
+			c.Play(1)
+			c.Must(t, acknowledgement(1))
+			m.expect(t, nil, outage)
+			c.watch()
+			c.watch()
+			c.Play(calm + 5)
+			c.stop()
+			time.Sleep(30 * time.Minute)
+			m.expect(t, []string{outage}, outage, outage)
+		})
+	}
+}
+
+func TestAWatchdogsPageEndsThoughAlertmanagerCrashes(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Hour} {
+		for _, after := range []time.Duration{0, 40 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				c := incidentstest.New(t)
+				n, managers := newNotifier(t, c, "a")
+				m, rejoins := managers["a"], time.Now().Add(3*time.Minute)
+				c.Go(func(ctx context.Context) {
+					n.Watch(ctx, func(context.Context) int64 {
+						if time.Now().Before(rejoins) {
+							return 0
+						}
+						return incidentstest.Schedule.LastClosed(time.Now())
+					})
+				})
+				time.Sleep(time.Until(rejoins) + after)
+				m.expectOpen(t, outage)
+				m.crash()
+				m.answer(http.StatusBadGateway)
+				time.Sleep(away)
+				m.answer(0)
+				time.Sleep(2 * time.Minute)
+				m.expectOpen(t)
+			})
+		}
+	}
+}
