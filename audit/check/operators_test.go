@@ -48,13 +48,19 @@ func TestAChangeMustFinishWhileThereIsAMajority(t *testing.T) {
 }
 
 func TestAlertmanagerMustShowTheIncidents(t *testing.T) {
-	page, quiet := []record.Page{{Incident: 1}}, []record.Page{{Incident: 1, Acknowledged: true}}
+	page, quiet := []record.Page{{Incident: 1, Severity: "warning"}}, []record.Page{{Incident: 1, Severity: "warning", Acknowledged: true}}
+	critical, taken := []record.Page{{Incident: 1, Severity: "critical"}}, []record.Page{{Incident: 1, Severity: "critical", Acknowledged: true}}
+	both := []record.Page{page[0], critical[0]}
 	for name, c := range map[string]struct {
 		pager  record.Pager
 		faults []string
 		want   []Rule
 	}{
 		"alike":            {pager: record.Pager{Live: page, Firing: page}},
+		"critical":         {pager: record.Pager{Live: critical, Firing: both}},
+		"only a ticket":    {pager: record.Pager{Live: critical, Firing: page}, want: []Rule{Paged}},
+		"acknowledged":     {pager: record.Pager{Live: taken, Firing: page}},
+		"still paging":     {pager: record.Pager{Live: taken, Firing: both}, want: []Rule{Paged}},
 		"not firing":       {pager: record.Pager{Live: page}, want: []Rule{Paged}},
 		"wrongly silenced": {pager: record.Pager{Live: page, Firing: quiet}, want: []Rule{Paged}},
 		"never ended":      {pager: record.Pager{Firing: page}, want: []Rule{Paged}},

@@ -46,15 +46,27 @@ func (c *checker) discrepancies(pager record.Pager) (amiss []string) {
 	for _, line := range pager.Unattended {
 		amiss = append(amiss, line+" was a clear fault in no live incident")
 	}
+	var due []record.Page
 	for _, live := range pager.Live {
-		if !live.Excused && !slices.Contains(pager.Firing, live) && !c.unconfirmed(live.Incident, pager) {
-			amiss = append(amiss, fmt.Sprintf("Alertmanager lacked %+v", live))
+		for _, alert := range alertsOf(live) {
+			if due = append(due, alert); !live.Excused && !slices.Contains(pager.Firing, alert) && !c.unconfirmed(live.Incident, pager) {
+				amiss = append(amiss, fmt.Sprintf("Alertmanager lacked %+v", alert))
+			}
 		}
 	}
 	for _, firing := range pager.Firing {
-		if !slices.ContainsFunc(pager.Live, func(live record.Page) bool { return live.Incident == firing.Incident }) {
-			amiss = append(amiss, fmt.Sprintf("Alertmanager had %+v, which was not live", firing))
+		if !slices.Contains(due, firing) {
+			amiss = append(amiss, fmt.Sprintf("Alertmanager had %+v, which no live incident called for", firing))
 		}
 	}
 	return amiss
+}
+
+// alertsOf returns a live incident's ticket, and its page if it is critical and not acknowledged.
+func alertsOf(live record.Page) []record.Page {
+	alerts := []record.Page{{Incident: live.Incident, Severity: "warning"}}
+	if live.Severity == "critical" && !live.Acknowledged {
+		alerts = append(alerts, record.Page{Incident: live.Incident, Severity: "critical"})
+	}
+	return alerts
 }

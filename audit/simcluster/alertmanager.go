@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -24,59 +23,22 @@ type Alert struct {
 	StartsAt    time.Time         `json:"startsAt"`
 	EndsAt      time.Time         `json:"endsAt"`
 	UpdatedAt   time.Time         `json:"updatedAt"`
-	// Silenced says that a silence in force matches it.
-	Silenced bool   `json:"-"`
-	Status   status `json:"status"`
 }
 
-type silence struct {
-	ID        string    `json:"id"`
-	CreatedBy string    `json:"createdBy"`
-	Comment   string    `json:"comment"`
-	StartsAt  time.Time `json:"startsAt"`
-	EndsAt    time.Time `json:"endsAt"`
-	Matchers  []struct {
-		Name  string `json:"name"`
-		Value string `json:"value"`
-	} `json:"matchers"`
-	Status status `json:"status"`
-}
-
-type status struct {
-	State string `json:"state"`
-}
-
-func (s silence) mutes(a Alert) bool {
-	for _, m := range s.Matchers {
-		if a.Labels[m.Name] != m.Value {
-			return false
-		}
-	}
-	return s.EndsAt.After(time.Now())
-}
-
-// Alertmanager stands in for one, as far as its API shows alerts and silences. It is safe for concurrent use.
+// Alertmanager stands in for one, as far as its API shows alerts. It is safe for concurrent use.
 type Alertmanager struct {
-	mu       sync.Mutex
-	alerts   map[string]Alert // by labels
-	silences map[string]silence
-	serial   int
+	mu      sync.Mutex
+	alerts  map[string]Alert // by labels
+	started time.Time
 }
 
 func (c *Cluster) startAlertmanager() *Alertmanager {
-	m := &Alertmanager{alerts: map[string]Alert{}, silences: map[string]silence{}}
+	m := &Alertmanager{alerts: map[string]Alert{}, started: time.Now()}
 	mux := http.NewServeMux()
 	handle(m, mux, "GET /api/v2/alerts", func(*http.Request, struct{}) any { return m.firing() })
-	handle(m, mux, "GET /api/v2/silences", func(*http.Request, struct{}) any { return slices.AppendSeq([]silence{}, maps.Values(m.inForce())) })
-	handle(m, mux, "GET /api/v2/status", func(*http.Request, struct{}) any {
-		return map[string]any{"config": map[string]string{"original": "route: {receiver: pager}"}}
-	})
+	handle(m, mux, "GET /api/v2/silences", func(*http.Request, struct{}) any { return []struct{}{} })
+	handle(m, mux, "GET /api/v2/status", func(*http.Request, struct{}) any { return map[string]time.Time{"uptime": m.started} })
 	handle(m, mux, "POST /api/v2/alerts", m.takeAlerts)
-	handle(m, mux, "POST /api/v2/silences", m.takeSilence)
-	handle(m, mux, "DELETE /api/v2/silence/{id}", func(r *http.Request, _ struct{}) any {
-		delete(m.silences, r.PathValue("id"))
-		return nil
-	})
 	listener, server := c.Network.Start(AlertmanagerHost).Listen(AlertmanagerAddress), &http.Server{Handler: mux}
 	c.running.Go(func() { _ = server.Serve(listener) }) // It ends with the network.
 	return m
@@ -108,26 +70,12 @@ func (m *Alertmanager) takeAlerts(_ *http.Request, alerts []Alert) any {
 	return nil
 }
 
-func (m *Alertmanager) takeSilence(_ *http.Request, s silence) any {
-	if s.ID == "" {
-		m.serial++
-		s.ID = strconv.Itoa(m.serial)
-	}
-	s.StartsAt, s.Status.State = time.Now(), "active"
-	m.silences[s.ID] = s
-	return map[string]string{"silenceID": s.ID}
-}
-
-func (m *Alertmanager) inForce() map[string]silence {
-	maps.DeleteFunc(m.silences, func(_ string, s silence) bool { return !s.EndsAt.After(time.Now()) })
-	return m.silences
-}
-
 // Restart makes it forget its alerts, as a real one does.
 func (m *Alertmanager) Restart() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	clear(m.alerts)
+	m.started = time.Now()
 }
 
 // Firing returns the alerts that have not ended, in the order of their labels.
@@ -141,14 +89,7 @@ func (m *Alertmanager) firing() []Alert {
 	maps.DeleteFunc(m.alerts, func(_ string, a Alert) bool { return !a.EndsAt.After(time.Now()) })
 	alerts := []Alert{}
 	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
-		a := m.alerts[key]
-		for _, s := range m.silences {
-			a.Silenced = a.Silenced || s.mutes(a)
-		}
-		if a.Status.State = "active"; a.Silenced {
-			a.Status.State = "suppressed"
-		}
-		alerts = append(alerts, a)
+		alerts = append(alerts, m.alerts[key])
 	}
 	return alerts
 }
