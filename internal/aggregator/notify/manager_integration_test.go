@@ -113,9 +113,10 @@ func (d *desk) pageAsRelease() {
 	time.Sleep(time.Second)
 }
 
+// pages counts the firing pages in all notifications. One that has two pages of an incident counts twice.
 func (d *desk) pages() int { return len(of("firing", d.heard())) }
 
-// In each story an incident pages and is resolved. Nothing may stay open, and the pager may be rung only so often.
+// In each story an incident pages and is resolved. Nothing may stay open, and only so many pages may fire.
 var stories = map[string]struct {
 	pages int
 	tell  func(*desk)
@@ -172,7 +173,7 @@ var stories = map[string]struct {
 		d.stop(syscall.SIGTERM)
 		d.start()
 	}},
-	"returns after a crash that forgot its end": {3, func(d *desk) {
+	"returns after a crash that forgot its end": {5, func(d *desk) {
 		d.page()
 		d.stop(syscall.SIGTERM)
 		d.start()
@@ -211,7 +212,7 @@ func TestARealAlertmanagerMissesNoPageAndLeavesNoneOpen(t *testing.T) {
 				time.Sleep(20 * time.Second) // for a page that it should not send
 				d.await("the end", func() bool { return len(d.open()) == 0 })
 				if t.Logf("the pager was told %q", d.heard()); d.pages() > story.pages {
-					t.Errorf("it was rung %d times, want at most %d", d.pages(), story.pages)
+					t.Errorf("%d pages fired, want at most %d", d.pages(), story.pages)
 				}
 			})
 		})

@@ -67,7 +67,7 @@ const keeping = "keeping alerts"
 func (r *receiver) noteDropped(ctx context.Context, alerts int) {
 	var err error
 	if alerts > 0 {
-		err = fmt.Errorf("it has dropped %d alerts, as it does at its --alerts.per-alertname-limit", alerts)
+		err = fmt.Errorf("it has dropped %d of them, as it does at its --alerts.per-alertname-limit", alerts)
 	}
 	r.note(ctx, keeping, err)
 }
