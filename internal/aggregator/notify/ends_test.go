@@ -272,3 +272,15 @@ func TestAPageGetsPastALimitThatTicketsHaveFilled(t *testing.T) {
 		}
 	})
 }
+
+func TestLimitARestartJustAfterAnEndPagesOnceMore(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, port...)
+		m.restart()
+		c.Play(6, port...)
+		m.expect(t, nil, critical, critical)
+		m.expectOpen(t, warning)
+	})
+}
