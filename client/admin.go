@@ -148,7 +148,7 @@ type Member struct {
 	State string `json:"state"`
 }
 
-// Revocation ends, for good, the credentials of one collector, reader or operator.
+// Revocation ends, for good, the credentials of one collector, reader, responder or operator.
 type Revocation struct {
 	Role   string `json:"role"`
 	Name   string `json:"name"`

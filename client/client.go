@@ -29,7 +29,7 @@ type Config struct {
 	Addresses []string
 	// CA is the cluster's ca.pem. An aggregator that it lists as removed is refused.
 	CA []byte
-	// Token is a reader's or an operator's bearer token.
+	// Token is a reader's, a responder's or an operator's bearer token.
 	Token string
 	// Timeout is how long one replica may stay silent, beyond any wait that
 	// was asked for, before it is given up. The default is 10 s.

@@ -5,15 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/url"
 	"time"
 )
 
-// Event is one entry of the history of incidents and silences, which all replicas share.
+// Event is one entry of the history of incidents, silences and operators' acts, which all replicas share.
 type Event struct {
 	// Seq counts from 1. It skips numbers only at a restore.
 	Seq uint64 `json:"seq"`
 	// Type is "opened", "grew", "escalated", "recovering", "relapsed", "flapping",
 	// "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced", "prolonged" or "unsilenced".
+	// An operator's act is "changed", or "downloaded" for a backup.
 	Type string    `json:"type"`
 	At   time.Time `json:"at"`
 	// Window caused it, unless a person, By, did.
@@ -23,7 +25,7 @@ type Event struct {
 	Silence  uint64 `json:"silence,omitempty"`
 	Severity string `json:"severity,omitempty"`
 	Lines    int    `json:"lines,omitempty"`
-	// Text is the incident's title, the note, or the silence's reason.
+	// Text is the incident's title, the note, the silence's reason, or what an operator did. Only operators are shown all of the last.
 	Text string `json:"text"`
 }
 
@@ -45,6 +47,11 @@ func (c *Client) EventsAfter(ctx context.Context, after uint64, wait time.Durati
 // Events yields the events after a Seq, up to the newest.
 func (c *Client) Events(ctx context.Context, after uint64) iter.Seq2[Event, error] {
 	return c.events(ctx, after, 0)
+}
+
+// Activity yields the events that people caused, newest first.
+func (c *Client) Activity(ctx context.Context) iter.Seq2[Event, error] {
+	return list[Event](ctx, c, "/v1/activity", url.Values{})
 }
 
 // FollowEvents yields each event after a Seq once, in order, as it happens. It

@@ -41,12 +41,12 @@ func (c *Client) Silences(ctx context.Context, all bool) iter.Seq2[Silence, erro
 	return list[Silence](ctx, c, "/v1/silences", url.Values{"all": {strconv.FormatBool(all)}})
 }
 
-// AddSilence starts or schedules a silence. It needs an operator.
+// AddSilence starts or schedules a silence. It needs a responder or an operator.
 func (c *Client) AddSilence(ctx context.Context, request SilenceRequest) (Silence, error) {
 	return post[Silence](ctx, c, "/v1/silences", request)
 }
 
-// LiftSilence ends a silence early. It needs an operator.
+// LiftSilence ends a silence early. It needs a responder or an operator.
 func (c *Client) LiftSilence(ctx context.Context, id uint64) (Silence, error) {
 	return post[Silence](ctx, c, fmt.Sprintf("/v1/silences/%d/lift", id), struct{}{})
 }

@@ -135,8 +135,10 @@ func (c *Client) Vouch(ctx context.Context, address string) error {
 // Identity is whose token the client holds.
 type Identity struct {
 	Name string `json:"name"`
-	// Role is "reader" or "operator".
+	// Role is "reader", "responder" or "operator".
 	Role string `json:"role"`
+	// Expires is when the token ends. It is zero if it never does.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Me returns the name and role of the client's token.

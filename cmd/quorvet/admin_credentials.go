@@ -137,15 +137,16 @@ func (c renewCommand) checkCollector(ctx context.Context, name string, logger *s
 }
 
 type tokenCommand struct {
-	Name string `arg:"" help:"Who it is for. The log records this name, and it is never used twice."`
-	Dir  string `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
-	Role string `enum:"reader,operator" default:"reader" help:"reader or operator."`
+	Name     string         `arg:"" help:"Who it is for. Events record this name. It is never used twice, unless to renew a token that expires."`
+	Dir      string         `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
+	Role     string         `enum:"reader,responder,operator" default:"reader" help:"reader, responder or operator. A responder also acknowledges, notes and silences. An operator may do anything."`
+	ValidFor *time.Duration `placeholder:"DURATION" help:"How long it lasts, such as 90d. By default, until it is revoked."`
 }
 
 func (tokenCommand) Help() string {
 	return `Example:
 
-	quorvet admin token ana fleet --role operator > ana.token`
+	quorvet admin token ana fleet --role responder --valid-for 90d > ana.token`
 }
 
 func (c tokenCommand) Run() error {
@@ -153,7 +154,13 @@ func (c tokenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	token, err := home.IssueToken(identity.Identity{Role: identity.Role(c.Role), Name: c.Name})
+	var expires time.Time
+	if c.ValidFor != nil {
+		if expires = time.Now().Add(*c.ValidFor); *c.ValidFor < time.Second {
+			return errors.New("--valid-for must be at least 1s")
+		}
+	}
+	token, err := home.IssueTokenUntil(identity.Identity{Role: identity.Role(c.Role), Name: c.Name}, expires)
 	if err == nil {
 		fmt.Println(token)
 	}
@@ -191,7 +198,7 @@ func (c revokeTokenCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	return nil
 }
 
-// roles returns the token's role. If the folder's record is lost, or the name mistyped, it asks before it returns both.
+// roles returns the token's role. If the folder's record is lost, or the name mistyped, it asks before it returns all.
 func (c revokeTokenCommand) roles(ctx context.Context) ([]identity.Role, error) {
 	var holder identity.Identity
 	home, err := c.Cluster.home()
@@ -206,7 +213,7 @@ func (c revokeTokenCommand) roles(ctx context.Context) ([]identity.Role, error) 
 			return nil, fmt.Errorf("%w: %w", err, refusal)
 		}
 	}
-	return []identity.Role{identity.Operator, identity.Reader}, nil
+	return []identity.Role{identity.Operator, identity.Responder, identity.Reader}, nil
 }
 
 type rekeyCommand struct {

@@ -67,8 +67,15 @@ func (f clusterFlags) token(role identity.Role) (string, error) {
 	return token, err
 }
 
-func (f clusterFlags) tokenPath(role identity.Role) string {
-	return filepath.Join(f.Dir, folder.TokenFile(role))
+// tokenPath returns the least of DIR's tokens that will do for a role.
+func (f clusterFlags) tokenPath(role identity.Role) (path string) {
+	for _, held := range identity.TokenRoles {
+		path = filepath.Join(f.Dir, folder.TokenFile(held))
+		if _, err := os.Stat(path); held.Includes(role) && !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return path
 }
 
 // highestRole is for commands that show more to an operator, if DIR has such a token.

@@ -98,7 +98,7 @@ func (acknowledgeCommand) Help() string {
 }
 
 func (c acknowledgeCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(identity.Responder, logger)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (noteCommand) Help() string {
 }
 
 func (c noteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(identity.Responder, logger)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (eventsCommand) Help() string {
 }
 
 func (c eventsCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	cluster, err := c.Cluster.connect(c.Cluster.highestRole(), logger)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,9 @@
 package main
 
 type readCommands struct {
-	Reading readerCommands `embed:"" group:"Read a running cluster"`
-	OnCall  onCallCommands `embed:"" group:"On call, with an operator's token"`
+	Reading   readerCommands   `embed:"" group:"Read a running cluster"`
+	OnCall    onCallCommands   `embed:"" group:"On call, with a responder's or an operator's token"`
+	Operating operatorCommands `embed:"" group:"Put things right, with an operator's token"`
 }
 
 type readerCommands struct {
@@ -10,7 +11,8 @@ type readerCommands struct {
 	Windows   windowsCommand   `cmd:"" help:"List windows with their counts and latency; by default, five minutes of them."`
 	Incidents incidentsCommand `cmd:"" help:"List incidents; by default, the live ones."`
 	Incident  incidentCommand  `cmd:"" help:"Show one incident, or its lines, history or evidence."`
-	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents and silences, or follow it."`
+	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents, silences and the cluster, or follow it."`
+	Activity  activityCommand  `cmd:"" help:"List what people have done, newest first."`
 	Silences  silencesCommand  `cmd:"" help:"List silences."`
 	History   historyCommand   `cmd:"" help:"Show when a line was alerting or blind; by default, over a day."`
 	Evidence  evidenceCommand  `cmd:"" help:"Show what each of a line's collectors said."`
@@ -23,9 +25,12 @@ type onCallCommands struct {
 	Note        noteCommand        `cmd:"" help:"Add a note to an incident."`
 	Silence     silenceCommand     `cmd:"" help:"Keep a place from paging during maintenance."`
 	Unsilence   unsilenceCommand   `cmd:"" help:"End a silence early."`
-	Accept      acceptCommand      `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
-	Suspects    suspectsCommand    `cmd:"" help:"Rank the collectors that depart from their committees."`
-	Quarantine  quarantineCommand  `cmd:"" help:"Make collectors' reports count as missing."`
-	Release     releaseCommand     `cmd:"" help:"End the quarantine of collectors."`
-	Vouch       vouchCommand       `cmd:"" help:"Let the surviving aggregators recover without a voter that will never return."`
+}
+
+type operatorCommands struct {
+	Accept     acceptCommand     `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
+	Suspects   suspectsCommand   `cmd:"" help:"Rank the collectors that depart from their committees."`
+	Quarantine quarantineCommand `cmd:"" help:"Make collectors' reports count as missing."`
+	Release    releaseCommand    `cmd:"" help:"End the quarantine of collectors."`
+	Vouch      vouchCommand      `cmd:"" help:"Let the surviving aggregators recover without a voter that will never return."`
 }

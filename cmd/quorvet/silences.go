@@ -65,7 +65,7 @@ func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Everything == (place != client.Place{}) {
 		return errors.New("give --region, --node, --port or --line, or else --everything")
 	}
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(identity.Responder, logger)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (unsilenceCommand) Help() string {
 }
 
 func (c unsilenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Operator, logger)
+	cluster, err := c.Cluster.connect(identity.Responder, logger)
 	if err != nil {
 		return err
 	}

@@ -77,8 +77,9 @@ func (s *Server) publicHandler() http.Handler {
 
 func (s *Server) hasToken(r *http.Request) bool {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	_, err := s.Verify(strings.TrimSpace(token))
-	return err == nil
+	token = strings.TrimSpace(token)
+	_, err := s.Verify(token)
+	return err == nil && identity.CheckExpiry(token, s.Now()) == nil
 }
 
 func (s *Server) readersHandler() http.Handler {

@@ -70,6 +70,8 @@ type Server struct {
 	reasons   *reason.Asker
 	// readerWhys paces the questions to collectors that readers cause.
 	readerWhys *rate.Limiter
+	// unrecorded has the operators' acts that wait for a majority.
+	unrecorded chan state.Act
 	// outdated paces the complaints about peers' certificates.
 	outdated rate.Sometimes
 
@@ -110,6 +112,7 @@ func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	s.outdated.Interval = complainEvery
+	s.unrecorded, s.chores = make(chan state.Act, maxUnrecorded), append(s.chores, s.recordLater)
 	var err error
 	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return nil, err

@@ -21,9 +21,9 @@ func (s *server) accept(c *call) (any, error) {
 		}
 		command.Lines = append(command.Lines, id)
 	}
+	c.describe("accepted a change in lines", change.Lines, change.Reason)
 	if _, err := s.submit(c, command); err != nil {
 		return nil, err
 	}
-	s.Logger.Info("an operator accepted a change", "operator", c.who.Name, "lines", len(change.Lines), "reason", change.Reason)
 	return struct{}{}, nil
 }

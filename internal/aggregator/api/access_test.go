@@ -48,7 +48,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		for _, stranger := range strangers {
 			stranger.expect(401, method, path, "{}")
 		}
-		if code, _ := reader.do(method, path, "{}"); code == http.StatusUnauthorized || (code == http.StatusForbidden) != (tag == "operator") {
+		if code, _ := reader.do(method, path, "{}"); code == http.StatusUnauthorized || (code == http.StatusForbidden) != (tag != "reader") {
 			t.Errorf("%s is for %ss, and a reader got %d", route, tag, code)
 		}
 	}

@@ -3,12 +3,15 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -123,7 +126,7 @@ func seated(head *state.Head, id uint32) client.Member {
 func (s *server) revoke(c *call) (any, error) {
 	var request client.Revocation
 	c.decode(&request, "role", "name")
-	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Operator)
+	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Responder, identity.Operator)
 	switch {
 	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
 		c.reject("give a role and a name; the name and the reason must each fit in 255 bytes")
@@ -138,6 +141,7 @@ func (s *server) revoke(c *call) (any, error) {
 			return nil, err
 		}
 	}
+	c.describe(fmt.Sprintf("revoked %s credentials", role), []string{request.Name}, request.Reason)
 	if _, err := s.submit(c, &state.Revoke{Role: role, Name: request.Name, Mark: s.mark(c, request.Reason)}); err != nil {
 		return nil, err
 	}
@@ -177,6 +181,7 @@ func (s *server) changeMembers(c *call) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
 	defer cancel()
+	c.describe(strings.TrimSpace(fmt.Sprintf("began to %s aggregator %d %.255s", step.Action, step.Index, step.Address)), nil, "")
 	return struct{}{}, outcome(s.Admin.ChangeMembers(ctx, step, s.mark(c, "")))
 }
 
@@ -189,11 +194,18 @@ func (s *server) retain(c *call) (any, error) {
 	if c.decode(&request, "windows"); c.invalid != nil {
 		return nil, c.invalid
 	}
+	if c.describe(fmt.Sprintf("set the retention to %d windows", request.Windows), nil, ""); request.Windows == 0 {
+		c.describe("lifted the retention", nil, "")
+	}
 	_, err := s.submit(c, &state.Retain{Windows: request.Windows, Mark: s.mark(c, "")})
 	return request, err
 }
 
-func (s *server) backup(c *call) (any, error) { return backupStream{s, c}, nil }
+// backup is recorded first, since a download that is cut short has still shown a part.
+func (s *server) backup(c *call) (any, error) {
+	s.Cluster.Record(c.Context(), s.act(c, incident.EventDownloaded, "downloaded a backup"))
+	return backupStream{s, c}, nil
+}
 
 type backupStream struct {
 	*server

@@ -31,6 +31,8 @@ type Cluster interface {
 	// makes of its result. After any error but a state.Refusal it may yet commit.
 	// It passes the command through state.Guard.
 	Submit(ctx context.Context, command state.Command) ([]byte, error)
+	// Record makes an event of an act that needs no command. If no majority answers, it does so once one does.
+	Record(ctx context.Context, act state.Act)
 	// Keep waits, for a short while at most, until every voter that answers could alone give a backup of all that is committed.
 	Keep(ctx context.Context)
 	// Now is the cluster's time.

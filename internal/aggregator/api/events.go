@@ -54,7 +54,7 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 	if len(events) > 0 {
 		found.Last = max(found.Last, events[len(events)-1].Seq)
 	}
-	found.Items = convert(events, publicEvent)
+	found.Items = s.eventsFor(c, events)
 	return found, s.unexpired(after, found.Last)
 }
 

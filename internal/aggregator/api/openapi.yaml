@@ -9,7 +9,8 @@ info:
   license: {name: Apache-2.0}
 security: [{token: []}]
 tags:
-  - {name: reader, description: Needs a reader's or an operator's token.}
+  - {name: reader, description: Needs any token.}
+  - {name: responder, description: Needs a responder's or an operator's token.}
   - {name: operator, description: Needs an operator's token.}
   - {name: collector, description: "Needs a collector's TLS certificate, and no token."}
   - {name: public, description: Needs nothing.}
@@ -295,7 +296,7 @@ paths:
   /v1/incidents/{id}/acknowledge:
     post:
       operationId: acknowledge
-      tags: [operator]
+      tags: [responder]
       summary: Take an incident. The first acknowledgement stands, until the incident escalates, widens, reopens or outlasts a silence.
       parameters:
         - {$ref: '#/components/parameters/id'}
@@ -307,7 +308,7 @@ paths:
   /v1/incidents/{id}/notes:
     post:
       operationId: addNote
-      tags: [operator]
+      tags: [responder]
       summary: Add a note.
       parameters:
         - {$ref: '#/components/parameters/key'}
@@ -337,6 +338,20 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/EventRun'}}, text/event-stream: {schema: {type: string}}}
         '410': {description: "Events after that one have expired.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/activity:
+    get:
+      operationId: activity
+      tags: [reader]
+      summary: The events that people caused, newest first.
+      parameters:
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/EventPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/silences:
     get:
       operationId: silences
@@ -355,7 +370,7 @@ paths:
         default: {$ref: '#/components/responses/Refusal'}
     post:
       operationId: addSilence
-      tags: [operator]
+      tags: [responder]
       summary: Start or schedule a silence. Without a key, the same request gets the same silence until that is over, and may prolong it.
       parameters:
         - {$ref: '#/components/parameters/key'}
@@ -370,7 +385,7 @@ paths:
   /v1/silences/{id}/lift:
     post:
       operationId: liftSilence
-      tags: [operator]
+      tags: [responder]
       summary: End a silence early.
       parameters:
         - {$ref: '#/components/parameters/id'}
@@ -538,7 +553,7 @@ paths:
   /v1/position:
     get:
       operationId: position
-      tags: [operator]
+      tags: [responder]
       summary: The present position in the log. Send it with a change as the header Quorvet-Position, and the change gets 412 if a newer one has overtaken it.
       responses:
         '200':
@@ -864,7 +879,7 @@ components:
       required: [seq, type, at, text]
       properties:
         seq: {type: integer, format: int64, description: "From 1, the same on every replica. Only a restore skips numbers."}
-        type: {type: string, enum: [opened, grew, escalated, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced]}
+        type: {type: string, enum: [opened, grew, escalated, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
         at: {type: string, format: date-time}
         window: {type: integer, format: int64}
         incident: {type: integer, format: int64}
@@ -1074,7 +1089,8 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string, enum: [reader, operator]}
+        role: {type: string, enum: [reader, responder, operator]}
+        expires: {type: string, format: date-time, description: "When the token ends, if it does."}
     Duty:
       type: object
       required: [epoch, cut, lines, aggregators]
@@ -1236,7 +1252,7 @@ components:
       type: object
       required: [role, name]
       properties:
-        role: {type: string, enum: [collector, reader, operator]}
+        role: {type: string, enum: [collector, reader, responder, operator]}
         name: {type: string}
         reason: {type: string}
         accept_blind_lines: {type: integer, format: int64}

@@ -109,5 +109,6 @@ func (c *call) stillWanted() error {
 
 func (s *server) runAt(seen state.Position, r route, c *call) (any, error) {
 	c.Request = c.WithContext(state.WithPosition(c.Context(), seen))
+	s.recordChange(r, c)
 	return r.handle(c)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -12,13 +13,14 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
-// access is who may use a route. An operator may do all that a reader may.
-type access byte
+// access is the least role that may use a route.
+type access = identity.Role
 
 const (
-	operators access = iota
-	readers
-	anyone
+	operators  = identity.Operator
+	responders = identity.Responder
+	readers    = identity.Reader
+	anyone     = access("anyone")
 )
 
 // need is what a route needs of this replica.
@@ -64,12 +66,13 @@ func (s *server) routes() []route {
 		{get, "/v1/incidents/{id}/lines", readers, fresh, s.onIncident(s.incidentLines)},
 		{get, "/v1/incidents/{id}/events", readers, fresh, s.onIncident(s.incidentEvents)},
 		{get, "/v1/incidents/{id}/evidence", readers, fresh, s.onIncident(s.incidentEvidence)},
-		{post, "/v1/incidents/{id}/acknowledge", operators, fresh, s.onIncident(s.acknowledge)},
-		{post, "/v1/incidents/{id}/notes", operators, fresh, s.onIncident(s.addNote)},
+		{post, "/v1/incidents/{id}/acknowledge", responders, fresh, s.onIncident(s.acknowledge)},
+		{post, "/v1/incidents/{id}/notes", responders, fresh, s.onIncident(s.addNote)},
 		{get, "/v1/events", readers, fresh, s.events},
+		{get, "/v1/activity", readers, fresh, s.activity},
 		{get, "/v1/silences", readers, fresh, s.silences},
-		{post, "/v1/silences", operators, fresh, s.addSilence},
-		{post, "/v1/silences/{id}/lift", operators, fresh, s.liftSilence},
+		{post, "/v1/silences", responders, fresh, s.addSilence},
+		{post, "/v1/silences/{id}/lift", responders, fresh, s.liftSilence},
 
 		{get, "/v1/history", readers, fresh, s.lineHistory},
 		{get, "/v1/evidence", readers, fresh, s.evidence},
@@ -79,7 +82,7 @@ func (s *server) routes() []route {
 		{post, "/v1/release", operators, fresh, s.release},
 
 		{get, "/v1/status", readers, running, s.status},
-		{get, "/v1/position", operators, fresh, s.position},
+		{get, "/v1/position", responders, fresh, s.position},
 		{get, "/v1/me", readers, running, me},
 		{post, "/v1/vouch", operators, running, s.vouch},
 		{post, "/v1/accept", operators, fresh, s.accept},
@@ -95,7 +98,7 @@ func (s *server) handler(r route) http.Handler {
 		if err != nil {
 			answer = s.refusal(c, err)
 		}
-		if c.who.Role == identity.Operator {
+		if c.who.Role.Includes(responders) {
 			s.sightAgain(c)
 		}
 		respond(w, answer)
@@ -188,28 +191,28 @@ func (s *server) freshen(c *call) error {
 func (s *server) authenticate(c *call, allowed access) error {
 	scheme, token, _ := strings.Cut(c.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return refuse(http.StatusUnauthorized, "send a reader's or an operator's token as Authorization: Bearer TOKEN")
+		return refuse(http.StatusUnauthorized, "send a token as Authorization: Bearer TOKEN")
 	}
 	c.token = strings.TrimSpace(token)
 	if err := s.unrevoked(c); err != nil {
 		return err
 	}
 	switch {
-	case c.who.Role == identity.Operator, c.who.Role == identity.Reader && allowed == readers:
+	case c.who.Role.Includes(allowed):
 		return nil
-	case allowed == readers:
-		return refuse(http.StatusForbidden, "this needs a reader's or an operator's token")
+	case allowed == operators:
+		return refuse(http.StatusForbidden, "this needs an operator's token")
 	}
-	return refuse(http.StatusForbidden, "this needs an operator's token")
+	return refuse(http.StatusForbidden, "this needs a %s's or an operator's token", allowed)
 }
 
-// unrevoked checks the caller's token against the present keys and revocations.
+// unrevoked checks the caller's token against the present keys, revocations and time.
 func (s *server) unrevoked(c *call) (err error) {
 	c.who, err = s.Tokens.Verify(c.token)
 	if errors.Is(err, identity.ErrKeyUnreadable) && c.who.Role != "" && c.Pattern == "GET /v1/status" {
 		err = nil // It changes nothing, and is how an operator learns of this.
 	}
-	if err != nil {
+	if err = cmp.Or(err, identity.CheckExpiry(c.token, s.Cluster.Now())); err != nil {
 		return refuse(http.StatusUnauthorized, "%v", err)
 	}
 	if s.Store.Head().IsRevoked(c.who) {

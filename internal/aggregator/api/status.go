@@ -10,7 +10,9 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 func (s *server) status(c *call) (any, error) {
@@ -73,7 +75,7 @@ func describe(status *client.Status, head *state.Head) {
 }
 
 func me(c *call) (any, error) {
-	return client.Identity{Name: c.who.Name, Role: string(c.who.Role)}, nil
+	return client.Identity{Name: c.who.Name, Role: string(c.who.Role), Expires: identity.Expiry(c.token)}, nil
 }
 
 func (s *server) vouch(c *call) (any, error) {
@@ -86,6 +88,7 @@ func (s *server) vouch(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}
 	s.Logger.Warn("an operator vouched for the surviving disks", "operator", c.who.Name)
+	s.Cluster.Record(c.Context(), s.act(c, incident.EventChanged, "vouched for the surviving disks"))
 	return struct{}{}, nil
 }
 

@@ -65,6 +65,7 @@ func (s *server) quarantine(c *call) (any, error) {
 		conflict.BlindLines = blinded
 		return nil, conflict
 	}
+	c.describe("quarantined collectors", request.Collectors, request.Reason)
 	_, err = s.submit(c, &state.Quarantine{Collectors: ids, Mark: s.mark(c, request.Reason)})
 	return client.QuarantineResult{Quarantined: len(s.Store.Head().Quarantined), BlindLines: blinded}, err
 }
@@ -113,6 +114,7 @@ func (s *server) release(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.describe("released collectors", request.Collectors, "")
 	_, err = s.submit(c, &state.Release{Collectors: ids, Mark: s.mark(c, "")})
 	return client.QuarantineResult{Quarantined: len(s.Store.Head().Quarantined)}, err
 }

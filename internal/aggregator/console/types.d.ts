@@ -1,7 +1,7 @@
 // The API's answers, as far as the console reads them. See ../api/openapi.yaml.
 
 interface Page<T> { items: T[]; next?: string }
-interface Me { name: string; role: "reader" | "operator" }
+interface Me { name: string; role: "reader" | "responder" | "operator"; expires?: string }
 interface Stamp { by: string; at: string }
 interface Place { region?: string; node?: string; port?: string; line?: string }
 interface Alert { line: string; e: number }
@@ -23,7 +23,7 @@ interface Incident extends Reason {
 }
 
 interface IncidentLine { line: string; affected: boolean }
-interface IncidentEvent { seq: number; type: string; at: string; by?: string; text: string }
+interface IncidentEvent { seq: number; type: string; at: string; incident?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }

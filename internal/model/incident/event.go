@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// EventType names something that happened to an incident or a silence.
+// EventType names something that happened to an incident, a silence or the cluster.
 type EventType string
 
 const (
@@ -25,6 +25,9 @@ const (
 	EventSilenced     EventType = "silenced"
 	EventProlonged    EventType = "prolonged" // a silence was asked for again
 	EventUnsilenced   EventType = "unsilenced"
+
+	EventChanged    EventType = "changed"    // an operator changed the cluster
+	EventDownloaded EventType = "downloaded" // an operator asked for a backup
 )
 
 // Event is one entry of the history that all replicas share.
@@ -38,7 +41,8 @@ type Event struct {
 	Severity Severity  `json:"severity,omitempty"`
 	Lines    int       `json:"lines,omitempty"`
 	By       string    `json:"by,omitempty"`
-	Text     string    `json:"text"` // the incident's title, the note, or the silence's reason
+	Text     string    `json:"text"`             // the incident's title, the note, or the silence's reason
+	Detail   string    `json:"detail,omitempty"` // more of an operator's act, which only operators may see
 }
 
 // titleLevel finds the words of a title that give the level of its scope.

@@ -50,6 +50,7 @@ var commands = byKind(
 	faultCommands,
 	guardCommands,
 	outboxCommands,
+	actCommands,
 	retiredCommands,
 )
 

@@ -107,7 +107,7 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 	return seen, ok
 }
 
-// Guard ties a command to the position of the request that it serves, if there is one.
+// Guard ties a command to the position of the request that it serves, if there is one, and to its Act.
 // A request submits one such command, so that a refusal leaves nothing half done.
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
@@ -115,7 +115,10 @@ func Guard(ctx context.Context, command Command) (Command, error) {
 		return command, nil
 	}
 	encoded, err := Encode(command)
-	return &guarded{Seen: seen, command: encoded}, err
+	if _, idle := command.(*Touch); idle || err != nil {
+		return &guarded{Seen: seen, command: encoded}, err
+	}
+	return recorded(ctx, &guarded{Seen: seen, command: encoded})
 }
 
 // guarded applies another command, unless that was overtaken.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -35,19 +36,27 @@ func (o *Operator) TokenPath(name string) (string, error) {
 	return filepath.Join(o.Dir, tokensDir, name+".token"), nil
 }
 
-// IssueToken makes a token, and keeps it so that its name is not given twice.
+// IssueToken makes a token that never expires.
 func (o *Operator) IssueToken(id identity.Identity) (string, error) {
+	return o.IssueTokenUntil(id, time.Time{})
+}
+
+// IssueTokenUntil makes a token that ends at a time, unless that is zero, and keeps it so that its name is not
+// given twice. Only a token that expires can be followed by another, of the same role.
+func (o *Operator) IssueTokenUntil(id identity.Identity, expires time.Time) (string, error) {
 	path, err := o.TokenPath(id.Name)
 	if err != nil {
 		return "", err
 	}
 	if _, err := os.Stat(path); err == nil {
-		return "", fmt.Errorf("the name %q has been used: see %s", id.Name, path)
+		if holder, end, _ := o.readToken(id.Name); holder != id || end.IsZero() {
+			return "", fmt.Errorf("the name %q has been used: see %s", id.Name, path)
+		}
 	}
-	return o.writeToken(id)
+	return o.writeToken(id, expires)
 }
 
-func (o *Operator) writeToken(id identity.Identity) (string, error) {
+func (o *Operator) writeToken(id identity.Identity, expires time.Time) (string, error) {
 	path, err := o.TokenPath(id.Name)
 	if err != nil {
 		return "", err
@@ -55,23 +64,28 @@ func (o *Operator) writeToken(id identity.Identity) (string, error) {
 	if !o.Tokens.Newest().Signs() {
 		return "", fmt.Errorf("%s is an aggregator's, which cannot sign: put back your own copy, or run `quorvet admin rekey`", filepath.Join(o.Tokens.dir, tokenKeyFile))
 	}
-	token := o.Tokens.Issue(id)
+	token := o.Tokens.Newest().IssueUntil(id, expires)
 	return token, replaceFile(filepath.Dir(path), file{filepath.Base(path), []byte(token + "\n"), secret})
 }
 
 // TokenHolder returns whom the token with a name was issued to.
 func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
+	holder, _, err := o.readToken(name)
+	return holder, err
+}
+
+func (o *Operator) readToken(name string) (holder identity.Identity, expires time.Time, err error) {
 	path, err := o.TokenPath(name)
 	if err != nil {
-		return identity.Identity{}, err
+		return holder, expires, err
 	}
 	token, err := ReadToken(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return identity.Identity{}, fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
-	} else if err != nil {
-		return identity.Identity{}, err
+		err = fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
+	} else if err == nil {
+		holder, err = o.Tokens.Verify(token)
 	}
-	return o.Tokens.Verify(token)
+	return holder, identity.Expiry(token), err
 }
 
 // CollectorNames lists the collectors that have folders.

@@ -177,13 +177,13 @@ func (o *Operator) reissue() (count int, err error) {
 		}
 	}
 	for _, name := range names {
-		holder, err := o.TokenHolder(name)
+		holder, expires, err := o.readToken(name)
 		if errors.Is(err, errNoToken) {
 			continue
 		} else if err != nil {
 			return count, fmt.Errorf("the token named %s: %w", name, err)
 		}
-		if _, err := o.writeToken(holder); err != nil {
+		if _, err := o.writeToken(holder, expires); err != nil {
 			return count, err
 		}
 		count++

@@ -5,18 +5,29 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 )
 
 // Role is what a caller may do.
 type Role string
 
-// Collectors and aggregators hold certificates; readers and operators, tokens.
+// Collectors and aggregators hold certificates; readers, responders and operators, tokens.
 const (
 	Collector  Role = "collector"
 	Aggregator Role = "aggregator"
 	Reader     Role = "reader"
+	Responder  Role = "responder" // a reader who may also acknowledge, note and silence
 	Operator   Role = "operator"
 )
+
+// TokenRoles are the roles of tokens. Each may do all that those before it may.
+var TokenRoles = []Role{Reader, Responder, Operator}
+
+// Includes reports whether a token of this role may do all that one of another may.
+func (r Role) Includes(other Role) bool {
+	least := slices.Index(TokenRoles, other)
+	return least >= 0 && slices.Index(TokenRoles, r) >= least
+}
 
 // Identity is an authenticated caller. An aggregator's name is its index.
 type Identity struct {

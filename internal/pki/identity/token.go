@@ -8,15 +8,21 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 // A token is a version, the role, the name and a proof of those, joined by dots. The last two are in
 // unpadded URL-safe base64. The proof is an Ed25519 signature, or a MAC if the key is a shared one.
+// A token that expires has its end before the proof, in seconds since 1970.
 const (
-	sharedToken = "qv1"
-	signedToken = "qv2"
+	sharedToken   = "qv1"
+	signedToken   = "qv2"
+	expiringToken = "qv3" // under either kind of key
 )
 
 // As text, a key is one of these, and 32 bytes in hex.
@@ -96,17 +102,41 @@ func (k TokenKey) Fingerprint() string {
 	return tokenEncoding.EncodeToString(sum[:8])
 }
 
-func (k TokenKey) claim(id Identity) string {
-	version := signedToken
-	if k.kind == sharedKey {
-		version = sharedToken
+func (k TokenKey) claim(id Identity, expires time.Time) string {
+	holder := string(id.Role) + "." + tokenEncoding.EncodeToString([]byte(id.Name))
+	switch {
+	case !expires.IsZero():
+		return fmt.Sprintf("%s.%s.%d", expiringToken, holder, expires.Unix())
+	case k.kind == sharedKey:
+		return sharedToken + "." + holder
 	}
-	return version + "." + string(id.Role) + "." + tokenEncoding.EncodeToString([]byte(id.Name))
+	return signedToken + "." + holder
 }
 
-// Issue returns the token of a reader or operator. No cluster accepts it unless the key Signs.
-func (k TokenKey) Issue(id Identity) string {
-	claim := k.claim(id)
+// Expiry returns when a token says that it ends, or zero if it never does. Only Verify shows that to be true.
+func Expiry(token string) time.Time {
+	parts := strings.SplitN(token, ".", 5)
+	if len(parts) < 5 || parts[0] != expiringToken {
+		return time.Time{}
+	}
+	seconds, _ := strconv.ParseInt(parts[3], 10, 64) // Verify refuses any other spelling.
+	return time.Unix(seconds, 0).UTC()
+}
+
+// CheckExpiry refuses a token that has ended.
+func CheckExpiry(token string, now time.Time) error {
+	if end := Expiry(token); !end.IsZero() && !now.Before(end) {
+		return fmt.Errorf("the token expired at %s", end.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Issue returns a token that never expires.
+func (k TokenKey) Issue(id Identity) string { return k.IssueUntil(id, time.Time{}) }
+
+// IssueUntil returns a token that ends at a time, unless that is zero. No cluster accepts it unless the key Signs.
+func (k TokenKey) IssueUntil(id Identity, expires time.Time) string {
+	claim := k.claim(id, expires)
 	var proof []byte
 	switch k.kind {
 	case sharedKey:
@@ -119,35 +149,35 @@ func (k TokenKey) Issue(id Identity) string {
 	return claim + "." + tokenEncoding.EncodeToString(proof)
 }
 
-// Verify returns whom a token was issued to. Whether it has since been revoked
+// Verify returns whom a token was issued to. Whether it has since expired or been revoked
 // is for the caller to check.
 func (k TokenKey) Verify(token string) (Identity, error) {
 	parts := strings.SplitN(token, ".", 4)
 	if len(parts) != 4 {
 		return Identity{}, ErrBadToken
 	}
-	if parts[0] != sharedToken && parts[0] != signedToken {
+	if !slices.Contains([]string{sharedToken, signedToken, expiringToken}, parts[0]) {
 		return Identity{}, errors.New("the token has a format version that this build does not know")
 	}
 	name, err := tokenEncoding.DecodeString(parts[2])
 	id := Identity{Role(parts[1]), string(name)}
-	if err != nil || (id.Role != Reader && id.Role != Operator) || !k.proves(token, id, parts[3]) {
+	if err != nil || !id.Role.Includes(Reader) || !k.proves(token, id) {
 		return Identity{}, ErrBadToken
 	}
 	return id, nil
 }
 
-func (k TokenKey) proves(token string, id Identity, proof string) bool {
+func (k TokenKey) proves(token string, id Identity) bool {
 	if k.kind == sharedKey {
-		return hmac.Equal([]byte(token), []byte(k.Issue(id)))
+		return hmac.Equal([]byte(token), []byte(k.IssueUntil(id, Expiry(token))))
 	}
 	digest := sha256.Sum256([]byte(token))
 	if _, passed := k.passed.Load(digest); passed {
 		return true
 	}
 	// A token has one spelling, so its holder cannot fill passed.
-	claim := k.claim(id)
-	signature, _ := tokenEncoding.DecodeString(proof)
+	claim := k.claim(id, Expiry(token))
+	signature, _ := tokenEncoding.DecodeString(strings.TrimPrefix(token, claim+"."))
 	if token != claim+"."+tokenEncoding.EncodeToString(signature) || !ed25519.Verify(k.public, []byte(claim), signature) {
 		return false
 	}

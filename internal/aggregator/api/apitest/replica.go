@@ -164,6 +164,9 @@ func (r *Replica) Submit(ctx context.Context, command state.Command) ([]byte, er
 	return result, err
 }
 
+// Record implements api.Cluster.
+func (r *Replica) Record(_ context.Context, act state.Act) { r.cluster.Commit(state.NewRecorded(act)) }
+
 // SaveRevocations implements api.Cluster. These replicas are never restored.
 func (r *Replica) SaveRevocations(context.Context) error {
 	if r.Condition() == CutOff {

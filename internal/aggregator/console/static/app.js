@@ -128,7 +128,7 @@ function askForToken(reason) {
   session.end();
   const input = h("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
   const entry = form("stack", "Signing in", ({ token }) => () => signIn(token), h("h1", {}, "Sign in"),
-    h("p", {}, quiet("Paste a reader's or an operator's token. It carries your name, and is kept until this tab closes.")),
+    h("p", {}, quiet("Paste your token. It carries your name, and is kept until this tab closes.")),
     labelled("Token", input), h("button", { class: "primary" }, "Sign in"));
   draw(/** @type {Element} */ (entry.lastChild), reason);
   find("main").replaceChildren(h("div", { class: "sign-in" }, card("", entry)));

@@ -1,8 +1,9 @@
 // @ts-check
+import { refused } from "./api.js";
 import { draw, h } from "./dom.js";
 import { count, percent, plural } from "./format.js";
 import { collectorsFigure } from "./timeline.js";
-import { card, figure, quiet, table, tag } from "./widgets.js";
+import { card, figure, link, pagedList, quiet, table, tag, when } from "./widgets.js";
 
 /** @param {Aggregator} a */
 export const consoleOf = (a) => h("a", { href: `https://${a.address}/` }, a.address);
@@ -34,8 +35,27 @@ function render(s) {
   ];
 }
 
-/** @returns {View} */
-export function clusterView() {
-  const element = h("div");
-  return { title: "Cluster", element, refresh: async (status) => draw(element, render(status)) };
+/** @param {IncidentEvent[]} events */
+const activityTable = (events) => table(events, {
+  "When": (e) => when(e.at),
+  "Who and what:main": (e) => h("div", {}, h("strong", {}, e.by), " ",
+    !["changed", "downloaded"].includes(e.type) && [e.type, " "],
+    e.incident ? [link("incident", { id: e.incident }, `incident ${e.incident}`), " "] : "", e.text),
+}, "Nobody has changed anything yet.");
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function clusterView(context) {
+  const state = h("div", { class: "stack" }), activity = pagedList(context, "activity", 20, activityTable), expires = context.me.expires;
+  return {
+    title: "Cluster",
+    element: h("div", {}, state, card("Activity", activity.element), expires && h("p", {}, quiet("Your token expires at ", when(expires), "."))),
+    refresh(status) {
+      draw(state, render(status));
+      // The aggregators' state matters most when this one can serve nothing else.
+      return activity.refresh().catch((error) => { if (!refused(error, 503)) throw error; });
+    },
+  };
 }

@@ -90,7 +90,7 @@ function heading(context, i, now) {
       h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), reason(i),
         h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
-      context.me.role === "operator" && i.state !== "merged" && h("div", { class: "actions" },
+      context.me.role !== "reader" && i.state !== "merged" && h("div", { class: "actions" },
         i.acknowledged ? h("button", { disabled: true }, "Taken") : button("Acknowledge", acknowledge, { class: "primary" }),
         i.kind !== "outage" && h("a", { class: "button", href: address("silences", ownPlace(i.place)) }, "Silence…"))),
     h("div", { class: "figures" },
@@ -156,7 +156,7 @@ export function incidentView(context) {
   return {
     title: `Incident ${id}`,
     element: h("div", {}, head, h("div", { class: "columns" },
-      h("div", { class: "stack" }, card("History", context.me.role === "operator" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
+      h("div", { class: "stack" }, card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
       card("Lines", which.element, lines.element))),
     async refresh(status) {
       const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), evidence.refresh()]);

@@ -38,7 +38,7 @@ function silenceForm(context) {
  * @returns {View}
  */
 export function silencesView(context) {
-  const operator = context.me.role === "operator";
+  const responds = context.me.role !== "reader";
   /** @type {Record<string, (s: Silence) => Child>} */
   const columns = {
     "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
@@ -47,14 +47,14 @@ export function silencesView(context) {
     "Until": (s) => when(s.lifted && Date.parse(s.lifted.at) < Date.parse(s.from) ? s.from : s.lifted?.at ?? s.until),
   };
   /** @param {Silence} s */
-  const lift = (s) => operator && button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` });
+  const lift = (s) => responds && button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` });
   const list = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, { ...columns, "": lift }, "None."));
   const past = pagedList(context, "silences", 50, (/** @type {Silence[]} */ items) => table(items, columns, "None."));
   return {
     title: "Silences",
     element: h("div", {},
       h("div", {}, h("h1", {}, "Silences"), h("p", {}, quiet("Incidents within a silenced place do not page. They are still recorded."))),
-      operator && card("", silenceForm(context)), card("In force and scheduled", list.element), card("Past", past.element)),
+      responds && card("", silenceForm(context)), card("In force and scheduled", list.element), card("Past", past.element)),
     refresh: () => Promise.all([list.refresh(), past.refresh({ past: true })]),
   };
 }

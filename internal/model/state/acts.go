@@ -1,0 +1,106 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Whatever an operator does to the cluster becomes an event, in the same entry of the log as the change itself.
+
+var actCommands = []func() Command{func() Command { return new(Recorded) }}
+
+// maxDetail bounds an act's Detail, in bytes.
+const maxDetail = 4096
+
+// Act is something that an operator has done.
+type Act struct {
+	Type incident.EventType `json:"type"`
+	By   string             `json:"by"`
+	At   time.Time          `json:"at"`
+	// Text is for every reader. Detail is only for operators, since it may name collectors.
+	Text   string `json:"text"`
+	Detail string `json:"detail,omitempty"`
+}
+
+type actKey struct{}
+
+// WithAct returns the context of a request whose command is to be recorded. Guard does that.
+func WithAct(ctx context.Context, act Act) context.Context {
+	return context.WithValue(ctx, actKey{}, &act)
+}
+
+// Describe says what a request's next command does, as an Act's Text and Detail. It does nothing if the request is not recorded.
+func Describe(ctx context.Context, text, detail string) {
+	if act, recorded := ctx.Value(actKey{}).(*Act); recorded {
+		act.Text, act.Detail = text, detail
+	}
+}
+
+// recorded wraps a command in its request's act, if there is one.
+func recorded(ctx context.Context, command Command) (Command, error) {
+	act, ok := ctx.Value(actKey{}).(*Act)
+	if !ok {
+		return command, nil
+	}
+	r := NewRecorded(*act)
+	var err error
+	r.command, err = Encode(command)
+	return r, err
+}
+
+// Recorded makes an event of an act, unless the command that it may hold is refused.
+type Recorded struct {
+	Act
+	command []byte
+}
+
+// NewRecorded returns the command for an act that changes nothing in the log, such as a backup.
+func NewRecorded(act Act) *Recorded {
+	if len(act.Detail) > maxDetail {
+		act.Detail = strings.ToValidUTF8(act.Detail[:maxDetail], "") + "..."
+	}
+	return &Recorded{Act: act}
+}
+
+// Kind implements Command.
+func (*Recorded) Kind() Kind { return 1657 }
+
+func (r *Recorded) bulk() *[]byte { return &r.command }
+
+func (r *Recorded) apply(c *change) (result []byte, err error) {
+	if c.head.Restored {
+		return refuse("events have no numbers until the restored cluster resumes")
+	}
+	if len(r.command) > 0 {
+		command, err := Decode(r.command)
+		if err != nil {
+			return nil, err
+		}
+		if result, err = command.apply(c); err != nil {
+			return nil, err
+		}
+	}
+	return result, c.appendEvent(incident.Event{Type: r.Type, At: r.At, By: r.By, Text: r.Text, Detail: r.Detail})
+}
+
+// Activity returns up to limit events that people caused, from before a sequence number, newest first.
+func (s *Store) Activity(before uint64, limit int) ([]incident.Event, error) {
+	return view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
+		scanErr := r.Items(streamEvents, 0, before, true, func(_ uint64, value []byte) bool {
+			if !bytes.Contains(value, []byte(`"by":"`)) { // Most are the windows' doing, and need no decoding.
+				return true
+			}
+			var event incident.Event
+			err = decodeRow(value, &event)
+			events = append(events, event)
+			return err == nil && len(events) < limit
+		})
+		return events, errors.Join(scanErr, err)
+	})
+}
