@@ -23,7 +23,7 @@ func TestAResponderRespondsAndAnOperatorIsOnRecord(t *testing.T) {
 		{"alerts", "48 alerts"},
 		{"ack 1", "by bo"},
 		{"silence --everything --for 1h --reason work", "bo"},
-		{"admin revoke collector-2", "has no operator.token"},
+		{"admin revoke collector-2", "error: " + c.Dir + " has no operator.token"},
 		{"admin revoke collector-2 --token-file " + filepath.Join(c.Dir, "responder.token"), "error: this needs an operator's token"},
 		{"activity", "revoked collector credentials"},
 	} {

@@ -25,7 +25,6 @@ func actsOf(t *testing.T, c *simcluster.Cluster) (acts []string) {
 }
 
 func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
-	t.Parallel()
 	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		operator, ctx := c.Operator(), t.Context()
@@ -45,7 +44,6 @@ func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
 }
 
 func TestABackupWithNoMajorityIsAnEventOnceThereIsOne(t *testing.T) {
-	t.Parallel()
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		time.Sleep(30 * time.Second)

@@ -203,7 +203,7 @@ func (s *server) authenticate(c *call, allowed access) error {
 	case allowed == operators:
 		return refuse(http.StatusForbidden, "this needs an operator's token")
 	}
-	return refuse(http.StatusForbidden, "this needs a %s's or an operator's token", allowed)
+	return refuse(http.StatusForbidden, "this needs an operator's token, or a %s's", allowed)
 }
 
 // unrevoked checks the caller's token against the present keys, revocations and time.
