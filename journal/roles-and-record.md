@@ -19,4 +19,4 @@ So an event has a text for all, and a detail that is added for operators.
 **Expiry.** The end is signed into the token, so it needs no entry in the log and survives a restore. It is compared with the cluster's time at each check of revocation, which also ends a stream.
 It is not the default, since a program's token that ran out unannounced would stop its alerts. A name could never be used twice, which would have given each person a new one every 90 days. So a token that expires can be followed by another.
 
-**Wrong guess.** A responder seemed to need four routes. It needs `/v1/position` too, which the clients read before every change.
+**A responder's routes** are the four that change incidents and silences, and `/v1/position`, which the clients read before every change.

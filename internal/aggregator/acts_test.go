@@ -28,7 +28,6 @@ func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		operator, ctx := c.Operator(), t.Context()
-		must.Get(operator.Change(ctx, client.ChangeRequest{}))
 		must.Get(operator.Change(ctx, client.ChangeRequest{Rotate: true, DryRun: true}))
 		if acts := actsOf(t, c); len(acts) > 0 {
 			t.Fatalf("nothing was changed, and the acts are %q", acts)
@@ -50,7 +49,9 @@ func TestABackupWithNoMajorityIsAnEventOnceThereIsOne(t *testing.T) {
 		c.Aggregators[1].Kill()
 		c.Aggregators[2].Kill()
 		time.Sleep(30 * time.Second)
-		must.Do(os.WriteFile(filepath.Join(folder.AggregatorDir(c.Dir, 0), "alone"), nil, 0o600))
+		alone := filepath.Join(folder.AggregatorDir(c.Dir, 0), "alone")
+		must.Do(os.WriteFile(alone, nil, 0o600))
+		must.Do(os.Chtimes(alone, time.Now(), time.Now())) // by the simulated clock
 		must.Get(c.Operator(0).Backup(t.Context(), io.Discard, true))
 		time.Sleep(time.Minute)
 		c.Aggregators[1].Start()

@@ -67,6 +67,11 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 	for _, c := range request.Evacuate {
 		quarantine.Collectors = append(quarantine.Collectors, head.Current.Committees[c].Members...)
 	}
+	done := fmt.Sprint("staged epoch ", next.Number)
+	if request.Force {
+		done += " by force"
+	}
+	state.Describe(ctx, done, strings.Join(append([]string{next.Change.What}, plan.Risks...), "; "))
 	if err := o.stage(ctx, head, next, quarantine); err != nil {
 		return plan, err
 	}

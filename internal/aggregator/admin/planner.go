@@ -9,7 +9,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -86,7 +85,6 @@ func (o *Planner) submit(ctx context.Context, head *state.Head, next *placement.
 	if len(evacuated.Collectors) > 0 {
 		command = &state.Evacuate{Stage: stage, Quarantine: evacuated}
 	}
-	state.Describe(ctx, fmt.Sprintf("staged epoch %d", next.Number), next.Change.What)
 	if _, err := o.cluster.Submit(ctx, command); err != nil {
 		return err
 	}

@@ -40,7 +40,16 @@ var doors = map[string][]string{
 
 func TestEveryRouteAdmitsExactlyItsRoles(t *testing.T) {
 	t.Parallel()
-	c := start(t, apitest.Options{})
+	c := apitest.New(t, apitest.Options{Wrap: func(handler http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			defer func() {
+				if recover() != nil { // These replicas have no api.Admin, so the request was let through to it.
+					w.WriteHeader(http.StatusNotImplemented)
+				}
+			}()
+			handler.ServeHTTP(w, r)
+		})
+	}})
 	c.Decide(nil, nil)
 	callers := map[string]caller{"nobody": newCaller(t, c, 0, identity.Reader).with("Authorization", "")}
 	for _, role := range identity.TokenRoles {

@@ -51,7 +51,7 @@ export function clusterView(context) {
   const state = h("div", { class: "stack" }), activity = pagedList(context, "activity", 20, activityTable), expires = context.me.expires;
   return {
     title: "Cluster",
-    element: h("div", {}, state, card("Activity", activity.element), expires && h("p", {}, quiet("Your token expires at ", when(expires), "."))),
+    element: h("div", {}, state, card("Activity", activity.element), expires && h("p", {}, quiet("Your token expires at ", when(expires)))),
     refresh(status) {
       draw(state, render(status));
       // The aggregators' state matters most when this one can serve nothing else.
