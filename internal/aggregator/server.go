@@ -112,7 +112,7 @@ func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
 	s.outdated.Interval = complainEvery
-	s.unrecorded, s.chores = make(chan state.Act, maxUnrecorded), append(s.chores, s.recordLater)
+	s.unrecorded = make(chan state.Act, maxUnrecorded)
 	var err error
 	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func open(config Config) (*Server, error) {
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead}
+	s.chores = []func(context.Context){s.listen, s.keepTime, s.windows.Run, s.sweep, s.lead, s.recordLater}
 	if s.PaceGarbage {
 		s.chores = append(s.chores, s.paceGarbage)
 	}
