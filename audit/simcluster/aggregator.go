@@ -167,7 +167,7 @@ func (a *Aggregator) awaitSync(p *process) {
 // Restore gives it a new disk that holds a backup, as `quorvet restore` does. It must not be running.
 func (a *Aggregator) Restore(backup []byte) error {
 	data := filepath.Join(a.cluster.t.TempDir(), "data")
-	if _, _, err := aggregator.Restore(a.folder(), data, bytes.NewReader(backup), false); err != nil {
+	if _, err := aggregator.Restore(a.folder(), data, bytes.NewReader(backup), false); err != nil {
 		return err
 	}
 	a.Disk = NewDisk()

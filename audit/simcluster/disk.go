@@ -1,13 +1,18 @@
 package simcluster
 
 import (
+	"bytes"
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quorvet/quorvet/internal/support/memdisk"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // dataDir is where each disk has its aggregator's data.
@@ -49,4 +54,16 @@ func (d *Disk) fill(from vfs.FS, dir string) error {
 	}
 	defer root.Close()
 	return root.Sync()
+}
+
+// Corrupt changes a byte of the largest table whose keys begin with a prefix, so far into it as a share
+// of its size. Its aggregator must not be running, and must have been restarted, which writes tables.
+func (d *Disk) Corrupt(prefix []byte, share float64) {
+	const store = dataDir + "/store"
+	db := must.Get(pebble.Open(store, &pebble.Options{FS: d.files, ReadOnly: true}))
+	tables := slices.DeleteFunc(slices.Concat(must.Get(db.SSTables())...), func(t pebble.SSTableInfo) bool { return !bytes.HasPrefix(t.Smallest.UserKey, prefix) })
+	must.Do(db.Close())
+	largest := slices.MaxFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
+	data := must.Get(d.files.UnsafeGetFileDataBuffer(store + "/" + largest.BackingSSTNum.String() + ".sst"))
+	data[int(share*float64(len(data)))]++
 }

@@ -10,17 +10,20 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 type backupCommand struct {
-	File    string       `arg:"" help:"Where to save it. An older file is replaced only by a whole backup."`
+	File    string       `arg:"" help:"Where to save it. An older file is kept if the new one fails, or lacks history."`
 	Cluster clusterFlags `embed:""`
 	Stale   bool         `help:"Take what an aggregator has even if it cannot reach a majority."`
 }
@@ -38,38 +41,84 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	size, err := c.save(ctx, cluster)
-	if errors.Is(err, errCutShort) { // That aggregator may have died, or met a corrupt block.
+	saved, err := c.save(ctx, cluster)
+	if errors.Is(err, errCutShort) { // That aggregator may have died, or met a corrupt block outside its history.
 		for _, address := range cluster.Addresses() {
 			logger.Warn("trying the backup again", "error", err, "aggregator", address)
-			if size, err = c.save(ctx, cluster.Pin(address)); err == nil || ctx.Err() != nil {
+			if saved, err = c.save(ctx, cluster.Pin(address)); err == nil || ctx.Err() != nil {
 				break
 			}
 		}
 	}
-	if err == nil {
-		fmt.Printf("Saved %d bytes to %s.\n", size, c.File)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Saved %d bytes to %s.\n", saved.size, c.File)
+	printLacks(saved.lacks)
+	if saved.older != "" {
+		fmt.Printf("The older backup may have that, so it is kept as %s.\n", saved.older)
+	}
+	return nil
+}
+
+func printLacks(gaps []raftlog.Gap) {
+	for _, gap := range gaps {
+		fmt.Printf("The backup lacks %s: a corrupt block hid them from every aggregator that answered.\n", state.DescribeGap(gap))
+	}
+}
+
+type savedBackup struct {
+	size  int64
+	lacks []raftlog.Gap
+	// older is where the file that it replaced is kept, if anywhere.
+	older string
 }
 
 var errCutShort = errors.New("the aggregator broke off, and its log says why")
 
-func (c backupCommand) save(ctx context.Context, cluster *client.Client) (size int64, err error) {
+func (c backupCommand) save(ctx context.Context, cluster *client.Client) (saved savedBackup, err error) {
 	draft, err := os.CreateTemp(filepath.Dir(c.File), filepath.Base(c.File)+".*.partial")
 	if err != nil {
-		return 0, err
+		return saved, err
 	}
 	err = durable.Install(draft, c.File, func(w io.Writer) error {
-		size, err = cluster.Backup(ctx, w, c.Stale)
+		saved.size, err = cluster.Backup(ctx, w, c.Stale)
 		_, refused := errors.AsType[*client.Error](err)
 		_, local := errors.AsType[*fs.PathError](err)
 		if err != nil && !refused && !local && !errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
 			return fmt.Errorf("%w: %w", errCutShort, err)
 		}
+		if err == nil {
+			saved.lacks, err = lacksOf(draft.Name())
+		}
+		if err == nil && len(saved.lacks) > 0 {
+			saved.older, err = c.keepOlder(saved.lacks)
+		}
 		return err
 	})
-	return size, err
+	return saved, err
+}
+
+// keepOlder moves the file that is about to be replaced aside, unless it is no backup or lacks the same.
+func (c backupCommand) keepOlder(lacks []raftlog.Gap) (string, error) {
+	if before, err := lacksOf(c.File); err != nil || slices.Equal(before, lacks) {
+		return "", nil //nolint:nilerr // There is nothing to keep.
+	}
+	name := c.File + time.Now().UTC().Format(".before-20060102-150405")
+	return name, os.Rename(c.File, name)
+}
+
+func lacksOf(path string) ([]raftlog.Gap, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	gaps, err := raftlog.Lacks(file)
+	if err != nil {
+		return nil, fmt.Errorf("check the backup: %w", err)
+	}
+	return gaps, nil
 }
 
 type restoreCommand struct {
@@ -99,12 +148,14 @@ func (c restoreCommand) Run() error {
 		return err
 	}
 	defer backup.Close()
-	head, voters, err := aggregator.Restore(home, cmp.Or(c.Data, filepath.Join(c.Folder, "data")), backup, c.FolderMembers)
+	made, err := aggregator.Restore(home, cmp.Or(c.Data, filepath.Join(c.Folder, "data")), backup, c.FolderMembers)
 	if err != nil {
 		return err
 	}
+	head := made.Head
 	fmt.Printf("Restored aggregator %d up to window %d, which ended at %s. The cluster resumes when its voters, %v, have all started.\n",
-		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339), voters)
+		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339), made.Voters)
+	printLacks(made.Lacks)
 	fmt.Println("Windows are now kept for ever, so that none of those restored expires. If you had set a limit, set it again with `quorvet admin retain`.")
 	fmt.Println("Later revocations and removals of aggregators are taken from revoked.json in the aggregators' folders. If none has survived, repeat them.\n" +
 		"Every other later change is undone: repeat any quarantine, silence, new aggregator, or change of lines or collectors.\n" +

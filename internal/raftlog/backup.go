@@ -16,14 +16,34 @@ import (
 // Backup writes this replica's applied state, with all its history, while the
 // log goes on. It works without a majority, so that a last survivor can be
 // saved; call Barrier first to be sure that the backup is up to date.
-func (l *Log) Backup(ctx context.Context, w io.Writer) error { return l.export(ctx, w, nil) }
+//
+// It leaves out the history that no replica can read, and records what that is: see Lacks.
+func (l *Log) Backup(ctx context.Context, w io.Writer) error {
+	return l.export(ctx, w, imageRequest{lacking: func(gaps []Gap) {
+		l.cfg.Logger.Error("a backup lacks history that no replica could read", "gaps", len(gaps))
+	}})
+}
 
-func (l *Log) export(ctx context.Context, w io.Writer, have holdings) error {
+func (l *Log) export(ctx context.Context, w io.Writer, request imageRequest) error {
 	r := l.replica.Load()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.life, cancel)()
 	return r.read(func(v *view) error {
-		header := imageHeader{label: label{formatVersion, l.cfg.Cluster}, Term: l.Status().Term}
-		return writeImage(haltingWriter{haltingWriter{w, ctx}, r.life}, v, header, have)
+		request.header = imageHeader{label: label{formatVersion, l.cfg.Cluster}, Term: l.Status().Term}
+		request.lenders = func(head core.Head) []lender { return r.lenders(ctx, head) }
+		return writeImage(haltingWriter{w, ctx}, v, request)
 	})
+}
+
+// Lacks checks that a backup is as it was written, and returns the history that it was written without.
+func Lacks(backup io.Reader) ([]Gap, error) {
+	image, err := openImage(bufio.NewReader(backup), "")
+	if err != nil {
+		return nil, err
+	}
+	err = image.each(func([]byte) error { return nil })
+	return image.gaps, err
 }
 
 // haltingWriter fails once its context has ended.
@@ -103,6 +123,9 @@ func (s *store) refound(image *imageReader, options RestoreOptions, head core.He
 	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
+	if options.Lacking != nil {
+		options.Lacking(image.gaps)
+	}
 	if err := s.commit(install, false); err != nil {
 		return err
 	}
@@ -140,7 +163,7 @@ func (s *store) restoreCommands(options RestoreOptions, lineage uint64) (command
 		return nil, nil
 	}
 	err = s.read(func(v *view) error {
-		if err := options.Machine.Load(v); err != nil {
+		if err := v.load(options.Machine); err != nil {
 			return fmt.Errorf("load the restored state: %w", err)
 		}
 		options.Machine.Publish()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"math"
 	"net"
@@ -36,6 +37,8 @@ const (
 // count both in memory and in a key, and fails if they part.
 type journal struct {
 	count uint64
+	// third, if set, is item 3, which it holds in memory.
+	third atomic.Pointer[[]byte]
 	// hook, if set, runs in every Apply.
 	hook atomic.Pointer[func(Tx, []byte) error]
 }
@@ -72,6 +75,14 @@ func (j *journal) Apply(tx Tx, command []byte) ([]byte, error) {
 }
 
 func (*journal) Publish() {}
+
+func (j *journal) Held(_ Stream, from, to uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		if third := j.third.Load(); third != nil && from <= 3 && 3 < to {
+			yield(3, *third)
+		}
+	}
+}
 
 // cluster runs replicas over loopback sockets.
 type cluster struct {

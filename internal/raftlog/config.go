@@ -84,6 +84,8 @@ var (
 	ErrRecovering = errors.New("this replica is recovering")
 	// ErrDamaged says that a read met a corrupt block. Another replica can answer it.
 	ErrDamaged = errors.New("this replica's disk is damaged")
+	// ErrLost says that a restore did not bring back what was asked for. No replica can answer.
+	ErrLost = errors.New("it was lost in a restore")
 	// ErrForked says that Run has set the store aside. The caller must forget all that it has read from the log, and may open it again.
 	ErrForked = errors.New("this replica's disk is from before the cluster grew, and has run without the newer members")
 	// ErrStopped says that Run has returned.
@@ -100,6 +102,8 @@ type RestoreOptions struct {
 	Members []Member
 	// Listed is Config.Members, which may be later than the backup's.
 	Listed []Member
+	// Lacking, if set, is told what the backup lacks.
+	Lacking func([]Gap)
 	// Chosen, if set, is told the members of the new cluster.
 	Chosen func([]Member)
 	// Removed, if set, says which of those must be left out.

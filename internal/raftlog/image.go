@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -9,8 +10,11 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 	"github.com/quorvet/quorvet/internal/raftlog/mesh"
@@ -24,6 +28,7 @@ const (
 
 	frameHeader  = 'H' // an imageHeader, as JSON
 	frameRecords = 'R' // keys and values of the store, each after its length
+	framePacked  = 'Z' // the same, compressed by Zstandard: only these are written since version 5
 	frameEnd     = 'E'
 
 	imageFrameBytes = 256 << 10
@@ -45,6 +50,8 @@ type imageWriter struct {
 	w       io.Writer
 	digest  hash.Hash
 	records []byte
+	packer  *zstd.Encoder
+	packed  []byte
 	err     error
 }
 
@@ -59,14 +66,30 @@ func (w *imageWriter) record(key, value []byte) bool {
 	w.records = append(binary.AppendUvarint(w.records, uint64(len(key))), key...)
 	w.records = append(binary.AppendUvarint(w.records, uint64(len(value))), value...)
 	if len(w.records) >= imageFrameBytes {
-		w.frame(w.records)
-		w.records = w.records[:1]
+		w.flush()
 	}
 	return w.err == nil
 }
 
+func (w *imageWriter) flush() {
+	w.packed = w.packer.EncodeAll(w.records, append(w.packed[:0], framePacked))
+	w.frame(w.packed)
+	w.records = w.records[:0]
+}
+
+// imageRequest says what to write.
+type imageRequest struct {
+	header imageHeader
+	have   holdings
+	// lenders returns those to ask for what corrupt blocks hide. It may be nil.
+	lenders func(core.Head) []lender
+	// lacking, if set, is told what none of them had, and the image records those gaps. Otherwise they fail it.
+	lacking func([]Gap)
+}
+
 // writeImage writes all the keys of a view, and the items that the receiver lacks.
-func writeImage(out io.Writer, v *view, header imageHeader, have holdings) error {
+func writeImage(out io.Writer, v *view, request imageRequest) error {
+	header := request.header
 	streams, err := v.streams()
 	if err = errors.Join(err, v.getJSON(headKey, &header.Head)); err != nil {
 		return err
@@ -74,40 +97,58 @@ func writeImage(out io.Writer, v *view, header imageHeader, have holdings) error
 	if header.Head.Applied.Index == 0 {
 		return ErrRecovering
 	}
-	w := &imageWriter{w: out, digest: sha256.New(), records: []byte{frameRecords}}
+	w := &imageWriter{w: out, digest: sha256.New()}
+	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(imageFrameBytes)) // The options are valid.
 	_, w.err = io.WriteString(out, imageMagic)
 	text, _ := json.Marshal(header)
 	w.frame(append([]byte{frameHeader}, text...))
-	for s := range 256 {
-		b := streams[Stream(s)]
-		_ = v.scan(itemKey(Stream(s), max(b.first, have[Stream(s)])), itemKey(Stream(s), b.next), false, w.record)
+	var lenders []lender
+	if request.lenders != nil {
+		lenders = request.lenders(header.Head)
 	}
-	from, to := span(spaceBounds)
-	_ = v.scan(from, to, false, w.record)
+	gaps, err := gather(v, streams, request.have, lenders, func(s Stream, seq uint64, value []byte) bool { return w.record(itemKey(s, seq), value) })
+	switch {
+	case w.err != nil || err != nil:
+		return cmp.Or(w.err, err)
+	case len(gaps) == 0:
+	case request.lacking == nil:
+		return unreadable(gaps)
+	default:
+		request.lacking(gaps)
+	}
+	for _, s := range slices.Sorted(maps.Keys(streams)) {
+		w.record(boundsKey(s), streams[s].lacking(s, gaps).encode())
+	}
 	_ = v.Scan(nil, nil, false, func(key, value []byte) bool { return w.record(keyIn(spaceKeys, key), value) })
 	if err := v.outcome(nil); err != nil {
 		return err
 	}
-	w.frame(w.records)
+	w.flush()
 	w.frame(w.digest.Sum([]byte{frameEnd}))
 	return w.err
 }
 
 type imageReader struct {
-	r      io.Reader
-	header imageHeader
-	digest hash.Hash
-	body   []byte
+	r        io.Reader
+	header   imageHeader
+	digest   hash.Hash
+	body     []byte
+	unpacker *zstd.Decoder
+	unpacked []byte
+	// gaps are those of the records read so far.
+	gaps []Gap
 }
 
 var errNotImage = errors.New("it is not a backup of the log")
 
+// openImage reads the header. An empty cluster stands for any.
 func openImage(in io.Reader, cluster string) (*imageReader, error) {
 	magic := make([]byte, len(imageMagic))
 	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != imageMagic {
 		return nil, errors.Join(errNotImage, err)
 	}
 	r := &imageReader{r: in, digest: sha256.New()}
+	r.unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxImageFrame)) // The options are valid.
 	kind, err := r.next()
 	if err != nil {
 		return nil, err
@@ -115,7 +156,7 @@ func openImage(in io.Reader, cluster string) (*imageReader, error) {
 	if kind != frameHeader || json.Unmarshal(r.body[1:], &r.header) != nil {
 		return nil, errNotImage
 	}
-	return r, r.header.check(cluster)
+	return r, r.header.check(cmp.Or(cluster, r.header.Cluster))
 }
 
 func (r *imageReader) next() (kind byte, err error) {
@@ -135,6 +176,40 @@ func (r *imageReader) next() (kind byte, err error) {
 	return r.body[0], nil
 }
 
+// each calls take with each frame of records in turn, and checks that the image is whole.
+func (r *imageReader) each(take func(records []byte) error) error {
+	for {
+		kind, err := r.next()
+		if err != nil {
+			return err
+		}
+		records := r.body[1:]
+		switch kind {
+		case frameEnd:
+			return nil
+		case frameRecords:
+		case framePacked:
+			r.unpacked, err = r.unpacker.DecodeAll(records, r.unpacked[:0])
+			records = r.unpacked
+		default:
+			err = fmt.Errorf("it has a frame of the unknown kind %d", kind)
+		}
+		if err == nil {
+			err = errors.Join(eachRecord(records, r.noteGaps), take(records))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *imageReader) noteGaps(key, value []byte) bool {
+	if key[0] == spaceBounds && len(key) == 2 {
+		r.gaps = append(r.gaps, decodeBounds(Stream(key[1]), value).gaps...)
+	}
+	return true
+}
+
 // stage stores an image's items and keys, which no reader sees yet, and returns a batch
 // that brings them into sight. A crash before that batch is stored leaves the old state whole.
 func (s *store) stage(r *imageReader) (*pebble.Batch, error) {
@@ -151,44 +226,46 @@ func (s *store) stage(r *imageReader) (*pebble.Batch, error) {
 	clearSpace(install, spaceBounds)
 	clearSpace(install, old)
 	_ = install.Set(keySpaceKey, []byte{keys}, nil)
-	for {
-		kind, err := r.next()
-		switch {
-		case err != nil:
-			return nil, err
-		case kind == frameEnd:
-			return install, nil
-		case kind != frameRecords:
-			return nil, fmt.Errorf("it has a frame of the unknown kind %d", kind)
-		}
-		if err := s.stageRecords(r.body[1:], keys, install); err != nil {
-			return nil, err
-		}
+	if err := r.each(func(records []byte) error { return s.stageRecords(records, keys, install) }); err != nil {
+		return nil, err
 	}
+	return install, nil
 }
 
 func (s *store) stageRecords(records []byte, keys byte, install *pebble.Batch) error {
 	staged := s.db.NewBatch()
-	for len(records) > 0 {
-		key, rest, keyOK := cutField(records)
-		value, rest, valueOK := cutField(rest)
-		switch records = rest; {
-		case !keyOK || !valueOK || len(key) == 0:
-			return errNotImage
+	err := eachRecord(records, func(key, value []byte) bool {
+		switch {
 		case key[0] == spaceItems && len(key) == 10:
 			_ = staged.Set(key, value, nil)
 		case key[0] == spaceKeys:
 			_ = staged.Set(keyIn(keys, key[1:]), value, nil)
 		case key[0] == spaceBounds && len(key) == 2:
 			_ = install.Set(key, value, nil)
-			if first := decodeBounds(value).first; first > 0 {
-				_ = install.DeleteRange(itemKey(Stream(key[1]), 0), itemKey(Stream(key[1]), first), nil)
+			if first := decodeBounds(Stream(key[1]), value).first; first > 0 {
+				s.expire(install, Stream(key[1]), 0, first)
 			}
 		default:
+			return false
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return s.commit(staged, false)
+}
+
+// eachRecord fails if the records are malformed, or if valid refuses one.
+func eachRecord(records []byte, valid func(key, value []byte) bool) error {
+	for len(records) > 0 {
+		key, rest, keyOK := cutField(records)
+		value, rest, valueOK := cutField(rest)
+		if records = rest; !keyOK || !valueOK || len(key) == 0 || !valid(key, value) {
 			return errNotImage
 		}
 	}
-	return s.commit(staged, false)
+	return nil
 }
 
 func cutField(data []byte) (field, rest []byte, ok bool) {

@@ -14,7 +14,7 @@ import (
 func imageOf(t *testing.T, s *store) []byte {
 	var image bytes.Buffer
 	check(t, s.read(func(v *view) error {
-		return writeImage(&image, v, imageHeader{label: label{formatVersion, testCluster}}, nil)
+		return writeImage(&image, v, imageRequest{header: imageHeader{label: label{formatVersion, testCluster}}})
 	}))
 	return image.Bytes()
 }

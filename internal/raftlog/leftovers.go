@@ -26,6 +26,10 @@ func (s *store) removeLeftovers(options *pebble.Options) error {
 		return err
 	}
 	live := liveTables(s.db)
+	streams, _ := (&view{store: s, source: s.db}).streams() // Opening writes tables. If this fails, so will the machine's Load.
+	for stream, b := range streams {
+		s.oldest[stream].Store(b.first)
+	}
 	if err := errors.Join(s.checkChain(), s.db.Close()); err != nil {
 		return err // The manifest of a store with a gap may omit tables that are worth keeping.
 	}

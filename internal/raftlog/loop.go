@@ -121,7 +121,7 @@ func (r *replica) flush() core.Status {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
 	}
 	if out.Salvage {
-		r.advanceSalvage(status)
+		r.advanceSalvage()
 	}
 	if out.Forked {
 		r.stop(ErrForked)

@@ -2,12 +2,15 @@
 // that it drives.
 package raftlog
 
+import "iter"
+
 // Stream names one append-only sequence of items. Streams hold history: an
 // item never changes, so a replica that is behind fetches only those it lacks.
 type Stream byte
 
 // Reader is a consistent view of the applied state. The slices that it
 // returns belong to the caller; those passed to a callback do not outlive it.
+// A read of items that reaches a Gap returns it as its error, except in a Machine's Load and Apply.
 type Reader interface {
 	// Get returns a key's value, or nil if it has none.
 	Get(key []byte) ([]byte, error)
@@ -18,6 +21,8 @@ type Reader interface {
 	Item(stream Stream, seq uint64) ([]byte, error)
 	// Trimmed returns the seq below which a stream's items have been dropped, or 0.
 	Trimmed(stream Stream) (uint64, error)
+	// Gaps returns, in order, the items that a restore could not bring back.
+	Gaps(stream Stream) ([]Gap, error)
 	// Items visits the items in [from, to) in order, or in reverse, until visit returns false.
 	Items(stream Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error
 }
@@ -49,4 +54,10 @@ type Machine interface {
 	// Publish says that all that was loaded or applied so far can be read. It
 	// is called before the Propose and Barrier calls that wait for it return.
 	Publish()
+}
+
+// Holder is a Machine that keeps some items in memory, since it cannot be loaded without them. They are then safe from a corrupt block.
+type Holder interface {
+	// Held yields those in [from, to), in order. It may be called at any time.
+	Held(stream Stream, from, to uint64) iter.Seq2[uint64, []byte]
 }

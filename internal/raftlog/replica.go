@@ -89,7 +89,7 @@ func newReplica(l *Log, s *store) (*replica, error) {
 
 func (r *replica) loadMachine() error {
 	machine := r.raftLog.cfg.Machine
-	if err := r.store.read(func(v *view) error { return machine.Load(v) }); err != nil {
+	if err := r.store.read(func(v *view) error { return v.load(machine) }); err != nil {
 		return fmt.Errorf("load the applied state: %w", err)
 	}
 	machine.Publish()

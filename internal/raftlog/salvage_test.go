@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -152,14 +150,6 @@ func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
 	}
 }
 
-// Every copy must be whole, and none is.
-func TestKnownIssueABlockThatIsCorruptOnEveryVoterStopsBackups(t *testing.T) {
-	c := startWithHistory(t, 1)
-	c.nodes[1].rotHistory()
-	err := c.nodes[1].raftLog.Load().Backup(t.Context(), io.Discard)
-	knownbug.Shows(t, errors.Is(err, ErrDamaged), "a backup gave: %v", err)
-}
-
 // damageTwoLevels corrupts the first item of a newer table on two voters, and an old item on the third.
 // Each command of the newer table first does something else. No repair begins until release is called.
 func damageTwoLevels(t *testing.T, first func(Tx, []byte) error) (c *cluster, release func()) {
@@ -198,9 +188,9 @@ func TestCorruptBlocksInDifferentLevelsAreRepaired(t *testing.T) {
 	c.agree()
 }
 
-// A table that records an expiry reaches back to the oldest item, so no range leaves it out.
-func TestKnownIssueACorruptBlockInATableWithAnExpiryHidesOlderItems(t *testing.T) {
-	c, _ := damageTwoLevels(t, func(tx Tx, _ []byte) error { tx.Trim(history, 1); return nil })
+// One table must not hold both an expiry and new items, since it would reach back to the oldest.
+func TestACorruptBlockInATableWithAnExpiryHidesNoOlderItems(t *testing.T) {
+	c, release := damageTwoLevels(t, func(tx Tx, _ []byte) error { tx.Trim(history, 1); return nil })
 	readable := 0
 	for _, n := range c.nodes {
 		err := n.raftLog.Load().Read(func(r Reader) error { return r.Items(history, 3, 4, false, func(uint64, []byte) bool { return true }) })
@@ -208,5 +198,11 @@ func TestKnownIssueACorruptBlockInATableWithAnExpiryHidesOlderItems(t *testing.T
 			readable++
 		}
 	}
-	knownbug.Shows(t, readable == 0, "%d voters can read an item that is intact on two", readable)
+	if readable != 2 {
+		t.Errorf("%d voters can read an item that is intact on two", readable)
+	}
+	release()
+	for _, n := range c.nodes {
+		n.awaitRepair()
+	}
 }

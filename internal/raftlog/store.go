@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -58,6 +59,8 @@ type store struct {
 	log *slog.Logger
 	// damaged is set once a corrupt block has been met.
 	damaged atomic.Bool
+	// oldest has the first item of each stream that has not expired.
+	oldest [256]atomic.Uint64
 	// order is held from numbering a batch until its place is fixed, and guards nextLink.
 	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
 	order    chan struct{}
@@ -67,7 +70,7 @@ type store struct {
 }
 
 func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
-	s := &store{fs: newFailStopFS(f.fs), dir: f.path(name), log: log, order: make(chan struct{}, 1)}
+	s := &store{fs: newFailStopFS(checkingFS{f.fs}), dir: f.path(name), log: log, order: make(chan struct{}, 1)}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		FS:                 s.fs,
@@ -76,8 +79,10 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 		MemTableSize:       8 << 20,
 		// By default one large command can stop all writes until it is flushed.
 		MemTableStopWritesThreshold: 4,
-		MaxOpenFiles:                256,
-		Logger:                      pebbleLogger{s},
+		// A corrupt block can stop compactions until its repair, and by default writes would soon wait for them.
+		L0StopWritesThreshold: 1000,
+		MaxOpenFiles:          256,
+		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.classify(info.Details) },
 			BackgroundError: func(err error) {
@@ -85,25 +90,39 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
-	options.Experimental.SpanPolicyFunc = streamsApart
+	options.Experimental.SpanPolicyFunc = s.endOfTable
 	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
 	return s, s.fs.await(func() error { return s.open(options) })
 }
 
-// streamsApart gives each stream tables of its own. A search reads the block after
-// the place where its key would be, and another stream's item there can be tens of megabytes.
-func streamsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+// endOfTable says where a table that begins with a key must end.
+//
+// Each stream has tables of its own. A search reads the block after the place where its key would be, and another stream's item there can be tens of megabytes.
+//
+// So have a stream's expired items. A table that held both their deletion and new items would span
+// all those in between, and every search for one of them would depend on its first block.
+func (s *store) endOfTable(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	from, to := span(spaceItems)
 	switch {
 	case first[0] < spaceItems:
 		end = from
 	case first[0] > spaceItems:
+	case len(first) > 1 && bytes.Compare(first, s.oldestKey(Stream(first[1]))) < 0:
+		end = s.oldestKey(Stream(first[1]))
 	case len(first) > 1 && first[1] < math.MaxUint8:
 		end = []byte{spaceItems, first[1] + 1}
 	default:
 		end = to
 	}
 	return pebble.SpanPolicy{}, end, nil
+}
+
+func (s *store) oldestKey(stream Stream) []byte { return itemKey(stream, s.oldest[stream].Load()) }
+
+// expire adds the deletion of a stream's oldest items to a batch.
+func (s *store) expire(b *pebble.Batch, stream Stream, from, to uint64) {
+	s.oldest[stream].Store(to)
+	_ = b.DeleteRange(itemKey(stream, from), itemKey(stream, to), nil)
 }
 
 func (s *store) open(options *pebble.Options) error {

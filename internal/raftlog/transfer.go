@@ -15,8 +15,8 @@ const (
 	// transferStall is how long a transfer may make no progress.
 	transferStall = 10 * time.Second
 	// fetchRetry keeps a failing fetch from being repeated at every heartbeat.
-	fetchRetry  = 250 * time.Millisecond
-	maxHoldings = 16 << 10
+	fetchRetry = 250 * time.Millisecond
+	maxRequest = 1 << 20
 )
 
 // fetch stages a peer's state, and tells the node how that went.
@@ -38,8 +38,8 @@ func (r *replica) fetch(ctx context.Context, peer uint64) {
 
 // transferRequest opens a transfer. It asks for some items, or else for the state.
 type transferRequest struct {
-	Have  holdings   `json:"have,omitempty"`
-	Items *itemRange `json:"items,omitempty"`
+	Have  holdings     `json:"have,omitempty"`
+	Items *itemRequest `json:"items,omitempty"`
 }
 
 // transfer sends a request to a peer, and has its answer read.
@@ -97,14 +97,14 @@ func (s *store) prepareFetch() (holdings, error) {
 // serveTransfer answers a peer's fetch.
 func (l *Log) serveTransfer(conn net.Conn) {
 	var request transferRequest
-	body, err := mesh.ReadFrame(movingConn{conn}, nil, maxHoldings)
+	body, err := mesh.ReadFrame(movingConn{conn}, nil, maxRequest)
 	if err == nil {
 		err = json.Unmarshal(body, &request)
 	}
 	if err == nil && request.Items != nil {
 		err = l.exportItems(movingConn{conn}, *request.Items)
 	} else if err == nil {
-		err = l.export(context.Background(), movingConn{conn}, request.Have)
+		err = l.export(context.Background(), movingConn{conn}, imageRequest{have: request.Have})
 	}
 	if err != nil {
 		l.cfg.Logger.Warn("could not send the state to a peer", "error", err)

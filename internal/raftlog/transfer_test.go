@@ -100,7 +100,7 @@ func TestImageSendsWhatIsLackingAndShowsNothingUntilInstalled(t *testing.T) {
 	})
 	var image bytes.Buffer
 	check(t, ahead.read(func(v *view) error {
-		return writeImage(&image, v, imageHeader{label: label{formatVersion, testCluster}}, holdings{0: 3})
+		return writeImage(&image, v, imageRequest{header: imageHeader{label: label{formatVersion, testCluster}}, have: holdings{0: 3}})
 	}))
 	if bytes.Contains(image.Bytes(), []byte("shared")) {
 		t.Error("an item that the receiver has was sent")

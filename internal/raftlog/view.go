@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,25 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// bounds is the range of a stream that can be read. A fetch stores items beyond
-// it, which stay out of sight until the state that they belong to is installed.
-type bounds struct{ first, next uint64 }
-
-func (b bounds) encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.first), b.next)
-}
-
-func decodeBounds(data []byte) bounds {
-	if len(data) != 16 {
-		return bounds{}
-	}
-	return bounds{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
-}
-
 // view implements Reader.
 type view struct {
 	store  *store
 	source pebble.Reader
+	// ofMachine hides the gaps. Load and Apply cannot do without an answer, and every replica lacks the same items.
+	ofMachine bool
 	// failure is the first error, kept in case the caller drops it.
 	failure atomic.Pointer[error]
 	// keys is the keySpace, once it has been read.
@@ -49,6 +35,12 @@ func (v *view) fail(err error) error {
 		v.failure.CompareAndSwap(nil, &err)
 	}
 	return err
+}
+
+// load has a machine load the view.
+func (v *view) load(machine Machine) error {
+	v.ofMachine = true
+	return machine.Load(v)
 }
 
 // outcome returns the view's first error, or else err.
@@ -81,12 +73,17 @@ func (v *view) getJSON(key []byte, into any) error {
 }
 
 func (v *view) scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return v.fail(v.iterate(from, to, reverse, visit))
+}
+
+// iterate is scan for a caller that deals with an error itself.
+func (v *view) iterate(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
 	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
 	iter, err := v.source.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
-		return v.fail(v.store.classify(err))
+		return v.store.classify(err)
 	}
 	first, next := iter.First, iter.Next
 	if reverse {
@@ -98,22 +95,7 @@ func (v *view) scan(from, to []byte, reverse bool, visit func(key, value []byte)
 			break
 		}
 	}
-	return v.fail(v.store.classify(errors.Join(err, iter.Close())))
-}
-
-func (v *view) bounds(s Stream) (bounds, error) {
-	data, err := v.get(boundsKey(s))
-	return decodeBounds(data), err
-}
-
-// streams returns the bounds of every stream that has been appended to.
-func (v *view) streams() (map[Stream]bounds, error) {
-	all := map[Stream]bounds{}
-	from, to := span(spaceBounds)
-	return all, v.scan(from, to, false, func(key, value []byte) bool {
-		all[Stream(key[1])] = decodeBounds(value)
-		return true
-	})
+	return v.store.classify(errors.Join(err, iter.Close()))
 }
 
 func (v *view) Get(key []byte) ([]byte, error) { return v.get(v.machineKey(key)) }
@@ -126,29 +108,6 @@ func (v *view) Scan(from, to []byte, reverse bool, visit func(key, value []byte)
 	return v.scan(v.machineKey(from), end, reverse, func(key, value []byte) bool { return visit(key[1:], value) })
 }
 
-func (v *view) Item(s Stream, seq uint64) ([]byte, error) {
-	b, err := v.bounds(s)
-	if err != nil || seq < b.first || seq >= b.next {
-		return nil, err
-	}
-	return v.get(itemKey(s, seq))
-}
-
-func (v *view) Trimmed(s Stream) (uint64, error) {
-	b, err := v.bounds(s)
-	return b.first, err
-}
-
-func (v *view) Items(s Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error {
-	b, err := v.bounds(s)
-	if err != nil {
-		return err
-	}
-	return v.scan(itemKey(s, max(from, b.first)), itemKey(s, min(to, b.next)), reverse, func(key, value []byte) bool {
-		return visit(binary.BigEndian.Uint64(key[2:]), value)
-	})
-}
-
 // tx implements Tx.
 type tx struct {
 	view
@@ -157,7 +116,7 @@ type tx struct {
 
 func (s *store) begin() *tx {
 	batch := s.db.NewIndexedBatch()
-	return &tx{view: view{store: s, source: batch}, batch: batch}
+	return &tx{view: view{store: s, source: batch, ofMachine: true}, batch: batch}
 }
 
 func (t *tx) Set(key, value []byte) { _ = t.batch.Set(t.machineKey(key), value, nil) }
@@ -170,19 +129,19 @@ func (t *tx) Append(s Stream, seq uint64, value []byte) {
 		return
 	}
 	_ = t.batch.Set(itemKey(s, seq), value, nil)
-	_ = t.batch.Set(boundsKey(s), bounds{b.first, seq + 1}.encode(), nil)
+	_ = t.batch.Set(boundsKey(s), bounds{b.first, seq + 1, b.gaps}.encode(), nil)
 }
 
 func (t *tx) Trim(s Stream, seq uint64) {
 	b, _ := t.bounds(s)
 	if seq = min(seq, b.next); seq > b.first {
-		_ = t.batch.DeleteRange(itemKey(s, b.first), itemKey(s, seq), nil)
-		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next}.encode(), nil)
+		t.store.expire(t.batch, s, b.first, seq)
+		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next, b.gaps}.encode(), nil)
 	}
 }
 
 func (t *tx) Tidy(work func(Tx) error) error {
-	apart := &tx{view: view{store: t.store, source: t.batch}, batch: t.batch}
+	apart := &tx{view: view{store: t.store, source: t.batch, ofMachine: true}, batch: t.batch}
 	if err := apart.outcome(work(apart)); !errors.Is(err, ErrDamaged) {
 		return t.fail(err)
 	}

@@ -88,11 +88,15 @@ func (s *server) chain(c *call) (any, error) {
 
 func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, error) {
 	head := s.Store.Head()
+	from, to, err := s.Store.Unbroken(nextHeld(head, from), min(through, head.Last)+1, false)
+	if err != nil {
+		return client.ChainSpan{}, err
+	}
 	w := chainWalk{head: head, fold: sha256.New(), expected: nextHeld(head, from)}
-	w.From, w.Through = w.expected, min(through, head.Last)
+	w.From, w.Through = w.expected, to-1
 	var walked []int64
 	cost, reached := 0, true
-	err := s.Store.Summaries(w.From, w.Through+1, false, func(summary wire.Summary) bool {
+	err = s.Store.Summaries(w.From, w.Through+1, false, func(summary wire.Summary) bool {
 		w.add(summary)
 		if contents {
 			walked = append(walked, summary.Window)
@@ -128,7 +132,7 @@ func (s *server) checkContents(w *chainWalk, windows []int64, what string, match
 	for _, window := range windows {
 		matching, err := matches(w.head, window)
 		switch {
-		case errors.Is(err, state.ErrExpired):
+		case errors.Is(err, state.ErrExpired), errors.Is(err, state.ErrLost):
 		case err != nil && !s.Cluster.Serving():
 			return errRecovering
 		case err != nil:

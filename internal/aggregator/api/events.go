@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 const (
@@ -48,7 +50,11 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 		return found, err
 	}
 	events, err := s.Store.Events(after, limit)
-	if err != nil {
+	if gap, lost := errors.AsType[raftlog.Gap](err); lost && len(events) == 0 {
+		gone := refuse(http.StatusGone, "events: %v", gap)
+		gone.Next = int64(gap.To)
+		return found, gone
+	} else if err != nil && !lost {
 		return found, err
 	}
 	if len(events) > 0 {

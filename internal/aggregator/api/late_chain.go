@@ -16,10 +16,13 @@ import (
 func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan, error) {
 	head := s.Store.Head()
 	w := chainWalk{head: head, fold: sha256.New()}
-	w.From, w.Through, w.Final = max(from, head.Oldest), min(through, head.Final), head.Final
+	from, to, err := s.Store.Unbroken(max(from, head.Oldest), min(through, head.Final)+1, true)
+	if w.From, w.Through, w.Final = from, to-1, head.Final; err != nil {
+		return w.ChainSpan, err
+	}
 	var walked []int64
 	cost := 0
-	err := s.Store.LateLinks(w.From, w.Through+1, func(window int64, undecided []byte, list *wire.LateList) bool {
+	err = s.Store.LateLinks(w.From, w.Through+1, func(window int64, undecided []byte, list *wire.LateList) bool {
 		w.addLate(window, undecided, list)
 		cost += 40 + len(undecided)/8
 		if contents && list != nil {

@@ -39,6 +39,9 @@ func (s *server) refusal(c *call, err error) *client.Error {
 	if errors.Is(err, state.ErrOvertaken) {
 		return refuse(http.StatusPreconditionFailed, "%v", err)
 	}
+	if errors.Is(err, state.ErrLost) {
+		return refuse(http.StatusGone, "%v", err)
+	}
 	if isRefusal(err) {
 		return refuse(http.StatusConflict, "%v", err)
 	}

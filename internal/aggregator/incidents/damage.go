@@ -15,6 +15,9 @@ const handOverWait = 5 * time.Second
 // withoutDamaged drops the error of history that cannot be read, once no other voter has taken over.
 // The damage may then be everyone's, and for good. What is missed is like windows that a restore lost.
 func (p *pass) withoutDamaged(ctx context.Context, err error) error {
+	if errors.Is(err, raftlog.ErrLost) {
+		return nil
+	}
 	if !errors.Is(err, raftlog.ErrDamaged) {
 		return err
 	}

@@ -37,7 +37,7 @@ var (
 	ErrUndecided = errors.New("the window is not decided yet")
 	ErrUnborn    = errors.New("the window is before the cluster's first")
 	ErrExpired   = errors.New("the window has expired")
-	ErrLost      = errors.New("the window was lost in a restore")
+	ErrLost      = raftlog.ErrLost
 )
 
 // ErrNoEpoch says that an epoch has not been staged, or has expired.
@@ -180,7 +180,19 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 	if from >= to {
 		return nil
 	}
-	return s.read(func(r raftlog.Reader) error { return scanSummaries(r, from, to, reverse, visit) })
+	return s.read(func(r raftlog.Reader) error {
+		runs, err := runsOf(r, from, to, streamRecords)
+		if reverse {
+			slices.Reverse(runs)
+		}
+		for more := true; err == nil && more && len(runs) > 0; runs = runs[1:] {
+			err = scanSummaries(r, runs[0].From, runs[0].Through+1, reverse, func(summary wire.Summary) bool {
+				more = visit(summary)
+				return more
+			})
+		}
+		return err
+	})
 }
 
 // Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.

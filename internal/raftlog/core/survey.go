@@ -39,6 +39,9 @@ func (n *Node) tickSurvey() {
 			n.send(Message{To: id, Poll: &Poll{Nonce: n.survey.nonce, Damaged: true}})
 		}
 	}
+	if slices.Equal(n.log.head.Membership.Voters(), []uint64{n.cfg.ID}) { // No answer will come.
+		n.weighSurvey()
+	}
 }
 
 func (n *Node) receiveSurvey(m Message) {

@@ -85,6 +85,8 @@ func (d *Disk) Tidy(work func(raftlog.Tx) error) error {
 
 func (d *Disk) Trimmed(stream raftlog.Stream) (uint64, error) { return d.trimmed[stream], nil }
 
+func (*Disk) Gaps(raftlog.Stream) ([]raftlog.Gap, error) { return nil, nil }
+
 // Stored returns an item's own bytes, for a test to spoil.
 func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
 	return d.span(stream, seq, seq+1)[0].value

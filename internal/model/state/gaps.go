@@ -1,0 +1,81 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// A backup leaves out the history that corrupt blocks hide on every aggregator. After its restore,
+// a read that needs any of that fails with ErrLost. Listings and walks of the chain go round it.
+
+// DescribeGap names what a backup lacks.
+func DescribeGap(g raftlog.Gap) string {
+	what, known := map[raftlog.Stream]string{
+		streamRecords:   "windows",
+		streamBlind:     "the blind lines that were first listed in windows",
+		streamEpochs:    "epochs",
+		streamUndecided: "the undecided lines of windows",
+		streamLate:      "the late alerts of windows",
+		streamKept:      "the unlabelled sets of windows",
+		streamLateNews:  "the notices of late alerts",
+		streamEvents:    "events",
+	}[g.Stream]
+	if !known {
+		what = fmt.Sprintf("stream %d's items", g.Stream)
+	}
+	return fmt.Sprintf("%s %d to %d", what, g.From, g.To-1)
+}
+
+// Held implements raftlog.Holder, for the epochs that are in use.
+func (s *Store) Held(stream raftlog.Stream, from, to uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for active := range s.Head().Epochs {
+			if stream != streamEpochs || active.Number < from || active.Number >= to {
+				continue
+			}
+			if encoded, err := active.MarshalBinary(); err == nil && !yield(active.Number, encoded) {
+				return
+			}
+		}
+	}
+}
+
+// Unbroken returns the first run of windows in [from, to) whose records, or else late lists, have no gap. If there is none, the run is empty.
+func (s *Store) Unbroken(from, to int64, late bool) (int64, int64, error) {
+	runs, err := view(s, func(r raftlog.Reader) ([]Span, error) {
+		if late {
+			return runsOf(r, from, to, streamUndecided, streamLate)
+		}
+		return runsOf(r, from, to, streamRecords)
+	})
+	if len(runs) == 0 {
+		return max(from, to), to, err
+	}
+	return runs[0].From, runs[0].Through + 1, err
+}
+
+// runsOf splits the windows in [from, to) at the gaps of some streams.
+func runsOf(r raftlog.Reader, from, to int64, streams ...raftlog.Stream) (runs []Span, _ error) {
+	var all []raftlog.Gap
+	for _, stream := range streams {
+		gaps, err := r.Gaps(stream)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, gaps...)
+	}
+	slices.SortFunc(all, func(a, b raftlog.Gap) int { return cmp.Compare(a.From, b.From) })
+	for _, g := range append(all, raftlog.Gap{From: uint64(to), To: uint64(to)}) {
+		if end := min(to, int64(g.From)); from < end {
+			runs = append(runs, Span{From: from, Through: end - 1})
+		}
+		if from = max(from, int64(g.To)); g.Stream == streamRecords {
+			from = max(from, int64(g.To)+1) // A record's digest needs that of the one before.
+		}
+	}
+	return runs, nil
+}
