@@ -68,7 +68,6 @@ type Collector struct {
 	unsaved      bool      // a doubt has moved on since the last save
 	askAt        int64     // the first window in which to ask for more baselines
 	readings     []reading
-	sources      sources
 	skew         skew
 	generation   int32 // grows whenever the lines change
 	accepted     int64 // the serial of the last acceptance acted on
@@ -96,7 +95,6 @@ func New(config Config) (*Collector, error) {
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
-	c.detector.KnowReplicas(mayBeReplicas)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}

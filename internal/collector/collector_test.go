@@ -381,10 +381,10 @@ func TestDroppedSamplesAreCountedAndExplained(t *testing.T) {
 		for range 3 {
 			now := time.Now()
 			b.write("dsl,line=L0 snr=1 %d\ndsl,line=L0 snr=1 %d", now.Add(-time.Hour).UnixMilli(), now.Add(time.Hour).UnixMilli())
-			b.write("dsl,line=other snr=1\ndsl snr=1\ndsl,line=L0,way=up snr=1\ndsl,line=L0 uptime=1\nnonsense")
+			b.write("dsl,line=other snr=1\ndsl snr=1\ndsl,line=L0,ha=b snr=1\ndsl,line=L0 uptime=1\nnonsense")
 		}
 		metrics := request(b.handler, http.MethodGet, "/metrics", "").Body.String()
-		for _, o := range []outcome{late, early, unassigned, unnamed, ambiguous, ignored, malformed} {
+		for _, o := range []outcome{late, early, unassigned, unnamed, standby, ignored, malformed} {
 			if want := fmt.Sprintf("quorvet_collector_samples_total{outcome=%q} 3\n", outcomes[o].name); !strings.Contains(metrics, want) {
 				t.Errorf("the metrics lack %q", want)
 			}

@@ -71,7 +71,6 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	kept := c.doubts.move(c.detector.Lines(), r)
 	starting := c.lineTable.assignment == nil
 	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
-		c.sources.move(c.detector.Lines(), r)
 		c.detector.SetLines(r.lines)
 		c.generation++
 	}

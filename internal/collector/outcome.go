@@ -34,11 +34,11 @@ var outcomes = [outcomeCount]struct{ name, why string }{
 	early:      {"early", "they are stamped minutes into the future: check the feed's clock and precision"},
 	unassigned: {"unassigned", "their line is not one of this collector's: poll those that /lines or /targets lists"},
 	unnamed:    {"unnamed", "no label says which line or metric they belong to: see --line-label and --metric-label"},
-	standby:    {"standby", "a series with other labels and like values already feeds their line and metric: theirs takes over if it stops"},
-	ambiguous:  {"ambiguous", "a series with other labels and other values already feeds their line and metric: theirs is tested too if it goes on, unless it is only another poller's or the metric has too many"},
+	standby:    {"standby", "a series with other labels already feeds their line and metric: theirs takes over if that stops, and is tested too if it is not just another poller's"},
+	ambiguous:  {"ambiguous", "another poller feeds their line and metric, with other values: if that stops, the line is blind until it is back or accepted"},
 	malformed:  {"malformed", "they could not be read"},
 	ignored:    {"ignored", "they are not readings, or the config ignores their metric"},
-	excess:     {"too_many_metrics", "the collector already tests as many metrics as it will: name those that matter in --config, and ignore the rest"},
+	excess:     {"too_many_metrics", "the collector already tests as many metrics, or series of their line, as it will, so the line is blind: ignore those that do not matter in --config"},
 	overflow:   {"overflow", "too many samples already wait for their windows to close"},
 }
 

@@ -8,7 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+"github.com/quorvet/quorvet/internal/collector/detect"
+
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -69,7 +70,7 @@ func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnInterfaceThatIsAddedInARestartCanTakeAnothersFault(t *testing.T) {
+func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -80,11 +81,13 @@ func TestKnownIssueAnInterfaceThatIsAddedInARestartCanTakeAnothersFault(t *testi
 		both := always(link(2, "lan0", 1), link(1, "wan0", 2))
 		b.send(30, both)
 		alerting, blind := b.send(10, both)
-		knownbug.Shows(t, alerting+blind == 0, "with a link still down, %d of 10 windows alerted and %d were blind", alerting, blind)
+		if alerting < 10 {
+t.Errorf("with a link still down, %d of 10 windows alerted and %d were blind", alerting, blind)
+}
 	})
 }
 
-func TestADirectionThatIsSpeltAnewInARestartKeepsItsFault(t *testing.T) {
+func TestADirectionThatIsSpeltAnewDuringAFaultIsBlind(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -92,7 +95,7 @@ func TestADirectionThatIsSpeltAnewInARestartKeepsItsFault(t *testing.T) {
 		b.wantRows(10, 10, 0, "optic,direction=rx rx_power_dbm=-27")
 		b.stop()
 		b = newBench(t, data, assignment(0, names(0, 1)))
-		b.wantRows(30, 30, 0, "optic,direction=down rx_power_dbm=-27")
+		b.wantRows(30, 0, 30, "optic,direction=down rx_power_dbm=-27")
 	})
 }
 
@@ -110,8 +113,7 @@ func TestALinkThatMayBeDownIsNotHealthyWhileItsBacklogIsAwaited(t *testing.T) {
 	})
 }
 
-// A hand-over gives a line's only series of a metric no labels.
-func TestKnownIssueAnInterfaceThatOnlyNewCollectorsAreSentCanTakeAnothersFault(t *testing.T) {
+func TestAnInterfaceThatOnlyNewCollectorsAreSentTakesNoOthersFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feed := func(b *bench, windows int, rows ...string) string {
 			from := len(b.sent())
@@ -125,7 +127,9 @@ func TestKnownIssueAnInterfaceThatOnlyNewCollectorsAreSentCanTakeAnothersFault(t
 		feed(old, 30, link(1, "wan0", 1))
 		feed(old, 10, link(1, "wan0", 2))
 		got := feed(heirOf(t, old, nil), 100, link(2, "lan0", 1), link(1, "wan0", 2))
-		knownbug.Shows(t, strings.HasSuffix(got, ".........."), "a link that is still down reads %s", got)
+		if strings.Contains(got, ".") || !strings.HasSuffix(got, "AAAAAAAAAA") {
+t.Errorf(".........."), "a link that is still down reads %s", got)
+}
 	})
 }
 
@@ -139,9 +143,8 @@ func TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved(t *testing.T) {
 				b.send(30, always(dsl, tunnel))
 			}
 			b.send(15, always(dsl))
-			if alerting, blind := b.send(10, always(dsl, link(3, "eth3", 2))); alerting+blind > 0 {
-				t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
-			}
+			b.wantRows(10, 0, 10, dsl, link(3, "eth3", 2)) // The tunnel may have vanished because it failed.
+			b.wantRows(10, 0, 0, dsl, link(3, "eth3", 2), link(4, "tun1", 1))
 		})
 	}
 }
@@ -247,7 +250,7 @@ func TestAnInterfaceOfAnotherNameNeverTakesOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.wantRows(10, 0, 0, link(1, "dsl0", 1), link(2, "ppp0", 1))
-		b.wantRows(10, 0, 0, link(1, "dsl0", 1), link(3, "eth9", 2))
+		b.wantRows(10, 0, 10, link(1, "dsl0", 1), link(3, "eth9", 2))
 	})
 	for _, after := range [][]string{{link(11, "dsl0", 2), link(12, "eth0", 1)}, {link(12, "eth0", 1), link(11, "dsl0", 2)}} {
 		synctest.Test(t, func(t *testing.T) {
@@ -262,22 +265,13 @@ func TestAnInterfaceOfAnotherNameNeverTakesOver(t *testing.T) {
 func TestInterfacesWhoseNamesComeAndGoAreStillTested(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		for session := range 20 {
+		for session := range detect.MaxSiblings + 20 {
 			b.wantRows(1, 0, 0, link(1, "dsl0", 1), link(2+session, fmt.Sprint("ppp", session), 1))
 		}
-		b.wantRows(5, 5, 0, link(1, "dsl0", 1), link(21, "ppp19", 2))
+		b.wantRows(5, 5, 0, link(1, "dsl0", 1), link(detect.MaxSiblings+21, fmt.Sprint("ppp", detect.MaxSiblings+19), 2))
 	})
 }
 
-func TestALinesOnlyInterfaceMayBeRenamedDuringAFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.wantRows(5, 0, 0, link(1, "ppp0", 1))
-		b.wantRows(5, 5, 0, link(1, "ppp0", 2))
-		b.wantRows(5, 5, 0, link(1, "ppp1", 2))
-		b.wantRows(5, 0, 0, link(1, "ppp1", 1))
-	})
-}
 
 func TestAConstantLabelNamedStatusHidesNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -303,7 +297,8 @@ func TestOneOfAHostsDevicesNeverTakesOverFromAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.wantRows(5, 0, 0, device("eth0", 1), device("tun0", 1), device("wan0", 1))
-		b.wantRows(5, 0, 0, device("eth0", 1), device("wan0", 1))
+		b.wantRows(5, 0, 5, device("eth0", 1), device("wan0", 1))
+		b.acceptNow(0)
 		b.wantRows(5, 0, 0, device("eth0", 1), device("wan0", 1), device("usb0", 0))
 		b.wantRows(5, 5, 0, device("eth0", 1), device("wan0", 0))
 		b.wantRows(5, 0, 5, device("eth0", 1))
@@ -333,8 +328,7 @@ func TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel(t *testing.T) {
 	}
 }
 
-// Which series fed the metric is not saved, and both are down.
-func TestKnownIssueAnUnusedPortTakesADownLinksPlaceInARestart(t *testing.T) {
+func TestAnUnusedPortDoesNotTakeADownLinksPlaceInARestart(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b, unused := newBench(t, data, assignment(0, names(0, 1))), stateRow("lan0", false)
@@ -344,26 +338,44 @@ func TestKnownIssueAnUnusedPortTakesADownLinksPlaceInARestart(t *testing.T) {
 		b = newBench(t, data, assignment(0, names(0, 1)))
 		b.wantRows(5, 5, 0, unused, stateRow("wan0", false))
 		alerting, _ := b.send(30, always(unused, stateRow("wan0", true)))
-		knownbug.Shows(t, alerting == 30, "%d of 30 windows alerted after the repair", alerting)
+		if alerting > 1 {
+t.Errorf("%d of 30 windows alerted after the repair", alerting)
+}
 	})
 }
 
-func TestKnownIssueAShortOutageUnderAStateLabelIsMissed(t *testing.T) {
+func TestAShortOutageUnderAStateLabelAlerts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, rows := newBench(t, "", assignment(0, names(0, 1))), []string{"if,ifOperStatus=down ifOperStatus=2", "if,ifOperStatus=up ifOperStatus=1"}
 		b.wantRows(5, 0, 0, rows[1])
 		alerting, _ := b.send(10, func(second int) []string { return []string{rows[min((second+6)%10/2, 1)]} })
-		knownbug.Shows(t, alerting == 0, "%d of 10 windows alerted, each with an outage of two polls", alerting)
+		if alerting < 10 {
+t.Errorf("%d of 10 windows alerted, each with an outage of two polls", alerting)
+}
 	})
 }
 
-func TestKnownIssueASessionThatIsRenamedBesideAnotherInterfaceLosesItsFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, port := newBench(t, "", assignment(0, names(0, 1))), link(2, "eth0", 1)
-		b.wantRows(5, 0, 0, port, link(5, "ppp0", 1))
-		b.wantRows(5, 5, 0, port, link(5, "ppp0", 2))
-		b.send(3, always(port, link(6, "ppp1", 2)))
-		alerting, _ := b.send(10, always(port, link(6, "ppp1", 2)))
-		knownbug.Shows(t, alerting == 0, "%d of 10 windows alerted", alerting)
+// Nothing says that the new name is the link that was down, or that it is not.
+func TestAnInterfaceThatIsRenamedDuringAFaultIsBlindUntilItIsAccepted(t *testing.T) {
+	for _, beside := range [][]string{nil, {link(2, "eth0", 1)}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			b.wantRows(5, 0, 0, append(beside, link(5, "ppp0", 1))...)
+			b.wantRows(5, 5, 0, append(beside, link(5, "ppp0", 2))...)
+			b.wantRows(5, 0, 5, append(beside, link(6, "ppp1", 2))...)
+			b.wantRows(5, 0, 5, append(beside, link(6, "ppp1", 1))...)
+			b.acceptNow(0)
+			b.wantRows(5, 0, 0, append(beside, link(6, "ppp1", 1))...)
+			b.wantRows(5, 5, 0, append(beside, link(6, "ppp1", 2))...)
+		})
+	}
+}
+
+// acceptNow makes a line's present state its baseline.
+func (b *bench) acceptNow(line int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.detector.Accept(line)
+}
 	})
 }

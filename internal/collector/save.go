@@ -37,8 +37,6 @@ type memo struct {
 	Aggregators []string `json:"aggregators"`
 	// Accepted is read only beside doubts of version 1, which lack their own.
 	Accepted *int64 `json:"accepted,omitempty"`
-	// Contests says which series the baselines were learnt from, where there are several.
-	Contests contests `json:"contests,omitempty"`
 }
 
 // restore loads the baselines and the doubts, and adds the aggregators last heard of to the seeds.
@@ -71,7 +69,6 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if len(known.Aggregators) > 0 {
 		config.First = known.Aggregators[0]
 	}
-	c.sources.restore(known.Contests, c.detector)
 	return nil
 }
 
@@ -122,7 +119,7 @@ func (c *Collector) save() error {
 		saveErr := write(io.MultiWriter(w, sum))
 		saved := c.savedDoubts(sum.Sum32())
 		var memoErr, doubtsErr, fileErr error
-		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Contests: c.sources.contests(c.detector)})
+		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators})
 		doubts, doubtsErr = json.Marshal(saved)
 		saved.Before = c.onDisk
 		file, fileErr = json.Marshal(saved)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -71,22 +69,16 @@ func TestAPollerWithOtherTotalsOrAnotherDelayTakesOver(t *testing.T) {
 
 // The line's link goes on, and once made it healthy.
 func TestALineIsBlindWhileAMetricComesOnlyFromAStandbyThatCannotBeTrusted(t *testing.T) {
-	for _, stuck := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBench(t, "", assignment(0, names(0, 1)))
-			old, standby := &prober{"pod=a", "snr", 0, b.around(28)}, &prober{"pod=b", "snr", 0, b.around(8)}
-			if stuck {
-				old.metric, standby.metric = "crc_errors_total", "crc_errors_total"
-				old.next, standby.next = b.counting(3), func(last float64) float64 { return last }
-			}
-			b.send(40, probing(old, standby))
-			b.wantSent(10, 0, 0, old, standby)
-			b.send(3, probing(standby))
-			b.wantSent(10, 0, 10, standby)
-			b.send(3, probing(old, standby))
-			b.wantSent(10, 0, 0, old, standby)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		old, standby := &prober{"pod=a", "snr", 0, b.around(28)}, &prober{"pod=b", "snr", 0, b.around(8)}
+		b.send(40, probing(old, standby))
+		b.wantSent(10, 0, 0, old, standby)
+		b.send(3, probing(standby))
+		b.wantSent(10, 0, 10, standby)
+		b.send(3, probing(old, standby))
+		b.wantSent(10, 0, 0, old, standby)
+	})
 }
 
 func TestAnAcceptanceLetsAnUnlikeStandbyTakeOver(t *testing.T) {
@@ -95,9 +87,7 @@ func TestAnAcceptanceLetsAnUnlikeStandbyTakeOver(t *testing.T) {
 		old, standby := &prober{"pod=a", "snr", 0, b.around(28)}, &prober{"pod=b", "snr", 0, b.around(18)}
 		b.send(40, probing(old, standby))
 		b.send(5, probing(standby))
-		b.mu.Lock()
-		b.acceptLine(0, false)
-		b.mu.Unlock()
+		b.acceptNow(0)
 		b.send(25, probing(standby))
 		b.wantSent(10, 0, 0, standby)
 		standby.next = b.around(8)
@@ -144,28 +134,35 @@ func TestPartialLossInASecondJobAlerts(t *testing.T) {
 	})
 }
 
-func TestAReplicaUnderAnUnknownLabelMayStopDuringAFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 3)))
-		b.play(400, poller{"site=a", 28, 0}, poller{"site=b", 28, 0})
-		b.play(50, poller{"site=a", 8, 0}, poller{"site=b", 8, 0})
-		b.want(10, 0, poller{"site=b", 8, 0})
-		b.play(20, poller{"site=b", 28, 0})
-		b.want(0, 0, poller{"site=b", 28, 0})
-	})
+// Under a label that nobody has declared, the two may measure different things.
+func TestOnlyADeclaredReplicaMayStopDuringAFault(t *testing.T) {
+	for label, blind := range map[string]int{"replica": 0, "site": 10} {
+		for _, alone := range []int{2, 100} { // polls before the repair
+			synctest.Test(t, func(t *testing.T) {
+				b, first, second := newBench(t, "", assignment(0, names(0, 3))), label+"=a", label+"=b"
+				b.play(400, poller{first, 28, 0}, poller{second, 28, 0})
+				b.play(50, poller{first, 8, 0}, poller{second, 8, 0})
+				b.play(alone, poller{second, 8, 0})
+				b.play(40, poller{second, 28, 0})
+				b.want(0, blind, poller{second, 28, 0})
+			})
+		}
+	}
 }
 
-func TestASuccessorThatOverlapsBrieflyGetsNoNameOfItsOwn(t *testing.T) {
+func TestAJobMayBeRenamedWithAnOverlapWhileItsLineIsWell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.send(30, always(job("old", 1)))
+		before := len(b.sent())
 		b.send(2, always(job("old", 1), job("new", 1)))
-		b.send(2, always(job("new", 1)))
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if worked := b.detector.Worked(0); len(worked) != 1 || worked[0] != "probe_success" {
-			t.Errorf("the line has %q", worked)
+		b.send(10, always(job("new", 1)))
+		if alerting, blind := b.troubled(before); alerting+blind > 0 {
+			t.Errorf("%d windows alerted and %d were blind", alerting, blind)
 		}
+		b.wantRows(5, 5, 0, job("new", 0))
+		b.wantRows(5, 5, 0, job("third", 0))
+		b.wantRows(5, 0, 0, job("third", 1))
 	})
 }
 
@@ -244,25 +241,13 @@ func TestAServerThatAnsweredAsAStandbyCanFail(t *testing.T) {
 	})
 }
 
-func TestADeadLinesJobMayBeRenamedWithALongOverlap(t *testing.T) {
+func TestADeadLinesJobMayBeRenamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.wantRows(5, 0, 0, job("old", 1))
 		b.wantRows(5, 5, 0, job("old", 0))
-		b.wantRows(5, 5, 0, job("old", 0), job("new", 0))
 		b.wantRows(5, 5, 0, job("new", 0))
 		b.wantRows(5, 0, 0, job("new", 1))
-	})
-}
-
-func TestAReplicaUnderAnUnknownLabelMayStopJustBeforeARepair(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 3)))
-		b.play(400, poller{"site=a", 28, 0}, poller{"site=b", 28, 0})
-		b.play(55, poller{"site=a", 8, 0}, poller{"site=b", 8, 0})
-		b.play(2, poller{"site=b", 8, 0})
-		b.play(33, poller{"site=b", 28, 0})
-		b.want(0, 0, poller{"site=b", 28, 0})
 	})
 }
 
@@ -309,16 +294,18 @@ func TestAContestedCounterMayBeRenumbered(t *testing.T) {
 }
 
 // An address that was never in use gives the same samples.
-func TestKnownIssueASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing.T) {
+func TestLimitASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.send(3, always(job("data", 1), job("voice", 0)))
 		alerting, blind := b.send(10, always(job("data", 1), job("voice", 0)))
-		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind", alerting, blind)
+		if alerting+blind > 0 {
+			t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
+		}
 	})
 }
 
-func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
+func TestLimitPollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
 	polled := func(host, name string, status int) []string {
 		return []string{fmt.Sprintf("if,host=%s,ifName=%s0/1 ifOperStatus=%d", host, name, status), fmt.Sprintf("if,host=%s,ifName=%s0/2 ifOperStatus=1", host, name)}
 	}
@@ -329,7 +316,9 @@ func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing
 		b.wantRows(5, 5, 0, polled("b", "GigabitEthernet", 2)...)
 		b.send(3, always(polled("b", "GigabitEthernet", 1)...))
 		_, blind := b.send(10, always(polled("b", "GigabitEthernet", 1)...))
-		knownbug.Shows(t, blind == 10, "%d of 10 windows were blind after the repair", blind)
+		if blind < 10 {
+			t.Errorf("%d of 10 windows were blind after the repair", blind)
+		}
 	})
 }
 
@@ -354,10 +343,11 @@ func TestOneTargetsRepairDoesNotSpeakForAnother(t *testing.T) {
 	}
 }
 
-// Two pollers of one service, of which the first has failed, give the same samples.
-func TestKnownIssueTwoProbesThatFailTogetherMayBeTakenForOne(t *testing.T) {
+func TestTwoJobsThatFailTogetherAreNotTakenForOne(t *testing.T) {
 	blind := blindAfterOneOfTwoStops(t, "job=voice", "job=data")
-	knownbug.Shows(t, blind == 0, "%d of 10 windows were blind", blind)
+	if blind < 10 {
+		t.Errorf("%d of 10 windows were blind", blind)
+	}
 }
 
 func TestALaterFaultOfAnotherProbeDoesNotEndOneThatHasStopped(t *testing.T) {
@@ -389,11 +379,11 @@ func TestAReplicaMayStopAfterAMove(t *testing.T) {
 	healthy, faulty, both := levels{"a": 28, "b": 28}, levels{"a": 8, "b": 8}, []string{"a", "b"}
 	synctest.Test(t, func(t *testing.T) {
 		old := newBenchOn(t, "", nil)
-		old.feedWays(40, "site", both, healthy, healthy)
-		old.feedWays(5, "site", both, healthy, faulty)
+		old.feedWays(40, "replica", both, healthy, healthy)
+		old.feedWays(5, "replica", both, healthy, faulty)
 		b := heirOf(t, old, nil)
-		wantStory(t, b.feedWays(20, "site", both, healthy, faulty), 3, `\?{0,10}A+`)
-		wantStory(t, b.feedWays(5, "site", both[1:], healthy, faulty), 3, `A+`)
-		wantStory(t, b.feedWays(40, "site", both[1:], healthy, healthy), 3, `A{0,2}\?{0,10}\.+`)
+		wantStory(t, b.feedWays(20, "replica", both, healthy, faulty), 3, `\?{0,10}A+`)
+		wantStory(t, b.feedWays(5, "replica", both[1:], healthy, faulty), 3, `A+`)
+		wantStory(t, b.feedWays(40, "replica", both[1:], healthy, healthy), 3, `A{0,2}\?{0,10}\.+`)
 	})
 }

@@ -149,7 +149,7 @@ func (c *Collector) poll(window int64) {
 // forecastEarly leaves it to the next forecast if lines are fed four times a window or more, since most would be tested again.
 func (c *Collector) forecastEarly(window int64) {
 	c.mu.Lock()
-	often := c.sources.mostlyWithin(c.config.Window / 4)
+	often := c.detector.MostlyWithin(c.config.Window / 4)
 	c.mu.Unlock()
 	if !often {
 		c.forecast(window)
@@ -159,6 +159,5 @@ func (c *Collector) forecastEarly(window int64) {
 func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sources.replace(c.uptime(), c.detector, c.takeOver)
 	c.detector.Forecast(window)
 }

@@ -14,7 +14,7 @@ import (
 // Outcome says what became of a sample.
 type Outcome uint8
 
-// The outcomes of Observe.
+// The outcomes of Observe, and from Ignored on those that only Take has.
 const (
 	// Taken samples count in their window.
 	Taken Outcome = iota
@@ -28,10 +28,18 @@ const (
 	Invalid
 	// Full means that MaxWaiting samples already wait for their windows to close.
 	Full
+	// Ignored samples are no readings, or are of a metric that is ignored.
+	Ignored
+	// Standby samples are held, since another stream feeds their series.
+	Standby
+	// Untrusted samples are of a replica whose values have been far from those of the stream that feeds their series.
+	Untrusted
+	// Crowded means that there is no room for another metric, or another series of the line.
+	Crowded
 )
 
 func (o Outcome) String() string {
-	return [...]string{"taken", "delayed", "late", "early", "invalid", "full"}[o]
+	return [...]string{"taken", "delayed", "late", "early", "invalid", "full", "ignored", "standby", "untrusted", "crowded"}[o]
 }
 
 const (
@@ -49,7 +57,7 @@ const (
 
 // A sample's offset is from its batch's origin, in units of 2^shift nanoseconds.
 type sample struct {
-	line, offset uint32
+	slot, offset uint32
 	value        float64
 }
 
@@ -83,7 +91,7 @@ func newBuffer(window time.Duration) buffer {
 	}
 }
 
-func (b *buffer) add(line uint32, metric MetricID, t time.Time, v float64) Outcome {
+func (b *buffer) add(slot uint32, metric MetricID, t time.Time, v float64) Outcome {
 	switch seconds := t.Unix(); {
 	case seconds < 0:
 		return Late
@@ -102,7 +110,7 @@ func (b *buffer) add(line uint32, metric MetricID, t time.Time, v float64) Outco
 			return refusal
 		}
 	}
-	b.put(metric, sample{line, uint32(at>>b.shift - b.latest.origin), v})
+	b.put(metric, sample{slot, uint32(at>>b.shift - b.latest.origin), v})
 	return outcome
 }
 
@@ -190,20 +198,22 @@ func (b *buffer) recycle(done *batch) {
 	b.spare = done
 }
 
-// move renumbers the waiting samples' lines, and drops those that move to -1.
-func (b *buffer) move(moved []int) {
+// move renumbers the slots of a metric's waiting samples, and drops those that move to -1.
+func (b *buffer) move(metric MetricID, moved []int) {
 	for _, open := range b.open {
-		for metric, samples := range open.samples {
-			kept := samples[:0]
-			for _, s := range samples {
-				if to := moved[s.line]; to >= 0 {
-					s.line = uint32(to)
-					kept = append(kept, s)
-				}
-			}
-			b.waiting -= len(samples) - len(kept)
-			open.samples[metric] = kept
+		if int(metric) >= len(open.samples) {
+			continue
 		}
+		samples := open.samples[metric]
+		kept := samples[:0]
+		for _, s := range samples {
+			if to := moved[s.slot]; to >= 0 {
+				s.slot = uint32(to)
+				kept = append(kept, s)
+			}
+		}
+		b.waiting -= len(samples) - len(kept)
+		open.samples[metric] = kept
 	}
 }
 
@@ -214,29 +224,30 @@ type scratch struct {
 	values, sorted, badness []float64
 	thinned                 []float64
 	follows                 []bool
-	dead, works, polled     []bool // by line
+	dead, works             []bool // by line
+	polled, wanted          []bool // by slot
 	rungs                   []uint8
 }
 
-// byLine yields each line's samples in time order, without repeats.
-func (s *scratch) byLine(samples []sample, lines int) iter.Seq2[int, []sample] {
+// bySlot yields each series' samples in time order, without repeats.
+func (s *scratch) bySlot(samples []sample, slots int) iter.Seq2[int, []sample] {
 	return func(yield func(int, []sample) bool) {
-		if !inLineOrder(samples) {
-			samples = s.group(samples, lines, nil)
+		if !inSlotOrder(samples) {
+			samples = s.group(samples, slots, nil)
 		}
 		for len(samples) > 0 {
 			var group []sample
-			if group, samples = firstLine(samples); !yield(int(group[0].line), group) {
+			if group, samples = firstSeries(samples); !yield(int(group[0].slot), group) {
 				return
 			}
 		}
 	}
 }
 
-// firstLine splits off the first line's samples, and puts them in time order.
-func firstLine(samples []sample) (group, rest []sample) {
+// firstSeries splits off the first series' samples, and puts them in time order.
+func firstSeries(samples []sample) (group, rest []sample) {
 	n, ordered := 1, true
-	for ; n < len(samples) && samples[n].line == samples[0].line; n++ {
+	for ; n < len(samples) && samples[n].slot == samples[0].slot; n++ {
 		ordered = ordered && samples[n].offset > samples[n-1].offset
 	}
 	if !ordered {
@@ -245,31 +256,31 @@ func firstLine(samples []sample) (group, rest []sample) {
 	return samples[:n], samples[n:]
 }
 
-func inLineOrder(samples []sample) bool {
+func inSlotOrder(samples []sample) bool {
 	for i := 1; i < len(samples); i++ {
-		if samples[i].line < samples[i-1].line {
+		if samples[i].slot < samples[i-1].slot {
 			return false
 		}
 	}
 	return true
 }
 
-// group is a stable counting sort by line. It keeps only the wanted lines, or all if that is nil.
-func (s *scratch) group(samples []sample, lines int, wanted []bool) []sample {
-	s.ends = append(s.ends[:0], make([]uint32, lines+1)...)
+// group is a stable counting sort by slot. It keeps only the wanted slots, or all if that is nil.
+func (s *scratch) group(samples []sample, slots int, wanted []bool) []sample {
+	s.ends = append(s.ends[:0], make([]uint32, slots+1)...)
 	for _, one := range samples {
-		if wanted == nil || wanted[one.line] {
-			s.ends[one.line+1]++
+		if wanted == nil || wanted[one.slot] {
+			s.ends[one.slot+1]++
 		}
 	}
-	for line := range lines {
-		s.ends[line+1] += s.ends[line]
+	for slot := range slots {
+		s.ends[slot+1] += s.ends[slot]
 	}
-	s.grouped = slices.Grow(s.grouped[:0], int(s.ends[lines]))[:s.ends[lines]]
+	s.grouped = slices.Grow(s.grouped[:0], int(s.ends[slots]))[:s.ends[slots]]
 	for _, one := range samples {
-		if wanted == nil || wanted[one.line] {
-			s.grouped[s.ends[one.line]] = one
-			s.ends[one.line]++
+		if wanted == nil || wanted[one.slot] {
+			s.grouped[s.ends[one.slot]] = one
+			s.ends[one.slot]++
 		}
 	}
 	return s.grouped

@@ -12,7 +12,7 @@ func (d *Detector) withoutUnanswered(b *batch, id MetricID) []sample {
 		return samples
 	}
 	dead := d.deadLines(b)
-	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.value == 0 && dead[s.line] })
+	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.value == 0 && dead[m.bindings[s.slot].Line] })
 }
 
 // A run of quiet windows on a dead line is usual for mostZeroWindows if nearly all a series' values are 0, and for fewErrorsWindows if they have errors.
@@ -42,31 +42,32 @@ func (s *series) followOutage(m *metric, sorted []float64, at moment) bool {
 // deadLines says, by line, whether all its probes were lost in a batch or, if it has none, all its links were down.
 // One that is polled less often counts by its last sample. The result is valid until the next call.
 func (d *Detector) deadLines(b *batch) []bool {
-	cleared := func(flags *[]bool) []bool {
-		*flags = append((*flags)[:0], make([]bool, len(d.lines))...)
+	cleared := func(flags *[]bool, size int) []bool {
+		*flags = append((*flags)[:0], make([]bool, size)...)
 		return *flags
 	}
-	dead := cleared(&d.scratch.dead)
+	dead := cleared(&d.scratch.dead, len(d.lines))
 	for _, kind := range []liveness{implies, proves} {
-		works := cleared(&d.scratch.works)
+		works := cleared(&d.scratch.works, len(d.lines))
 		for id, m := range d.metrics {
 			if m.role == noRole || m.liveness != kind {
 				continue
 			}
-			take := func(line int, value float64) {
+			take := func(slot int, value float64) {
+				line := m.bindings[slot].Line
 				works[line] = works[line] || m.failure(value) < 1
 				dead[line] = !works[line]
 			}
-			polled := cleared(&d.scratch.polled)
+			polled := cleared(&d.scratch.polled, len(m.series))
 			if id < len(b.samples) {
 				for _, s := range b.samples[id] {
-					polled[s.line] = true
-					take(int(s.line), s.value)
+					polled[s.slot] = true
+					take(int(s.slot), s.value)
 				}
 			}
-			for line := range m.series {
-				if s := &m.series[line]; !polled[line] && s.Reader.LastTime != 0 && s.Until >= b.start {
-					take(line, s.Reader.LastValue)
+			for slot := range m.series {
+				if s := &m.series[slot]; !polled[slot] && s.Reader.LastTime != 0 && s.Until >= b.start {
+					take(slot, s.Reader.LastValue)
 				}
 			}
 		}

@@ -6,6 +6,7 @@
 // baseline and a tolerance, which tolerance.go guesses if the config has none.
 // A sample passes through these steps:
 //
+//   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
@@ -18,26 +19,25 @@
 //   - rate.go tests the rate of errors that come one by one, and trickle.go says when a few have stopped.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
-//     A metric may have several series on one line: see siblings.go.
 //
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
 // forecast.go takes most of the work away from the moment of a close.
 package detect
 
 import (
-	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 const (
 	// WarmUp is how many windows with samples a metric of a line needs before its baseline is tested.
 	WarmUp = 20
 	// MaxMetrics is how many metrics are tested besides those that a profile or the config names. One that is no longer sent does not count.
-	MaxMetrics = 32
+	MaxMetrics = 256
 	// mostMetrics bounds them all, since a declared name may have any words before it.
 	mostMetrics = 4096
 )
@@ -57,10 +57,11 @@ type Detector struct {
 	buffer   buffer
 	scratch  scratch
 
-	selections int32 // see Selections
-	zeros      map[zero]bool
-
-	mayBeReplicas func(a, b string) bool // see KnowReplicas
+	index         []lineIndex // by line
+	total         int         // series
+	generation    int32       // grows whenever a stream's series may have changed; never 0
+	claims        map[ref]*claim
+	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
 	verdicts verdicts
 	forecast forecast
@@ -69,7 +70,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.
@@ -90,16 +91,13 @@ func (d *Detector) SetLines(names []string) {
 		}
 		moved[i] = to
 	}
-	for _, m := range d.metrics {
-		m.move(moved, len(names))
-	}
-	d.buffer.move(moved)
 	d.lines = slices.Clone(names)
+	d.regroup(func(_ *metric, _ *series, o *binding) int { return moved[o.Line] })
 }
 
 // AddLine appends a line and returns its position.
 func (d *Detector) AddLine(name string) int {
-	d.lines = append(d.lines, name)
+	d.lines, d.index = append(d.lines, name), append(d.index, lineIndex{})
 	return len(d.lines) - 1
 }
 
@@ -118,13 +116,13 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 
 // register adds a metric, or replaces the one of its name.
 func (d *Detector) register(m *metric) MetricID {
-	id, known := d.ids[m.key()]
+	id, known := d.ids[m.name]
 	if known {
 		d.metrics[id] = m
 		return id
 	}
 	id = MetricID(len(d.metrics))
-	d.metrics, d.ids[m.key()] = append(d.metrics, m), id
+	d.metrics, d.ids[m.name] = append(d.metrics, m), id
 	if !m.named {
 		d.places.taken, d.places.kept = d.places.taken+1, d.places.kept+1
 	}
@@ -137,13 +135,27 @@ func (d *Detector) Ignores(name string) bool {
 	return d.meaning(name).Ignore
 }
 
-// Observe takes one sample, in any order. Of two with the same line, metric and time, one counts.
+// Observe takes one sample that has no labels, in any order. Of two with the same line, metric and time, one counts.
 func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
-	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !(math.Abs(v) <= MaxValue || math.IsInf(v, 0)) {
+	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !valid(v) {
 		return Invalid
 	}
-	d.noteScale(d.metrics[metric], v)
-	return d.buffer.add(uint32(line), metric, t, v)
+	v, counts := d.metrics[metric].reading(v)
+	if !counts {
+		return Ignored
+	}
+	d.noteScale(metric, v)
+	return d.buffer.add(uint32(d.first(line, metric).slot), metric, t, v)
+}
+
+// first returns a line's first series of a metric, and makes it if need be.
+func (d *Detector) first(line int, metric MetricID) ref {
+	for _, r := range d.index[line].refs {
+		if r.metric == int32(metric) {
+			return r
+		}
+	}
+	return d.addSeries(line, metric, binding{Claimed: true})
 }
 
 // Close ends a window, and any earlier ones that are still open. It returns the
@@ -163,17 +175,15 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 		d.buffer.recycle(b)
 	}
 	d.countPlaces()
-	d.expireZeros()
-	d.relieveReplicas((window + 1) * d.buffer.length)
-	v := &d.verdicts
+	v, end := &d.verdicts, (window+1)*d.buffer.length
 	v.resize(len(d.lines))
 	for line := range d.lines {
-		v.reset(line)
+		v.reset(line, end <= d.index[line].crowdedUntil)
 	}
 	if window == d.buffer.closed {
 		for id, m := range d.metrics {
-			for line := range m.series {
-				v.add(line, MetricID(id), m, &m.series[line], (window+1)*d.buffer.length)
+			for slot := range m.series {
+				v.add(ref{int32(id), int32(slot)}, m, &m.series[slot], end)
 			}
 		}
 	}
@@ -184,18 +194,19 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 			}
 		}
 	}
+	d.reviewSiblings(end)
+	d.settleClaims()
 }
 
-// test gives each line's samples of one metric, in one window, to its series.
+// test gives one metric's samples in one window to their series.
 func (d *Detector) test(m *metric, b *batch, samples []sample, dead []bool) {
 	if len(samples) == 0 {
 		return
 	}
-	m.grow(len(d.lines))
 	at, turns := d.moment(b), m.turns()
-	for line, group := range d.scratch.byLine(samples, len(d.lines)) {
-		at.teaches, at.dead = (int64(line)+b.window/turnLength)%turns == 0, dead[line]
-		m.series[line].step(m, group, at, &d.scratch)
+	for slot, group := range d.scratch.bySlot(samples, len(m.series)) {
+		at.teaches, at.dead = (int64(slot)+b.window/turnLength)%turns == 0, dead[m.bindings[slot].Line]
+		m.series[slot].step(m, group, at, &d.scratch)
 	}
 	m.advance()
 }
@@ -210,28 +221,18 @@ func (d *Detector) beforeChange() {
 	d.forecast.batch = nil
 }
 
-// seriesOf yields a line's series of each metric that has one.
-func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
-	return func(yield func(*metric, *series) bool) {
-		for _, m := range d.metrics {
-			if line < len(m.series) && !yield(m, &m.series[line]) {
-				return
-			}
-		}
-	}
-}
-
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.
 func (d *Detector) Clone() *Detector {
 	d.Learn()
 	clone := New(d.config, time.Duration(d.buffer.length))
-	clone.buffer.behind, clone.ofLabels, clone.mayBeReplicas = d.buffer.behind, maps.Clone(d.ofLabels), d.mayBeReplicas
+	clone.buffer.behind, clone.ofLabels = d.buffer.behind, maps.Clone(d.ofLabels)
 	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)
-		twin.series = slices.Clone(m.series)
+		twin.series, twin.bindings = slices.Clone(m.series), slices.Clone(m.bindings)
 		clone.metrics = append(clone.metrics, twin)
-		clone.ids[m.key()] = MetricID(id)
+		clone.ids[m.name] = MetricID(id)
 	}
+	clone.reindex()
 	return clone
 }

@@ -194,7 +194,7 @@ func TestBadBaselinesAreRefused(t *testing.T) {
 	}
 	for want, data := range map[string][]byte{
 		"load baselines: this is not a baselines file":                              nil,
-		"load baselines: version 14 is unknown: this program reads versions 2 to 6": changed(len(saveMagic)),
+		"load baselines: version 15 is unknown: this program reads versions 2 to 7": changed(len(saveMagic)),
 		"load baselines: the file is damaged":                                       changed(len(good) / 2),
 		"load baselines: they are for windows of 10s, not 1s":                       good,
 	} {

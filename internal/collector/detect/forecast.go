@@ -9,7 +9,7 @@ type forecast struct {
 	batch *batch // nil if there is no forecast
 	seen  []int  // by metric, how many of the batch's samples it covers
 	stale []bool // by line
-	// voided lists the lines that have changed since without a sample, as by a zero.
+	// voided lists the lines that have changed since without a sample, as by a standby's.
 	voided []int
 }
 
@@ -22,21 +22,22 @@ func (d *Detector) Forecast(window int64) {
 		return
 	}
 	f := &d.forecast
-	if !f.markStale(b, len(d.lines)) {
+	if !f.markStale(b, len(d.lines), d.metrics) {
 		return
 	}
 	for line, stale := range f.stale {
 		if stale {
-			f.reset(line)
+			f.reset(line, b.start+d.buffer.length <= d.index[line].crowdedUntil)
 		}
 	}
 	for id, m := range d.metrics {
-		var samples []sample
-		if id < len(b.samples) {
-			samples, _ = d.measured(b, MetricID(id))
-			samples = d.scratch.group(samples, len(d.lines), f.stale)
+		wanted := d.scratch.wanted[:0]
+		for slot := range m.bindings {
+			wanted = append(wanted, f.stale[m.bindings[slot].Line])
 		}
-		d.try(MetricID(id), m, b, samples)
+		d.scratch.wanted = wanted
+		samples, _ := d.measured(b, MetricID(id))
+		d.try(MetricID(id), m, b, d.scratch.group(samples, len(m.series), wanted), wanted)
 	}
 	for line, stale := range f.stale {
 		if stale {
@@ -45,8 +46,15 @@ func (d *Detector) Forecast(window int64) {
 	}
 }
 
+// void says that a line has changed without a sample.
+func (f *forecast) void(line int) {
+	if f.batch != nil && (len(f.voided) == 0 || f.voided[len(f.voided)-1] != line) {
+		f.voided = append(f.voided, line)
+	}
+}
+
 // markStale finds the lines whose forecast does not cover b, and reports whether there are any.
-func (f *forecast) markStale(b *batch, lines int) (found bool) {
+func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool) {
 	if found = f.batch != b || len(f.stale) != lines; found {
 		f.resize(lines)
 		f.batch, f.seen = b, f.seen[:0]
@@ -64,31 +72,28 @@ func (f *forecast) markStale(b *batch, lines int) (found bool) {
 	f.seen = append(f.seen, make([]int, len(b.samples)-len(f.seen))...)
 	for id, samples := range b.samples {
 		for _, s := range samples[f.seen[id]:] {
-			f.stale[s.line], found = true, true
+			f.stale[metrics[id].bindings[s.slot].Line], found = true, true
 		}
 		f.seen[id] = len(samples)
 	}
 	return found
 }
 
-// try adds one metric's verdicts to the forecast of each stale line. samples are those lines', in their order.
-func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample) {
-	if len(samples) > 0 {
-		m.grow(len(d.lines))
-	}
+// try adds one metric's verdicts to the forecast of each stale line. samples are those of their slots, which are the wanted ones, in order.
+func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample, wanted []bool) {
 	f, at := &d.forecast, d.moment(b)
 	at.trial = true
-	for line := range m.series {
-		if !f.stale[line] {
+	for slot := range m.series {
+		if !wanted[slot] {
 			continue
 		}
-		trial := m.series[line]
-		if len(samples) > 0 && int(samples[0].line) == line {
+		trial := m.series[slot]
+		if len(samples) > 0 && int(samples[0].slot) == slot {
 			var group []sample
-			group, samples = firstLine(samples)
+			group, samples = firstSeries(samples)
 			trial.step(m, group, at, &d.scratch)
 		}
-		f.add(line, id, m, &trial, at.start+at.length)
+		f.add(ref{int32(id), int32(slot)}, m, &trial, at.start+at.length)
 	}
 }
 

@@ -1,6 +1,9 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // longestInterval bounds Interval, in windows.
 const longestInterval = 1024
@@ -11,8 +14,8 @@ func (d *Detector) Interval() int {
 	var counts [longestInterval + 1]int32
 	total := int32(0)
 	for _, m := range d.metrics {
-		for line := range m.series {
-			if s := &m.series[line]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
+		for slot := range m.series {
+			if s := &m.series[slot]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
 				const jitter = 0.25
 				windows := math.Ceil(float64(s.Reader.Interval)/float64(d.buffer.length) - jitter)
 				counts[int(min(max(windows, 1), longestInterval))]++
@@ -25,4 +28,19 @@ func (d *Detector) Interval() int {
 		spared -= counts[windows]
 	}
 	return windows
+}
+
+// MostlyWithin reports whether most series are polled at least once in so long.
+func (d *Detector) MostlyWithin(gap time.Duration) bool {
+	lead := 0
+	for _, m := range d.metrics {
+		for slot := range m.series {
+			if own := m.series[slot].Reader.Interval; own > float32(gap) {
+				lead--
+			} else if own > 0 {
+				lead++
+			}
+		}
+	}
+	return lead > 0
 }

@@ -16,13 +16,15 @@ func (b *bench) healthyOf(windows int, s signal) (healthy int) {
 }
 
 // An error counter that is reset, and then has no errors, gives the very same samples. Only a name can tell them apart.
-func TestKnownIssueAGaugeThatHasOnlyRisenFallsUnseen(t *testing.T) {
+func TestAFallOfWhatWasOnlyGuessedToBeACounterIsNotHealthy(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "entries"
 	rising := polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })
 	b.quiet(400, rising)
 	healthy := b.healthyOf(100, with(polled(constant(0)), rising))
-	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy after it fell from 500 to 0", healthy)
+	if healthy > 0 {
+		t.Errorf("%d of 100 windows are healthy after it fell from 500 to 0", healthy)
+	}
 }
 
 // A long line that settles after it is switched on gives the same samples, and other lines are healthy at its level.
@@ -45,12 +47,14 @@ func TestKnownIssueALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T)
 }
 
 // A household that starts a download gives the same samples.
-func TestKnownIssueARiseOfAnErraticMetricIsMissed(t *testing.T) {
+func TestLimitARiseOfAnUndeclaredErraticMetricIsMissed(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
 	b.quiet(100, idle)
 	healthy := b.healthyOf(100, with(plus(idle, 6e5), idle))
-	knownbug.Shows(t, healthy > 10, "%d of 100 windows are healthy at a thousand times the level", healthy)
+	if healthy <= 10 {
+		t.Errorf("%d of 100 windows are healthy at a thousand times the level", healthy)
+	}
 }
 
 // A download gives the same samples until it ends.
@@ -72,9 +76,11 @@ func TestKnownIssueAShortOutageAtSlowPollsIsMissed(t *testing.T) {
 }
 
 // The baseline has followed such a step before it is certain.
-func TestKnownIssueASmallStepAtOneSampleAWindowIsMissed(t *testing.T) {
+func TestLimitASmallStepIsMissedWithNoTolerance(t *testing.T) {
 	found := stepsFound(t, 15)
-	knownbug.Shows(t, found < 15, "%d of 20 lines alert on a step of three times the noise", found)
+	if found >= 15 {
+		t.Errorf("%d of 20 lines alert on a step of three times the noise", found)
+	}
 }
 
 // Outages that were too short to alert have been learnt as noise.

@@ -32,11 +32,10 @@ const (
 // signs mirror the low side, so that larger is always worse.
 var signs = [...]float64{high: 1, low: -1}
 
-// A metric holds one series for each line, and the noise that they have in common.
+// A metric holds the series of all the lines, and the noise that they have in common.
 type metric struct {
 	name      string
-	rank      int    // see siblings.go
-	named     bool   // by a profile or exactly by the config, or else it has a rank: it takes no place
+	named     bool   // by a profile or exactly by the config: it takes no place
 	companion string // the metric whose 0 voids a sample of this one, if any
 	config    profile.Meaning
 	role      role
@@ -47,21 +46,33 @@ type metric struct {
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
-	unnamed             bool // see UnnamedLast
+	revised             bool // see revise
+	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
-	series []series
+	// By slot: see index.go.
+	series   []series
+	bindings []binding
+	rank     int  // only while baselines of version 6 are read: see joinRanks
+	several  bool // some line has more than one
+
 	tails  [2]tails
 	scaled [2]tails // see scale.go
 	common
 	warned, warnedOfKind, warnedOfStop bool
 }
 
-func (d *Detector) newMetric(fullName string) *metric {
+func (d *Detector) newMetric(name string) *metric { return d.defineMetric(name, false) }
+
+func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	config := d.meaning(fullName)
+	if revised && config.Stated.Scale == 0 {
+		config = config.Revised()
+	}
 	m := &metric{name: fullName, config: config, named: config.Key == fullName || config.Profile != "", role: roleOf(config)}
 	m.companion, m.setup = companionOf(fullName, config.Stem), strings.Contains(config.Stem, probeSetup)
+	m.revised, m.openScale = revised, !revised && config.Measures == profile.Loss && config.Stated.Scale == 0
 	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code
 	m.liveness, m.result = livenessOf(m.role, m.quantity), config.Measures == profile.Result || config.Measures == profile.PollError
@@ -134,22 +145,4 @@ func (m *metric) turns() int64 {
 		return 1
 	}
 	return int64(1 + len(m.series)/teachers)
-}
-
-// grow gives every line a series.
-func (m *metric) grow(lines int) {
-	if missing := lines - len(m.series); missing > 0 {
-		m.series = append(m.series, make([]series, missing)...)
-	}
-}
-
-// move renumbers the series, and drops those that move to -1.
-func (m *metric) move(moved []int, lines int) {
-	next := make([]series, lines)
-	for from := range m.series {
-		if to := moved[from]; to >= 0 {
-			next[to] = m.series[from]
-		}
-	}
-	m.series = next
 }

@@ -3,7 +3,11 @@ package detect
 import (
 	"cmp"
 	"encoding/gob"
+	"errors"
 	"math"
+	"slices"
+	"strconv"
+	"strings"
 )
 
 // metricV2 and seriesV2 are what still has a use of version 2 of the saved baselines.
@@ -34,7 +38,6 @@ func (d *Detector) migrateMetric(decoder *gob.Decoder, count int) (*metric, erro
 	}
 	all, err := decodeSeries[seriesV2](decoder, count)
 	m := d.newMetric(saved.Name)
-	m.unnamed = true
 	for i := range all {
 		m.series = append(m.series, all[i].migrate(m, saved.Config.Bad))
 	}
@@ -148,4 +151,54 @@ func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, err
 	}
 	m.takeRole()
 	return m, nil
+}
+
+// joinRanks is for versions up to 6. They gave every line a series of every metric, and kept a line's further series in
+// metrics of the same name and a higher rank. It keeps those that are in use, and renumbers the waiting samples to match.
+func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int) (joined []*metric, _ error) {
+	type place struct {
+		key  string // the metric's name and, after a zero byte, any rank
+		line uint32
+	}
+	byName, slots := map[string]*metric{}, map[place]uint32{}
+	add := func(at place, s series) uint32 {
+		name, _, _ := strings.Cut(at.key, "\x00")
+		if byName[name] == nil {
+			byName[name] = d.newMetric(name)
+			joined = append(joined, byName[name])
+		}
+		m := byName[name]
+		m.series, m.bindings, slots[at] = append(m.series, s), append(m.bindings, binding{Line: int32(at.line)}), uint32(len(m.series))
+		return slots[at]
+	}
+	for _, old := range ranked {
+		key := old.name
+		if old.rank > 0 {
+			key += "\x00" + strconv.Itoa(old.rank)
+		}
+		for line, s := range old.series {
+			if s.Reader.LastTime != 0 || s.Selector != "" || s.HeldSince != 0 || s.Reach != untried || s.Baseline.Age > 0 {
+				add(place{key, uint32(line)}, s)
+			}
+		}
+		if m := byName[old.name]; m != nil && old.rank == 0 {
+			m.tails, m.scaled = old.tails, old.scaled
+		}
+	}
+	for _, saved := range waiting {
+		if int(slices.Max(saved.Lines)) >= lines {
+			return nil, errors.New("the waiting samples do not fit the lines")
+		}
+		for i, line := range saved.Lines {
+			slot, known := slots[place{saved.Metric, line}]
+			if !known {
+				slot = add(place{saved.Metric, line}, series{})
+			}
+			saved.Lines[i] = slot
+		}
+	}
+	for i := range waiting {
+		waiting[i].Metric, _, _ = strings.Cut(waiting[i].Metric, "\x00")
+	}
+	return joined, nil
 }

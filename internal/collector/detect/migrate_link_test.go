@@ -32,7 +32,7 @@ func TestPartialLossThatAlertedInVersion2IsNotHealthy(t *testing.T) {
 		b.metric = "percent_packet_loss"
 		m, old := b.newMetric(b.metric), seriesV2{LastTime: timeOf(-10).UnixNano(), Until: timeOf(5).UnixNano(), LastValue: last, Latest: 40, Interval: 1e10, Age: 100, Held: true}
 		m.series = append(m.series, old.migrate(m, High))
-		b.register(m)
+		b.install(m)
 		if healthy := b.healthyOf(100, polled(func(_, second int) float64 { return max(last, 40*float64(second/10%2)) })); healthy > 0 {
 			t.Errorf("with a last value of %g, %d of 100 windows are healthy", last, healthy)
 		}
@@ -47,6 +47,13 @@ func TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade(t *testing.T)
 	m := b.newMetric(b.metric)
 	m.series = []series{{Reader: reader{LastTime: timeOf(-1).UnixNano(), Interval: 1e9}, Baseline: baseline{Level: 0.3, Age: 100}, Departed: true, HeldSince: 1}}
 	m.takeRole()
-	b.register(m)
+	b.install(m)
 	b.sighted(30, constant(0))
+}
+
+// install registers a metric whose one series is line 0's.
+func (b *bench) install(m *metric) {
+	m.bindings = make([]binding, 1)
+	b.register(m)
+	b.reindex()
 }

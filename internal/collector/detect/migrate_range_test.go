@@ -16,7 +16,7 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 		old.Tracks[high].Level, old.Tracks[low].Level = level, -level
 		m := b.newMetric(metric)
 		m.series = append(m.series, old.migrate(m, Both))
-		b.register(m)
+		b.install(m)
 		if got := b.Baselines(0)[0]; got.Below != 0 || got.Above != 0 {
 			t.Errorf("%s is handed over as %+v", metric, got)
 		}

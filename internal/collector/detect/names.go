@@ -1,6 +1,11 @@
 package detect
 
-import "github.com/quorvet/quorvet/internal/collector/profile"
+import (
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
+)
 
 // meaning returns what the config, the profiles and the guesses say of a metric.
 func (d *Detector) meaning(name string) profile.Meaning { return d.config.Of(name, d.ofLabels[name]) }
@@ -11,20 +16,63 @@ func (d *Detector) NoteLabels(name string, bytes int) {
 		return
 	}
 	old, now := d.meaning(name), d.config.Of(name, bytes)
-	if d.ofLabels[name] = bytes; old.Stem == now.Stem && old.Profile == now.Profile {
-		return
-	}
-	for id, old := range d.ranks(name) { // It was saved by a release that did not know, or was inherited.
-		d.beforeChange()
-		m := d.newRanked(name, old.rank)
-		m.series, m.tails, m.scaled = old.series, old.tails, old.scaled
-		m.takeRole()
-		m.advance()
-		d.metrics[id] = m
+	d.ofLabels[name] = bytes
+	if id, known := d.ids[name]; known && (old.Stem != now.Stem || old.Profile != now.Profile) { // It was saved by a release that did not know.
+		d.redefine(id, false)
 	}
 }
 
-// mostLabelled bounds the names that NoteLabels remembers before they are tested.
+// mostLabelled bounds the names that are remembered before they are tested.
 const mostLabelled = 1 << 14
 
 func (d *Detector) knows(name string) bool { _, known := d.ids[name]; return known }
+
+// revise is for when a sample settles what a metric's name left open: see [profile.Meaning.Revised].
+func (d *Detector) revise(id MetricID) *metric {
+	if !d.metrics[id].revised {
+		d.redefine(id, true)
+	}
+	return d.metrics[id]
+}
+
+// redefine gives a metric its present meaning. It keeps what its series have learnt.
+func (d *Detector) redefine(id MetricID, revised bool) {
+	d.beforeChange()
+	m := d.metrics[id]
+	fresh := d.defineMetric(m.name, revised)
+	fresh.series, fresh.bindings, fresh.several, fresh.tails, fresh.scaled = m.series, m.bindings, m.several, m.tails, m.scaled
+	*m = *fresh
+	m.takeRole()
+	m.advance()
+	d.generation++
+}
+
+// noteScale takes a sample. No ratio is over 1, so a loss that is must be a percentage: exporters use the same names for both.
+func (d *Detector) noteScale(id MetricID, v float64) {
+	if m := d.metrics[id]; v > 1 && m.openScale && v <= 100 {
+		d.revise(id)
+	}
+}
+
+// reading returns the value to test for a sample, if there is one. A signal with no reading is a fault, but a delay with none is a lost probe's.
+func (m *metric) reading(v float64) (_ float64, counts bool) {
+	if len(m.config.NoReading) == 0 || !slices.Contains(m.config.NoReading, v) {
+		return v, true
+	}
+	return math.MaxInt32, m.quantity != delay
+}
+
+// contradicted says how a series' last sample contradicts the guess of what its metric is, or returns nothing.
+// No verdict of healthy can then be trusted.
+func (s *series) contradicted(m *metric) string {
+	switch r := &s.Reader; {
+	case m.config.Declared():
+	case m.role == lossPercent && m.openScale && r.LastValue >= lightLoss:
+		return "it was taken for a percentage, but has never been over 1: state its scale"
+	case m.role == success && (r.LastValue < 0 || r.LastValue > 1):
+		return "it was taken for a probe's success, but is not between 0 and 1: say what it measures"
+	case r.Counter && r.Fell && !m.counterName && !m.config.Events && !m.config.Settled():
+		return "it was taken for a counter, but has fallen and not risen since: state its kind"
+	}
+	return ""
+}

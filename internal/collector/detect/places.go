@@ -43,8 +43,7 @@ func (d *Detector) idle(m *metric) bool {
 // worthSaving returns the metrics that are, in the order of their ids.
 func (d *Detector) worthSaving() []*metric {
 	return slices.DeleteFunc(slices.Clone(d.metrics), func(m *metric) bool {
-		_, hasSiblings := d.ids[keyOf(m.name, 1)]
-		return d.places.kept > MaxMetrics && !m.named && !hasSiblings && d.places.latest-m.latest > int64(keptFor) &&
+		return d.places.kept > MaxMetrics && !m.named && d.places.latest-m.latest > int64(keptFor) &&
 			!slices.ContainsFunc(m.series, func(s series) bool { return s.HeldSince != 0 })
 	})
 }

@@ -57,9 +57,9 @@ func (d *Detector) Calm(line int) bool {
 func (d *Detector) Unreached(line int) bool {
 	d.Learn()
 	unused, awake := false, false
-	for _, s := range d.seriesOf(line) {
-		switch {
-		case s.Selector != "":
+	for _, r := range d.index[line].refs {
+		switch _, s, o := d.at(r); {
+		case o.sibling:
 			unused, awake = unused || s.Reach == unreached, awake || s.Reach >= justReached
 		case s.Reach == unreached:
 			return true

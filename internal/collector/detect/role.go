@@ -44,14 +44,6 @@ func (m *metric) failure(v float64) float64 {
 	return min(max(v, 0), 1)
 }
 
-// noteScale takes a sample. No ratio is over 1, so a loss that is must be a percentage: exporters use the same names for both.
-func (d *Detector) noteScale(m *metric, v float64) {
-	if m.role == lossRatio && v > 1 && v <= 100 && m.config.Measures == profile.Loss && m.config.Stated.Scale == 0 {
-		d.beforeChange()
-		m.role, m.config.Scale = lossPercent, 0.01
-	}
-}
-
 // working returns the value of a probe or a link that works.
 func (m *metric) working() float64 {
 	if m.role == linkState {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -14,11 +15,11 @@ import (
 
 // Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
 // all that. The stream is a heading, and then each metric without its series,
-// followed by those in batches, and last any waiting samples. gob buffers a
+// followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 6
+	saveVersion = 7
 	saveBatch   = 128
 )
 
@@ -39,7 +40,8 @@ type heading struct {
 type savedMetric struct {
 	Name     string
 	Tails    [2]tails
-	Rank     int
+	Rank     int // up to version 6: see joinRanks
+	Revised  bool
 	OfLabels int // see NoteLabels
 	Scaled   [2]tails
 }
@@ -80,13 +82,20 @@ func (d *Detector) encode(encoder *gob.Encoder) error {
 		return err
 	}
 	for _, m := range metrics {
-		if err := encoder.Encode(&savedMetric{m.name, m.tails, m.rank, d.ofLabels[m.name], m.scaled}); err != nil {
+		if err := encoder.Encode(&savedMetric{Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled}); err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(m.series, saveBatch) {
-			if err := encoder.Encode(batch); err != nil {
-				return err
-			}
+		if err := cmp.Or(encodeBatches(encoder, m.series), encodeBatches(encoder, m.bindings)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeBatches[T any](encoder *gob.Encoder, all []T) error {
+	for batch := range slices.Chunk(all, saveBatch) {
+		if err := encoder.Encode(batch); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -106,7 +115,7 @@ func (d *Detector) Load(data []byte) error {
 	d.beforeChange()
 	d.lines, d.buffer = h.Lines, newBuffer(h.Window)
 	for id, m := range d.metrics {
-		d.metrics[id] = d.newRanked(m.name, m.rank)
+		d.metrics[id] = d.newMetric(m.name)
 	}
 	had := sampled(metrics, len(d.lines))
 	for _, m := range metrics {
@@ -121,6 +130,7 @@ func (d *Detector) Load(data []byte) error {
 		m.advance()
 		d.register(m)
 	}
+	d.reindex()
 	d.countPlaces()
 	d.restoreWaiting(h.waiting)
 	d.lost = nil
@@ -140,8 +150,9 @@ func (d *Detector) Lost() []int { return d.lost }
 func sampled(metrics []*metric, lines int) []bool {
 	found := make([]bool, lines)
 	for _, m := range metrics {
-		for line := range m.series {
-			found[line] = found[line] || m.series[line].Reader.LastTime != 0
+		for slot := range m.series {
+			line := m.bindings[slot].Line
+			found[line] = found[line] || m.series[slot].Reader.LastTime != 0
 		}
 	}
 	return found
@@ -169,12 +180,20 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		return h, nil, err
 	}
 	for _, count := range h.Series {
-		if count < 0 || count > len(h.Lines) {
+		if count < 0 || count > len(h.Lines)*MaxSiblings {
 			return h, nil, errors.New("there are more baselines than lines")
 		}
 		m, err := decodeMetric(decoder, count)
 		if err != nil {
 			return h, nil, err
+		}
+		if data[start-1] >= 7 {
+			if m.bindings, err = decodeSeries[binding](decoder, count); err != nil {
+				return h, nil, err
+			}
+		}
+		if count > len(h.Lines) && m.bindings == nil || slices.ContainsFunc(m.bindings, func(o binding) bool { return uint(o.Line) >= uint(len(h.Lines)) }) {
+			return h, nil, errors.New("a baseline is of no line")
 		}
 		if data[start-1] >= 4 { // Its name may have been given a role since.
 			m.takeRole()
@@ -184,7 +203,9 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		}
 		metrics = append(metrics, m)
 	}
-	h.waiting, err = decodeWaiting(decoder, len(h.Lines))
+	if h.waiting, err = decodeWaiting(decoder); err == nil && data[start-1] < 7 {
+		metrics, err = d.joinRanks(metrics, h.waiting, len(h.Lines))
+	}
 	return h, metrics, err
 }
 
@@ -196,8 +217,8 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	if saved.OfLabels > 0 {
 		d.ofLabels[saved.Name] = saved.OfLabels
 	}
-	m := d.newRanked(saved.Name, saved.Rank)
-	m.tails, m.scaled = saved.Tails, saved.Scaled
+	m := d.defineMetric(saved.Name, saved.Revised)
+	m.tails, m.scaled, m.rank = saved.Tails, saved.Scaled, saved.Rank
 	m.series, err = decodeSeries[series](decoder, count)
 	return m, err
 }

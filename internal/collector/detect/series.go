@@ -36,7 +36,7 @@ func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) <
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.
 type series struct {
-	Selector string // see siblings.go
+	Selector string // see index.go
 	Reader   reader
 	Baseline baseline
 	Counts   [checks]count
@@ -63,7 +63,7 @@ type series struct {
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
-	Retired   bool    // it had stopped when its line was accepted
+	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
@@ -72,8 +72,6 @@ type series struct {
 	chances uint8
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
-	// untestedUntil is when another series, which is not tested, is no longer taken to be coming: see NoteUntested.
-	untestedUntil int64
 }
 
 // noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.

@@ -126,11 +126,11 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		slices.SortStableFunc(causes, func(a, b cause) int { return cmp.Compare(a.p, b.p) })
 	}
 	for _, c := range causes {
-		m, now := d.metrics[c.metric], min(max(c.value, -MaxValue), MaxValue)
+		m, now := d.metrics[c.series.metric], min(max(c.value, -MaxValue), MaxValue)
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.series[line].name(m), Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }

@@ -44,9 +44,90 @@ func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
 // unproven reports whether nothing shows any more that the line is up.
 func (v *verdict) unproven() bool { return v.shown < v.awaited || v.erred && v.shown < proves }
 
+// works reports whether a series has shown that it measures something: it has been up, or has a warm baseline.
+func (s *series) works(m *metric) bool {
+	if m.role != noRole {
+		return s.Reach >= justReached
+	}
+	return s.Baseline.Age >= WarmUp
+}
+
+// missed reports whether a line cannot be called healthy without one of several series, which has stopped.
+// An interface or a channel that fails may vanish from a poll, while the others go on.
+func (s *series) missed(m *metric, o *binding, end int64) bool {
+	return o.sibling && !o.excused && s.works(m) && s.awaited(m, end)
+}
+
+// spare reports whether a sibling has stopped, and its line does not need it.
+func (d *Detector) spare(m *metric, s *series, o *binding) bool {
+	end := (d.buffer.closed + 1) * d.buffer.length
+	stopped := s.Reader.LastTime != 0 && float32(end-max(s.Until, o.Source.Newest.Time)) > longestStep*s.Reader.Interval+float32(d.buffer.length)
+	return o.sibling && stopped && s.HeldSince == 0 && !s.missed(m, o, end)
+}
+
+// reviewSiblings follows each window. A series is excused while another with the same declared labels works, or while none of its
+// siblings is sent either. One that stopped while it was healthy is retired once a new one works: it has been renamed or replaced.
+// Spare series are dropped after a day.
+func (d *Detector) reviewSiblings(end int64) {
+	expired := func(m *metric, s *series, o *binding) bool {
+		return end-s.Until > int64(retiredAfter) && s.Retired && d.spare(m, s, o)
+	}
+	anyExpired := false
+	for id, m := range d.metrics {
+		for slot := 0; m.several && slot < len(m.bindings); slot++ {
+			if o := &m.bindings[slot]; o.sibling {
+				siblings, _ := d.siblings(int(o.Line), MetricID(id))
+				m.review(slot, siblings, end)
+				anyExpired = anyExpired || expired(m, &m.series[slot], o)
+			}
+		}
+	}
+	if !anyExpired {
+		return
+	}
+	d.regroup(func(m *metric, s *series, o *binding) int {
+		if expired(m, s, o) {
+			return -1
+		}
+		return int(o.Line)
+	})
+	for id, m := range d.metrics {
+		for slot := range m.bindings {
+			d.rename(int(m.bindings[slot].Line), MetricID(id), m.bindings[slot].Source.Part)
+		}
+	}
+}
+
+// longestOverlap is how long before a series stops its replacement may have begun.
+const longestOverlap = time.Hour
+
+func (m *metric) review(slot int, siblings []ref, end int64) {
+	s, o := &m.series[slot], &m.bindings[slot]
+	current, sent, twin := s.current(o, end), false, false
+	for _, r := range siblings {
+		other, its := &m.series[r.slot], &m.bindings[r.slot]
+		if int(r.slot) == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {
+			continue
+		}
+		sent = true
+		if !other.works(m) {
+			continue
+		}
+		twin = twin || o.Claimed && its.Source.Part == o.Source.Part
+		isNew := its.Began > max(o.Began+2*max(int64(s.Reader.Interval), int64(time.Second)), s.Reader.LastTime-int64(longestOverlap))
+		if !current && !s.Retired && s.HeldSince == 0 && s.works(m) && isNew {
+			s.Retired, its.Began = true, o.Began // It replaces only one.
+		}
+	}
+	o.excused = twin || !sent && !current
+	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.HeldSince == 0 && (twin || !s.works(m)) {
+		s.Retired = true
+	}
+}
+
 // warnOfStop names, once for each stop, such a metric that no line has had for WarmUp windows while others went on.
 func (d *Detector) warnOfStop(m *metric, warnings []string) []string {
-	stopped := m.rank == 0 && m.liveness != showsNothing && d.idle(m) && d.places.latest-m.latest <= int64(retiredAfter)
+	stopped := m.liveness != showsNothing && d.idle(m) && d.places.latest-m.latest <= int64(retiredAfter)
 	if stopped && !m.warnedOfStop {
 		warnings = append(warnings, m.name+" is no longer sent, so lines that have no other probe are blind for up to a day: if that is meant, ignore it in the config")
 	}

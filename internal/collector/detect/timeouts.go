@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -34,65 +33,70 @@ const (
 	samePoll      = 50 * time.Millisecond
 )
 
-// A zero is a companion's sample of 0, from any series. Its time is in the buffer's units.
-type zero struct {
-	line, metric string
-	time         int64
+// companionOf returns the series whose 0 voids a sample of another: the one from the same stream of polls.
+func (d *Detector) companionOf(o *binding, companion MetricID) (_ ref, found bool) {
+	others, _ := d.siblings(int(o.Line), companion)
+	for _, r := range others {
+		// Its own setup phase is a label, which its success lacks.
+		if _, _, other := d.at(r); other.Source.Rest == o.Source.Rest && other.Source.Part.Without("phase") == o.Source.Part || len(others) == 1 && !o.sibling {
+			return r, true
+		}
+	}
+	return ref{}, false
 }
 
-// mostZeros bounds their memory.
-const mostZeros = 1 << 20
-
-// NoteZero takes a sample of 0 from a series that is not its metric's first. It still voids what goes with it.
-func (d *Detector) NoteZero(line int, id MetricID, t time.Time) {
-	m := d.metrics[id]
-	if !m.setup && m.role != success || len(d.zeros) >= mostZeros || d.buffer.early(t.UnixNano()/d.buffer.length) && d.buffer.closed != unopened {
-		return
+// followsCompanion reports whether a replica's poller feeds the companion of its series. The two must come from one poller.
+func (d *Detector) followsCompanion(st *Stream) bool {
+	m, _, o := d.at(st.ref)
+	other, paired := d.ids[m.companion]
+	if !paired || m.companion == "" {
+		return false
 	}
-	if d.zeros == nil {
-		d.zeros = map[zero]bool{}
-	}
-	d.zeros[zero{d.lines[line], m.name, t.UnixNano() >> d.buffer.shift}] = true
-	if f := &d.forecast; f.batch != nil {
-		f.voided = append(f.voided, line)
-	}
-}
-
-// expireZeros drops those whose polls can no longer be tested.
-func (d *Detector) expireZeros() {
-	oldest := (d.buffer.closed*d.buffer.length - int64(MaxDelay)) >> d.buffer.shift
-	maps.DeleteFunc(d.zeros, func(z zero, _ bool) bool { return z.time < oldest })
+	r, found := d.companionOf(o, other)
+	return found && d.metrics[other].bindings[r.slot].Source.Poller == st.id.Poller
 }
 
 // measured returns a metric's samples in a batch, less those that are void and those that wait. No series may have taken the batch yet.
 func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
-	name := d.metrics[id].companion
-	other, paired := d.ids[name]
-	if !paired || name == "" || len(b.samples[id]) == 0 {
+	for int(id) >= len(b.samples) {
+		b.samples = append(b.samples, nil)
+	}
+	m := d.metrics[id]
+	if m.config.OnChange && m.role == linkState {
+		return d.withHeldStates(b, id, b.samples[id]), nil
+	}
+	other, paired := d.ids[m.companion]
+	if !paired || m.companion == "" || len(b.samples[id]) == 0 {
 		return d.withoutUnanswered(b, id), nil
 	}
-	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, len(d.lines))...)
+	at, companions := d.moment(b), d.metrics[other].series
+	pairs := slices.Repeat([]int32{-1}, len(m.bindings)) // the companion's slot, by this one's
+	for slot := range pairs {
+		if r, found := d.companionOf(&m.bindings[slot], other); found {
+			pairs[slot] = r.slot
+		}
+	}
+	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, len(companions))...)
 	if d.scratch.newest = newest; int(other) < len(b.samples) {
 		for _, s := range b.samples[other] {
-			if newest[s.line] = max(newest[s.line], s.offset); s.value == 0 {
+			if newest[s.slot] = max(newest[s.slot], s.offset); s.value == 0 {
 				zeros[s] = true
 			}
 		}
 	}
-	at, companions := d.moment(b), d.metrics[other].series
 	fate := func(s sample) (void, waits bool) {
-		t := at.timeOf(s)
-		if zeros[sample{line: s.line, offset: s.offset}] || len(d.zeros) > 0 && d.zeros[zero{d.lines[s.line], name, t >> at.shift}] {
+		t, pair := at.timeOf(s), pairs[s.slot]
+		if pair >= 0 && zeros[sample{slot: uint32(pair), offset: s.offset}] {
 			return true, false
 		}
-		if int(s.line) >= len(companions) || s.offset <= newest[s.line] && t >= b.start {
+		if pair < 0 || s.offset <= newest[pair] && t >= b.start {
 			return false, false
 		}
-		c := &companions[s.line]
+		c := &companions[pair]
 		if r := &c.Reader; t <= r.LastTime {
 			return r.Zeros>>secondsBetween(t, r.LastTime)&1 == 1, false
 		}
-		heard := max(c.Reader.LastTime, at.timeOf(sample{offset: newest[s.line]}))
+		heard := max(c.Reader.LastTime, at.timeOf(sample{offset: newest[pair]}))
 		recent := t >= max(b.start-int64(companionWait), b.start+at.length-int64(MaxDelay))
 		return false, t > heard+int64(samePoll) && t <= c.Until+at.length && recent && b.window >= d.buffer.closed
 	}
@@ -112,12 +116,12 @@ func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 
 // testBatch tests a batch that has closed, and passes on to the next those of its samples that wait for a companion's.
 func (d *Detector) testBatch(b *batch) {
-	tested := make([][]sample, len(b.samples))
-	for id := range b.samples {
+	tested := make([][]sample, len(d.metrics))
+	for id := range d.metrics {
 		var waiting []sample
 		tested[id], waiting = d.measured(b, MetricID(id))
 		for _, s := range waiting {
-			d.buffer.add(s.line, MetricID(id), time.Unix(0, d.moment(b).timeOf(s)), s.value)
+			d.buffer.add(s.slot, MetricID(id), time.Unix(0, d.moment(b).timeOf(s)), s.value)
 		}
 	}
 	dead := d.deadLines(b)

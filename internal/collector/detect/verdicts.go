@@ -10,7 +10,7 @@ type verdict struct {
 	cause // the one with the least p-value
 	tests int32
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
-	// has never worked, has only failed since a gap, is withheld, or comes only from a series that is not tested.
+	// has never worked, has only failed since a gap, is withheld, contradicts its guess, is missed, or comes only from a stream that is not tested.
 	unknown bool
 	// A line is dark if it has never had light, and flat if a signal has only been 0. Either may be an unused input.
 	// That is so if the line answers or, for a flat one, if it has another signal.
@@ -31,7 +31,7 @@ type verdict struct {
 // A cause is one metric's p-value, and the numbers behind it.
 type cause struct {
 	p               float64
-	metric          MetricID
+	series          ref
 	value, expected float64
 }
 
@@ -48,18 +48,19 @@ func (v *verdicts) resize(lines int) {
 	v.lines = slices.Grow(v.lines[:0], lines)[:lines]
 }
 
-func (v *verdicts) reset(line int) {
+func (v *verdicts) reset(line int, crowded bool) {
 	if v.lines[line].several {
 		delete(v.others, line)
 	}
-	v.lines[line] = verdict{cause: cause{p: 1}}
+	v.lines[line] = verdict{cause: cause{p: 1}, unknown: crowded}
 }
 
 // add counts a series' verdict, if it has one that stands at the end of a window.
-func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
+func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
+	o := &m.bindings[id.slot]
+	line, current := int(o.Line), s.current(o, end)
 	to := &v.lines[line]
-	current := end <= s.Until && end > s.Reader.LastTime
-	if s.Selector != "" && s.Reach == unreached {
+	if o.sibling && s.Reach == unreached {
 		to.unused = to.unused || current
 		return
 	}
@@ -76,16 +77,21 @@ func (v *verdicts) add(line int, id MetricID, m *metric, s *series, end int64) {
 			flat := s.neverLive(m)
 			to.flat, to.signal = to.flat || flat, to.signal || !flat
 		}
-		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld
+		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld || s.contradicted(m) != ""
 		first := s.Reach == justReached && !s.Told
-		to.waking, to.stirring = to.waking || first && s.Selector == "", to.stirring || first
-		to.awake = to.awake || !first && s.Selector != "" && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
+		to.waking, to.stirring = to.waking || first && !o.sibling, to.stirring || first
+		to.awake = to.awake || !first && o.sibling && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0 || !current && end <= s.untestedUntil || current && s.unreadable()
+		to.unknown = to.unknown || s.HeldSince != 0 || !current && (end <= o.untestedUntil || s.missed(m, o, end)) || current && s.unreadable()
 		return
 	}
 	v.count(line, cause{s.tell(), id, s.Value, s.Expected})
+}
+
+// current reports whether a series' samples are coming, as of the end of a window.
+func (s *series) current(o *binding, end int64) bool {
+	return end <= max(s.Until, o.standsUntil) && end > s.Reader.LastTime
 }
 
 // count adds one test to a line's verdict.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // Samples that wait for their windows to close have been confirmed to their sender, so the last save holds them too.
@@ -16,7 +15,7 @@ import (
 type savedSamples struct {
 	Window         int64
 	Metric         string
-	Lines, Offsets []uint32
+	Lines, Offsets []uint32 // Lines has slots, from version 7 on
 	Values         []float64
 }
 
@@ -28,9 +27,9 @@ func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
 	for _, window := range slices.Sorted(maps.Keys(d.buffer.open)) {
 		for id, samples := range d.buffer.open[window].samples {
 			for part := range slices.Chunk(samples, samplesPerValue) {
-				saved = savedSamples{window, d.metrics[id].key(), saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
+				saved = savedSamples{window, d.metrics[id].name, saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
 				for _, s := range part {
-					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.line), append(saved.Offsets, s.offset), append(saved.Values, s.value)
+					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.slot), append(saved.Offsets, s.offset), append(saved.Values, s.value)
 				}
 				if err := encoder.Encode(&saved); err != nil {
 					return err
@@ -42,7 +41,7 @@ func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
 }
 
 // decodeWaiting reads to the end of the stream.
-func decodeWaiting(decoder *gob.Decoder, lines int) (all []savedSamples, _ error) {
+func decodeWaiting(decoder *gob.Decoder) (all []savedSamples, _ error) {
 	for {
 		var saved savedSamples
 		if err := decoder.Decode(&saved); errors.Is(err, io.EOF) {
@@ -50,8 +49,8 @@ func decodeWaiting(decoder *gob.Decoder, lines int) (all []savedSamples, _ error
 		} else if err != nil {
 			return nil, err
 		}
-		if n := len(saved.Lines); n == 0 || len(saved.Offsets) != n || len(saved.Values) != n || int(slices.Max(saved.Lines)) >= lines {
-			return nil, errors.New("the waiting samples do not fit the lines")
+		if n := len(saved.Lines); n == 0 || len(saved.Offsets) != n || len(saved.Values) != n {
+			return nil, errors.New("the waiting samples are of unequal lengths")
 		}
 		all = append(all, saved)
 	}
@@ -61,14 +60,10 @@ func decodeWaiting(decoder *gob.Decoder, lines int) (all []savedSamples, _ error
 func (d *Detector) restoreWaiting(all []savedSamples) {
 	b := &d.buffer
 	for _, saved := range all {
-		id, tested := d.ids[saved.Metric]
-		if !tested && !strings.Contains(saved.Metric, "\x00") {
-			id, tested = d.Metric(saved.Metric)
-		}
-		if tested {
+		if id, tested := d.ids[saved.Metric]; tested && int(slices.Max(saved.Lines)) < len(d.metrics[id].series) {
 			b.latest = b.batchOf(saved.Window)
-			for i, line := range saved.Lines {
-				b.put(id, sample{line, saved.Offsets[i], saved.Values[i]})
+			for i, slot := range saved.Lines {
+				b.put(id, sample{slot, saved.Offsets[i], saved.Values[i]})
 			}
 		}
 	}

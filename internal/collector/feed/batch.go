@@ -27,12 +27,12 @@ type tally struct {
 	first string
 }
 
-func (b *batch) add(s *Series, t time.Time, value float64) {
+func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	if s.refusal != nil {
 		b.drop(s.refusal.problem, 1, func() string { return s.refusal.why })
 		return
 	}
-	b.samples, b.held = append(b.samples, Sample{s, t, value}), b.held+len(s.Line)+len(s.Metric)
+	b.samples, b.held = append(b.samples, Sample{s, t, value, word}), b.held+len(s.Line)+len(s.Metric)
 	if len(b.samples) == batchSize || b.held > MaxBody {
 		b.deliver()
 	}

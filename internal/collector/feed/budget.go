@@ -9,7 +9,7 @@ const (
 	writeBudget = 1 << 30
 	// labelCost is the charge for a label, besides its bytes.
 	labelCost = 32
-	// newLabelCost is added for each label of a new series, whose traits must be found.
+	// newLabelCost is added for each label of a new series, which must be sorted.
 	newLabelCost = 512
 	// rereadCost is the charge for a byte that is read in search of a closing quote, and may be read again.
 	rereadCost = 16

@@ -16,6 +16,8 @@ type Sample struct {
 	// Time is by the sender's clock, and zero if the sender gave none.
 	Time  time.Time
 	Value float64
+	// Word is the start of a field that holds text, which may be a state. Value is then 0.
+	Word string
 }
 
 // A Receipt counts the samples of a write that a sink did not keep.
@@ -34,7 +36,7 @@ type Problem int
 const (
 	Malformed Problem = iota // not the protocol's syntax
 	Unnamed                  // no label names the line, or none the metric
-	Ignored                  // no reading of a line: text, a stale marker, a poller's bookkeeping
+	Ignored                  // no reading of a line: a stale marker, a poller's bookkeeping
 )
 
 // A Sink receives what the parsers find. It must be safe for concurrent use.
@@ -84,7 +86,7 @@ func (ls labels) get(name string) []byte {
 	return nil
 }
 
-// fingerprint does not depend on the labels' order, which Influx leaves free. Collectors store it.
+// fingerprint does not depend on the labels' order, which Influx leaves free.
 func (ls labels) fingerprint() uint64 {
 	var sum uint64
 	for _, l := range ls {

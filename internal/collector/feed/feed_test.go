@@ -17,14 +17,16 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A recorder is a Sink that keeps each sample as "line metric value milliseconds".
 type recorder struct {
-	starting bool
-	samples  []string
-	series   []uint32
-	dropped  [Ignored + 1]int
+	starting       bool
+	samples, words []string
+	series         []stream.Labels
+	dropped        [Ignored + 1]int
 }
 
 func (r *recorder) Ready() bool { return !r.starting }
@@ -37,8 +39,12 @@ func (r *recorder) Take(samples []Sample, _ bool, _ *Receipt) {
 		if !s.Time.IsZero() {
 			at = fmt.Sprint(s.Time.UnixMilli())
 		}
+		if s.Word != "" {
+			r.words = append(r.words, s.Word)
+			continue
+		}
 		r.samples = append(r.samples, fmt.Sprintf("%s %s %v %s", s.Line, s.Metric, s.Value, at))
-		r.series = append(r.series, s.Source)
+		r.series = append(r.series, s.Labels)
 	}
 }
 
@@ -205,7 +211,7 @@ func TestWrites(t *testing.T) {
 			if response.Code != c.status || !strings.Contains(response.Body.String(), c.reason) {
 				t.Errorf("got %d %s, want %d with %q", response.Code, response.Body, c.status, c.reason)
 			}
-			if !slices.Equal(sink.samples, c.samples) || sink.dropped != c.dropped {
+			if sink.dropped[Ignored] += len(sink.words); !slices.Equal(sink.samples, c.samples) || sink.dropped != c.dropped {
 				t.Errorf("took %q and dropped %v, want %q and %v", sink.samples, sink.dropped, c.samples, c.dropped)
 			}
 		})
@@ -250,7 +256,7 @@ func TestSeriesFollowsLabelsInAnyOrder(t *testing.T) {
 	var sink recorder
 	post(&sink, DefaultNaming(), "/write", []byte("m,line=A,x=1,y=2 v=1\nm,y=2,x=1,line=A v=1\nm,line=A,x=2,y=1 v=1"))
 	if s := sink.series; s[0] != s[1] || s[0] == s[2] {
-		t.Errorf("fingerprints %x, want the first two alike and the third apart", s)
+		t.Errorf("labels %q, want the first two alike and the third apart", s)
 	}
 }
 
@@ -328,5 +334,14 @@ func BenchmarkParse(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines*metrics), "ns/sample")
 		})
+	}
+}
+
+func TestTextIsPassedOnAsAWord(t *testing.T) {
+	var sink recorder
+	long := strings.Repeat("x", 2*longestWord)
+	post(&sink, DefaultNaming(), "/write", []byte(`m,line=A v="up"`+"\n"+`m,line=A v="down"`+"\n"+`m,line=A v="a\"b"`+"\n"+`m,line=A v="`+long+`"`))
+	if want := []string{"up", "down", `a"b`, long[:longestWord]}; !slices.Equal(sink.words, want) {
+		t.Errorf("got %q, want %q", sink.words, want)
 	}
 }

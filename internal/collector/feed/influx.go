@@ -39,6 +39,7 @@ type field struct {
 	key     []byte
 	value   float64
 	numeric bool
+	word    []byte // if it is not
 }
 
 // An influxParser reads one write, row by row.
@@ -106,12 +107,18 @@ func (p *influxParser) addKnown() bool {
 }
 
 func (p *influxParser) addField(s *Series, t time.Time, f *field) {
-	if f.numeric {
-		p.add(s, t, f.value)
-	} else {
-		p.drop(Ignored, 1, func() string { return fmt.Sprintf("field %.80q holds text", f.key) })
+	switch {
+	case f.numeric:
+		p.add(s, t, f.value, "")
+	case len(f.word) > 0:
+		p.add(s, t, 0, string(f.word[:min(len(f.word), longestWord)]))
+	default:
+		p.drop(Ignored, 1, func() string { return fmt.Sprintf("field %.80q is empty", f.key) })
 	}
 }
+
+// longestWord is more bytes than any state's word has.
+const longestWord = 64
 
 // decodeQuoted reads the point that begins text, and returns its size. If the rows that its quotes
 // join make no point, a quote was left open. Then only its first row, of so many bytes, is spoilt.
@@ -245,7 +252,7 @@ func (p *point) readFields(d *lineprotocol.Decoder) error {
 				f.value = 1
 			}
 		default:
-			f.numeric = false
+			f.numeric, f.word = false, p.keep([]byte(value.StringV()))
 		}
 		p.fields = append(p.fields, f)
 	}

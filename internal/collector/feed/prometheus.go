@@ -204,7 +204,7 @@ func (t *timeSeries) emit(s *Series, b *batch, count *written) {
 		if math.IsNaN(r.value) { // The stale marker is one of the NaNs.
 			b.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q is stale or NaN", s.Metric) })
 		} else {
-			b.add(s, time.UnixMilli(r.millis), r.value)
+			b.add(s, time.UnixMilli(r.millis), r.value, "")
 		}
 	}
 }

@@ -81,6 +81,7 @@ func (f *field) scanValue(text []byte) int {
 		return len("false")
 	case !f.numeric:
 		if end := 1 + bytes.IndexAny(text[1:], `"\`); end > 0 && text[end] == '"' {
+			f.word = text[1:end]
 			return end + 1
 		}
 	}

@@ -3,49 +3,26 @@ package feed
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A Series is one set of labels. A poller sends the same ones for days, so each
 // is read once, and then known by the hash of its text.
 type Series struct {
 	Line, Metric string
-	// Source fingerprints the labels, and is the same in every run. Two series
-	// of one line and metric differ in it.
-	Source uint32
 	// OfLabels is how many bytes at the end of Metric come from labels that are no name.
 	OfLabels int32
-	Traits
-	// Slot and Past are for the sink: where it puts the samples, and how they have compared with another series'.
-	Slot Slot
-	Past Past
+	// Labels are those that name neither.
+	Labels stream.Labels
+	// Route is for the sink, to remember where it puts the samples.
+	Route any
 
 	key     uint64
 	next    *Series // what followed it last time, and most likely will again
 	refusal *dropped
-}
-
-// A Slot is a place among a sink's lines and metrics, as they were in one generation.
-type Slot struct {
-	Generation, Line, Metric int32
-	Stray                    bool // the metric is only a first guess
-	OtherState               bool // it says whether a link is in some state other than up
-}
-
-// A Past is what a sink remembers of a series that it does not test.
-type Past struct {
-	Heard uint8 // samples, up to a few
-	Last  float64
-	Mean  float64 // of its last few
-	// Alone is the collector's uptime from which it may stand for a link's series for up, or 0 while that is coming.
-	Alone time.Duration
-	// Likes is how many in a row have read like those of the metric Twin, and Offset by how much they were higher on average.
-	Likes  uint8
-	Twin   int32
-	Offset float64
-	// Least and Most bound its values.
-	Least, Most float64
 }
 
 // dropped says why a series' samples are passed over.
@@ -55,10 +32,10 @@ type dropped struct {
 }
 
 // A catalogue starts afresh once it takes catalogueBytes, so that labels which
-// change with every write cannot fill the memory. It holds some 300,000 series.
+// change with every write cannot fill the memory. It holds some 250,000 series.
 const (
 	catalogueBytes = 64 << 20
-	entryBytes     = 150
+	entryBytes     = 200
 )
 
 // A catalogue holds the series seen so far.
@@ -92,7 +69,7 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	if c.byKey == nil || c.bytes > catalogueBytes {
 		*c = catalogue{naming: c.naming, sorted: c.sorted, byKey: map[uint64]*Series{}, names: map[string]string{}, last: new(Series)}
 	}
-	s := &Series{key: key, Source: uint32(ls.fingerprint() >> 32)}
+	s := &Series{key: key}
 	if s.refusal = c.name(s, ls); s.refusal != nil {
 		c.bytes += len(s.refusal.why)
 	}
@@ -113,7 +90,7 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	line, lineParts := ls.join(c.naming.Line, '/')
 	metric, metricParts := ls.join(c.naming.Metric, '_')
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
-		s.Line, s.Metric, s.Traits = c.keep(line), c.keep(metric), ls.traits(c.naming)
+		s.Line, s.Metric, s.Labels = c.keep(line), c.keep(metric), ls.others(c.naming)
 		s.OfLabels = ls.afterName(c.naming.Metric)
 		c.bytes, c.sorted = c.bytes+len(s.Labels), c.sorted+len(ls)
 		return nil
@@ -123,6 +100,26 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 		wanted = c.naming.Metric
 	}
 	return &dropped{Unnamed, fmt.Sprintf("%.80q needs the label or tag %s", name, strings.Join(wanted, ", "))}
+}
+
+// others returns the labels that name neither the line nor the metric.
+func (ls labels) others(naming Naming) stream.Labels {
+	var pairs []string
+	for _, l := range ls {
+		name := string(l.name)
+		if len(l.value) > 0 && !slices.Contains(naming.Line, name) && !slices.Contains(naming.Metric, name) && !ls.repeats(name, naming) {
+			pairs = append(pairs, stream.Pair(l.name, l.value))
+		}
+	}
+	return stream.Join(pairs)
+}
+
+// repeats reports whether a label of an Influx point says only what others do.
+func (ls labels) repeats(name string, naming Naming) bool {
+	if slices.Contains(naming.Metric, NameLabel) {
+		return name == MeasurementLabel || name == FieldLabel
+	}
+	return name == NameLabel && ls.get(FieldLabel) != nil
 }
 
 func (c *catalogue) keep(name []byte) string {

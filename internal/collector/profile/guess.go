@@ -90,7 +90,9 @@ func (m *Meaning) guess(name string) {
 		m.Ignore = true
 	}
 	m.LikelyCounter = counterName.MatchString(stem) && !rateName.MatchString(stem)
-	m.LikelyGauge = suggestsGauge(stem)
+	census := censusName.MatchString(stem)
+	m.Events = census && eventName.MatchString(presentName.ReplaceAllString(stem, "_"))
+	m.LikelyGauge = (census && !m.Events || timeName.MatchString(stem)) && !counterName.MatchString(stem)
 	m.Physical = gaugeName.MatchString(stem) && !counterName.MatchString(stem)
 	if m.Declared() {
 		return
@@ -163,10 +165,4 @@ func quantityOf(name string, bad Direction) Measure {
 		return Traffic
 	}
 	return ""
-}
-
-// suggestsGauge reports whether a name is more often a gauge's than a counter's.
-func suggestsGauge(name string) bool {
-	census := censusName.MatchString(name) && !eventName.MatchString(presentName.ReplaceAllString(name, "_"))
-	return (census || timeName.MatchString(name)) && !counterName.MatchString(name)
 }

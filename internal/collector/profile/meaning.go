@@ -20,6 +20,7 @@ type Meaning struct {
 
 	// These are what an undeclared name suggests. A series' own moves can overrule the first two.
 	LikelyCounter, LikelyGauge bool
+	Events                     bool // it counts what has happened to things, as in rebooted_modems
 	Physical                   bool // it is a measurement, and not a count of things
 }
 

@@ -46,18 +46,13 @@ func TestASecondSeriesDoesNotTakeOverBetweenSlowPolls(t *testing.T) {
 }
 
 func TestLoneFailuresUnderAnotherTagDoNotHideADeadLine(t *testing.T) {
-	success, timeout := poller{"result=success", 30, 0}, poller{"result=timeout", 3, 0}
+	success, timeout := "probe,result=success success=1", "probe,result=timeout success=0"
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 20)))
-		b.play(600, success)
-		for range 10 {
-			b.play(1, timeout)
-			b.play(24, success)
-		}
-		b.play(100, timeout)
-		if alerting, blind := b.play(100, timeout); alerting < 9 || blind > 0 {
-			t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
-		}
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(85, func(second int) []string {
+			return []string{map[bool]string{true: timeout, false: success}[second > 600 && second%25 == 0]}
+		})
+		b.wantRows(10, 10, 0, timeout)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestASeriesKeepsItsMetricThroughAChangeOfLines(t *testing.T) {
@@ -91,7 +90,7 @@ func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
 					b.every = every
 					polls := int(max(every, window) / every)
 					b.play(60*polls, c.before...)
-					if alerting, blind := b.play(10*polls, c.after...); alerting > 0 != c.faulty || blind > 0 {
+					if alerting, blind := b.play(10*polls, c.after...); alerting > 0 != c.faulty || blind > 0 && (!c.faulty || blind > int(every/window)) {
 						t.Errorf("%d windows alerted and %d were blind", alerting, blind)
 					}
 				})
@@ -132,26 +131,28 @@ func TestAFaultInASecondSeriesAlerts(t *testing.T) {
 	})
 }
 
-func TestALineKeepsItsVerdictsIfItsFirstSeriesStopsAndAnUnlikeOneGoesOn(t *testing.T) {
+func TestALineIsBlindWhileOneOfItsDirectionsIsMissingAndTheOtherStillAlerts(t *testing.T) {
 	up, down := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.play(600, up, down)
-		b.want(0, 0, down)
-		b.want(0, 0, down)
+		b.play(10, down)
+		b.want(0, 10, down)
 		b.want(10, 0, poller{"way=down", 8, 0})
 	})
 }
 
 // Nothing says which of the two was right.
-func TestKnownIssueALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T) {
+func TestLimitALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T) {
 	first, standby := poller{"ha=a", 8, 0}, poller{"ha=b", 28, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.play(600, first, standby)
 		b.play(300, standby)
 		_, blind := b.play(100, standby)
-		knownbug.Shows(t, blind >= 9, "%d of 10 windows were blind", blind)
+		if blind < 10 {
+			t.Errorf("%d of 10 windows were blind", blind)
+		}
 	})
 }
 

@@ -43,7 +43,8 @@ func TestEachOfALinesSeriesIsTested(t *testing.T) {
 	}
 }
 
-func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
+// Values never say which is which, so both are learnt afresh.
+func TestInterfacesWithOnlyNumbersAreBlindUntilEachNewNumberWorks(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -53,16 +54,14 @@ func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
 				b.stop()
 				b = newBench(t, data, assignment(0, names(0, 3)))
 			}
-			first, second, fallen := poller{"ifIndex=11", 18, 0}, poller{"ifIndex=12", 28, 0}, poller{"ifIndex=22", 3, 0}
-			if alerting, _ := b.play(30, second, first); alerting > 0 {
-				t.Errorf("restarted %v: %d windows alerted", restart, alerting)
-			}
+			first, second, fallen := poller{"ifIndex=11", 18, 0}, poller{"ifIndex=12", 28, 0}, poller{"ifIndex=12", 3, 0}
+			b.play(10, first)
+			b.play(300, first)
+			b.want(0, 10, first)
+			b.play(230, second, first)
 			b.want(0, 0, second, first)
-			first.tags, second.tags = "ifIndex=21", fallen.tags
-			b.play(40, fallen, first)
+			b.play(20, fallen, first)
 			b.want(10, 0, fallen, first)
-			b.play(20, second, first)
-			b.want(0, 0, second, first)
 		})
 	}
 }
@@ -180,7 +179,8 @@ func TestALineThatFlapsUnderChangingTagsAlertsWhenItDies(t *testing.T) {
 					if flapping := poll(100, loss); label == "result" {
 						wantLetters(t, flapping, `.{0,6}A+`)
 					}
-					wantLetters(t, poll(30, 1), `.{0,10}A+`)
+					// Under a label that no profile names, the failures are a series that has never worked.
+					wantLetters(t, poll(30, 1), map[string]string{"result": `.{0,10}A+`, "verdict": `.{0,2}\?+`}[label])
 					wantLetters(t, poll(30, 0), `.{0,10}\.+`)
 				})
 			}
@@ -238,7 +238,7 @@ func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T)
 func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testing.T) {
 	for want, pollers := range map[string][]poller{
 		"dsl_snr{way=up} dsl_snr{way=down} ":   {{"way=up,alias=a", 8, 0}, {"way=down,alias=b", 28, 0}},
-		"dsl_snr{job=} dsl_snr{job=exporter} ": {{"host=a", 8, 0}, {"job=exporter,site=north", 28, 0}},
+		"dsl_snr{job=} dsl_snr{job=exporter} ": {{"host=a", 8, 0}, {"job=exporter,pod=north", 28, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b, got := newBench(t, "", assignment(0, names(0, 1))), ""

@@ -1,0 +1,252 @@
+package detect
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A metric holds only the series that lines really have, each in a slot. A line may have several, such as one for each
+// interface: they are siblings. A series' key is its metric's name and its selector, as in "ifOperStatus{ifName=dsl0}".
+
+// These bound the series of one line and metric, of one line, and of all. The first leaves room for 64 channels to be numbered anew.
+const (
+	MaxSiblings   = 128
+	MaxLineSeries = 1024
+	mostSeries    = 1 << 20
+)
+
+// A ref is where a series is.
+type ref struct{ metric, slot int32 }
+
+// A lineIndex lists a line's series, in the order of their metrics.
+type lineIndex struct {
+	refs []ref
+	// crowdedUntil is when a stream that found no room is no longer taken to be coming.
+	crowdedUntil int64
+}
+
+// A binding says whose a series is, and what feeds it. Unlike the series itself, it is touched by every sample. Exported fields are saved.
+type binding struct {
+	Line int32
+	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
+	Claimed bool
+	// Unlike counts the recent polls in which a replica's value was far from the source's.
+	Unlike uint8
+	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see state.go.
+	Repeats uint8
+	Form    stream.Form
+	Gap     int64
+	Began   int64 // the time of its first sample, or of the series that it has replaced
+	Source  stream.Source
+
+	sibling bool // its line has other series of its metric
+	excused bool // its line can do without it: see reviewSiblings
+	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
+	standsUntil, untestedUntil int64
+}
+
+func (s *series) name(m *metric) string { return m.name + s.Selector }
+
+func (d *Detector) at(r ref) (*metric, *series, *binding) {
+	m := d.metrics[r.metric]
+	return m, &m.series[r.slot], &m.bindings[r.slot]
+}
+
+// seriesOf yields a line's series.
+func (d *Detector) seriesOf(line int) iter.Seq2[*metric, *series] {
+	return func(yield func(*metric, *series) bool) {
+		for _, r := range d.index[line].refs {
+			if m, s, _ := d.at(r); !yield(m, s) {
+				return
+			}
+		}
+	}
+}
+
+// siblings returns a line's series of one metric, and where they begin among all of its own.
+func (d *Detector) siblings(line int, id MetricID) (found []ref, from int) {
+	refs := d.index[line].refs
+	for from < len(refs) && refs[from].metric < int32(id) {
+		from++
+	}
+	to := from
+	for to < len(refs) && refs[to].metric == int32(id) {
+		to++
+	}
+	return refs[from:to], from
+}
+
+// addSeries gives a line another series of a metric.
+func (d *Detector) addSeries(line int, id MetricID, o binding) ref {
+	m := d.metrics[id]
+	if n := len(m.series); n == cap(m.series) { // Series are large, and most metrics end with one for each line.
+		room := max(2*n, 1)
+		if n < len(d.lines) {
+			room = min(room, len(d.lines))
+		} else {
+			room = n + max(n/8, 1)
+		}
+		m.series = append(make([]series, 0, room), m.series...)
+	}
+	o.Line = int32(line)
+	m.series, m.bindings = append(m.series, series{}), append(m.bindings, o)
+	r := ref{int32(id), int32(len(m.series) - 1)}
+	d.enter(r)
+	return r
+}
+
+// enter adds a series to its line's index.
+func (d *Detector) enter(r ref) {
+	m, _, o := d.at(r)
+	others, from := d.siblings(int(o.Line), MetricID(r.metric))
+	if o.sibling = len(others) > 0; o.sibling {
+		m.bindings[others[0].slot].sibling, m.several = true, true
+	}
+	of := &d.index[o.Line]
+	of.refs, d.total = slices.Insert(of.refs, from+len(others), r), d.total+1
+}
+
+// reindex is for when series have moved.
+func (d *Detector) reindex() {
+	d.index, d.total, d.claims = make([]lineIndex, len(d.lines)), 0, nil
+	for id, m := range d.metrics {
+		m.several = false
+		for slot := range m.series {
+			d.enter(ref{int32(id), int32(slot)})
+		}
+	}
+	d.generation++
+}
+
+// regroup gives each series the line that a function names, and drops those for which that is -1.
+func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
+	for id, m := range d.metrics {
+		moved, kept := make([]int, len(m.series)), 0
+		for slot := range m.series {
+			line := lineOf(m, &m.series[slot], &m.bindings[slot])
+			if moved[slot] = -1; line >= 0 {
+				m.series[kept], m.bindings[kept], moved[slot] = m.series[slot], m.bindings[slot], kept
+				m.bindings[kept].Line = int32(line)
+				kept++
+			}
+		}
+		if m.series, m.bindings = m.series[:kept], m.bindings[:kept]; kept < cap(m.series)/2 {
+			m.series, m.bindings = slices.Clone(m.series), slices.Clone(m.bindings)
+		}
+		d.buffer.move(MetricID(id), moved)
+	}
+	d.reindex()
+}
+
+// cutSelector splits a series' key into its metric's name and its selector, which may be empty.
+func (d *Detector) cutSelector(key string) (metric, selector string) {
+	if at := strings.LastIndexByte(key, '{'); at > 0 && strings.HasSuffix(key, "}") && !d.knows(key) {
+		return key[:at], key[at:]
+	}
+	return key, ""
+}
+
+// lookUp returns the series of a line that has a key, or nil. A key with fewer or other labels, as earlier releases
+// gave them, stands for the only series that it fits.
+func (d *Detector) lookUp(line int, key string) (*metric, *series) {
+	name, selector := d.cutSelector(key)
+	id, known := d.ids[name]
+	if !known {
+		return nil, nil
+	}
+	var fitting []*series
+	siblings, _ := d.siblings(line, id)
+	for _, r := range siblings {
+		m, s, o := d.at(r)
+		if s.Selector == selector {
+			return m, s
+		}
+		if o.Claimed && (o.Source.Part + "," + o.Source.Rest).Fit(selector) {
+			fitting = append(fitting, s)
+		}
+	}
+	if len(fitting) != 1 {
+		return nil, nil
+	}
+	return d.metrics[id], fitting[0]
+}
+
+// find returns the series of a line that another collector has named, and makes it if need be. It returns nil if that is not tested.
+func (d *Detector) find(line int, key string) (*metric, *series) {
+	if m, s := d.lookUp(line, key); s != nil {
+		return m, s
+	}
+	name, selector := d.cutSelector(key)
+	id, tested := d.Metric(name)
+	if !tested || !d.hasRoom(line, id) {
+		return nil, nil
+	}
+	m, s, _ := d.at(d.addSeries(line, id, binding{}))
+	s.Selector = selector
+	return m, s
+}
+
+// Expect makes a line have a series that other collectors test.
+func (d *Detector) Expect(line int, key string) { d.find(line, key) }
+
+func (d *Detector) hasRoom(line int, id MetricID) bool {
+	siblings, _ := d.siblings(line, id)
+	return len(siblings) < MaxSiblings && len(d.index[line].refs) < MaxLineSeries && d.total < mostSeries
+}
+
+// open returns a new series for a stream. With no room, it takes the slot of the sibling that has been gone for longest, if one is not missed.
+func (d *Detector) open(line int, id MetricID, identity stream.Identity) (_ ref, opened bool) {
+	fresh := binding{Line: int32(line), Claimed: true, Source: stream.Source{Identity: identity}, sibling: true}
+	var r ref
+	if d.hasRoom(line, id) {
+		r = d.addSeries(line, id, fresh)
+	} else {
+		siblings, _ := d.siblings(line, id)
+		gone := slices.DeleteFunc(slices.Clone(siblings), func(r ref) bool { return !d.spare(d.at(r)) })
+		if len(gone) == 0 {
+			return r, false
+		}
+		d.beforeChange()
+		m := d.metrics[id]
+		r = slices.MinFunc(gone, func(a, b ref) int { return cmp.Compare(m.series[a.slot].Until, m.series[b.slot].Until) })
+		m.series[r.slot], m.bindings[r.slot] = series{}, fresh
+		d.generation++
+	}
+	d.rename(line, id, identity.Part)
+	return r, true
+}
+
+// group returns a line's series of a metric that have the same declared labels.
+func (d *Detector) group(line int, id MetricID, part stream.Labels) (found []ref) {
+	siblings, _ := d.siblings(line, id)
+	for _, r := range siblings {
+		if _, _, o := d.at(r); o.Claimed && o.Source.Part == part {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// telling returns the names of the undeclared labels in which some series differ.
+func (d *Detector) telling(group []ref) []string {
+	rests := make([]stream.Labels, len(group))
+	for i, r := range group {
+		_, _, o := d.at(r)
+		rests[i] = o.Source.Rest
+	}
+	return stream.Differing(rests)
+}
+
+// rename gives the series of a group their selectors, which depend only on their labels.
+func (d *Detector) rename(line int, id MetricID, part stream.Labels) {
+	group := d.group(line, id, part)
+	telling := d.telling(group)
+	for _, r := range group {
+		_, s, o := d.at(r)
+		s.Selector = o.Source.Selector(telling)
+	}
+}

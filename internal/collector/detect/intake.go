@@ -1,0 +1,303 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A Stream is one set of labels that a poller sends for a line's metric. The caller keeps it from one sample to the next.
+type Stream struct {
+	Metric string
+	// OfLabels is how many bytes at the end of Metric come from labels.
+	OfLabels int
+	Labels   stream.Labels
+
+	// These hold for one generation of the detector's lines and series, and a refusal for one window.
+	generation int32
+	refusal    Outcome
+	refusedIn  int64
+	ref        ref
+
+	begun               bool
+	identified, revised bool // it has been, with its metric as it then was
+	wordless            bool // its metric is no state, so its text is ignored
+	id                  stream.Identity
+	result              bool // a label gives its poll's result
+	state               *stateLabel
+	carried             []Stream // the states that are its labels
+	rival               stream.Rival
+	last                int64 // the time of its last sample that found no room
+}
+
+// A Sample of a stream is a number, or else a word.
+type Sample struct {
+	Time  time.Time
+	Value float64
+	Word  string
+	// Arrived is when it did, by any steady clock.
+	Arrived time.Duration
+}
+
+// Take is Observe for a sample with labels. It decides which of the line's series the sample is of, as package stream describes.
+func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
+	switch {
+	case uint(line) >= uint(len(d.lines)) || !valid(s.Value):
+		return Invalid
+	case s.Time.Unix() < 0:
+		return Late
+	case s.Time.Unix() > maxSeconds:
+		return Early
+	}
+	if !st.begun {
+		st.carried, st.begun = d.carriedStates(st), true
+	}
+	result := d.takeOwn(line, st, s)
+	for i := range st.carried {
+		if carried := d.takeOwn(line, &st.carried[i], Sample{Time: s.Time, Value: 1, Arrived: s.Arrived}); result == Ignored {
+			result = carried
+		}
+	}
+	return result
+}
+
+func valid(v float64) bool { return math.Abs(v) <= MaxValue || math.IsInf(v, 0) }
+
+func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
+	one := stream.Sample{Time: s.Time.UnixNano(), Value: s.Value}
+	if s.Word != "" {
+		var isState bool
+		if one.Value, isState = d.readWord(st, s.Word); !isState {
+			return Ignored
+		}
+	}
+	if st.generation != d.generation && st.refusal != Ignored || st.refusal == Crowded && st.refusedIn != d.buffer.closed {
+		st.refusal = d.locate(line, st)
+		st.generation, st.refusedIn = d.generation, d.buffer.closed
+	}
+	if st.refusal == Crowded {
+		d.noteCrowded(line, st, one.Time)
+	}
+	if st.refusal != Taken {
+		return st.refusal
+	}
+	m, _, o := d.at(st.ref)
+	var counts bool
+	if one.Value, counts = m.reading(one.Value); counts && st.state != nil {
+		one.Value, counts = st.state.read(m, o, one)
+	}
+	if st.result && m.role != noRole && m.failure(one.Value) == 1 { // Telegraf stamps a timeout when it ends, which may be with the next poll.
+		one.Time += int64(time.Millisecond)
+	}
+	switch {
+	case !counts:
+		return Ignored
+	case !o.Claimed:
+		return d.claim(st, one, s.Arrived)
+	case o.Source.Identity != st.id:
+		return d.contend(st, one, s.Arrived)
+	}
+	return d.feed(st.ref, one)
+}
+
+// feed puts a sample of a series' source in its window.
+func (d *Detector) feed(r ref, s stream.Sample) Outcome {
+	m := d.metrics[r.metric]
+	o, at := &m.bindings[r.slot], s.Time
+	if d.noteScale(MetricID(r.metric), s.Value); m.config.OnChange {
+		at = d.noteChange(o, s)
+	}
+	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), time.Unix(0, at), s.Value)
+	if (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
+		if o.Source.Newest = s; o.Began == 0 {
+			o.Began = at
+		}
+	}
+	return result
+}
+
+// locate finds the series that a stream feeds or contends for, or says why it has none.
+func (d *Detector) locate(line int, st *Stream) Outcome {
+	d.NoteLabels(st.Metric, st.OfLabels)
+	id, tested := d.Metric(st.Metric)
+	if !tested {
+		if d.Ignores(st.Metric) {
+			return Ignored
+		}
+		return Crowded
+	}
+	if st.ref.metric = int32(id); !d.identify(st) {
+		return Ignored
+	}
+	found := true
+	if group := d.group(line, id, st.id.Part); !d.match(st, group) && !d.matchUnclaimed(line, st) && !d.matchRival(st, group) {
+		st.ref, found = d.open(line, id, st.id)
+	}
+	if !found {
+		return Crowded
+	}
+	return Taken
+}
+
+// identify sorts a stream's labels, and reports whether its profile wants it.
+func (d *Detector) identify(st *Stream) (wanted bool) {
+	id := MetricID(st.ref.metric)
+	m, labels := d.metrics[id], st.Labels
+	for name, value := range m.config.Only {
+		if own := labels.Get(name); own != "" && own != value {
+			return false
+		}
+	}
+	if st.identified && st.revised == m.revised {
+		return true
+	}
+	for name, value := range st.Labels.All() {
+		st.result = st.result || m.config.GivesResult(name)
+		switch {
+		case slices.ContainsFunc(st.carried, func(c Stream) bool { return c.Metric == name }):
+			labels = labels.Without(name)
+		case m.config.GivesState(name, value):
+			if m.config.Measures == profile.Code {
+				m = d.revise(id)
+			}
+			st.state, labels = newStateLabel(m, value), labels.Without(name)
+		}
+	}
+	st.id, st.identified, st.revised = stream.Identify(labels, d.config, m.config), true, m.revised
+	if m.config.OnChange { // No poller may wait to take over, since it sends a change only once.
+		st.id.Poller = 0
+	}
+	return true
+}
+
+// match finds the series whose source has a stream's labels.
+func (d *Detector) match(st *Stream, group []ref) bool {
+	for _, r := range group {
+		if _, _, o := d.at(r); o.Source.Rest == st.id.Rest {
+			st.ref = r
+			return true
+		}
+	}
+	return false
+}
+
+// matchRival finds the series that a stream may continue under other labels: the one from which no telling label parts it.
+func (d *Detector) matchRival(st *Stream, group []ref) bool {
+	if d.metrics[st.ref.metric].config.OnChange {
+		return false
+	}
+	if wanted := slices.DeleteFunc(slices.Clone(group), func(r ref) bool { return d.spare(d.at(r)) }); len(wanted) > 0 {
+		group = wanted
+	}
+	telling := d.telling(group)
+	for _, r := range group {
+		if _, _, o := d.at(r); o.Source.Selector(telling) == st.id.Selector(telling) {
+			st.ref = r
+			return true
+		}
+	}
+	return false
+}
+
+// A replica is not trusted to take over once its values have been far from the source's in unlikeFrom more polls than not.
+const unlikeFrom, mostUnlike = 2, 8
+
+// contend takes a sample of a stream that is not its series' source.
+func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration) Outcome {
+	if d.buffer.closed != unopened && d.buffer.early(one.Time/d.buffer.length) {
+		return Early
+	}
+	m, s, o := d.at(st.ref)
+	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
+	move := o.Source.Offer(st.id, &st.rival, one, arrived, interval)
+	if move == stream.Outrun && replica {
+		if s.unlike(m, one.Value, o.Source.Newest.Value) {
+			o.Unlike = min(o.Unlike+1, mostUnlike)
+		} else {
+			o.Unlike = max(o.Unlike, 1) - 1
+		}
+	}
+	trusted := !replica || o.Unlike < unlikeFrom || s.Retired
+	switch {
+	case move == stream.Split:
+		return d.split(st)
+	case trusted && move == stream.TakeOver, replica && d.followsCompanion(st):
+		return d.takeOver(st)
+	case trusted && (replica || !s.unlike(m, one.Value, o.Source.Newest.Value) && !(m.limited() && m.pastLimit(one.Value) > 0)):
+		o.standsUntil = one.Time + int64(interval+interval/2)
+	}
+	o.untestedUntil = one.Time + 2*(int64(interval)+d.buffer.length)
+	d.forecast.void(int(o.Line))
+	if !trusted {
+		return Untrusted
+	}
+	return Standby
+}
+
+// unlike reports whether two pollers' readings are so far apart that the series' baseline cannot serve both.
+func (s *series) unlike(m *metric, a, b float64) bool {
+	if m.role != noRole || s.Reader.Counter || m.errors() || s.Baseline.Age < seeds || a == b {
+		return false
+	}
+	y := s.lastReference(m)
+	return math.Abs(a-b) > max(y.bound, min(y.tolerance[high], y.tolerance[low]))+y.least
+}
+
+// takeOver makes a rival its series' source.
+func (d *Detector) takeOver(st *Stream) Outcome {
+	d.beforeChange()
+	_, s, o := d.at(st.ref)
+	if o.Unlike >= unlikeFrom && s.Retired { // Its line was accepted without the first poller.
+		s.forgetBaseline()
+	}
+	if st.id.Rest != o.Source.Rest && s.Reader.Interval > 0 {
+		o.Source.Former = new(o.Source.Identity)
+	}
+	st.rival.Held = slices.DeleteFunc(st.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
+	o.Source.Identity, o.Unlike, s.Reader.SwitchedAt = st.id, 0, o.Source.Newest.Time+1
+	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)
+	return d.release(st)
+}
+
+// split gives a rival a series of its own.
+func (d *Detector) split(st *Stream) Outcome {
+	_, _, o := d.at(st.ref)
+	line, id, old := int(o.Line), MetricID(st.ref.metric), st.ref
+	r, opened := d.open(line, id, st.id)
+	if !opened {
+		st.refusal, st.refusedIn = Crowded, d.buffer.closed
+		return Crowded
+	}
+	st.ref = r
+	if _, s, o := d.at(old); o.Source.Former != nil && o.Source.Former.Rest == st.id.Rest { // It had only paused.
+		_, _, fresh := d.at(r)
+		fresh.Source, o.Source = stream.Source{Identity: o.Source.Identity}, stream.Source{Identity: st.id, Newest: o.Source.Newest}
+		st.ref, s.Reader.SwitchedAt = old, o.Source.Newest.Time+1
+		d.rename(line, id, st.id.Part)
+	}
+	d.generation++
+	return d.release(st)
+}
+
+// release feeds a series what its new source has held back.
+func (d *Detector) release(st *Stream) (result Outcome) {
+	for _, one := range st.rival.Held {
+		result = d.feed(st.ref, one)
+	}
+	st.rival = stream.Rival{}
+	return result
+}
+
+// noteCrowded keeps a line from being called healthy while some of its samples cannot be tested.
+func (d *Detector) noteCrowded(line int, st *Stream, at int64) {
+	if d.buffer.closed != unopened && d.buffer.early(at/d.buffer.length) {
+		return
+	}
+	gap := min(at-st.last, int64(longestGuess)) * int64(oneIf(st.last != 0))
+	of := &d.index[line]
+	of.crowdedUntil, st.last = max(of.crowdedUntil, at+2*max(gap, d.buffer.length)), at
+	d.forecast.void(line)
+}

@@ -1,0 +1,42 @@
+package profile
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// Identifying returns the labels that identify a metric's series. Of the names in one entry, only the first that a series has counts.
+func (c Config) Identifying(m Meaning) (entries [][]string) {
+	for _, entry := range slices.Concat(c.Labels, m.Labels, shipped().labels) {
+		entries = append(entries, strings.Split(entry, "|"))
+	}
+	return entries
+}
+
+// NamesPoller reports whether a label says who measures.
+func (c Config) NamesPoller(label string) bool {
+	matches := func(pattern string) bool {
+		ok, _ := path.Match(strings.ToLower(pattern), strings.ToLower(label)) // Parse has checked it.
+		return ok
+	}
+	return slices.ContainsFunc(c.Replicas, matches) || slices.ContainsFunc(shipped().replicas, matches)
+}
+
+// GivesResult reports whether a label is one in which Telegraf's probes say how a poll went. It changes with the value.
+func (m Meaning) GivesResult(label string) bool {
+	probes := m.Measures.Probes() || m.Measures == PollError || m.Measures == Delay && !m.LikelyCounter
+	return probes && (label == "result" || label == "rcode" || label == "status_code")
+}
+
+// GivesState reports whether a label holds the state of the metric that has it, as in ifOperStatus{ifOperStatus="down"}.
+func (m Meaning) GivesState(label, value string) bool {
+	label = Fold(label)
+	if !slices.ContainsFunc([]string{"state", "status", "value"}, func(end string) bool { return strings.HasSuffix(label, end) }) ||
+		!strings.Contains(Fold(m.Stem), label) {
+		return false
+	}
+	_, known := m.CodeOf(value)
+	vague := m.States != nil && (label == "state" || label == "status") // It may be the subscriber's.
+	return m.Measures == State && (known || !vague) || m.Measures == Code && IsStateWord(value)
+}

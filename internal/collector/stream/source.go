@@ -1,0 +1,94 @@
+package stream
+
+import "time"
+
+// A Sample is a reading at a time, in Unix nanoseconds.
+type Sample struct {
+	Time  int64
+	Value float64
+}
+
+// A Source is the stream that feeds a series. One does at a time. Exported fields are saved.
+type Source struct {
+	Identity
+	Newest Sample
+	// Former is the stream that it took over from under other labels. If that comes back, the series is its own.
+	Former *Identity
+}
+
+// A Rival is what another stream with the same declared labels has sent since the source was last heard.
+type Rival struct {
+	// Held is tested if the stream takes over, or gets a series of its own.
+	Held []Sample
+
+	since  int64         // the time of the source's newest sample meanwhile
+	writes int           // in which it came
+	heard  time.Duration // the last of them
+}
+
+// A Move is what becomes of a rival.
+type Move uint8
+
+// The moves.
+const (
+	Wait     Move = iota
+	Outrun        // it waits, and the source has been heard since its last sample
+	TakeOver      // the source has stopped
+	Split         // it runs beside the source and is no replica, so it measures something else
+)
+
+const (
+	// Samples that arrive less than oneWrite apart came together. Those stamped less than that apart are of one poll.
+	oneWrite = 50 * time.Millisecond
+	// mostHeld covers a few writes of a poller that sends in batches.
+	mostHeld = 64
+)
+
+// A replica takes over later than a successor. It is there all the time, so it would otherwise replace
+// each probe that is late by its timeout with an answer of its own.
+var (
+	successor = patience{writes: 2, polls: 1.5}
+	replica   = patience{writes: 3, polls: 2.25}
+)
+
+// patience is how often a rival must come without the source, and by how many of its polls it must be ahead.
+type patience struct {
+	writes int
+	polls  float64
+}
+
+// Hold takes a sample that arrived at some time by a steady clock, and returns in how many writes the rival has come.
+func (r *Rival) Hold(s Sample, arrived time.Duration) (writes int) {
+	if len(r.Held) == mostHeld {
+		r.Held = append(r.Held[:0], r.Held[1:]...)
+	}
+	if r.Held = append(r.Held, s); r.writes == 0 || arrived-r.heard >= oneWrite {
+		r.writes, r.heard = r.writes+1, arrived
+	}
+	return r.writes
+}
+
+// Offer takes a rival's sample. The source is polled at some interval, which is 0 if it is not yet known.
+func (src *Source) Offer(id Identity, r *Rival, s Sample, arrived, interval time.Duration) Move {
+	wait := successor
+	if id.Rest == src.Rest || interval == 0 {
+		wait = replica
+	}
+	overdue := float64(s.Time-src.Newest.Time) > wait.polls*float64(interval)
+	outrun := r.since != src.Newest.Time && len(r.Held) > 0
+	beside := outrun && r.Held[0].Time <= src.Newest.Time+int64(oneWrite) && (!overdue || interval == 0)
+	if r.since = src.Newest.Time; beside && id.Rest != src.Rest {
+		r.Hold(s, arrived)
+		return Split
+	}
+	if outrun {
+		r.Held, r.writes = r.Held[:0], 0
+	}
+	switch {
+	case r.Hold(s, arrived) >= wait.writes && overdue:
+		return TakeOver
+	case outrun:
+		return Outrun
+	}
+	return Wait
+}
