@@ -12,6 +12,7 @@ import (
 
 type detectCommand struct {
 	Samples samples `embed:""`
+	Explain bool    `help:"Print what each metric is taken for, and why lines end blind, in place of the p-values."`
 }
 
 func (detectCommand) Help() string {
@@ -20,6 +21,7 @@ func (detectCommand) Help() string {
 Examples:
 
 	quorvet detect samples.csv > p-values.csv
+	quorvet detect samples.csv --explain
 	quorvet detect week.csv.gz --window 1m --config examples/metrics/dsl.yaml`
 }
 
@@ -27,6 +29,10 @@ func (c *detectCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	recording, tested, err := c.Samples.read(ctx, logger)
 	if err != nil {
 		return err
+	}
+	if c.Explain {
+		defer warnOfNoise(recording, logger)
+		return recording.Explain(ctx, os.Stdout, tested)
 	}
 	verdicts, err := recording.WriteCSV(ctx, os.Stdout, tested)
 	warnOfNoise(recording, logger)

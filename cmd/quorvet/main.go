@@ -29,6 +29,7 @@ type tryCommands struct {
 	Demo     demoCommand     `cmd:"" help:"Start a local cluster on synthetic lines, with liars, and score it."`
 	Decide   decideCommand   `cmd:"" help:"Decide one window offline, from a CSV file of p-values."`
 	Detect   detectCommand   `cmd:"" help:"Run the collector's test over a CSV of samples."`
+	Profiles profilesCommand `cmd:"" help:"Print the built-in profiles, which say what well-known metrics mean."`
 	Backtest backtestCommand `cmd:"" help:"Show the incidents and pages that recorded metrics would have raised."`
 }
 

@@ -52,7 +52,7 @@ func logMetrics(logger *slog.Logger, recording *replay.Recording) {
 		logger.Warn("these metrics have too few rows to be tested", "metrics", names.Rare)
 	}
 	if len(names.Ignored) > 0 {
-		logger.Warn("the config ignores these metrics, or they describe a scrape", "metrics", names.Ignored)
+		logger.Warn("the config or a profile ignores these metrics", "metrics", names.Ignored)
 	}
 	if len(names.Absent) > 0 {
 		logger.Warn("the file has no metric for these entries of the config", "entries", names.Absent)

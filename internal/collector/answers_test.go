@@ -1,8 +1,10 @@
 package collector
 
 import (
+	"bytes"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,4 +50,28 @@ func TestAQueryIsAnswered(t *testing.T) {
 	if got.Code != http.StatusOK || !strings.Contains(got.Body.String(), `"results"`) {
 		t.Errorf("got %d %s", got.Code, got.Body)
 	}
+}
+
+func TestRemoteWrite2IsToldOfSamplesThatWereNotWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.poll(window)
+		for _, c := range []struct {
+			label, line, written string
+			status               int
+		}{{"line", "L1", "1", 204}, {"line", "L9", "0", 400}, {"port", "L1", "0", 400}} {
+			var body []byte
+			for _, symbol := range []string{"", "__name__", "snr", c.label, c.line} {
+				body = protowire.AppendString(append(body, 0x22), symbol)
+			}
+			sample := protowire.AppendVarint(append(protowire.AppendFixed64([]byte{0x09}, math.Float64bits(30)), 0x10), uint64(time.Now().UnixMilli()))
+			body = protowire.AppendBytes(append(body, 0x2a), protowire.AppendBytes([]byte{0x0a, 4, 1, 2, 3, 4, 0x12}, sample))
+			r, got := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, body))), httptest.NewRecorder()
+			r.Header.Set("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+			b.handler.ServeHTTP(got, r)
+			if written := got.Header().Get("X-Prometheus-Remote-Write-Samples-Written"); got.Code != c.status || written != c.written {
+				t.Errorf("%+v: %d with %s written: %s", c, got.Code, written, got.Body)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/subtle"
@@ -35,6 +36,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(r.targets(feeds.Naming.Line))
 	}))
+	guarded.HandleFunc("GET /explain", c.explain)
 
 	mux := http.NewServeMux()
 	mux.Handle("/", requireToken(feeds.Token, admitting(guarded)))
@@ -50,6 +52,16 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	}))
 	// Loopback alone does not keep out a web page that is open on this machine.
 	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+// explain lists what each metric is taken for, and why lines are blind. It holds the lock only while it fills a buffer.
+func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
+	var text bytes.Buffer
+	c.mu.Lock()
+	_ = c.detector.Explain(&text) // A buffer takes any write.
+	c.mu.Unlock()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = text.WriteTo(w)
 }
 
 // withRoster answers 503 until the lines are known: an empty list would make a poller drop its targets.

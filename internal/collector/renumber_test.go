@@ -8,8 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-"github.com/quorvet/quorvet/internal/collector/detect"
-
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -82,8 +81,8 @@ func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
 		b.send(30, both)
 		alerting, blind := b.send(10, both)
 		if alerting < 10 {
-t.Errorf("with a link still down, %d of 10 windows alerted and %d were blind", alerting, blind)
-}
+			t.Errorf("with a link still down, %d of 10 windows alerted and %d were blind", alerting, blind)
+		}
 	})
 }
 
@@ -128,8 +127,8 @@ func TestAnInterfaceThatOnlyNewCollectorsAreSentTakesNoOthersFault(t *testing.T)
 		feed(old, 10, link(1, "wan0", 2))
 		got := feed(heirOf(t, old, nil), 100, link(2, "lan0", 1), link(1, "wan0", 2))
 		if strings.Contains(got, ".") || !strings.HasSuffix(got, "AAAAAAAAAA") {
-t.Errorf(".........."), "a link that is still down reads %s", got)
-}
+			t.Errorf("a link that is still down reads %s", got)
+		}
 	})
 }
 
@@ -272,7 +271,6 @@ func TestInterfacesWhoseNamesComeAndGoAreStillTested(t *testing.T) {
 	})
 }
 
-
 func TestAConstantLabelNamedStatusHidesNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
@@ -339,8 +337,8 @@ func TestAnUnusedPortDoesNotTakeADownLinksPlaceInARestart(t *testing.T) {
 		b.wantRows(5, 5, 0, unused, stateRow("wan0", false))
 		alerting, _ := b.send(30, always(unused, stateRow("wan0", true)))
 		if alerting > 1 {
-t.Errorf("%d of 30 windows alerted after the repair", alerting)
-}
+			t.Errorf("%d of 30 windows alerted after the repair", alerting)
+		}
 	})
 }
 
@@ -350,8 +348,8 @@ func TestAShortOutageUnderAStateLabelAlerts(t *testing.T) {
 		b.wantRows(5, 0, 0, rows[1])
 		alerting, _ := b.send(10, func(second int) []string { return []string{rows[min((second+6)%10/2, 1)]} })
 		if alerting < 10 {
-t.Errorf("%d of 10 windows alerted, each with an outage of two polls", alerting)
-}
+			t.Errorf("%d of 10 windows alerted, each with an outage of two polls", alerting)
+		}
 	})
 }
 
@@ -376,6 +374,4 @@ func (b *bench) acceptNow(line int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.detector.Accept(line)
-}
-	})
 }

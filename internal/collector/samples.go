@@ -35,7 +35,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 		result := outcome(i)
 		c.account(result, uint64(counts[i]), func() string { return describe(s, now) })
 		switch result {
-		case unassigned, ambiguous, excess:
+		case unassigned, excess:
 			receipt.Unwanted += counts[i]
 		case late, early, malformed, overflow:
 			if receipt.Lost == 0 {

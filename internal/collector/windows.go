@@ -124,6 +124,9 @@ func (c *Collector) learn(window int64) {
 	for _, warning := range c.detector.Warnings() {
 		c.logger.Warn(warning)
 	}
+	for metric, takenFor := range c.detector.Guesses {
+		c.logger.Info("guessed what a metric means: if it is wrong, say so in --config", "metric", metric, "taken_for", takenFor)
+	}
 	c.uplink.SetPolling(c.detector.Interval())
 	c.acceptPolled()
 	c.reconsider(window)

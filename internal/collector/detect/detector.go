@@ -40,6 +40,8 @@ const (
 	MaxMetrics = 256
 	// mostMetrics bounds them all, since a declared name may have any words before it.
 	mostMetrics = 4096
+	// mostUntested bounds the names of the others that are kept for Explain.
+	mostUntested = 1000
 )
 
 // MetricID stands for a metric's name in one Detector.
@@ -52,6 +54,7 @@ type Detector struct {
 	metrics  []*metric
 	ids      map[string]MetricID
 	ofLabels map[string]int // see NoteLabels
+	untested map[string]bool
 	places   places
 	lost     []int // see Lost
 	buffer   buffer
@@ -70,7 +73,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.
@@ -109,6 +112,9 @@ func (d *Detector) Metric(name string) (MetricID, bool) {
 	}
 	config := d.meaning(name)
 	if config.Ignore || config.Key != name && config.Profile == "" && d.places.full() || len(d.metrics) >= mostMetrics {
+		if len(d.untested) < mostUntested && len(name) <= 200 {
+			d.untested[strings.Clone(name)] = true
+		}
 		return 0, false
 	}
 	return d.register(d.newMetric(strings.Clone(name))), true

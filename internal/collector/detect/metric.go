@@ -60,7 +60,7 @@ type metric struct {
 	tails  [2]tails
 	scaled [2]tails // see scale.go
 	common
-	warned, warnedOfKind, warnedOfStop bool
+	warned, warnedOfKind, warnedOfStop, shown bool
 }
 
 func (d *Detector) newMetric(name string) *metric { return d.defineMetric(name, false) }

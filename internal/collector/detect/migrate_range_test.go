@@ -3,6 +3,7 @@ package detect
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/gob"
 	"hash/crc32"
 	"testing"
 
@@ -25,10 +26,12 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 
 // Version 5 was saved by builds that converted version 2 with such a range, and by their heirs.
 func (b *bench) reloadAsVersion5() {
-	var saved bytes.Buffer
-	must.Do(b.Save(&saved))
-	file := saved.Bytes()[:saved.Len()-crc32.Size]
-	file[len(saveMagic)] = 5
+	saved, m := bytes.NewBufferString(saveMagic+"\x05"), b.metrics[0]
+	encoder := gob.NewEncoder(saved)
+	must.Do(encoder.Encode(heading{Window: testWindow, Lines: b.lines, Series: []int{len(m.series)}}))
+	must.Do(encoder.Encode(savedMetric{Name: m.name, Tails: m.tails}))
+	must.Do(encodeBatches(encoder, m.series))
+	file := saved.Bytes()
 
 	b.Detector = New(Config{}, testWindow)
 	must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))

@@ -227,7 +227,7 @@ func TestASenderIsToldWhatWasWritten(t *testing.T) {
 			bytes.Repeat(promSeries2(1, 1, 2, 3, 4), 3), promSeries2(1, 9, 9)),
 	} {
 		header := post(&recorder{}, DefaultNaming(), "/api/v1/write", snappy.Encode(nil, body), "Content-Type", "application/x-protobuf;proto="+message).Header()
-		for kind, want := range map[string]string{"Samples": "3", "Histograms": "2", "Exemplars": "1"} {
+		for kind, want := range map[string]string{"Samples": "3", "Histograms": "0", "Exemplars": "0"} {
 			if got := header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
 				t.Errorf("%s: %s written: %q, want %s", message, kind, got, want)
 			}

@@ -79,8 +79,12 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 	var count written
 	receipt, err := rc.write(r, "snappy", func(body []byte, b *batch) { count = parse(body, b) })
 	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples-receipt.Unwanted-receipt.Lost))
-	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(count.histograms))
-	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(count.exemplars))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	// In 2.0 a success promises that all was written. Prometheus takes one with nothing written for a receiver of 1.0.
+	if left := count.unwritten + receipt.Unwanted; err == nil && left > 0 && params["proto"] == remoteWrite2 {
+		return fmt.Errorf("partial write: %d not written and the rest taken: they are histograms or exemplars, or of no line that this collector tests", left)
+	}
 	return err
 }
 

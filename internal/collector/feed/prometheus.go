@@ -77,8 +77,8 @@ type timeSeries struct {
 
 func (t *timeSeries) reset() { *t = timeSeries{labels: t.labels[:0], readings: t.readings[:0]} }
 
-// written counts the parts of a write that were well formed.
-type written struct{ samples, histograms, exemplars int }
+// written counts the parts of a write that were well formed: the samples that name a line, and all else.
+type written struct{ samples, unwritten int }
 
 type reading struct {
 	millis int64
@@ -196,7 +196,12 @@ func (t *timeSeries) emit(s *Series, b *batch, count *written) {
 		b.drop(Malformed, max(1, len(t.readings)), func() string { return s.refusal.why })
 		return
 	}
-	*count = written{count.samples + len(t.readings), count.histograms + t.histograms, count.exemplars + t.exemplars}
+	count.unwritten += t.histograms + t.exemplars
+	if s.refusal != nil && s.refusal.problem == Unnamed {
+		count.unwritten += len(t.readings)
+	} else {
+		count.samples += len(t.readings)
+	}
 	if t.histograms > 0 {
 		b.drop(Ignored, t.histograms, func() string { return fmt.Sprintf("%.80q is a native histogram", s.Metric) })
 	}

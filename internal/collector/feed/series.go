@@ -132,8 +132,8 @@ func (c *catalogue) keep(name []byte) string {
 	return kept
 }
 
-// ScrapePrefix begins the names of the series in which Prometheus and its kin describe a scrape.
-const ScrapePrefix = "scrape_"
+// scrapePrefix begins the names of the series in which Prometheus and its kin describe a scrape.
+const scrapePrefix = "scrape_"
 
 // describePoller picks out the series that a poller adds to every target. They carry
 // the line's label, but a poller's failure makes a line blind and not faulty.
@@ -144,5 +144,5 @@ func (ls labels) describePoller() bool {
 	case "up", "ALERTS", "ALERTS_FOR_STATE":
 		return field == nil
 	}
-	return bytes.HasPrefix(name, []byte(ScrapePrefix)) || bytes.HasPrefix(field, []byte(ScrapePrefix))
+	return bytes.HasPrefix(name, []byte(scrapePrefix)) || bytes.HasPrefix(field, []byte(scrapePrefix))
 }

@@ -41,7 +41,7 @@ var (
 	signalName = regexp.MustCompile(`(?i)snr|rx_?power|rx_dbm|rssi|rsrp|cqi|sync_rate`)
 
 	successName = regexp.MustCompile(`(?i)(^|_)(success|reachable|alive)$|^up$|(^|_)(ping|probe|icmp)_up$`)
-	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss` + lossEndings + `$|(^|_)loss(_(percent|pct|ratio|rate|fraction))?$`)
+	lossName    = regexp.MustCompile(`(?i)(packet|ping|probe)_?loss` + lossEndings + `$|(^|_)loss(_(percent|pct|ratio|rate|fraction))*$`)
 	ratioName   = regexp.MustCompile(`(?i)ratio|fraction|rate$`)
 	percentName = regexp.MustCompile(`(?i)percent|pct`)
 	resultName  = regexp.MustCompile(`(?i)(^|_)result_code$`)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -68,11 +67,7 @@ func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detect
 		return m, nil
 	}
 	m := &metric{name: strings.Clone(name), firstRow: rows.Row()}
-	ignored := detector.Ignores(name) || strings.HasPrefix(name, feed.ScrapePrefix)
-	if !ignored {
-		m.id, m.tested = detector.Metric(name)
-	}
-	if !m.tested && !ignored {
+	if m.id, m.tested = detector.Metric(name); !m.tested && !detector.Ignores(name) {
 		return nil, rows.Errorf("metric %q is one too many: name it in the config, or ignore some (%d are tested without)", name, detect.MaxMetrics)
 	}
 	if m.tested || len(ms.list) < maxNames {
@@ -85,7 +80,7 @@ func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detect
 // unless the config names it.
 func (ms *metrics) check() error {
 	for _, m := range ms.list {
-		if _, named := ms.config.Metrics[m.name]; named {
+		if _, named := ms.config.Metrics[m.name]; named || ms.config.Of(m.name, 0).Profile != "" && !ms.respelt(m) {
 			continue
 		}
 		for _, meant := range ms.list {
@@ -96,6 +91,11 @@ func (ms *metrics) check() error {
 		}
 	}
 	return nil
+}
+
+// respelt reports whether a metric's name is another's but for case and punctuation. A profile takes both, as two series.
+func (ms *metrics) respelt(m *metric) bool {
+	return slices.ContainsFunc(ms.list, func(other *metric) bool { return other != m && table.Fold(other.name) == table.Fold(m.name) })
 }
 
 func (ms *metrics) slip(m, meant *metric) bool {
@@ -130,7 +130,7 @@ func oneKeyApart(a, b string) bool {
 type Names struct {
 	// Tested metrics can give verdicts, and Rare ones have too few rows for any.
 	Tested, Rare []string
-	// Ignored metrics are dropped by the config, or describe a scrape.
+	// Ignored metrics are dropped by the config or a profile.
 	Ignored []string
 	// Absent are the config's names and patterns that match no metric.
 	Absent []string

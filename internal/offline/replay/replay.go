@@ -113,6 +113,11 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 		return nil
 	}
 	value, err := valueOf(rows, text)
+	if err != nil {
+		if code, isState := r.detector.CodeOf(metricName, text); isState {
+			value, err = code, nil
+		}
+	}
 	switch {
 	case err != nil:
 		return err

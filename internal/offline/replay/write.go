@@ -38,3 +38,14 @@ func (r *Recording) WriteCSV(ctx context.Context, to io.Writer, progress func())
 	}
 	return verdicts, out.Flush()
 }
+
+// Explain tests the recording, and writes what each metric was taken for and why lines were blind at the end. It calls progress after each window.
+func (r *Recording) Explain(ctx context.Context, to io.Writer, progress func()) error {
+	for _, err := range r.Windows() {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		progress()
+	}
+	return r.detector.Explain(to)
+}

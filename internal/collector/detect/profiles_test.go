@@ -1,0 +1,108 @@
+package detect
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// losses gives each poll's share of 50 pings, times a factor.
+func (b *bench) losses(chance, factor float64) signal {
+	return polled(func(int, int) (lost float64) {
+		for range 50 {
+			lost += oneIf(b.random.Float64() < chance)
+		}
+		return factor * lost / 50
+	})
+}
+
+func TestALossIsReadOnItsOwnScale(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name  string
+		whole float64
+	}{
+		{"ping_loss_percent", 1}, {"ping_loss_percent", 100}, {"ping_loss_ratio", 1}, {"ping.loss.ratio", 100}, {"ping_loss_ratio_percent", 100},
+		{"icmppingloss[,50]", 100}, {"wan_loss_ratio", 100}, {"wan_loss_ratio_percent", 100}, {"wan_loss_percent", 100},
+	} {
+		b := newBench(t, 30, Config{})
+		b.metric = c.name
+		healthy := b.losses(0.003, c.whole)
+		b.alertsOf(5, healthy)
+		b.sighted(100, healthy)
+		b.within(12, with(b.losses(1, c.whole), healthy))
+	}
+}
+
+func TestALineIsBlindWhereItsSamplesContradictAGuess(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		healthy, odd float64
+		why          string
+	}{"wan_loss_percent": {0, 1, "never been over 1"}, "wan_success": {1, 5, "not between 0 and 1"}} {
+		b := newBench(t, 5, Config{})
+		b.metric = name
+		b.quiet(50, constant(c.healthy))
+		if healthy := b.healthyOf(50, with(constant(c.odd), constant(c.healthy))); healthy > 0 || !strings.Contains(b.WhyBlind(0), c.why) {
+			t.Errorf("%s: %d windows are healthy, and the reason is %q", name, healthy, b.WhyBlind(0))
+		}
+	}
+}
+
+func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name                          string
+		usual, noise, harmless, fault float64
+	}{
+		{"adslAturCurrSnrMgn", 120, 2, 108, 80}, {"adslAturCurrSnrMgn", 120, 2, 200, 2147483646}, {"adslAturCurrSnrMgn", 12, 0.2, 11, 8},
+		{"adslAturCurrAtn", 190, 0, 140, 250}, {"xdsl2ChStatusActDataRate", 80e6, 0, 100e6, 50e6}, {"docsIfSigQSignalNoise", 390, 2, 430, 350},
+		{"docsIf3CmStatusUsTxPower", 420, 2, 350, 470}, {"hwGponOntOpticalDdmRxPower", -2200, 5, -2300, -2600},
+	} {
+		b := newBench(t, 20, Config{})
+		b.metric = c.name
+		at := func(level float64) signal {
+			return polled(func(int, int) float64 {
+				return level + math.Round(c.noise*b.random.NormFloat64()*10)/10*oneIf(level < 1e9)
+			})
+		}
+		b.quiet(100, at(c.usual))
+		b.sighted(10, with(at(c.harmless), at(c.usual)))
+		b.sighted(40, at(c.usual))
+		b.within(5, with(at(c.fault), at(c.usual)))
+	}
+}
+
+func TestADeclarationFindsWhatAGuessMisses(t *testing.T) {
+	t.Parallel()
+	declared := func(keys string) *bench { return newBench(t, 20, must.Get(ParseConfig([]byte("others: "+keys)))) }
+
+	b, rising := declared("{kind: gauge}"), polled(func(line, second int) float64 { return float64(500 + (second+40*line)/800) })
+	b.quiet(400, rising)
+	b.within(3, with(polled(constant(0)), rising))
+
+	b = declared("{bad: high}")
+	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
+	b.quiet(100, idle)
+	b.within(3, with(plus(idle, 6e5), idle))
+}
+
+func TestOnlyTheSeriesThatLinesHaveTakeMemory(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 1000, Config{})
+	for line, name := range b.Lines() {
+		id, tested := b.Metric("net.if.status[ifOperStatus." + name + "]")
+		if !tested || b.Observe(line, id, timeOf(0), 1) != Taken {
+			t.Fatalf("line %d is not tested", line)
+		}
+	}
+	room := 0
+	for _, m := range b.metrics {
+		room += cap(m.series)
+	}
+	if room != 1000 {
+		t.Errorf("1,000 lines with one series each have room for %d", room)
+	}
+}
