@@ -92,7 +92,8 @@ func (d *Detector) WhyBlind(line int) string {
 
 // whyBlind returns what keeps a series from a verdict, with a weight. One that needs an operator outweighs one that passes.
 func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weight int) {
-	switch current := s.current(o, end); {
+	current := s.current(o, end)
+	switch {
 	case !current && s.HeldSince != 0:
 		return "it stopped while it was faulty: bring it back, or accept the line", 9
 	case !current && end <= o.untestedUntil && o.Unlike >= unlikeFrom:

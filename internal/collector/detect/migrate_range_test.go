@@ -24,9 +24,10 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 	}
 }
 
+// reloadAs saves the first metric as an earlier version did, and loads that.
 // Version 5 was saved by builds that converted version 2 with such a range, and by their heirs.
-func (b *bench) reloadAsVersion5() {
-	saved, m := bytes.NewBufferString(saveMagic+"\x05"), b.metrics[0]
+func (b *bench) reloadAs(version byte) {
+	saved, m := bytes.NewBufferString(saveMagic+string(version)), b.metrics[0]
 	encoder := gob.NewEncoder(saved)
 	must.Do(encoder.Encode(heading{Window: testWindow, Lines: b.lines, Series: []int{len(m.series)}}))
 	must.Do(encoder.Encode(savedMetric{Name: m.name, Tails: m.tails}))
@@ -46,7 +47,7 @@ func TestKnownIssueAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *te
 	if got := b.Baselines(0)[0]; got.Below < 8 {
 		t.Fatalf("it does not remember the level: %+v", got)
 	}
-	b.reloadAsVersion5()
+	b.reloadAs(5)
 	got := b.Baselines(0)[0]
 	knownbug.Shows(t, got.Below < 1, "a return to 7 would alert: %+v", got)
 }
@@ -56,7 +57,7 @@ func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
 	b.metric = "dsl_snr"
 	b.quiet(60, b.margin(30))
 	b.Remember(0, Baseline{Metric: b.metric, Usual: 30, Below: 29.99})
-	b.reloadAsVersion5()
+	b.reloadAs(5)
 	if got := b.Baselines(0)[0]; got.Below > 1 {
 		t.Errorf("it is handed over as %+v", got)
 	}

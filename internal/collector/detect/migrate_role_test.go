@@ -16,13 +16,8 @@ func TestADeadLineKeepsAlertingWhenItsMetricGainsARole(t *testing.T) {
 		b.quiet(60, constant(1))
 		b.within(5, dead)
 		b.metrics[0].name = name
-		var saved bytes.Buffer
-		must.Do(b.Save(&saved))
-		file := saved.Bytes()[:saved.Len()-crc32.Size]
-		file[len(saveMagic)] = 3
-
-		b.Detector, b.metric = New(Config{}, testWindow), name
-		must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+		b.metric = name
+		b.reloadAs(3)
 		b.NoteLabels(name, ofLabels)
 		b.alerting(50, dead)
 		b.sighted(50, constant(1))

@@ -86,7 +86,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 
 	y.events, y.least = y.mostlyZero || (s.Reader.Counter || !b.Fractional) && size < 3*y.step, 1.5*y.step
 	if m.status && !b.Fractional { // A code is a name, so the one next door is as bad as any.
-		y.step, y.least = 1, 0.5
+		y.step, y.least = 0.1, 0.5
 		y.noise = max(b.Noise, y.step/3)
 	} else if y.events {
 		y.least = y.step / 2

@@ -186,7 +186,7 @@ func TestWrites(t *testing.T) {
 			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Ignored: 1},
 		},
 		"remote write 2.0": {
-			target: "/api/v1/write", header: second, status: 204,
+			target: "/api/v1/write", header: second, status: 400, reason: "1 not written",
 			body:    remote(promSeries2(31.5, 1, 2, 3, 4), symbols, promSeries2(math.NaN(), 1, 2, 3, 4), promSeries2(1, 1, 2)),
 			samples: []string{"A snr 31.5 5000"}, dropped: [...]int{Unnamed: 1, Ignored: 1},
 		},
