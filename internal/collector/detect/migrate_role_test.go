@@ -1,13 +1,6 @@
 package detect
 
-import (
-	"bytes"
-	"encoding/binary"
-	"hash/crc32"
-	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/must"
-)
+import "testing"
 
 // The release gave no role to a name with a label, and tested it as any other metric.
 func TestADeadLineKeepsAlertingWhenItsMetricGainsARole(t *testing.T) {
@@ -48,13 +41,8 @@ func TestADeadLineOfVersion5KeepsAlertingWhenItsMetricGainsARole(t *testing.T) {
 	b.quiet(60, constant(1))
 	b.within(5, dead)
 	b.metrics[0].name = "probe_success_gauge"
-	var saved bytes.Buffer
-	must.Do(b.Save(&saved))
-	file := saved.Bytes()[:saved.Len()-crc32.Size]
-	file[len(saveMagic)] = 5
-
-	b.Detector, b.metric = New(Config{}, testWindow), "probe_success_gauge"
-	must.Do(b.Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))))
+	b.metric = "probe_success_gauge"
+	b.reloadAs(5)
 	b.alerting(50, dead)
 	b.sighted(50, constant(1))
 }
