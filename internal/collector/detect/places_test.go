@@ -5,12 +5,15 @@ import (
 	"testing"
 )
 
-// sending gives each line 20 metrics besides the bench's. The last of line 0 is at the level.
+// So many metrics have places, and twice as many do not.
+const manyMetrics = MaxMetrics * 5 / 8
+
+// sending gives each line so many metrics besides the bench's. The last of line 0 is at the level.
 func (b *bench) sending(prefix string, level float64) signal {
 	return polled(func(line, second int) float64 {
-		for i := range 20 {
+		for i := range manyMetrics {
 			if id, tested := b.Metric(fmt.Sprint(prefix, i, "_snr_db")); tested {
-				b.Observe(line, id, timeOf(second), 20+(level-20)*oneIf(line == 0 && i == 19)+0.2*b.random.NormFloat64())
+				b.Observe(line, id, timeOf(second), 20+(level-20)*oneIf(line == 0 && i == manyMetrics-1)+0.2*b.random.NormFloat64())
 			}
 		}
 		return 100
@@ -38,14 +41,14 @@ func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
 
 	b.skip(int(keptFor / testWindow))
 	b.quiet(1, b.sending("xdsl", 20))
-	if restart(); len(b.metrics) != 21 {
-		t.Errorf("%d metrics are kept after a day, want 21", len(b.metrics))
+	if restart(); len(b.metrics) != manyMetrics+1 {
+		t.Errorf("%d metrics are kept after a day, want %d", len(b.metrics), manyMetrics+1)
 	}
 }
 
 func TestNamesThatKeepChangingAreBounded(t *testing.T) {
 	b := newBench(t, 1, Config{})
-	for round := range 20 {
+	for round := range 8 {
 		b.quiet(2*WarmUp, b.sending(fmt.Sprint("round", round, "_"), 20))
 	}
 	if len(b.metrics) != mostKept {

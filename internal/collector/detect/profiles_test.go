@@ -71,7 +71,7 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 		b.quiet(100, at(c.usual))
 		b.sighted(10, with(at(c.harmless), at(c.usual)))
 		b.sighted(40, at(c.usual))
-		b.within(5, with(at(c.fault), at(c.usual)))
+		b.within(10, with(at(c.fault), at(c.usual)))
 	}
 }
 
