@@ -208,6 +208,21 @@ func (c *Client) Revoke(ctx context.Context, revocation Revocation) error {
 	return err
 }
 
+// Renewal finishes the renewal of some nodes.
+type Renewal struct {
+	// Certificates are their new ones, each in PEM. A request takes at most MaxRenewals.
+	Certificates []string `json:"certificates"`
+}
+
+// MaxRenewals is how many nodes one Renewal may have. They all connect again at once.
+const MaxRenewals = 64
+
+// FinishRenewal refuses, from now on, every certificate of those nodes that is older than the one given. It is safe to repeat.
+func (c *Client) FinishRenewal(ctx context.Context, renewal Renewal) error {
+	_, err := postSlowly[struct{}](ctx, c, "/v1/renewals", renewal)
+	return err
+}
+
 // ChangeMembers adds, promotes or removes an aggregator. A promotion waits for it to catch up.
 func (c *Client) ChangeMembers(ctx context.Context, step Membership) error {
 	_, err := postSlowly[struct{}](ctx, c, "/v1/aggregators", step)

@@ -27,7 +27,7 @@ import (
 type Config struct {
 	// Addresses are the aggregators' host:port. One is enough; list all to survive failures.
 	Addresses []string
-	// CA is the cluster's ca.pem. An aggregator that it lists as removed is refused.
+	// CA is the cluster's ca.pem. An aggregator that it or the cluster lists as removed is refused.
 	CA []byte
 	// Token is a reader's, a responder's or an operator's bearer token.
 	Token string
@@ -99,12 +99,12 @@ func (c *Client) Pin(address string) *Client {
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-func newTransport(config Config, roots *x509.CertPool) *http.Transport {
-	dial, removed := config.Dial, identity.RemovedIn(config.CA)
+func newTransport(config Config, roots *x509.CertPool) http.RoundTripper {
+	dial, d := config.Dial, &distrustful{logger: config.Logger, listed: identity.DistrustIn(config.CA)}
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return &http.Transport{
+	d.Transport = &http.Transport{
 		// A dial outlives the request that began it, so it needs bounds of its own.
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, config.Timeout)
@@ -117,7 +117,7 @@ func newTransport(config Config, roots *x509.CertPool) *http.Transport {
 			// The host name is not checked, so that an aggregator may be reached
 			// through a tunnel or by another name. verifyAggregator does the rest.
 			InsecureSkipVerify: true,
-			VerifyConnection:   func(s tls.ConnectionState) error { return verifyAggregator(s, roots, removed) },
+			VerifyConnection:   func(s tls.ConnectionState) error { return cmp.Or(verifyAggregator(s, roots), d.check(s)) },
 		},
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.Timeout, PingTimeout: config.Timeout, MaxReadFrameSize: 1 << 20},
@@ -126,11 +126,12 @@ func newTransport(config Config, roots *x509.CertPool) *http.Transport {
 		TLSHandshakeTimeout: config.Timeout,
 		IdleConnTimeout:     time.Minute,
 	}
+	return d
 }
 
 // verifyAggregator accepts a server certificate of the cluster's authority,
-// which issues those to aggregators alone, unless that one was removed.
-func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool, removed identity.Removed) error {
+// which issues those to aggregators alone.
+func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool) error {
 	intermediates := x509.NewCertPool()
 	for _, certificate := range s.PeerCertificates[1:] {
 		intermediates.AddCert(certificate)
@@ -138,6 +139,5 @@ func verifyAggregator(s tls.ConnectionState, roots *x509.CertPool, removed ident
 	if _, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates}); err != nil {
 		return fmt.Errorf("not an aggregator of this cluster: %w", err)
 	}
-	server, _ := identity.Peer(s)
-	return removed.Check(server, identity.CAFile)
+	return nil
 }

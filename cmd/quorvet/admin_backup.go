@@ -157,7 +157,7 @@ func (c restoreCommand) Run() error {
 		home.Index, head.Last, head.Schedule.End(head.Last).Format(time.RFC3339), made.Voters)
 	printLacks(made.Lacks)
 	fmt.Println("Windows are now kept for ever, so that none of those restored expires. If you had set a limit, set it again with `quorvet admin retain`.")
-	fmt.Println("Later revocations and removals of aggregators are taken from revoked.json in the aggregators' folders. If none has survived, repeat them.\n" +
+	fmt.Println("Later revocations, removals of aggregators and finished renewals are taken from the aggregators' folders. If none has survived, repeat them.\n" +
 		"Every other later change is undone: repeat any quarantine, silence, new aggregator, or change of lines or collectors.\n" +
 		"An aggregator that was left out keeps its certificate until the next change of aggregators, such as `quorvet admin remove-aggregator` for it.")
 	return nil

@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -49,91 +46,6 @@ func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		fmt.Printf("Revoked collector %s. Fill its seat with `quorvet admin replace`.\n", c.Name)
 	}
 	return err
-}
-
-type renewCommand struct {
-	Dir        string        `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
-	Collector  []string      `placeholder:"NAME" help:"Renew these collectors."`
-	Aggregator []int         `placeholder:"INDEX" help:"Renew these aggregators."`
-	All        bool          `help:"Renew every aggregator, and every collector that has a folder in DIR."`
-	ValidFor   time.Duration `placeholder:"DURATION" default:"1095d" help:"How long they last (default: ${default}). For Safari and iOS, give 790d or less."`
-}
-
-func (renewCommand) Help() string {
-	return `Copy each node's new key.pem and cert.pem to its machine. A running node uses them for its
-next connection, with no restart. The old certificate stays valid until it expires.
-
-Example:
-
-	quorvet admin renew fleet --aggregator 0,1 --collector edge-7`
-}
-
-func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if c.ValidFor < day {
-		return errors.New("--valid-for must be at least 1d")
-	}
-	home, err := folder.LoadOperator(c.Dir)
-	if err != nil {
-		return err
-	}
-	home.Validity = c.ValidFor
-	var members []folder.Member
-	for _, index := range c.Aggregator {
-		member, ok := home.Member(index)
-		if !ok {
-			return fmt.Errorf("there is no aggregator %d", index)
-		}
-		members = append(members, member)
-	}
-	for _, name := range c.Collector {
-		if err := c.checkCollector(ctx, name, logger); err != nil {
-			return err
-		}
-	}
-	if c.All {
-		members = home.Aggregators
-		c.Collector, err = home.CollectorNames()
-	} else if len(members)+len(c.Collector) == 0 {
-		err = errors.New("give --all, --aggregator or --collector")
-	}
-	if err != nil {
-		return err
-	}
-	for _, member := range members {
-		err = errors.Join(err, home.WriteAggregator(member))
-	}
-	redirected, collectorsErr := home.RenewCollectors(c.Collector)
-	if redirected > 0 {
-		fmt.Printf("The folders of %d collectors named no present aggregator. Copy their new cluster.json to their machines too.\n", redirected)
-	}
-	if err := errors.Join(err, collectorsErr); err != nil {
-		return err
-	}
-	fmt.Printf("Renewed %d certificates, for %s. Copy key.pem and cert.pem to each node.\n",
-		len(members)+len(c.Collector), formatDuration(c.ValidFor))
-	return nil
-}
-
-// checkCollector refuses a mistyped name, which would get a certificate that nobody asked for, while the real one ran out.
-func (c renewCommand) checkCollector(ctx context.Context, name string, logger *slog.Logger) error {
-	if _, err := placement.NewCollector(name, ""); err != nil {
-		return err
-	}
-	dir := folder.CollectorDir(c.Dir, name)
-	if _, err := os.Stat(dir); err == nil {
-		return nil
-	}
-	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, logger)
-	if err == nil { // The trial is refused in these words only for a name that the cluster has.
-		_, err = cluster.Change(ctx, client.ChangeRequest{Enrol: []client.Enrolment{{Name: name}}, DryRun: true})
-	}
-	switch {
-	case err == nil:
-		return fmt.Errorf("there is no collector %q", name)
-	case strings.Contains(err.Error(), "is already enrolled"):
-		return nil
-	}
-	return fmt.Errorf("collector %q has no folder here, and the cluster did not confirm it; if the name is right, make the empty folder %s: %w", name, dir, err)
 }
 
 type tokenCommand struct {

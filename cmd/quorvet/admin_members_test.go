@@ -55,7 +55,7 @@ func TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten(t *testing.T) {
 	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "3"})
 	c.Commit(&state.Revoke{Role: identity.Aggregator, Name: "4"})
 	c.expect("admin remove-aggregator 4 "+c.Dir, "", "Removed aggregator 4")
-	if removed := identity.RemovedIn(must.Get(os.ReadFile(filepath.Join(c.Dir, identity.CAFile)))); len(removed) != 2 {
+	if removed := identity.DistrustIn(must.Get(os.ReadFile(filepath.Join(c.Dir, identity.CAFile)))).Removed(); len(removed) != 2 {
 		t.Errorf("it lists %v", removed)
 	}
 }

@@ -21,7 +21,7 @@ import (
 const (
 	logProtocol     = "quorvet-log/3"
 	peerProtocol    = "quorvet-peer/2"
-	revokedProtocol = "quorvet-revoked/1"
+	revokedProtocol = "quorvet-revoked/2"
 )
 
 const dialTimeout = 3 * time.Second
@@ -63,7 +63,7 @@ func (s *Server) listen(ctx context.Context) {
 
 // publicHandler leaves collectors' requests to the ingest server's limits, and screens all others.
 func (s *Server) publicHandler() http.Handler {
-	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.readersHandler())
+	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.tellDistrust(s.readersHandler()))
 	s.ingest.Routes(collectors)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
@@ -121,7 +121,7 @@ func (s *Server) dial(ctx context.Context, m raftlog.Member, protocol string) (n
 }
 
 // dialTLS connects to an aggregator, and checks that it is that one which answers.
-func (s *Server) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (net.Conn, error) {
+func (s *Server) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := s.Host.connect(ctx, m.Address)

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -25,7 +26,7 @@ import (
 // noLineage is that of a replica with no state yet. It holds nothing wrong, so any lineage hears it.
 const noLineage = math.MaxUint64
 
-var errNotHeard = errors.New("the aggregator at the other end was removed, or is from another restore")
+var errNotHeard = errors.New("the aggregator at the other end was removed, has an old certificate, or is from another restore")
 
 func (s *Server) lineage() uint64 {
 	if head := s.store.Head(); head.Current != nil || head.Lineage != 0 {
@@ -48,16 +49,17 @@ func (s *Server) isMember(id uint64) bool {
 }
 
 // guardDialled returns a new connection to a peer, which ends once that peer must not be heard.
-func (s *Server) guardDialled(conn net.Conn, id uint64, protocol string) (net.Conn, error) {
-	who, lineage := peerIdentity(id), s.lineage()
+func (s *Server) guardDialled(conn *tls.Conn, id uint64, protocol string) (net.Conn, error) {
+	lineage, check := s.lineage(), s.Folder.Credentials.Watch(conn.ConnectionState())
+	trusted := func() bool { return !s.isRemoved(id) && check() == nil }
 	if protocol == logProtocol {
-		return guarded{conn, func() bool { return !s.isRevoked(who) }}, nil
+		return guarded{conn, trusted}, nil
 	}
 	if _, err := conn.Write(binary.BigEndian.AppendUint64(nil, lineage)); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return announced{guarded{conn, func() bool { return !s.isRevoked(who) && s.isMember(id) && s.lineage() == lineage }}}, nil
+	return announced{guarded{conn, func() bool { return trusted() && s.isMember(id) && s.lineage() == lineage }}}, nil
 }
 
 // fromLog passes on the log's connections, for as long as their aggregators are not removed.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -27,7 +28,7 @@ import (
 //   - before a restored cluster resumes, so that it knows what any member knows;
 //   - when one does not serve, since a restore may have left it out, with the only file.
 //
-// Any aggregator that is not revoked may swap. It holds the key to operators' tokens, so it gains no power by that.
+// The finished renewals travel with them. Any aggregator that is not revoked may swap: it could write to the log anyway.
 
 const (
 	// swapTimeout leaves an operator's request time for its answer, though a member hangs.
@@ -38,12 +39,31 @@ const (
 	maxRefusedBytes = 4 << 20
 )
 
+// entries are those of an aggregator's two files.
+type entries struct {
+	Revoked revocations    `json:"revoked"`
+	Renewed state.Renewals `json:"renewed"`
+}
+
+func (s *Server) entries() entries { return entries{s.revoked.all(), s.renewed.all()} }
+
+// addEntries returns once they are on the disk.
+func (s *Server) addEntries(e entries) error {
+	return errors.Join(s.revoked.add(e.Revoked, s.store.Head()), s.renewed.add(e.Renewed))
+}
+
+// addCommitted is addEntries for those of the state.
+func (s *Server) addCommitted() error {
+	head := s.store.Head()
+	return errors.Join(s.revoked.addCommitted(head), s.renewed.add(head.Renewals))
+}
+
 // swapAnswer has the entries of the aggregator that was dialled. Saved says that its disk has the dialler's.
 // A dialler that was removed is told only that.
 type swapAnswer struct {
-	Held    revocations `json:"held"`
-	Saved   bool        `json:"saved"`
-	Removed bool        `json:"removed,omitempty"`
+	Held    entries `json:"held"`
+	Saved   bool    `json:"saved"`
+	Removed bool    `json:"removed,omitempty"`
 }
 
 func (s *Server) wireRevocations() {
@@ -67,7 +87,7 @@ func (s *Server) isRevoked(who identity.Identity) bool {
 func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(dialTimeout))
-	var theirs revocations
+	var theirs entries
 	if s.isRevoked(who) {
 		_ = json.NewEncoder(conn).Encode(swapAnswer{Removed: true})
 		_, _ = io.CopyN(io.Discard, conn, maxRefusedBytes) // To close with its request unread could lose the answer.
@@ -76,8 +96,8 @@ func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
 	if json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&theirs) != nil {
 		return
 	}
-	saved := s.revoked.add(theirs, s.store.Head()) == nil // keepRevocations tries again, and says why it fails.
-	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.revoked.all(), Saved: saved})
+	saved := s.addEntries(theirs) == nil // keepRevocations tries again, and says why it fails.
+	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.entries(), Saved: saved})
 }
 
 // swap reports whether an aggregator's disk now has what this one holds.
@@ -93,13 +113,13 @@ func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	var answer swapAnswer
-	if json.NewEncoder(conn).Encode(s.revoked.all()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
+	if json.NewEncoder(conn).Encode(s.entries()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
 		return false
 	}
 	if answer.Removed && !s.contact.removed.Swap(true) {
 		s.Logger.Warn("this aggregator was removed from the cluster: stop it, and wipe its folder", "told_by", m.ID-1)
 	}
-	_ = s.revoked.add(answer.Held, s.store.Head()) // As in serveSwap.
+	_ = s.addEntries(answer.Held) // As in serveSwap.
 	return answer.Saved
 }
 
@@ -121,7 +141,7 @@ func (s *Server) swapAll(ctx context.Context, members []raftlog.Member) (failed 
 
 // SaveRevocations implements api.Cluster.
 func (s *Server) SaveRevocations(ctx context.Context) error {
-	own, members := s.revoked.addCommitted(s.store.Head()), s.raftLog.Status().Members
+	own, members := s.addCommitted(), s.raftLog.Status().Members
 	failed, margin := s.swapAll(ctx, members), 0
 	for _, m := range members {
 		switch {
@@ -133,7 +153,7 @@ func (s *Server) SaveRevocations(ctx context.Context) error {
 		}
 	}
 	if margin <= 0 {
-		return errors.Join(errors.New("it is in force, but most voters have not saved it in revoked.json, so a restore could undo it"), own)
+		return errors.Join(errors.New("it is in force, but most voters have not saved it in their folders, so a restore could undo it"), own)
 	}
 	return nil
 }
@@ -141,7 +161,7 @@ func (s *Server) SaveRevocations(ctx context.Context) error {
 // offerRevocations gives this aggregator's file to each that its folder lists, for as long as it does not serve.
 func (s *Server) offerRevocations(ctx context.Context) {
 	left := logMembers(s.Folder)
-	for pause := pulse / 20; len(s.revoked.all()) > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
+	for pause := pulse / 20; len(s.revoked.all())+len(s.renewed.all()) > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
 		if left = s.swapAll(ctx, left); clock.Sleep(ctx, pause) != nil {
 			return
 		}
@@ -170,13 +190,16 @@ func (s *Server) gatherRevocations(ctx context.Context) error {
 
 // revokeAgain commits those of the file's revocations that the state lacks, and removes their aggregators.
 func (s *Server) revokeAgain(ctx context.Context) error {
-	if len(s.revoked.missingFrom(s.store.Head())) == 0 {
+	if len(s.revoked.missingFrom(s.store.Head())) == 0 && s.renewed.missingFrom(s.store.Head()) == nil {
 		return nil
 	}
 	if err := s.Barrier(ctx); err != nil { // The file may only be ahead of this replica.
 		return err
 	}
 	var failed error
+	if finish := s.renewed.missingFrom(s.store.Head()); finish != nil {
+		_, failed = s.Submit(ctx, finish)
+	}
 	for _, revoke := range s.revoked.missingFrom(s.store.Head()) {
 		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)
 		var err error
@@ -196,7 +219,7 @@ func (s *Server) keepRevocations(ctx context.Context) {
 		if !s.Serving() {
 			continue
 		}
-		if err := errors.Join(s.revoked.addCommitted(s.store.Head()), s.revokeAgain(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(s.addCommitted(), s.revokeAgain(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("cannot keep the revocations safe from a restore", "error", err)
 			pause = min(2*pause, time.Minute)
 		} else {

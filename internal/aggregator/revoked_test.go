@@ -15,7 +15,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -249,8 +248,8 @@ func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
 	})
 }
 
-// The files would be the same if 4fb5333 had removed it a second time, after the backup.
-func TestKnownIssueARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
+// The files would be the same if 0.3.0 had removed it a second time, after the backup. An upgrade step avoids this.
+func TestLimitARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		entry := fmt.Appendf(nil, `{"aggregator/0": {"at_ms": %d}}`, time.Now().UnixMilli())
 		restoreBefore(t, c, false, func() { time.Sleep(time.Minute) })
@@ -265,7 +264,9 @@ func TestKnownIssueARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
 		start(c.Aggregators)
 		time.Sleep(20 * time.Second)
 		members := must.Get(c.Operator(1).Status(t.Context())).Aggregators
-		knownbug.Shows(t, len(members) < 3, "%d of the backup's 3 voters are left", len(members))
+		if len(members) != 2 || members[0].Index != 1 {
+			t.Errorf("the members are %+v", members)
+		}
 	})
 }
 

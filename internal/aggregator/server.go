@@ -63,8 +63,9 @@ type Server struct {
 	metrics *metrics
 	admin   administration
 	contact contact
-	// revoked may have more than the state, until this aggregator serves.
+	// revoked and renewed may have more than the state, until this aggregator serves.
 	revoked *revocationFile
+	renewed *renewalFile
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	reasons   *reason.Asker
@@ -72,8 +73,8 @@ type Server struct {
 	readerWhys *rate.Limiter
 	// unrecorded has the operators' acts that wait for a majority.
 	unrecorded chan state.Act
-	// outdated paces the complaints about peers' certificates.
-	outdated rate.Sometimes
+	// outdated and ended pace the complaints about others' certificates.
+	outdated, ended rate.Sometimes
 
 	// chores run for as long as the server, and duties while it leads and has an
 	// epoch. A duty that returns an error is run again.
@@ -111,12 +112,16 @@ func Run(ctx context.Context, config Config) error {
 func open(config Config) (*Server, error) {
 	s := &Server{Config: config, id: uint64(config.Folder.Index) + 1, clock: clock.New(config.Host.Wall), sockets: listener.NewSockets(), questions: semaphore.NewWeighted(mostQuestions)}
 	s.store = state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) })
-	s.outdated.Interval = complainEvery
+	s.outdated.Interval, s.ended.Interval = complainEvery, complainEvery
 	s.unrecorded = make(chan state.Act, maxUnrecorded)
 	var err error
 	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return nil, err
 	}
+	if s.renewed, err = openRenewals(s.Folder); err != nil {
+		return nil, err
+	}
+	s.Folder.Credentials.Ended = s.isEnded
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		MembersPath: s.Folder.MembersPath, Removed: s.isRemoved,

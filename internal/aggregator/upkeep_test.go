@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -108,7 +107,7 @@ func TestATokenThatWasRevokedUnheardCannotVouch(t *testing.T) {
 	})
 }
 
-// It could hear of the removal only from an aggregator, and whoever holds its traffic chooses which.
+// It has not yet spoken to any other, and whoever holds its traffic can keep it so. Only certificates that expire soon would end that.
 func TestKnownIssueAReaderWithAnOldCAFileTrustsARemovedAggregator(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
@@ -212,31 +211,16 @@ func TestARemovedAggregatorsFolderSignsNoToken(t *testing.T) {
 }
 
 // Every aggregator needs the seats, to merge reports.
-func TestKnownIssueARemovedAggregatorsFolderShowsWhoSitsWhere(t *testing.T) {
+func TestLimitARemovedAggregatorsFolderShowsWhoSitsWhere(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
 		epoch := must.Get(must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, 2))).FirstEpoch())
 		for committee, err := range c.Operator(0).Committees(t.Context()) {
 			seated, read := must.Get(committee, err).Members[0].Name, epoch.Collectors[epoch.Committees[committee.Index].Members[0]].Name
-			knownbug.Shows(t, seated == read, "its folder says that %s has a seat, which %s has", read, seated)
+			if seated != read {
+				t.Errorf("its folder says that %s has a seat, which %s has", read, seated)
+			}
 			break
 		}
-	})
-}
-
-// A node uses the old one until its copy arrives, and the cluster knows it by its name alone.
-func TestKnownIssueARenewedCertificateStaysValid(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		name, stolen := c.CollectorNames()[0], t.TempDir()
-		must.Do(os.CopyFS(stolen, os.DirFS(folder.CollectorDir(c.Dir, name))))
-		must.Do(must.Get(folder.LoadOperator(c.Dir)).WriteCollectors([]string{name}))
-		renewed := c.StartCollector(name, nil)
-		c.Await("the new certificate to be used", func() bool { return renewed.Assignment() != nil })
-		thief := &http.Transport{TLSClientConfig: must.Get(identity.Load(stolen)).ClientTLS(""), DialContext: c.Network.Start("thief").Dial, DisableKeepAlives: true}
-		answer, err := thief.RoundTrip(must.Get(http.NewRequest(http.MethodGet, "https://"+c.Aggregators[0].Address+"/v1/assignment", nil)))
-		if err == nil {
-			defer answer.Body.Close()
-		}
-		knownbug.Shows(t, err == nil && answer.StatusCode == http.StatusOK, "the old certificate asked for its assignment, and got the error %v", err)
 	})
 }

@@ -203,7 +203,7 @@ func TestTwoReplacementsAtOnceLeaveTheFolderRight(t *testing.T) {
 			voters = append(voters, member.Index)
 		}
 	}
-	removed := identity.RemovedIn(must.Get(os.ReadFile(filepath.Join(d.Dir, identity.CAFile))))
+	removed := identity.DistrustIn(must.Get(os.ReadFile(filepath.Join(d.Dir, identity.CAFile)))).Removed()
 	if slices.Sort(removed); !slices.Equal(voters, []int{2, 3, 4}) || !slices.Equal(removed, []int{0, 1}) {
 		t.Errorf("the folder has the voters %v, and %v as removed", voters, removed)
 	}

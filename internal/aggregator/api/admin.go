@@ -30,6 +30,7 @@ type Admin interface {
 	Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error)
 	Progress(ctx context.Context) (client.ChangeProgress, error)
 	ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error
+	FinishRenewals(ctx context.Context, certificates []string, mark state.Mark) error
 	Backup(ctx context.Context, w io.Writer) error
 }
 
@@ -42,6 +43,7 @@ func (s *server) adminRoutes() []route {
 		{get, changesPath + "/{epoch}", operators, fresh, s.stagedChange},
 		{get, "/v1/committees", operators, fresh, s.committees},
 		{post, "/v1/revocations", operators, fresh, s.revoke},
+		{post, "/v1/renewals", operators, fresh, s.finishRenewals},
 		{post, "/v1/aggregators", operators, fresh, s.changeMembers},
 		{get, "/v1/retention", operators, fresh, s.retention},
 		{post, "/v1/retention", operators, fresh, s.retain},
@@ -146,6 +148,20 @@ func (s *server) revoke(c *call) (any, error) {
 		return nil, err
 	}
 	return struct{}{}, outcome(s.Cluster.SaveRevocations(c.Context()))
+}
+
+func (s *server) finishRenewals(c *call) (any, error) {
+	var request client.Renewal
+	if c.decode(&request, "certificates"); len(request.Certificates) == 0 || len(request.Certificates) > client.MaxRenewals {
+		c.reject("give from 1 to %d certificates", client.MaxRenewals)
+	}
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	c.describe(fmt.Sprintf("ended the old certificates of %d nodes", len(request.Certificates)), nil, "")
+	ctx, cancel := context.WithTimeout(c.Context(), 2*submitTimeout)
+	defer cancel()
+	return struct{}{}, outcome(s.Admin.FinishRenewals(ctx, request.Certificates, s.mark(c, "")))
 }
 
 // mayRevoke refuses a collector that is unknown, or that a committee cannot do without.

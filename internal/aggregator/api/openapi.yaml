@@ -537,6 +537,19 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/renewals:
+    post:
+      operationId: finishRenewal
+      tags: [operator]
+      summary: Refuse, for good, some nodes' certificates from before those given. Safe to repeat.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Renewal'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/aggregators:
     post:
       operationId: changeMembers
@@ -1124,6 +1137,7 @@ components:
             senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
             non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
             removed: {type: array, items: {type: integer}, description: The indexes of removed aggregators. Refuse a certificate that has one as its common name.}
+            renewed: {type: object, additionalProperties: {type: integer, format: int64}, description: "By index, a time in Unix seconds. Refuse a certificate of that aggregator whose validity begins over 30 days before it."}
             reserves: {type: boolean, description: "The cluster keeps healthy lines' baselines, for collectors that report in frames."}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}
@@ -1256,6 +1270,11 @@ components:
         name: {type: string}
         reason: {type: string}
         accept_blind_lines: {type: integer, format: int64}
+    Renewal:
+      type: object
+      required: [certificates]
+      properties:
+        certificates: {type: array, minItems: 1, maxItems: 64, items: {type: string, description: "A node's cert.pem."}}
     Membership:
       type: object
       required: [action, index]

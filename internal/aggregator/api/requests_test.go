@@ -25,6 +25,7 @@ func TestARequiredFieldHasNoDefault(t *testing.T) {
 		"/v1/quarantine":           `{"collectors": ["collector-1"]}`,
 		"/v1/release":              `{"collectors": ["collector-1"]}`,
 		"/v1/revocations":          `{"role": "reader", "name": "x"}`,
+		"/v1/renewals":             `{"certificates": ["x"]}`,
 		"/v1/aggregators":          `{"action": "remove", "index": 4, "address": "a:1"}`,
 		"/v1/retention":            `{"windows": 1000}`,
 		"/v1/accept":               `{"lines": ["line-1"]}`,

@@ -30,6 +30,8 @@ type conn struct {
 	spare bool
 	// greeting is what its route's Greet returned, if any.
 	greeting func(context.Context) context.Context
+	// valid is set once the handshake is over. It fails if the caller's certificate has been ended since.
+	valid func() error
 	// who is set once a collector is identified. connections.mu guards it.
 	who identity.Identity
 }
@@ -37,7 +39,14 @@ type conn struct {
 func (c *conn) Read(b []byte) (int, error) {
 	h := c.handshake
 	if h == nil {
-		return c.read(c.Conn, b)
+		n, err := c.read(c.Conn, b)
+		if n > 0 && c.valid != nil {
+			if err := c.valid(); err != nil {
+				c.Close()
+				return 0, err
+			}
+		}
+		return n, err
 	}
 	if h.room == 0 {
 		return 0, errLongHandshake

@@ -103,6 +103,7 @@ func (d *server) greet(c *conn) {
 		return
 	}
 	_ = c.SetDeadline(time.Time{})
+	c.valid = d.Credentials.Watch(secure.ConnectionState())
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
 		served = d.frames(c, secure)

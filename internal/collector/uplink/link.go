@@ -75,7 +75,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	server, _ := identity.Peer(conn.ConnectionState())
+	server := conn.ConnectionState().PeerCertificates[0]
 	l := &link{route: r, conn: conn, mu: &u.mu}
 	l.ping = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
@@ -91,8 +91,8 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 			return err
 		}
 		// Nothing is sent before the first frame. An aggregator can be removed at any time, and answer at another's address.
-		if a := u.Assignment(); a != nil {
-			if err := identity.Removed(a.Removed).Check(server, "the assignment"); err != nil {
+		if a := u.Assignment(); a != nil && len(a.Removed)+len(a.Renewed) > 0 {
+			if err := identity.NewDistrust(a.Removed, a.Renewed).Check(server, "the assignment"); err != nil {
 				return err
 			}
 		}

@@ -23,6 +23,8 @@ type Head struct {
 	Next *ActiveEpoch
 	// Faults is nil until TrackFaults, which comes before the first window that this build decides.
 	Faults *ActiveFaults
+	// Renewals has the nodes whose renewal was finished.
+	Renewals Renewals
 	// earlier holds the epochs before Current that have a window after Final, oldest first.
 	earlier []*ActiveEpoch
 	// unlabelled is the set of window Last+1, while it awaits its label.

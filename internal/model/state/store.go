@@ -103,6 +103,10 @@ func (s *Store) Load(r raftlog.Reader) error {
 			head.unlabelled = &set
 		}
 	}
+	var err error
+	if head.Renewals, err = loadRenewals(r); err != nil {
+		return err
+	}
 	faults, err := loadFaults(r)
 	if head.Faults = faults; err != nil {
 		return err

@@ -104,7 +104,7 @@ func (o *Operator) NextIndex() (next int) {
 	for _, member := range o.Aggregators {
 		next = max(next, member.Index+1)
 	}
-	for _, index := range identity.RemovedIn(o.authority.Cert) {
+	for _, index := range identity.DistrustIn(o.authority.Cert).Removed() {
 		next = max(next, index+1)
 	}
 	entries, _ := os.ReadDir(filepath.Dir(AggregatorDir(o.Dir, 0))) // They may all have been moved away.
@@ -116,14 +116,17 @@ func (o *Operator) NextIndex() (next int) {
 	return next
 }
 
-// Distrust lists an aggregator as removed in ca.pem: here, in the aggregators' folders that are here, and in every folder that is made or renewed from now on.
-func (o *Operator) Distrust(index int) error {
+// Distrust lists an aggregator as removed in ca.pem.
+func (o *Operator) Distrust(index int) error { return o.List(identity.NewDistrust([]int{index}, nil)) }
+
+// List adds distrusted certificates to ca.pem: here, in the aggregators' folders that are here, and in every folder that is made or renewed from now on.
+func (o *Operator) List(distrust identity.Distrust) error {
 	return o.exclusively(func() error {
 		ca, err := os.ReadFile(filepath.Join(o.Dir, identity.CAFile))
 		if err != nil {
 			return err
 		}
-		o.authority.Cert = identity.WithRemoved(ca, index)
+		o.authority.Cert = distrust.AddTo(ca)
 		listed := o.caFile()
 		err = replaceFile(o.Dir, listed)
 		for _, member := range o.Aggregators {

@@ -23,6 +23,8 @@ type Aggregator struct {
 	AlonePath string
 	// RevokedPath is where it keeps a copy of the revocations, which outlives a restore.
 	RevokedPath string
+	// RenewedPath is the same for the finished renewals.
+	RenewedPath string
 	// MembersPath is where it keeps the latest list of aggregators, which outlives its data.
 	MembersPath string
 	// TokenPath is the one-use token that lets an empty disk found the cluster.
@@ -44,6 +46,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 		Credentials:    credentials,
 		AlonePath:      filepath.Join(dir, aloneFile),
 		RevokedPath:    filepath.Join(dir, "revoked.json"),
+		RenewedPath:    filepath.Join(dir, "renewed.json"),
 		MembersPath:    filepath.Join(dir, "members.json"),
 		TokenPath:      filepath.Join(dir, createTokenFile),
 		FirstEpochPath: filepath.Join(dir, firstEpochFile),

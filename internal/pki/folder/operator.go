@@ -114,7 +114,8 @@ func (o *Operator) publicFiles() []file {
 // writeNode gives a node a new key and certificate. The certificate is written
 // after its key, since a running node reloads when the certificate changes.
 func (o *Operator) writeNode(dir string, id identity.Identity, hosts []string, files ...file) error {
-	pair, err := o.authority.Issue(id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
+	previous, _ := os.ReadFile(filepath.Join(dir, identity.CertFile)) // A new node has none.
+	pair, err := o.authority.Renew(previous, id, cmp.Or(o.Validity, identity.DefaultValidity), hosts...)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,10 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -58,6 +60,23 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 // Issue makes a new key and certificate for a node. An aggregator's is also a
 // server certificate for hosts, so that ordinary HTTPS clients accept it.
 func (a *Authority) Issue(id Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
+	return a.Renew(nil, id, validity, hosts...)
+}
+
+// Issued returns when a certificate was made, in Unix seconds. That orders a node's certificates.
+func Issued(cert *x509.Certificate) int64 { return cert.NotBefore.Add(backdating).Unix() }
+
+// ParseCertificate reads the first certificate of a PEM text.
+func ParseCertificate(text []byte) (*x509.Certificate, error) {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, errors.New("it holds no PEM certificate")
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
+// Renew is Issue for a node that may have a certificate, in PEM. The new one is later than that, whatever the clock says.
+func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{
 			Organization:       a.parsed.Leaf.Subject.Organization,
@@ -67,6 +86,9 @@ func (a *Authority) Issue(id Identity, validity time.Duration, hosts ...string) 
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if cert, err := ParseCertificate(previous); err == nil && slices.Equal(cert.Subject.Organization, template.Subject.Organization) {
+		template.NotBefore = cert.NotBefore.Add(time.Second)
 	}
 	if id.Role == Aggregator {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -91,7 +113,9 @@ func sign(template *x509.Certificate, validity time.Duration, issuer *tls.Certif
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(validity)
+	if template.NotAfter = now.Add(validity); template.NotBefore.Before(now.Add(-backdating)) {
+		template.NotBefore = now.Add(-backdating)
+	}
 	certDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, &key.PublicKey, issuer.PrivateKey)
 	if err != nil {
 		return KeyPair{}, err

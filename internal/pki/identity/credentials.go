@@ -3,7 +3,6 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -21,11 +20,14 @@ const (
 
 // Credentials are what a node proves itself with, and whom it trusts.
 type Credentials struct {
-	id      Identity
-	roots   *x509.CertPool
-	removed Removed
-	founded time.Time
-	dir     string // empty if they are held only in memory
+	// Ended, if set, reports whether a peer's certificate is from before a finished renewal. Set it before the first handshake.
+	Ended func(who Identity, issued int64) bool
+
+	id       Identity
+	roots    *x509.CertPool
+	distrust Distrust
+	founded  time.Time
+	dir      string // empty if they are held only in memory
 
 	mu       sync.Mutex
 	current  *tls.Certificate
@@ -38,10 +40,8 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	if !c.roots.AppendCertsFromPEM(ca) {
 		return nil, errors.New(CAFile + " holds no certificate")
 	}
-	if block, _ := pem.Decode(ca); block != nil {
-		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
-			c.founded = authority.NotBefore.Add(backdating)
-		}
+	if authority, err := ParseCertificate(ca); err == nil {
+		c.founded = time.Unix(Issued(authority), 0)
 	}
 	cert, err := tls.X509KeyPair(pair.Cert, pair.Key)
 	if err != nil {
@@ -51,7 +51,7 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	if !ok {
 		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
 	}
-	c.id, c.current, c.removed = id, &cert, RemovedIn(ca)
+	c.id, c.current, c.distrust = id, &cert, DistrustIn(ca)
 	return c, nil
 }
 
@@ -83,7 +83,38 @@ func (c *Credentials) Identity() Identity { return c.id }
 func (c *Credentials) Founded() time.Time { return c.founded }
 
 // Removed returns the aggregators that the node's ca.pem lists.
-func (c *Credentials) Removed() Removed { return c.removed }
+func (c *Credentials) Removed() []int { return c.distrust.Removed() }
+
+// Leaf returns the certificate that the next handshake shows.
+func (c *Credentials) Leaf() *x509.Certificate { return c.certificate().Leaf }
+
+// Inspect says whose a certificate in PEM is, and when it was issued. It fails unless that is a valid one of this cluster's.
+func (c *Credentials) Inspect(text []byte) (who Identity, issued int64, _ error) {
+	cert, err := ParseCertificate(text)
+	if err != nil {
+		return who, 0, err
+	}
+	who, ofNode := subject(cert)
+	if !ofNode {
+		return who, 0, errors.New("it is not a collector's or an aggregator's")
+	}
+	return who, Issued(cert), c.verify(cert, x509.ExtKeyUsageClientAuth)
+}
+
+// Watch returns a check of whether a connection's peer has had its certificate ended, then or since.
+func (c *Credentials) Watch(state tls.ConnectionState) (check func() error) {
+	who, known := Peer(state)
+	if !known || c.Ended == nil {
+		return func() error { return nil }
+	}
+	issued := Issued(state.PeerCertificates[0])
+	return func() error {
+		if c.Ended(who, issued) {
+			return fmt.Errorf("the certificate of %v is from before its renewal", who)
+		}
+		return nil
+	}
+}
 
 // Expires returns when the certificate stops being valid.
 func (c *Credentials) Expires() time.Time { return c.certificate().Leaf.NotAfter }
@@ -115,11 +146,12 @@ func (c *Credentials) verify(cert *x509.Certificate, usage x509.ExtKeyUsage) err
 // certificate, but one that it presents must be this cluster's.
 func (c *Credentials) ServerTLS(protos ...string) *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		NextProtos:     protos,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
-		ClientAuth:     tls.VerifyClientCertIfGiven,
-		ClientCAs:      c.roots,
+		MinVersion:       tls.VersionTLS13,
+		NextProtos:       protos,
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientAuth:       tls.VerifyClientCertIfGiven,
+		ClientCAs:        c.roots,
+		VerifyConnection: func(state tls.ConnectionState) error { return c.Watch(state)() },
 		// A peer must show which aggregator it is, and a ticket would not: see ResumingTLS.
 		SessionTicketsDisabled: true,
 	}
@@ -143,12 +175,14 @@ func (c *Credentials) ClientTLS(proto string) *tls.Config {
 }
 
 func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
-	id, ok := Peer(state)
-	if !ok || id.Role != Aggregator {
+	if id, ok := Peer(state); !ok || id.Role != Aggregator {
 		return errors.New("the server is not a Quorvet aggregator")
 	}
-	if err := c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth); err != nil || c.id.Role == Aggregator {
-		return err // An aggregator goes by the cluster's own revocations.
+	if err := c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth); err != nil {
+		return err
 	}
-	return c.removed.Check(id, CAFile)
+	if c.id.Role == Aggregator { // It goes by the cluster's own revocations.
+		return c.Watch(state)()
+	}
+	return c.distrust.Check(state.PeerCertificates[0], CAFile)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"strconv"
 	"time"
 )
 
@@ -35,8 +36,11 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 		if err != nil {
 			return nil, err
 		}
-		who, _ := Peer(state)
+		who, known := Peer(state)
 		session.Extra = [][]byte{[]byte(who.Name)}
+		if known {
+			session.Extra = append(session.Extra, strconv.AppendInt(nil, Issued(state.PeerCertificates[0]), 10))
+		}
 		return sealer.EncryptTicket(state, session)
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
@@ -48,9 +52,22 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 		if err != nil {
 			return nil, err
 		}
-		return sealer.DecryptTicket(ticket, state)
+		session, err := sealer.DecryptTicket(ticket, state)
+		if session != nil && c.holdsEnded(session) {
+			return nil, nil //nolint:nilnil // In a full handshake, the collector can show its new certificate.
+		}
+		return session, err
 	}
 	return config
+}
+
+// holdsEnded takes a ticket that does not say when its certificate was issued to hold the oldest.
+func (c *Credentials) holdsEnded(session *tls.SessionState) bool {
+	var issued int64
+	if len(session.Extra) > 1 {
+		issued, _ = strconv.ParseInt(string(session.Extra[1]), 10, 64)
+	}
+	return c.Ended != nil && len(session.Extra) > 0 && c.Ended(Identity{Collector, string(session.Extra[0])}, issued)
 }
 
 // TicketHolder returns the collector to which this aggregator gave a ticket, or "". Tickets travel in the clear, so this proves no identity.

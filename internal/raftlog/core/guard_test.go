@@ -8,8 +8,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // scripted is voter 1 of five, on a disk that stores at once. The test plays its peers.
@@ -244,13 +242,14 @@ func TestAnswerNamesAMembershipThatIsCommittedButNotApplied(t *testing.T) {
 }
 
 // Two suspects and the silent voter are a majority, and may have committed what the two sound voters never saw.
-func TestKnownIssueTwoRestartsWithOneVoterDownWaitForIt(t *testing.T) {
+func TestLimitTwoRestartsWithOneVoterDownWaitForIt(t *testing.T) {
 	s := newScripted(t)
 	s.now = callTicks
 	for range 10 {
 		s.answer(Answer{Start: 1, Term: 7, Last: s.log.last()}, 2, 3)
 		s.answer(Answer{Start: 1, Term: 7, Last: s.log.last(), Suspect: true}, 4)
 	}
-	status := s.Status()
-	knownbug.Shows(t, status.Polling, "four voters of five run, and recovery waits for %v", status.WaitingFor)
+	if status := s.Status(); !status.Polling || !slices.Contains(status.WaitingFor, 5) {
+		t.Errorf("recovery does not wait for the fifth voter: %+v", status)
+	}
 }

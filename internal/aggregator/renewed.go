@@ -1,0 +1,170 @@
+package aggregator
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// A finished renewal ends a node's older certificates. Like a revocation, it is in the log,
+// and in a file outside the data, so that no restore brings the old key back: see revoked.go.
+
+const renewedVersion = 1
+
+// storedRenewals is the form of renewed.json.
+type storedRenewals struct {
+	Version  int            `json:"version"`
+	Cluster  string         `json:"cluster"`
+	Renewals state.Renewals `json:"renewals"`
+}
+
+// renewalFile is an aggregator's copy of the finished renewals.
+type renewalFile struct {
+	path, cluster string
+	// held includes what could not be written yet. It is replaced, never modified.
+	held atomic.Pointer[state.Renewals]
+
+	mu      sync.Mutex
+	unsaved bool
+}
+
+func openRenewals(home *folder.Aggregator) (*renewalFile, error) {
+	stored := storedRenewals{Version: renewedVersion}
+	text, err := os.ReadFile(home.RenewedPath)
+	if err == nil {
+		err = json.Unmarshal(text, &stored)
+	}
+	if err == nil && stored.Version != renewedVersion {
+		err = fmt.Errorf("its format is version %d, and this build reads version %d", stored.Version, renewedVersion)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading %s: %w; copy it from another aggregator's folder, or remove it", home.RenewedPath, err)
+	}
+	if stored.Cluster != home.ID { // Names recur, so a file that an earlier cluster left behind must not count.
+		stored.Renewals = nil
+	}
+	f := &renewalFile{path: home.RenewedPath, cluster: home.ID}
+	f.held.Store(&stored.Renewals)
+	return f, nil
+}
+
+func (f *renewalFile) all() state.Renewals { return *f.held.Load() }
+
+// add returns once the entries are on the disk.
+func (f *renewalFile) add(more state.Renewals) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if later := more.Beyond(f.all()); len(later) > 0 {
+		f.held.Store(new(f.all().With(later)))
+		f.unsaved = true
+	}
+	if !f.unsaved {
+		return nil
+	}
+	text, _ := json.MarshalIndent(storedRenewals{renewedVersion, f.cluster, f.all()}, "", "  ") // This type always encodes.
+	err := durable.Replace(f.path, 0o600, durable.Bytes(text))
+	f.unsaved = err != nil
+	return err
+}
+
+// missingFrom returns the command that gives a state the entries that it lacks, or nil.
+func (f *renewalFile) missingFrom(head *state.Head) *state.FinishRenewals {
+	if missing := f.all().Beyond(head.Renewals); len(missing) > 0 {
+		return &state.FinishRenewals{Renewals: missing, Mark: state.Mark{By: "renewed.json"}}
+	}
+	return nil
+}
+
+// isEnded goes by the folder as well as the state, so it knows of renewals that an old or restored disk does not.
+func (s *Server) isEnded(who identity.Identity, issued int64) bool {
+	if !s.store.Head().Renewals.Ended(who, issued) && !s.renewed.all().Ended(who, issued) {
+		return false
+	}
+	s.ended.Do(func() {
+		s.Logger.Warn("refusing a certificate from before a finished renewal: if that node is yours, copy its new key.pem and cert.pem to it", "node", who.String())
+	})
+	return true
+}
+
+// FinishRenewals implements api.Admin. The certificates prove that no node is left without a valid one.
+func (a *administration) FinishRenewals(ctx context.Context, certificates []string, mark state.Mark) error {
+	s, finish := a.server, &state.FinishRenewals{Renewals: state.Renewals{}, Mark: mark}
+	for i, text := range certificates {
+		who, issued, err := s.Folder.Credentials.Inspect([]byte(text))
+		if err != nil {
+			return state.Refusal(fmt.Sprintf("certificate %d, of %v: %v", i+1, who, err))
+		}
+		key := state.RevocationKey(who)
+		finish.Renewals[key] = max(finish.Renewals[key], issued)
+	}
+	var asking errgroup.Group
+	for _, m := range s.raftLog.Status().Members {
+		asking.Go(func() error { return s.checkRenewed(ctx, m, finish.Renewals) })
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	if _, err := s.Submit(ctx, finish); err != nil {
+		return err
+	}
+	if err := s.Barrier(ctx); err != nil {
+		return err
+	}
+	return s.SaveRevocations(ctx)
+}
+
+// checkRenewed refuses to shut out an aggregator that runs. One that is down needs its new files before it starts.
+func (s *Server) checkRenewed(ctx context.Context, m raftlog.Member, renewals state.Renewals) error {
+	who := peerIdentity(m.ID)
+	if _, named := renewals[state.RevocationKey(who)]; !named {
+		return nil
+	}
+	var shown *x509.Certificate
+	if m.ID == s.id {
+		shown = s.Folder.Credentials.Leaf()
+	} else if conn, err := s.dialTLS(ctx, m, revokedProtocol); err == nil {
+		shown = conn.ConnectionState().PeerCertificates[0]
+		conn.Close()
+	}
+	if shown != nil && renewals.Ended(who, identity.Issued(shown)) {
+		return state.Refusal(fmt.Sprintf("aggregator %d still uses its old certificate: copy its new key.pem and cert.pem to its machine first", m.ID-1))
+	}
+	return nil
+}
+
+// tellDistrust lets a reader learn from any aggregator which others not to trust, although its ca.pem is old.
+func (s *Server) tellDistrust(next http.Handler) http.Handler {
+	type told struct {
+		head *state.Head
+		text string
+	}
+	var last atomic.Pointer[told]
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		head, known := s.store.Head(), last.Load()
+		if known == nil || known.head != head {
+			removed := slices.DeleteFunc(head.RemovedIndexes(), func(index int) bool { return index == s.Folder.Index || s.isMember(uint64(index)+1) })
+			known = &told{head, identity.NewDistrust(removed, head.RenewedAggregators()).String()}
+			last.Store(known)
+		}
+		if known.text != "" {
+			w.Header().Set(identity.DistrustHeader, known.text)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
