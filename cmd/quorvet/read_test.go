@@ -154,18 +154,19 @@ func TestTheTokenKeyChangesWithoutARestart(t *testing.T) {
 
 func TestABackupThatBreaksOffIsTakenFromAnotherAggregator(t *testing.T) {
 	var asked atomic.Int32
+	backup := string(must.Get(os.ReadFile("../../internal/raftlog/testdata/v1.backup")))
 	c := terminal{apitest.New(t, apitest.Options{Wrap: func(http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			if fmt.Fprint(w, "first half,"); asked.Add(1) <= 2 {
+			if fmt.Fprint(w, backup[:100]); asked.Add(1) <= 2 {
 				w.(http.Flusher).Flush()
 				panic(http.ErrAbortHandler)
 			}
-			fmt.Fprint(w, " second half")
+			fmt.Fprint(w, backup[100:])
 		})
 	}}), t}
 	file := filepath.Join(t.TempDir(), "backup")
-	c.expect("backup "+file+" "+c.Dir, "", "Saved 23 bytes")
-	if text, err := os.ReadFile(file); err != nil || string(text) != "first half, second half" {
+	c.expect("backup "+file+" "+c.Dir, "", fmt.Sprintf("Saved %d bytes", len(backup)))
+	if text, err := os.ReadFile(file); err != nil || string(text) != backup {
 		t.Errorf("%q, %v", text, err)
 	}
 }
