@@ -118,7 +118,7 @@ func (m *metric) advance() {
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
 	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
-	c.converted = m.quantity == decibels && m.config.Scale < 1 && peak < mostDecibels && (fractional || !c.signed)
+	c.converted = m.quantity == decibels && m.config.Scale < 1 && m.config.Stated.Scale == 0 && peak < mostDecibels && (fractional || !c.signed)
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines

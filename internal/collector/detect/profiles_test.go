@@ -61,17 +61,19 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 		{"adslAturCurrAtn", 190, 0, 140, 250}, {"xdsl2ChStatusActDataRate", 80e6, 0, 100e6, 50e6}, {"docsIfSigQSignalNoise", 390, 2, 430, 350},
 		{"docsIf3CmStatusUsTxPower", 420, 2, 350, 470}, {"hwGponOntOpticalDdmRxPower", -2200, 5, -2300, -2600},
 	} {
-		b := newBench(t, 20, Config{})
-		b.metric = c.name
-		at := func(level float64) signal {
-			return polled(func(int, int) float64 {
-				return level + math.Round(c.noise*b.random.NormFloat64()*10)/10*oneIf(level < 1e9)
-			})
-		}
-		b.quiet(100, at(c.usual))
-		b.sighted(10, with(at(c.harmless), at(c.usual)))
-		b.sighted(40, at(c.usual))
-		b.within(10, with(at(c.fault), at(c.usual)))
+		t.Run(c.name, func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			b.metric = c.name
+			at := func(level float64) signal {
+				return polled(func(int, int) float64 {
+					return level + math.Round(c.noise*b.random.NormFloat64()*10)/10*oneIf(level < 1e9)
+				})
+			}
+			b.quiet(100, at(c.usual))
+			b.sighted(10, with(at(c.harmless), at(c.usual)))
+			b.sighted(40, at(c.usual))
+			b.within(5, with(at(c.fault), at(c.usual)))
+		})
 	}
 }
 

@@ -45,6 +45,8 @@ func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors() 
 // tolerance returns the largest move from a level that is never a fault.
 func (m *metric) tolerance(level float64) float64 {
 	switch t := m.config.Tolerance; {
+	case m.converted && !m.config.Stated.Tolerance.Stated:
+		return m.decibels(level)
 	case t.Stated:
 		return t.At(level)
 	case m.status:

@@ -37,7 +37,7 @@ func (c Config) Of(name string, ofLabels int) Meaning {
 			m.guess(name)
 		}
 	case found && m.Stated.allows(declared.Measures):
-		m.Profile, m.Metric = declared.profile, m.Stated.over(declared.Metric)
+		m.Profile, m.Metric = declared.profile, m.Stated.over(declared.rescaled(m.Stated.Scale))
 		m.LikelyCounter = declared.Kind == Counter || declared.Kind == Auto
 	default:
 		m.guess(name)

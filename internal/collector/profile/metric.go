@@ -153,6 +153,15 @@ func (m Metric) over(base Metric) Metric {
 	return m
 }
 
+// rescaled returns m for values on another scale, unless that is 0.
+func (m Metric) rescaled(scale float64) Metric {
+	if scale != 0 && !m.Tolerance.Percent {
+		m.Tolerance.Size *= cmp.Or(m.Scale, scale) / scale
+	}
+	m.Scale = cmp.Or(scale, m.Scale)
+	return m
+}
+
 // A Tolerance is the largest change in a metric that does no harm. The zero value is no statement.
 type Tolerance struct {
 	Stated bool

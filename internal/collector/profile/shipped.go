@@ -119,7 +119,7 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 				continue
 			}
 			if after := words[min(to+1, ownWords):ownWords]; d.mayEndIn(after) {
-				d.Scale = cmp.Or(unitOf(after, d.Measures), d.Scale)
+				d.Metric = d.rescaled(unitOf(after, d.Measures))
 				best, found, longest = d, true, len(run)
 			}
 		}

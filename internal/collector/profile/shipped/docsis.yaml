@@ -30,11 +30,11 @@ metrics:
     healthy: [4, 5]
 
   "{docsIfSigQSignalNoise, docsIfCmtsCmStatusSignalNoise, docsIf3CmtsCmUsStatusSignalNoise, docsIf3SignalQualityExtRxMER}":
-    &signal {measures: decibels, scale: 0.1, bad: low}
+    &signal {measures: decibels, scale: 0.1, tolerance: 25, bad: low}
   "{docsIfDownChannelPower, docsIfCmtsCmStatusRxPower, docsIf3CmtsCmUsStatusRxPower, docsIf31CmDsOfdmChannelPowerRxPower}": *signal
   # A modem raises its power to make up for loss on the way.
-  "{docsIfCmStatusTxPower, docsIf3CmStatusUsTxPower}": {measures: decibels, scale: 0.1, bad: high}
-  docsIf31CmUsOfdmaChanTxPower: {measures: decibels, scale: 0.25, bad: high}
+  "{docsIfCmStatusTxPower, docsIf3CmStatusUsTxPower}": {measures: decibels, scale: 0.1, tolerance: 25, bad: high}
+  docsIf31CmUsOfdmaChanTxPower: {measures: decibels, scale: 0.25, tolerance: 10, bad: high}
 
   "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Uncorrectables": {measures: errors, kind: counter, span: 1m}
   "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Correcteds": {measures: corrections, kind: counter, span: 1m}

@@ -5,13 +5,13 @@ labels:
   - xdsl2ChStatusUnit|xdsl2PMLCurrUnit|xdsl2PMChCurrUnit|adsl2ChStatusUnit|adsl2PMLCurrUnit|adsl2PMChCurrUnit|vdslPhysSide
 metrics:
   # Levels are in tenths of a decibel. The two large codes stand for "out of range" and "not available".
-  "adsl{Atuc,Atur}CurrSnrMgn": &margin {measures: decibels, scale: 0.1, bad: low, no_reading: [2147483646, 2147483647]}
+  "adsl{Atuc,Atur}CurrSnrMgn": &margin {measures: decibels, scale: 0.1, tolerance: 25, bad: low, no_reading: [2147483646, 2147483647]}
   "{xdsl2LineBandStatusSnrMargin, adsl2LineStatusSnrMarginDs, adsl2LineStatusSnrMarginUs}": *margin
   "adsl{Atuc,Atur}CurrAtn": &attenuation {<<: *margin, bad: high}
   "xdsl2LineBandStatus{Ln,Sig}Atten": *attenuation
   "adsl2LineStatus{Ln,Sig}Atten{Ds,Us}": *attenuation
-  vdslPhysCurrSnrMgn: {measures: decibels, scale: 0.25, bad: low}
-  vdslPhysCurrAtn: {measures: decibels, scale: 0.25, bad: high}
+  vdslPhysCurrSnrMgn: {measures: decibels, scale: 0.25, tolerance: 10, bad: low}
+  vdslPhysCurrAtn: {measures: decibels, scale: 0.25, tolerance: 10, bad: high}
 
   # More speed is never a fault.
   "adsl{Atuc,Atur}{CurrAttainableRate,ChanCurrTxRate}": &rate {kind: gauge, bad: low}

@@ -9,7 +9,7 @@ metrics:
 
   # Huawei. An ONT that is off gives 2147483647. The power at the OLT is 100 dB too high, which changes no difference.
   hwGponDeviceOntControlRunStatus: {measures: state, states: {up: 1, online: 1, down: 2, offline: 2, invalid: -1}, healthy: [1]}
-  "hwGponOntOpticalDdm{RxPower,OltRxOntPower,TxPower}": {measures: decibels, scale: 0.01, bad: low, no_reading: [2147483647]}
+  "hwGponOntOpticalDdm{RxPower,OltRxOntPower,TxPower}": {measures: decibels, scale: 0.01, tolerance: 200, bad: low, no_reading: [2147483647]}
   hwGponOntOpticalDdmBiasCurrent: {kind: gauge, bad: high, tolerance: 50%, no_reading: [2147483647]}
   "{hwGponOntOpticalDdm*, hwGponDeviceOnt*}": {ignore: true}
 
@@ -20,4 +20,4 @@ metrics:
     healthy: [4]
 
   # Nokia passes on the ONT's own reading, which ITU-T G.988 gives in steps of 0.002 dB.
-  "gponOntAniOpInfo{Rx,Tx}OpticalSignalLevel": {measures: decibels, scale: 0.002, bad: low, no_reading: [32768]}
+  "gponOntAniOpInfo{Rx,Tx}OpticalSignalLevel": {measures: decibels, scale: 0.002, tolerance: 1000, bad: low, no_reading: [32768]}

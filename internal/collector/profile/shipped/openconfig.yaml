@@ -14,7 +14,7 @@ metrics:
     {measures: failures, kind: counter, span: 1m, labels: *interface}
   "counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, span: 1m, labels: *interface}
 
-  "{input,output}-power/{instant,avg}": {measures: decibels, bad: low, labels: &part [component_name|name, index]}
+  "{input,output}-power/{instant,avg}": {measures: decibels, tolerance: 2, bad: low, labels: &part [component_name|name, index]}
   "laser-bias-current/{instant,avg}": {kind: gauge, bad: high, tolerance: 50%, labels: *part}
   "fec-uncorrectable-{blocks,words}": {measures: errors, kind: counter, span: 1m, labels: *part}
   "fec-corrected-{blocks,bytes,bits}": {measures: corrections, kind: counter, span: 1m, labels: *part}
