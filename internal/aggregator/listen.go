@@ -46,7 +46,7 @@ func (s *Server) listen(ctx context.Context) {
 	}
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	listener.Serve(ctx, s.Listener, listener.Config{
-		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
+		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering,
 		Routes: []listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},

@@ -18,13 +18,16 @@ func notice(head *state.Head, id uint32) (notice wire.ActiveFaults) {
 	return notice
 }
 
-// nameFaulty gives a program that reports in JSON what a Status gives the others.
-func (in *Server) nameFaulty(c caller, a *wire.Assignment) {
-	notice := notice(c.head, c.id)
-	for _, duty := range a.Duties() {
-		faulty, _, _ := notice.Of(duty)
-		for _, position := range faulty {
-			duty.Faulty = append(duty.Faulty, duty.Lines[position])
-		}
+// faulty names the caller's lines in an epoch that have an active fault. It gives a program that reports in JSON what a Status gives the others.
+func (c caller) faulty(active *state.ActiveEpoch) (names []string) {
+	committee := c.committee(active)
+	if committee < 0 {
+		return nil
 	}
+	lines := active.Committees[committee].Lines
+	positions, _, _ := notice(c.head, c.id).Of(&wire.Duty{Epoch: active.Number, Lines: make([]string, len(lines))})
+	for _, position := range positions {
+		names = append(names, active.Inventory.Name(lines[position]))
+	}
+	return names
 }

@@ -32,8 +32,8 @@ const (
 	reportedLineCost = 2 * time.Nanosecond
 	// namedLineCost is for each line whose name is looked at.
 	namedLineCost = 150 * time.Nanosecond
-	// assignedLineCost is for each line of an assignment in JSON. Finding its name and copying it each miss the cache.
-	assignedLineCost = 500 * time.Nanosecond
+	// assignedLineCost is for each line of an assignment in JSON, which is unpacked from the frame that its committee shares.
+	assignedLineCost = 50 * time.Nanosecond
 )
 
 // compute does some of a request's work, once the processor has time for it.
@@ -139,13 +139,15 @@ func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 		return refusal
 	}
 	var body []byte
+	var err error
 	refusal := in.compute(r, time.Duration(c.mostLines())*assignedLineCost, func() {
-		assignment := c.assignment()
-		assignment.Decided = c.head.Final
-		in.nameFaulty(c, assignment)
-		body = encode(assignment)
+		if body, err = in.assignments.frame(c); err == nil {
+			body, err = wire.AssignmentJSON(body[wire.HeaderSize:], c.head.Final, c.faulty(c.head.Current), c.faulty(c.head.Next))
+		}
 	})
-	if refusal != nil {
+	if err != nil {
+		return wire.Refuse(0, http.StatusInternalServerError, "%v", err)
+	} else if refusal != nil {
 		return refusal
 	}
 	in.seen(c)

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
@@ -31,10 +33,16 @@ const (
 // collectors do plus a fixed part of the machine, and wait behind honest ones.
 // Since waiting work is not runnable, the log's heartbeats never queue behind it.
 //
+// Use is forgotten with time, so liars that each use little could stay ahead of a dearer report for ever. A caller's
+// place therefore also counts all that it has used since the last close. A liar then gets no more done ahead of a
+// collector's first report of a window than that report costs, just as if it were honest and had sent the same.
+//
 // The comparison with other designs is in journal/cpu-budget.md.
 type budget struct {
 	cores    float64
 	halfLife time.Duration // of an account's use
+	// schedule says when windows close. Without a window, a place goes by recent use alone.
+	schedule wire.Schedule
 
 	mu      sync.Mutex
 	credit  time.Duration
@@ -48,6 +56,9 @@ type account struct {
 	mu      sync.Mutex
 	used    time.Duration
 	counted time.Time
+	// spent is its use since the close of window, with whatever was still waiting then. waiting is the cost of its work in the queue.
+	spent, waiting time.Duration
+	window         int64
 	// running has one place, for the work that is queued or under way in run.
 	running chan struct{}
 }
@@ -63,7 +74,9 @@ func (a *account) turn() chan struct{} {
 }
 
 func newBudget(window time.Duration) *budget {
-	return startBudget(sharedPerCore, min(window, 10*time.Second)/4)
+	b := startBudget(sharedPerCore, min(window, 10*time.Second)/4)
+	b.schedule.Window = window
+	return b
 }
 
 func newBackgroundBudget() *budget { return startBudget(backgroundPerCore, backgroundHalfLife) }
@@ -74,14 +87,38 @@ func startBudget(perCore float64, halfLife time.Duration) *budget {
 	return b
 }
 
-// charge adds to an account's use, and returns the total.
-func (b *budget) charge(a *account, cost time.Duration) time.Duration {
+// charge adds to an account's use. It returns the recent use, and the account's place in the queue.
+func (b *budget) charge(a *account, cost time.Duration) (used, place time.Duration) {
 	now := time.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	left := math.Exp2(-float64(now.Sub(a.counted)) / float64(b.halfLife))
 	a.used, a.counted = max(0, time.Duration(left*float64(a.used))+cost), now
-	return a.used
+	if b.schedule.Window == 0 {
+		return a.used, a.used
+	}
+	if window := b.schedule.LastClosed(now); window != a.window {
+		a.window, a.spent = window, a.waiting
+	}
+	a.spent = max(0, a.spent+cost)
+	return a.used, max(a.used, a.spent)
+}
+
+// pay charges an account, and waits for the shared budget if that is beyond its allowance. It returns false if it gives up.
+func (b *budget) pay(a *account, cost, allowance time.Duration) bool {
+	used, place := b.charge(a, cost)
+	if used <= allowance {
+		return true
+	}
+	a.await(cost)
+	defer a.await(-cost)
+	return b.wait(place, cost)
+}
+
+func (a *account) await(cost time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.waiting += cost
 }
 
 // wait takes a cost from the shared budget for a caller that has used so much. It returns false if it gives up.
@@ -114,7 +151,7 @@ func (b *budget) run(a *account, most time.Duration, work func()) bool {
 		return false
 	}
 	defer func() { <-turn }()
-	if !b.wait(b.charge(a, 0), most) {
+	if _, place := b.charge(a, 0); !b.wait(place, most) {
 		return false
 	}
 	began := time.Now()

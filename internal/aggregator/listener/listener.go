@@ -41,6 +41,8 @@ type Config struct {
 	Routes      []Route
 	// Window is the cluster's. A collector may connect a few times in each.
 	Window time.Duration
+	// Lag is how long after its end a window closes.
+	Lag time.Duration
 	// LargestReport, if set, returns the size of the largest binary report. Taking one never waits.
 	LargestReport func() int
 	// Busy, if set, says that a window needs the processor. Handshakes then wait for the shared budget.
@@ -67,6 +69,7 @@ type server struct {
 // Serve accepts connections until ctx ends, and then closes the listener and all of them.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
 	d := &server{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), background: newBackgroundBudget(), connections: newConnections(config.Window, cmp.Or(config.Sockets, NewSockets()))}
+	d.budget.schedule.Lag = config.Lag
 	d.poller = sync.OnceValue(func() *poller { return startPoller(ctx) })
 	var protocols []string
 	for _, route := range config.Routes {

@@ -61,7 +61,7 @@ func (m *meter) spend(cost time.Duration) error {
 		return nil
 	}
 	cost += time.Duration(m.owed.Swap(0))
-	if used := t.budget.charge(t.account, cost); used > t.allowance() && !t.budget.wait(used, cost) {
+	if !t.budget.pay(t.account, cost, t.allowance()) {
 		return ErrOverBudget
 	}
 	return nil
@@ -69,8 +69,10 @@ func (m *meter) spend(cost time.Duration) error {
 
 // adjust corrects the price of work that is done, up or down.
 func (m *meter) adjust(by time.Duration) {
-	if t := m.tariff.Load(); t != nil && t.budget.charge(t.account, by)-by > t.allowance() {
-		t.budget.release(-by)
+	if t := m.tariff.Load(); t != nil {
+		if used, _ := t.budget.charge(t.account, by); used-by > t.allowance() {
+			t.budget.release(-by)
+		}
 	}
 }
 
