@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -27,8 +26,8 @@ type membership struct {
 }
 
 // withMembership runs a change on the cluster's present members, then says who they are.
-func withMembership(ctx context.Context, flags clusterFlags, logger *slog.Logger, change func(*membership) error) error {
-	home, cluster, err := flags.connectAtHome(logger)
+func withMembership(ctx context.Context, flags clusterFlags, change func(*membership) error) error {
+	home, cluster, err := flags.connectAtHome(nil) // It would log that ca.pem is out of date, which this mends.
 	if err != nil {
 		return err
 	}
@@ -247,8 +246,8 @@ Example:
 	quorvet admin add-aggregator agg5.example.net:7400 fleet`
 }
 
-func (c addAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
+func (c addAggregatorCommand) Run(ctx context.Context) error {
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		_, err := r.add(ctx, c.Address)
 		return err
 	})
@@ -265,8 +264,8 @@ func (promoteCommand) Help() string {
 	quorvet admin promote 5 fleet`
 }
 
-func (c promoteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
+func (c promoteCommand) Run(ctx context.Context) error {
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		member, err := r.member(c.Index)
 		if err == nil {
 			err = r.await(ctx, member)
@@ -289,8 +288,8 @@ func (removeAggregatorCommand) Help() string {
 	quorvet admin remove-aggregator 0 fleet`
 }
 
-func (c removeAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
+func (c removeAggregatorCommand) Run(ctx context.Context) error {
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		member, err := r.leaver(c.Index)
 		if err != nil && (c.Index < 0 || c.Index >= r.home.NextIndex()) {
 			return err
@@ -315,8 +314,8 @@ Example:
 	quorvet admin replace-aggregator 2 agg5.example.net:7400 fleet`
 }
 
-func (c replaceAggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	return withMembership(ctx, c.Cluster, logger, func(r *membership) error {
+func (c replaceAggregatorCommand) Run(ctx context.Context) error {
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		old, err := r.leaver(c.Index)
 		if err != nil {
 			return err

@@ -70,7 +70,7 @@ func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	if c.Finish {
-		return c.finish(ctx, home, members, logger)
+		return c.finish(ctx, home, members)
 	}
 	for _, member := range members {
 		err = errors.Join(err, home.WriteAggregator(member))
@@ -110,8 +110,8 @@ func (c renewCommand) checkCollector(ctx context.Context, name string, logger *s
 }
 
 // finish ends the certificates from before those in the nodes' folders.
-func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members []folder.Member, logger *slog.Logger) error {
-	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, logger)
+func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members []folder.Member) error {
+	cluster, err := clusterFlags{Dir: c.Dir}.connect(identity.Operator, nil) // It would log that ca.pem is out of date, which this mends.
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ type collectorCommand struct {
 	LineLabel   []string      `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
 	MetricLabel []string      `placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
 	TokenFile   string        `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
+	TLSCert     string        `name:"tls-cert" placeholder:"FILE" and:"pair" xor:"tls" help:"The feeds' certificate. Default: none on loopback, and else data/feed.pem, which the collector makes."`
+	TLSKey      string        `name:"tls-key" placeholder:"FILE" and:"pair" help:"Its private key."`
+	NoTLS       bool          `name:"no-tls" xor:"tls" help:"Take feeds unencrypted beyond loopback too, as behind a proxy that ends TLS."`
 	Data        string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
 }
 
@@ -108,7 +111,7 @@ func saveMemory() {
 }
 
 func (c collectorCommand) feeds() (collector.Feeds, error) {
-	feeds := collector.Feeds{Naming: feed.DefaultNaming()}
+	feeds := collector.Feeds{Naming: feed.DefaultNaming(), CertFile: c.TLSCert, KeyFile: c.TLSKey, Plain: c.NoTLS}
 	if c.LineLabel != nil {
 		feeds.Naming.Line = c.LineLabel
 	}

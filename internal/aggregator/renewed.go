@@ -97,7 +97,7 @@ func (s *Server) isEnded(who identity.Identity, issued int64) bool {
 		return false
 	}
 	s.ended.Do(func() {
-		s.Logger.Warn("refusing a certificate from before a finished renewal: if that node is yours, copy its new key.pem and cert.pem to it", "node", who.String())
+		s.Logger.Warn("ending a connection whose certificate is from before a finished renewal: if this goes on, and the node is yours, copy its new key.pem and cert.pem to it", "node", who.String())
 	})
 	return true
 }

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
@@ -36,7 +37,11 @@ func (all *connections) add(ctx context.Context, conn net.Conn) context.Context 
 	defer all.mu.Unlock()
 	if len(all.open) == maxConnections {
 		at := all.leastWanted()
-		_ = all.open[at].Close()
+		socket := all.open[at].Conn
+		if secure, ok := socket.(*tls.Conn); ok { // Closing TLS would write, and might block.
+			socket = secure.NetConn()
+		}
+		_ = socket.Close()
 		all.open = slices.Delete(all.open, at, at+1)
 	}
 	all.open = append(all.open, added)

@@ -8,11 +8,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 )
@@ -22,6 +25,9 @@ type Feeds struct {
 	Naming feed.Naming
 	// Token, if set, guards everything but health and metrics.
 	Token string
+	// CertFile and KeyFile, if set, are for TLS. Without them, a collector that listens beyond loopback makes its own, unless Plain is set.
+	CertFile, KeyFile string
+	Plain             bool
 }
 
 // Handler serves the feeds, the assigned lines, health and metrics.
@@ -132,12 +138,27 @@ func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feed
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(&seldomWarner{logger: c.logger, pace: rate.Sometimes{Interval: 10 * time.Second}}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	c.logger.Info("taking samples", "url", "http://"+listener.Addr().String())
+	scheme := "http://"
+	if _, secure := listener.(secureListener); secure {
+		scheme = "https://"
+	}
+	c.logger.Info("taking samples", "url", scheme+listener.Addr().String())
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// seldomWarner logs a few of the HTTP server's complaints, since any stranger can cause one with a failed handshake.
+type seldomWarner struct {
+	logger *slog.Logger
+	pace   rate.Sometimes
+}
+
+func (w *seldomWarner) Write(line []byte) (int, error) {
+	w.pace.Do(func() { w.logger.Warn(string(bytes.TrimSpace(line))) })
+	return len(line), nil
 }

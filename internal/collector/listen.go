@@ -37,10 +37,14 @@ func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w (if this collector is not running already, give it another address with --listen)", err)
 	}
-	if err := c.disk.write(addressFile, []byte(listener.Addr().String()+"\n")); err != nil {
+	secured, err := c.secure(listener, address, feeds)
+	if err == nil {
+		err = c.disk.write(addressFile, []byte(listener.Addr().String()+"\n"))
+	}
+	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	return listener, nil
+	return secured, nil
 }
 
 func listen(address string) (listener net.Listener, err error) {

@@ -93,6 +93,22 @@ func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, 
 	if id.Role == Aggregator {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
+	addHosts(template, hosts)
+	return sign(template, validity, &a.parsed)
+}
+
+// SelfSigned makes a server's certificate that belongs to no cluster, and can sign no other.
+func SelfSigned(name string, hosts ...string) (KeyPair, error) {
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: name, SerialNumber: rand.Text()}, // OpenSSL looks up trusted certificates by their subject.
+		BasicConstraintsValid: true,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	addHosts(template, hosts)
+	return sign(template, authorityValidity, nil)
+}
+
+func addHosts(template *x509.Certificate, hosts []string) {
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -100,7 +116,6 @@ func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, 
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return sign(template, validity, &a.parsed)
 }
 
 // sign certifies a fresh key, by the issuer or else by itself.

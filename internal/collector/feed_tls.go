@@ -1,0 +1,86 @@
+package collector
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// The feeds' certificate is never one of the cluster's authority. Readers take any server
+// with such a certificate for an aggregator, and a collector may be a liar.
+
+// The files, in the data folder, of the certificate that a collector makes for itself.
+const (
+	feedCertFile = "feed.pem"
+	feedKeyFile  = "feed.key"
+)
+
+// feedServerName is in that certificate too, for pollers that reach the collector under a name that it does not know.
+const feedServerName = "quorvet-collector"
+
+// secureListener marks a listener whose connections are encrypted.
+type secureListener struct{ net.Listener }
+
+// secure encrypts a listener's connections, unless they cannot leave this machine and no certificate is given.
+func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (net.Listener, error) {
+	if feeds.Plain || feeds.CertFile == "" && listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return listener, nil
+	}
+	if feeds.CertFile == "" {
+		feeds.CertFile, feeds.KeyFile = c.disk.path(feedCertFile), c.disk.path(feedKeyFile)
+		if err := makeFeedCertificate(feeds, address); err != nil {
+			return nil, fmt.Errorf("make a certificate for the feeds: %w", err)
+		}
+	}
+	var latest atomic.Pointer[tls.Certificate]
+	load := func() error {
+		cert, err := tls.LoadX509KeyPair(feeds.CertFile, feeds.KeyFile)
+		if err == nil {
+			latest.Store(&cert)
+		}
+		return err
+	}
+	if err := load(); err != nil {
+		return nil, fmt.Errorf("the feeds' certificate %s and key %s: %w", feeds.CertFile, feeds.KeyFile, err)
+	}
+	return secureListener{tls.NewListener(listener, &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			_ = load() // A renewal needs no restart, and files that are half copied leave the old one in use.
+			return latest.Load(), nil
+		},
+	})}, nil
+}
+
+// makeFeedCertificate leaves one that exists, since the pollers trust it.
+func makeFeedCertificate(feeds Feeds, address string) error {
+	if _, err := os.Stat(feeds.CertFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A name that cannot be found is only left out: feedServerName always works.
+	given, _, _ := net.SplitHostPort(address)
+	machine, _ := os.Hostname()
+	hosts := []string{feedServerName, "localhost", given, machine}
+	interfaces, _ := net.InterfaceAddrs()
+	for _, at := range interfaces {
+		if network, ok := at.(*net.IPNet); ok {
+			hosts = append(hosts, network.IP.String())
+		}
+	}
+	pair, err := identity.SelfSigned(feedServerName, slices.DeleteFunc(hosts, func(host string) bool { return host == "" })...)
+	if err == nil {
+		err = durable.Replace(feeds.KeyFile, 0o600, durable.Bytes(pair.Key))
+	}
+	if err == nil {
+		err = durable.Replace(feeds.CertFile, 0o644, durable.Bytes(pair.Cert))
+	}
+	return err
+}
