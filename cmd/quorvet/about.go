@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -17,12 +19,28 @@ type aboutCommands struct {
 
 type versionCommand struct{}
 
-// version is what the go command stamped: a tag, or a commit after one.
+// release is this tree's version. The commit of a release drops the "-dev".
+const release = "0.5.0-dev"
+
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+	info, _ := debug.ReadBuildInfo()
+	return versionOf(release, info)
+}
+
+// versionOf adds the commit, if the go command has stamped one, to any build but a clean one of a release.
+func versionOf(release string, info *debug.BuildInfo) string {
+	var commit, changed string
+	for _, setting := range cmp.Or(info, new(debug.BuildInfo)).Settings {
+		if setting.Key == "vcs.revision" {
+			commit = setting.Value
+		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+			changed = ".dirty"
+		}
 	}
-	return "unknown"
+	if commit == "" || changed == "" && !strings.Contains(release, "-") {
+		return release
+	}
+	return fmt.Sprintf("%s+%.7s%s", release, commit, changed)
 }
 
 func (versionCommand) Run(k *kong.Context) error {
