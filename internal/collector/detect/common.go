@@ -82,7 +82,7 @@ func (m *metric) advance() {
 	outage := m.sharedOutage()
 	for i := range m.series {
 		s, b := &m.series[i], &m.series[i].Baseline
-		if s.Reader.LastTime == 0 {
+		if s.Reader.LastTime == 0 || s.Retired && m.bindings[i].sibling { // What a replaced series once did would never fade.
 			continue
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))

@@ -41,7 +41,9 @@ type binding struct {
 	Form    stream.Form
 	Gap     int64
 	Began   int64 // the time of its first sample, or of the series that it has replaced
-	Source  stream.Source
+	// LostFault is when the fault began during which it stopped, or 0.
+	LostFault int64
+	Source    stream.Source
 
 	sibling bool // its line has other series of its metric
 	excused bool // its line can do without it: see reviewSiblings

@@ -104,6 +104,16 @@ const longestOverlap = time.Hour
 func (m *metric) review(slot int, siblings []ref, end int64) {
 	s, o := &m.series[slot], &m.bindings[slot]
 	current, sent, twin := s.current(o, end), false, false
+	if o.LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
+		for _, r := range siblings {
+			if m.bindings[r.slot].Began > o.LostFault {
+				m.series[r.slot].forgetBaseline()
+			}
+		}
+	}
+	if o.LostFault = 0; !current {
+		o.LostFault = s.HeldSince
+	}
 	for _, r := range siblings {
 		other, its := &m.series[r.slot], &m.bindings[r.slot]
 		if int(r.slot) == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {

@@ -21,9 +21,10 @@ type Rival struct {
 	// Held is tested if the stream takes over, or gets a series of its own.
 	Held []Sample
 
-	since  int64         // the time of the source's newest sample meanwhile
-	writes int           // in which it came
-	heard  time.Duration // the last of them
+	against Labels        // the source's undeclared ones
+	since   int64         // the time of the source's newest sample meanwhile
+	writes  int           // in which it came
+	heard   time.Duration // the last of them
 }
 
 // A Move is what becomes of a rival.
@@ -74,10 +75,13 @@ func (src *Source) Offer(id Identity, r *Rival, s Sample, arrived, interval time
 	if id.Rest == src.Rest || interval == 0 {
 		wait = replica
 	}
+	if len(r.Held) > 0 && r.against != src.Rest && r.since != src.Newest.Time { // It ran beside an earlier source, which says nothing of this one.
+		*r = Rival{}
+	}
 	overdue := float64(s.Time-src.Newest.Time) > wait.polls*float64(interval)
 	outrun := r.since != src.Newest.Time && len(r.Held) > 0
 	beside := outrun && r.Held[0].Time <= src.Newest.Time+int64(oneWrite) && (!overdue || interval == 0)
-	if r.since = src.Newest.Time; beside && id.Rest != src.Rest {
+	if r.since, r.against = src.Newest.Time, src.Rest; beside && id.Rest != src.Rest {
 		r.Hold(s, arrived)
 		return Split
 	}
