@@ -28,22 +28,26 @@ func TestAFallOfWhatWasOnlyGuessedToBeACounterIsNotHealthy(t *testing.T) {
 }
 
 // A long line that settles after it is switched on gives the same samples, and other lines are healthy at its level.
-func TestKnownIssueAFaultInTheWarmUpBecomesTheBaseline(t *testing.T) {
+func TestLimitAFaultInTheWarmUpBecomesTheBaseline(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "snr_margin_db"
 	others := func(line, _ int) float64 { return 6 + float64(line) + 0.2*b.random.NormFloat64() }
 	b.blind(2, with(b.margin(20), others))
 	healthy := b.healthyOf(100, with(b.margin(10), others))
-	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a fall of 10 dB in the third", healthy)
+	if healthy == 0 {
+		t.Errorf("%d of 100 windows are healthy after a fall of 10 dB in the third", healthy)
+	}
 }
 
 // A line that fails in its third window gives the very same samples.
-func TestKnownIssueALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
+func TestLimitALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "snr_margin_db"
 	b.blind(2, b.margin(20))
 	alerts := b.alertsOf(100, b.margin(10))
-	knownbug.Shows(t, alerts > 0, "%d of 100 windows alert", alerts)
+	if alerts == 0 {
+		t.Errorf("%d of 100 windows alert", alerts)
+	}
 }
 
 // A household that starts a download gives the same samples.
@@ -58,13 +62,15 @@ func TestLimitARiseOfAnUndeclaredErraticMetricIsMissed(t *testing.T) {
 }
 
 // A download gives the same samples until it ends.
-func TestKnownIssueAModerateRiseWaitsToOutlastASpell(t *testing.T) {
+func TestLimitAModerateRiseWaitsToOutlastASpell(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric, b.alert = "rtt_ms", alertAt
 	s := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
 	b.quiet(100, s)
 	alerts := b.alertsOf(30, with(plus(s, 8), s))
-	knownbug.Shows(t, alerts == 0, "%d windows alert in the five minutes after the delay rose by 40%%", alerts)
+	if alerts > 0 {
+		t.Errorf("%d windows alert in the five minutes after the delay rose by 40%%", alerts)
+	}
 }
 
 // A healthy line may lose three probes in a row once in a million polls.
@@ -132,7 +138,7 @@ func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 }
 
 // The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, a stale cache, a run of spikes.
-func TestKnownIssueSomeLargeFaultsNeedASecondWindow(t *testing.T) {
+func TestLimitSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 	for name, story := range map[string]func(b *bench) (healthy, faulty signal){
 		"a fall to zero at one poll a window": func(*bench) (_, _ signal) { return polled(constant(48_000)), polled(constant(0)) },
 		"a cached counter that stops": func(b *bench) (_, _ signal) {
@@ -156,7 +162,9 @@ func TestKnownIssueSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 		b.quiet(300, healthy)
 		p := b.next(with(faulty, healthy))[0]
 		b.within(1, with(faulty, healthy))
-		knownbug.Shows(t, p > clearAt, "%s gives p = %g in its first window", name, p)
+		if p <= clearAt {
+			t.Errorf("%s gives p = %g in its first window", name, p)
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -39,7 +38,7 @@ func (b *bench) reloadAs(version byte) {
 }
 
 // It had stood at 7 before a move. The file does not say whether that level is true, or came of a wrong range.
-func TestKnownIssueAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *testing.T) {
+func TestLimitAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "dsl_snr"
 	b.quiet(60, b.margin(16))
@@ -49,7 +48,9 @@ func TestKnownIssueAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *te
 	}
 	b.reloadAs(5)
 	got := b.Baselines(0)[0]
-	knownbug.Shows(t, got.Below < 1, "a return to 7 would alert: %+v", got)
+	if got.Below >= 1 {
+		t.Errorf("a return to 7 would alert: %+v", got)
+	}
 }
 
 func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
