@@ -61,7 +61,8 @@ func (s *Set) MarshalJSON() ([]byte, error) {
 	}{s.SetSummary, s.Alerts()})
 }
 
-// Late lists the undecided lines of a window that late reports made clear faults. It is final, and never changes.
+// Late lists the undecided lines of a window that late reports made clear faults. For a window that
+// was deferred without a set, it has all the alerts, weak ones too. It is final, and never changes.
 type Late struct {
 	Number int64        `json:"window"`
 	Start  time.Time    `json:"start"`
@@ -70,7 +71,8 @@ type Late struct {
 	// Complete is false if reports were lost, so that a clear fault may be missing.
 	Complete   bool `json:"complete"`
 	AlertCount int  `json:"alert_count"`
-	// Previous and Digest chain the lists of the windows that had undecided lines. For any other window they are equal.
+	// Previous and Digest chain the lists of the windows that had undecided lines, in the order in which they ended.
+	// For any other window they are equal.
 	Previous string  `json:"previous"`
 	Digest   string  `json:"digest"`
 	Alerts   []Alert `json:"alerts"`
@@ -138,7 +140,11 @@ func (c *Client) Undecided(ctx context.Context, number int64) (BlindLines, error
 
 // Late returns a window's late alerts. It waits up to wait for them to be final, and then returns ErrNotFound.
 func (c *Client) Late(ctx context.Context, number int64, wait time.Duration) (*Late, error) {
-	body, err := c.read(ctx, windowPath(number, "/late", wait), wait)
+	return c.readLate(ctx, windowPath(number, "/late", wait), wait)
+}
+
+func (c *Client) readLate(ctx context.Context, path string, wait time.Duration) (*Late, error) {
+	body, err := c.read(ctx, path, wait)
 	if err != nil {
 		return nil, err
 	}
@@ -157,18 +163,4 @@ func (c *Client) LateSoFar(ctx context.Context, number int64, after int, wait ti
 	var heading struct{ Final bool }
 	alerts, err = parseAlerts(body, &heading)
 	return alerts, heading.Final, err
-}
-
-// FollowLate is Follow for late lists. It yields one for every window, and most are empty.
-func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
-	return follow(ctx, c, from, func(next *int64) (*Late, error) {
-		if *next == FromLatest {
-			set, err := c.Set(ctx, FromLatest, followWait)
-			if err != nil {
-				return nil, err
-			}
-			*next = set.Number
-		}
-		return c.Late(ctx, *next, followWait)
-	}, func(l *Late) int64 { return l.Number })
 }

@@ -287,7 +287,8 @@ func (v *verifier) step(ctx context.Context, from, through int64, contents bool)
 // account takes in one replica's own findings.
 func (v *verifier) account(w walked) {
 	r := w.replica
-	if w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
+	// Late lists may end in any order, so each replica checks their links across spans itself.
+	if !v.late && w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
 		w.Problems = append(w.Problems, ChainProblem{Window: w.From, Problem: v.subject() + " does not follow the digest of the window before"})
 	}
 	for _, problem := range w.Problems {

@@ -78,7 +78,9 @@ type checker struct {
 	timeline  timeline
 	windows   map[int64]*window
 	sightings map[int64]*[stages]sighting
-	result    Result
+	// missed has the windows whose late lists an outage may have taken out of turn.
+	missed map[int64]bool
+	result Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
@@ -86,11 +88,17 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, missed: map[int64]bool{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
+	epochs, reports := c.epochs(), map[int64][]record.Report{}
+	for _, report := range c.Reports {
+		reports[report.Window] = append(reports[report.Window], report)
+	}
+	c.findMissed(epochs, reports)
 	c.checkOrder()
+	c.checkLateChain()
 	c.checkSweep()
 	c.checkEvents()
 	c.checkChanges()
@@ -101,10 +109,6 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.checkOutagePages()
 	c.checkExplanations()
 	c.checkRecovery()
-	epochs, reports := c.epochs(), map[int64][]record.Report{}
-	for _, report := range c.Reports {
-		reports[report.Window] = append(reports[report.Window], report)
-	}
 	for number := c.First; number <= c.Last; number++ {
 		w := c.windows[number]
 		if c.lost(number, recordStage) {
@@ -120,6 +124,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		c.checkSet(w)
 		c.checkLate(w, epochs[w.Epoch], reports[number])
 		c.checkTiming(w)
+		c.checkBacklog(w)
 		if c.probed() {
 			c.checkOutages(w)
 		} else {

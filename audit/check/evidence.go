@@ -245,8 +245,12 @@ func (h *hearing) judgeLists() {
 	}
 	for line, e := range h.late {
 		// A clear fault passes the ranking by itself. E-values are rounded down by up to an eighth.
-		if float64(e) < float64(h.lines)/alpha*7/8 {
+		switch {
+		case float64(e) >= float64(h.lines)/alpha*7/8:
+		case !h.window.unranked():
 			h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
+		case float64(e) < max(1, float64(h.lines)/float64(2*len(h.late)))/alpha*7/8:
+			h.fail(LateClear, "%s is one of %d late alerts with e=%d, which no ranking of %d lines admits", line, len(h.late), e, h.lines)
 		}
 	}
 	if w := h.window; w.Degraded < w.Blind {

@@ -35,7 +35,8 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 	closed := c.Close(w.Number)
 	from := closed.Add(-relinking)
 	switch {
-	case fixed.Sub(closed) > c.horizon():
+	// A list can stay open until the horizon. That excuses nothing if the cluster had a minute in which to fetch its reports.
+	case fixed.Sub(closed) > c.horizon() && !c.timeline.working(closed.Add(c.horizon()-time.Minute), closed.Add(c.horizon())):
 		return Horizon
 	case c.timeline.marooned(from, fixed):
 		return Marooned

@@ -18,9 +18,6 @@ func (c *checker) checkLate(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	c.result.Undecided += len(w.undecided.Lines)
-	if before := c.windows[w.Number-1]; before != nil && before.late != nil && before.late.Digest != late.Previous && !c.lost(before.Number, lateStage) {
-		c.fail(Chain, w.Number, "the previous digest of its late list is not that of the list before")
-	}
 	want := late.Previous
 	if len(w.undecided.Lines) > 0 {
 		heading := fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", c.Cluster, late.Previous, w.Number, late.Status, late.Complete, late.AlertCount, len(w.undecided.Lines))
@@ -39,9 +36,8 @@ func (c *checker) checkLate(w *window, e *epoch, reports []record.Report) {
 func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
 	closed, due := c.Close(w.Number).Add(-c.slack), c.Close(w.Number).Add(deadline+c.slack)
 	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
-	healthy := c.timeline.healthy(closed.Add(-deadline), due.Add(labelling))
 	switch absent := c.sighting(w.Number, lateStage).absent; {
-	case !healthy:
+	case c.interrupted(w.Number), c.missed[w.Number]:
 	case w.late.Status != "published":
 		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
 	case absent > due.Add(labelling):

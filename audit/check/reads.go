@@ -108,13 +108,19 @@ func (c *checker) checkOrder() {
 			c.fail(Kept, read.Window, "aggregator %d answered %d for its %s at %v", read.Replica, read.Code, read.Ask, read.Ended)
 		case read.Ask == record.AskLatest && read.Window < shown:
 			c.fail(Latest, shown, "it had been read, and then aggregator %d said at %v that the latest is %d", read.Replica, read.Ended, read.Window)
-		case read.Ask != record.AskLatest && read.Code == http.StatusNotFound && read.Window <= shown:
+		case read.Ask != record.AskLatest && read.Code == http.StatusNotFound && read.Window <= shown && !c.outOfTurn(read):
 			c.fail(InOrder, read.Window, "aggregator %d said at %v that its %s is yet to come, after that of window %d was read", read.Replica, read.Ended, read.Ask, shown)
 		}
 		if s := c.sighting(read.Window, stageOf(read.Ask)); read.Code == http.StatusNotFound {
 			s.absent = max(s.absent, read.Began)
 		}
 	}
+}
+
+// outOfTurn reports whether a read was of a missed window's late list, which nobody had read.
+func (c *checker) outOfTurn(read record.Read) bool {
+	missed := c.missed[read.Window] || read.Window > c.Last && c.interrupted(read.Window)
+	return read.Ask == record.AskLate && missed && cmp.Or(c.sighting(read.Window, lateStage).seen, record.Never) >= read.Began
 }
 
 // checkSweep wants every replica that is up to hold every window at the end.

@@ -192,8 +192,8 @@ func (c *checker) checkPublished(w *window) {
 func (c *checker) heldUp(w *window) bool {
 	const soon = 3 * time.Second
 	closed := c.Close(w.Number)
-	// Windows are published in order, so one may have had to wait for the one before.
-	from := max(closed, c.sighting(w.Number-1, setStage).seen)
+	// Windows are published in order, so one may have had to wait for the one before, but not past that one's deadline.
+	from := max(closed, min(c.sighting(w.Number-1, setStage).seen, c.Close(w.Number-1).Add(deadline)))
 	// Collectors have a cutoff's time to come back from an outage or a split.
 	return w.seen > from.Add(soon+c.slack) && c.timeline.calm(closed, w.seen) && c.timeline.working(closed.Add(-cutoff), closed)
 }

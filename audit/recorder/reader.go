@@ -121,6 +121,8 @@ func (r *readers) followEvents(ctx context.Context) {
 
 // follow reads one part of each window as soon as it is shown, and then any list that comes with it.
 func (r *readers) follow(ctx context.Context, choose func() (replica int), ask record.Ask, with ...record.Ask) {
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
 	for window := r.first; pace.Sleep(ctx, r.header.Close(window).Sub(now())-pause); {
 		replica := choose()
 		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=2s"); code {
@@ -132,6 +134,10 @@ func (r *readers) follow(ctx context.Context, choose func() (replica int), ask r
 		case http.StatusGone:
 			window++
 		case http.StatusNotFound:
+			if missed := window; ask == record.AskLate && now() > r.header.Close(window).Add(deadline) { // Later lists do not wait for it.
+				waiting.Go(func() { r.awaitLate(ctx, missed) })
+				window++
+			}
 		default:
 			pace.Sleep(ctx, max(pause, r.beat()/4))
 		}
@@ -230,12 +236,25 @@ func (r *readers) readParts(ctx context.Context, replica int, window int64) bool
 	return true
 }
 
-// await returns once some replica shows all of a window, or ctx ends.
-func (r *readers) await(ctx context.Context, window int64) {
-	_ = pace.Until(ctx, func() bool { // The checker reports a window that never came.
-		code, _ := r.read(ctx, record.Read{Replica: r.anyReplica(), Ask: record.AskLate, Window: window}, "?wait=1s")
-		return code == http.StatusOK
-	})
+// await returns once some replica has shown all of each window up to one, or ctx ends.
+func (r *readers) await(ctx context.Context, last int64) {
+	for window := r.first; window <= last; window++ {
+		r.awaitLate(ctx, window)
+	}
+}
+
+func (r *readers) awaitLate(ctx context.Context, window int64) {
+	for read := (record.Read{Ask: record.AskLate, Window: window}); ctx.Err() == nil; { // The checker reports a window that never came.
+		if _, seen := r.seen.Load(read); seen {
+			return
+		}
+		asked := read
+		asked.Replica = r.anyReplica()
+		if code, _ := r.read(ctx, asked, "?wait=2s"); code == http.StatusOK || code == http.StatusGone {
+			return
+		}
+		pace.Sleep(ctx, max(pause, r.beat()))
+	}
 }
 
 // read makes a request, and records its answer. The code is 0 if there was none.

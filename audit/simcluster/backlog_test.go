@@ -13,13 +13,18 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// expectSets wants each of some windows to have so many alerts in its set.
-func expectSets(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
+// expectAlerts wants each of some windows to have so many alerts, in its set or late. It waits for no list to end.
+func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
 	t.Helper()
 	reader := c.Operator()
 	for window := first; window <= last; window++ {
-		if got, err := reader.Summary(t.Context(), window, time.Minute); err != nil || got.AlertCount != alerts {
-			t.Fatalf("window %d of %d has %d alerts, want %d: %v", window-first, last-first+1, got.AlertCount, alerts, err)
+		got, err := reader.Summary(t.Context(), window, time.Minute)
+		var late []client.Alert
+		if err == nil && got.AlertCount < alerts {
+			late, _, err = reader.LateSoFar(t.Context(), window, alerts-got.AlertCount-1, 30*time.Second)
+		}
+		if err != nil || got.AlertCount+len(late) != alerts {
+			t.Fatalf("window %d of %d has %d alerts and %d late ones, want %d: %v", window-first, last-first+1, got.AlertCount, len(late), alerts, err)
 		}
 	}
 }
@@ -76,7 +81,7 @@ func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
 				for _, undo := range undos {
 					undo()
 				}
-				expectSets(t, c, first, c.Schedule.At(time.Now()), lines)
+				expectAlerts(t, c, first, c.Schedule.At(time.Now()), lines)
 			})
 		})
 	}
@@ -104,7 +109,7 @@ func TestALiarWithAFullAllowanceHoldsNoBacklog(t *testing.T) {
 				heals[0]()
 				heals[1]()
 				healed := time.Now()
-				if expectSets(t, c, first, c.Schedule.At(healed), 1); time.Since(healed) > 16*time.Second {
+				if expectAlerts(t, c, first, c.Schedule.At(healed), 1); time.Since(healed) > 16*time.Second {
 					t.Errorf("the backlog took %v", time.Since(healed))
 				}
 			})
@@ -129,7 +134,7 @@ func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 		}
 		time.Sleep(23 * time.Second)
 		heal()
-		expectSets(t, c, first, c.Schedule.At(time.Now()), 1)
+		expectAlerts(t, c, first, c.Schedule.At(time.Now()), 1)
 	})
 }
 
@@ -182,6 +187,6 @@ func TestRequestsForAStormsBacklogClogNoLink(t *testing.T) {
 			a.Start()
 		}
 		time.Sleep(time.Minute)
-		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+		expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
 	})
 }

@@ -39,10 +39,10 @@ func TestAMajorityThatComesAndGoesDecidesWhileACollectorIsDead(t *testing.T) {
 				if behind := time.Since(c.Schedule.Close(last)); behind > 30*time.Second {
 					t.Errorf("the last window closed %v ago", behind)
 				}
-				expectSets(t, c, first, c.Schedule.At(time.Now()), 1)
+				expectAlerts(t, c, first, c.Schedule.At(time.Now()), 1)
 				for window := first; window <= last; window++ {
-					if got := must.Get(c.Operator().Summary(t.Context(), window, 0)); got.BlindLines > 0 {
-						t.Errorf("window %d has %d blind lines", window-first, got.BlindLines)
+					if got := must.Get(c.Operator().Summary(t.Context(), window, 0)); got.BlindLines > 0 && !must.Get(c.Operator().Late(t.Context(), window, time.Minute)).Complete {
+						t.Errorf("window %d has %d blind lines, and reports were lost", window-first, got.BlindLines)
 					}
 				}
 			})

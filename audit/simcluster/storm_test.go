@@ -66,8 +66,8 @@ func TestAStormsBacklogAcrossAnEpochLosesNoFault(t *testing.T) {
 				first := c.Schedule.At(time.Now())
 				outage(c, 200*time.Second)
 				time.Sleep(time.Minute)
-				expectSets(t, c, first, changed-1, lines[0])
-				expectSets(t, c, changed, c.Schedule.LastClosed(time.Now()), lines[1])
+				expectAlerts(t, c, first, changed-1, lines[0])
+				expectAlerts(t, c, changed, c.Schedule.LastClosed(time.Now()), lines[1])
 			})
 		})
 	}
@@ -82,7 +82,7 @@ func TestAStormsBacklogInASmallCommitteeLosesNoFault(t *testing.T) {
 		first := c.Schedule.At(time.Now())
 		outage(c, 260*time.Second)
 		time.Sleep(30 * time.Second)
-		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+		expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
 	})
 }
 
@@ -101,7 +101,7 @@ func TestAStormsBacklogThatIsSlowToUploadLosesNoFault(t *testing.T) {
 				first := c.Schedule.At(time.Now())
 				outage(c, 140*time.Second)
 				time.Sleep(80 * time.Second)
-				expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+				expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
 			})
 		})
 	}
@@ -213,7 +213,7 @@ func TestAStormsBacklogInJSONLosesNoFault(t *testing.T) {
 					}
 				})
 				time.Sleep(40 * time.Second)
-				expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+				expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
 			})
 		})
 	}

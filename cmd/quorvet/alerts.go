@@ -20,7 +20,7 @@ type alertsCommand struct {
 	Cluster   clusterFlags `embed:""`
 	Window    *int64       `placeholder:"NUMBER" help:"The window to print, or to follow from. By default, the latest."`
 	Follow    bool         `short:"f" xor:"mode" help:"Go on printing each window as it is decided, through failovers and outages."`
-	Late      bool         `xor:"list" help:"Print only late alerts: undecided lines that late reports made clear faults."`
+	Late      bool         `xor:"list" help:"Print only late alerts: faults that late reports showed, and all those of a window that an outage deferred."`
 	Blind     bool         `xor:"mode,list" help:"List the window's blind lines instead."`
 	Undecided bool         `xor:"mode,list" help:"List the lines that were left undecided for want of reports."`
 	Output    formatFlags  `embed:""`

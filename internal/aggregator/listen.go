@@ -20,7 +20,7 @@ import (
 // The ALPN names of what aggregators speak among themselves. A release that adds commands renames logProtocol, which keeps older builds out of the log.
 const (
 	logProtocol     = "quorvet-log/3"
-	peerProtocol    = "quorvet-peer/2"
+	peerProtocol    = "quorvet-peer/3"
 	revokedProtocol = "quorvet-revoked/2"
 )
 

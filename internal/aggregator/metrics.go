@@ -63,6 +63,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.raftLog.Status().Damaged) })
 	auto.NewCounterFunc(prometheus.CounterOpts{Name: "disk_rebuilds_total", Help: "Damaged stores that were set aside, at the start too."},
 		func() float64 { return float64(s.raftLog.Rebuilds()) })
+	gauge("backlog_windows", "Missed windows whose late lists are still open.", func() float64 { return float64(len(s.store.Head().Missed)) })
 	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.ingest.Links()) })
 	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
 	gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {

@@ -15,6 +15,21 @@ func (c *Collector) report(window int64) {
 	}
 }
 
+// reportNoData reports on a window that is not tested, so that the cluster does not wait for it.
+func (c *Collector) reportNoData(window int64) {
+	c.mu.Lock()
+	duty := c.lineTable.assignment.For(window)
+	c.mu.Unlock()
+	if len(duty.Lines) == 0 || window < duty.FirstWindow {
+		return
+	}
+	report := wire.Report{Epoch: duty.Epoch, Window: window}
+	for position := range uint32(len(duty.Lines)) {
+		report.NoData = append(report.NoData, position)
+	}
+	c.send(report)
+}
+
 func (c *Collector) send(report wire.Report) {
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -72,7 +73,7 @@ func (c *Collector) rewind(window int64) {
 }
 
 func (c *Collector) reportFrom(ctx context.Context, window int64) error {
-	for ; ; window++ {
+	for wasLate := time.Duration(0); ; window++ {
 		schedule := c.schedule()
 		window = max(window, schedule.LastClosed(c.now())-schedule.Horizon()+1)
 		for _, next := range chores {
@@ -83,6 +84,17 @@ func (c *Collector) reportFrom(ctx context.Context, window int64) error {
 			}
 			next.do(c, window)
 		}
+		// After one stall it catches up. If it goes on falling behind, no report of its would count any more.
+		late := c.now().Sub(schedule.Close(window))
+		if late > wasLate && wasLate > wire.Cutoff/4 {
+			through := schedule.LastClosed(c.now()) + 1
+			c.logger.Warn("this collector needs more processor time: skipping windows, in which it has no verdicts", "from", window+1, "through", through)
+			for ; window < through; window++ {
+				c.reportNoData(window + 1)
+			}
+			late = 0
+		}
+		wasLate = late
 	}
 }
 

@@ -11,8 +11,22 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
+// errMissed says that a window is missed and its list open, to a reader who would rather go on to the next.
+var errMissed = errors.New("the window was missed")
+
+func lateAbsentOrMissed(h *state.Head, window int64) error {
+	if _, missed := h.FindMissed(window); missed {
+		return errMissed
+	}
+	return h.LateAbsent(window)
+}
+
 func (s *server) late(c *call) (any, error) {
-	answer, err := s.windowDocument(c, "late", (*state.Head).LateAbsent, func(number int64) (document, error) {
+	absent := (*state.Head).LateAbsent
+	if c.flag("pass") {
+		absent = lateAbsentOrMissed
+	}
+	answer, err := s.windowDocument(c, "late", absent, func(number int64) (document, error) {
 		list, err := s.Store.Late(number)
 		if err != nil {
 			return document{}, err
@@ -20,10 +34,22 @@ func (s *server) late(c *call) (any, error) {
 		head := s.Store.Head()
 		return lateDocument(list, head.Schedule, head.Current.Inventory), nil
 	})
-	if errors.Is(err, client.ErrNotFound) {
-		return nil, refuse(http.StatusNotFound, "the late alerts of window %s are not final yet", c.PathValue("number"))
+	if errors.Is(err, errMissed) { // Only a barrier shows that its list is still open.
+		if err = s.catchUp(c); err != nil {
+			return nil, err
+		}
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return answer, err
 	}
-	return answer, err
+	number, head := c.pathNumber("number"), s.Store.Head()
+	if head.Current != nil && head.LateFinal(number) {
+		return s.late(c)
+	}
+	open := refuse(http.StatusNotFound, "the late alerts of window %d are not final yet", number)
+	if _, missed := head.FindMissed(number); missed {
+		open.Backlog = convert(head.Missed, func(m state.MissedWindow) int64 { return m.Window })
+	}
+	return nil, open
 }
 
 // lateSoFar serves a window's late alerts before they are final, once there are more than some number.
@@ -34,9 +60,9 @@ func (s *server) lateSoFar(c *call) (any, error) {
 	}
 	var list *wire.LateList
 	var failed error
-	var seen [3]int64
+	var seen [4]int64
 	_, err := s.await(c, wait, func(h *state.Head) bool {
-		if now := [3]int64{int64(h.LateSeq) + 1, h.Decided(), h.Final}; now != seen {
+		if now := [4]int64{int64(h.LateSeq) + 1, h.Decided(), h.Passed, int64(h.MissedSeq)}; now != seen {
 			seen = now
 			list, failed = s.Store.Late(number)
 		}

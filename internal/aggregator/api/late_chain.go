@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // walkLate is walk for the chain of late lists, whose links are the windows with undecided lines.
@@ -21,16 +21,16 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 		return w.ChainSpan, err
 	}
 	var walked []int64
-	cost := 0
-	err = s.Store.LateLinks(w.From, w.Through+1, func(window int64, undecided []byte, list *wire.LateList) bool {
-		w.addLate(window, undecided, list)
-		cost += 40 + len(undecided)/8
-		if contents && list != nil {
-			_, lines, _, _ := lineset.FindPacked(undecided, 0) // If they are malformed, their check says so.
-			walked, cost = append(walked, window), cost+100+lines
+	cost, sawLast := 0, false
+	err = s.Store.LateLinks(w.From, w.Through+1, func(link state.LateLink) bool {
+		w.addLate(link)
+		cost, sawLast = cost+40+len(link.Undecided)/8, sawLast || link.List != nil && link.List.Digest == head.LateDigest
+		if contents && link.List != nil {
+			_, lines, _, _ := lineset.FindPacked(link.Undecided, 0) // If they are malformed, their check says so.
+			walked, cost = append(walked, link.Window), cost+100+lines
 		}
 		if cost >= maxWalkCost {
-			w.Through = window
+			w.Through = link.Window
 		}
 		return cost < maxWalkCost
 	})
@@ -40,7 +40,7 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	if oldest := s.Store.Head().Oldest; oldest > w.From { // Its first windows expired meanwhile.
 		return s.walkLate(oldest, through, contents)
 	}
-	if w.Through == head.Final && w.Windows > 0 && w.Digest != head.LateDigest.String() {
+	if last := cmp.Or(head.LateLast, head.Final); w.From <= last && last <= w.Through && w.Windows > 0 && !sawLast {
 		w.problem(w.Through, "the last late list is missing")
 	}
 	w.Fold = hex.EncodeToString(w.fold.Sum(nil))
@@ -48,19 +48,21 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	return w.ChainSpan, err
 }
 
-func (w *chainWalk) addLate(window int64, undecided []byte, list *wire.LateList) {
-	fmt.Fprintln(w.fold, window, len(undecided))
-	w.fold.Write(undecided)
-	switch {
-	case list == nil:
-		if !errors.Is(w.head.LateAbsent(window), state.ErrLost) {
-			w.problem(window, "its late list is missing")
+func (w *chainWalk) addLate(link state.LateLink) {
+	fmt.Fprintln(w.fold, link.Window, len(link.Undecided))
+	w.fold.Write(link.Undecided)
+	list := link.List
+	if list == nil {
+		if !errors.Is(w.head.LateAbsent(link.Window), state.ErrLost) {
+			w.problem(link.Window, "its late list is missing")
 		}
 		return
-	case w.Windows == 0:
+	}
+	if link.Broken {
+		w.problem(link.Window, "its late list does not follow the digest of the one before")
+	}
+	if w.Windows == 0 {
 		w.Previous = list.Previous.String()
-	case list.Previous.String() != w.Digest:
-		w.problem(window, "its late list does not follow the digest of the one before")
 	}
 	fmt.Fprintln(w.fold, list.Status, list.Complete, list.Previous, list.Digest)
 	w.Windows, w.Digest = w.Windows+1, list.Digest.String()

@@ -95,10 +95,11 @@ paths:
     get:
       operationId: lateAlerts
       tags: [reader]
-      summary: The undecided lines that late reports made clear faults.
+      summary: The undecided lines that late reports made clear faults, or all alerts of a window that was deferred without a set.
       parameters:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/wait'}
+        - {name: pass, in: query, schema: {type: boolean, default: false}, description: "Do not wait for a missed window. Its 404 has the field backlog."}
       responses:
         '200':
           description: OK
@@ -721,8 +722,9 @@ components:
       properties:
         error: {type: string}
         next: {type: integer, format: int64, description: "With 410, the first later window or event that exists."}
+        backlog: {type: array, items: {type: integer, format: int64}, description: "With 404 for a missed window's late list, all missed windows whose lists are open."}
         blind_lines: {type: integer, format: int64, description: "With 409, the lines that a quarantine would blind."}
-        decided: {type: integer, format: int64, description: "With a report's 409, the last window whose late alerts are final. Drop every report up to it."}
+        decided: {type: integer, format: int64, description: "With a report's 409, the last window up to which all late alerts are final. Drop every report up to it."}
     Summary:
       type: object
       required: [window, start, end, status, epoch, alert_count, blind_lines, degraded_lines, latency_ms, previous, digest]

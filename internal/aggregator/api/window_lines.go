@@ -86,7 +86,7 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 	if errors.Is(err, state.ErrLost) {
 		late, err = &wire.LateList{Final: true}, nil
 	}
-	news, newsErr := s.Store.LateAfter(lateSeq)
+	news, newsErr := s.Store.LateOfWindowAfter(number, lateSeq)
 	if err = cmp.Or(err, undecidedErr, newsErr); err != nil {
 		return page, nil, s.explain(number, err)
 	}
@@ -103,7 +103,7 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 		return convert(lineset.Without(lines, others), func(line uint32) wire.Alert { return wire.Alert{Line: line} })
 	}
 	since := map[uint32]wire.Strength{}
-	for _, n := range slices.DeleteFunc(news, func(n state.LateNews) bool { return n.Window != number }) {
+	for _, n := range news {
 		for _, alert := range n.Alerts {
 			since[alert.Line] = alert.E
 		}

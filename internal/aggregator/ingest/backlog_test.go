@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -32,8 +31,6 @@ type backlog struct {
 	conn   atomic.Value
 	server *Server
 	uplink *uplink.Uplink
-	// noRoom counts the reports that were refused for want of it.
-	noRoom atomic.Int64
 }
 
 // newBacklog starts a collector that cannot connect before a moment.
@@ -45,11 +42,7 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 	b.replica.Must(t, &state.SetAggregators{Aggregators: []state.Aggregator{{ID: 1, Address: "only"}}})
 	b.me = identity.Identity{Role: identity.Collector, Name: epoch.Collectors[epoch.Committees[0].Members[0]].Name}
 	b.own, b.reports = epoch.Inventory.Name(0), reports.New(b.replica.Head, time.Now)
-	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(code int) {
-		if code == http.StatusTooManyRequests {
-			b.noRoom.Add(1)
-		}
-	}})
+	in := New(Config{Reports: b.reports, Head: b.replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
 	server := b.credentials(identity.Identity{Role: identity.Aggregator, Name: "0"}).ServerTLS(wire.ReportProtocol)
 	link := uplink.New(uplink.Config{Credentials: b.credentials(b.me), Seeds: []string{"only"}, Dial: func(context.Context, string, string) (net.Conn, error) {
 		if time.Now().Before(reachable) {
@@ -92,9 +85,12 @@ func TestAStormDuringAnOutageLosesNoReport(t *testing.T) {
 					time.Sleep(time.Second)
 					b.reports.Sweep()
 				}
+				for b.server.Links() == 0 {
+					time.Sleep(time.Second)
+				}
 				var lost []int64
 				for w := max(b.first, last-b.schedule.Horizon()+1); w <= last+10; w++ {
-					if !b.await(w, b.schedule.Close(max(w, last)).Add(wire.Cutoff)) {
+					if b.pull(w); !b.await(w, b.schedule.Close(max(w, last)).Add(wire.Cutoff)) {
 						lost = append(lost, w-b.first)
 					}
 					b.replica.Must(t, &state.Lose{Through: w})
@@ -107,8 +103,8 @@ func TestAStormDuringAnOutageLosesNoReport(t *testing.T) {
 	}
 }
 
-// On each new link the collector sends its whole backlog again, ahead of the newest report.
-func TestABacklogThatIsSentAgainOnEachLinkDelaysNoNewReport(t *testing.T) {
+// No window is decided, and the link is cut before each close.
+func TestABacklogDelaysNoNewReportOnANewLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBacklog(t, time.Now())
 		for w := b.first; w < b.first+25; w++ {
@@ -121,25 +117,70 @@ func TestABacklogThatIsSentAgainOnEachLinkDelaysNoNewReport(t *testing.T) {
 	})
 }
 
-// The aggregator asks for every window of the outage, newest first.
-func TestRequestedReportsWaitForRoom(t *testing.T) {
+// pull asks for a window's report, as a holder does in its turn.
+func (b *backlog) pull(window int64) {
+	active := b.replica.Head().Current
+	id, _ := active.CollectorID(b.me.Name)
+	b.reports.Pull(reports.Key{Window: window, Epoch: 1}, active)
+	b.server.Request(window, []uint32{id})
+}
+
+func TestABacklogIsSentOnlyWhenItIsPulledAndMeetsNoRateLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBacklog(t, time.Now())
+		b := newBacklog(t, time.Now().Add(850*time.Second))
 		last := b.first + 85
 		time.Sleep(time.Until(b.schedule.Close(last).Add(time.Second)))
-		id, _ := b.replica.Head().Current.CollectorID(b.me.Name)
+		if b.said(last).Verdict == wire.Missing || b.said(last-10).Verdict != wire.Missing {
+			t.Fatal("the newest report has not come, or an old one has")
+		}
 		for w := last; w >= b.first; w-- {
-			b.server.Request(w, []uint32{id})
-			synctest.Wait()
+			b.pull(w)
 		}
-		for w, cutoff := b.first, time.Now().Add(wire.Cutoff); w <= last; w++ {
-			if !b.await(w, cutoff) {
-				t.Fatalf("window %d had no report by the cutoff", w-b.first)
+		for w, soon := b.first, time.Now().Add(time.Second); w <= last; w++ {
+			if !b.await(w, soon) {
+				t.Fatalf("window %d had no report after a second", w-b.first)
 			}
-			b.replica.Must(t, &state.Lose{Through: w})
 		}
-		if refused := b.noRoom.Load(); refused > 0 {
-			t.Errorf("%d reports were sent when there was no room", refused)
+	})
+}
+
+// A collector of 0.4.0 sends its reports oldest first, each once on a link unless it is refused.
+func TestACollectorThatAnswersNoPullsIsRefusedOnlyWhenItsReportIsWanted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog(t, time.Now().Add(24*time.Hour))
+		last := b.first + 59
+		time.Sleep(time.Until(b.schedule.Close(last).Add(time.Second)))
+		near, far := net.Pipe()
+		defer near.Close()
+		go b.server.ServeLink(far, b.me)
+		sendFrom := func(first int64) {
+			for w := first; w <= last; w++ {
+				_, _ = near.Write(wire.Frame(wire.KindReport, (&wire.Report{Epoch: 1, Window: w, Report: storm(3500)}).Encode()))
+			}
+		}
+		var refusals atomic.Int64
+		go func() {
+			for from := b.first; ; {
+				switch kind, body, err := wire.ReadFrame(near, 1<<20); {
+				case err != nil:
+					return
+				case kind == wire.KindRefusal && must.Get(wire.DecodeRefusal(body)).Retryable():
+					from = must.Get(wire.DecodeRefusal(body)).Window
+					refusals.Add(1)
+				case kind == wire.KindStatus && from != 0:
+					go sendFrom(from)
+					from = 0
+				}
+			}
+		}()
+		time.Sleep(3 * time.Second)
+		if refusals.Load() > 0 || b.said(last).Verdict == wire.Missing || b.said(last-5).Verdict != wire.Missing {
+			t.Fatalf("%d refusals, the newest report is %v, and one beyond the quota %v", refusals.Load(), b.said(last).Verdict, b.said(last-5).Verdict)
+		}
+		for w := last - 20; w < last-2; w++ {
+			if b.pull(w); !b.await(w, time.Now().Add(200*time.Millisecond)) {
+				t.Fatalf("window %d had no report", w-b.first)
+			}
 		}
 	})
 }

@@ -177,7 +177,9 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	if busy := in.compute(r, price, func() { answer, refusal = in.takeJSON(c, body) }); busy != nil {
 		return busy
 	}
-	if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
+	if behindMissedWindow(c, answer, refusal) {
+		c.meter.ReserveN(time.Now(), -1)
+	} else if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
 		c.meter.ReserveN(time.Now(), largest-1)
 	}
 	// A report is answered before its owner can know that it is cut off. Only a repeat can send the collector further.
@@ -188,6 +190,18 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 		reply(w, http.StatusAccepted, encode(answer))
 	}
 	return refusal
+}
+
+// behindMissedWindow reports whether a report must be repeated only because a missed window's list is still open.
+// That can last for minutes, so such reports are free. They are still paid for in processor time.
+func behindMissedWindow(c caller, answer *receipt, refusal *wire.Refusal) bool {
+	var window int64
+	if answer != nil {
+		window = answer.Window
+	} else if refusal != nil && refusal.Code == http.StatusConflict {
+		window = refusal.Window
+	}
+	return len(c.head.Missed) > 0 && c.head.Final < window && window <= c.head.Passed
 }
 
 // excusesRepeat reports whether a large report that brought nothing new costs no more than a small one.

@@ -204,7 +204,7 @@ func TestASmallReportMayBeRepeatedAsOftenAsAnySmallRequest(t *testing.T) {
 	t.Error("there is no limit")
 }
 
-// A storm's backlog is sent newest first, and fills the allowance. The windows whose turn it is must still get in.
+// A storm's backlog is sent newest first, and fills the allowance. The oldest window must still get in.
 func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	r := newRig(t)
 	head := r.replica.Head()
@@ -216,7 +216,7 @@ func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	for w := int64(window); w > head.Final; w-- {
 		if refusal := r.reports.Take(committee.Members[0], reports.Key{Window: w, Epoch: 1}, findings); refusal == nil {
 			held += len(findings)
-		} else if w <= head.Final+reports.Room(head.Schedule) {
+		} else if w == head.Final+1 {
 			t.Fatalf("window %d after the last final one: %v", w-head.Final, refusal)
 		}
 	}

@@ -28,7 +28,8 @@ type link struct {
 	limit  int
 	unlist func()
 	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
-	newest int64
+	newest atomic.Int64
+	pulls  pulls
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
 	// sending guards the write deadline.
@@ -128,19 +129,26 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy {
+	if kind != wire.KindWhy && kind != wire.KindPulled {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
 		// An outage's backlog must not delay the next report. So a new one is free, as is
-		// one that is held already, if this link has yet to carry it: each new link sends them all.
+		// one that is held already, if this link has yet to carry it: an older collector sends them all on each.
 		// Nor can a collector know that another link has been quicker, or that this aggregator lags.
-		taken, newest := l.Reports.Taken(c.id), l.newest
+		taken, newest := l.Reports.Taken(c.id), l.newest.Load()
 		if err = l.take(c, kind, body); l.Reports.Taken(c.id) > taken {
 			price, acknowledge = 0, kind == wire.KindReport
-		} else if l.newest > newest {
+		} else if l.newest.Load() > newest {
 			price = 0
+		}
+	case wire.KindPulled:
+		if acknowledge = false; l.pullAnswered() {
+			price = 0
+		}
+		if len(body) > 0 {
+			err = l.take(c, kind, body)
 		}
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
@@ -158,6 +166,10 @@ func (l *link) serveFrame() error {
 		if windows, n := binary.Uvarint(body); n > 0 {
 			if l.polling(c, windows); len(body) > n && body[n]&wire.WarmsUp != 0 && l.WarmupReports != nil {
 				l.WarmupReports.Expect(c.id)
+			}
+			answersPulls := len(body) > n && body[n]&wire.AnswersPulls != 0
+			if l.Reports.SetAnswersPulls(c.id, answersPulls); answersPulls {
+				l.pulls.understand()
 			}
 		}
 	case wire.KindFetch:
@@ -190,11 +202,11 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
 	schedule := c.head.Schedule
 	lately := window > schedule.LastClosed(l.Now())-2*schedule.Horizon()
-	if refusal == nil || lately && (refusal.Code == http.StatusConflict || refusal.Code == http.StatusTooManyRequests) {
-		l.newest = max(l.newest, window)
-	}
-	if refusal != nil && refusal.Code != http.StatusConflict {
+	// A report for which there is no room is pulled when there is. A refusal would have it sent again at once.
+	if quiet := refusal == nil || refusal.Code == http.StatusConflict || refusal.Code == http.StatusTooManyRequests; !quiet {
 		l.refuse(refusal)
+	} else if refusal == nil || lately {
+		l.newest.Store(max(l.newest.Load(), window))
 	}
 	return nil
 }

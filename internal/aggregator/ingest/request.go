@@ -46,9 +46,13 @@ func (d *directory) find(collectors []uint32) (links []*link) {
 
 // Request asks those of the collectors that are linked here for a window's report. It never blocks.
 func (in *Server) Request(window int64, collectors []uint32) {
-	frame := wire.RequestFrame(window)
+	frame, overdue := wire.WindowFrame(wire.KindRequest, window), in.Head().Schedule.Overdue(window, in.Now())
 	for _, l := range in.directory.find(collectors) {
-		go l.send(frame)
+		if overdue {
+			l.pull(window)
+		} else {
+			go l.send(frame)
+		}
 	}
 }
 

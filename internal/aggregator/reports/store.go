@@ -5,7 +5,6 @@ package reports
 
 import (
 	"bytes"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -37,6 +36,11 @@ type Store struct {
 	collectors []account
 	// epochs are those that have been current, back to the last that may still take reports.
 	epochs []*state.ActiveEpoch
+	// backlog is the bytes that count against backlogBytes.
+	backlog int
+	// finals has Head.Final as it was at finalsAt, and a cutoff before. Every collector has had time to hear of the first.
+	finals   [2]int64
+	finalsAt time.Time
 }
 
 // Key names one window's reports. The epoch gives meaning to seats and positions.
@@ -46,35 +50,33 @@ type Key struct {
 }
 
 type account struct {
-	heardMS int64      // when it last reported, however late, or connected
-	held    wire.Share // by its reports on windows that are not over
-	taken   uint64
-	posts   bool // its last report came in JSON
-	// fullAt is when it last held so much that it may have stopped sending.
-	fullAt time.Time
-	// Its last run of reports that were past their cutoffs came from overdueFrom until overdueAt.
-	// lag is the least age among them, and gainedAt when that last fell.
-	overdueFrom, overdueAt, gainedAt time.Time
-	lag                              time.Duration
+	heardMS int64 // when it last reported, however late, or connected
+	// newest is the latest window on which it has sent a report that was admitted.
+	newest int64
+	// backlog is the bytes that count against its quota, and counted what they were before the last shedding.
+	backlog, counted int
+	taken            uint64
+	posts            bool // its last report came in JSON
+	answersPulls     bool
 }
 
 type window struct {
 	activeEpoch *state.ActiveEpoch
 	slots       []slot // by committee
 	bytes       int
+	// pulled says that the leader is pulling its reports, and missed that it was seen to be a missed window.
+	pulled, missed bool
 	// ended is when Sweep first saw that the window was over.
 	ended time.Time
-	// released says that its reports no longer count against their collectors' allowances.
-	released bool
 }
 
-// slot is one committee's reports. A seat's findings never change once set.
+// slot is one committee's reports. A seat's findings never change while they are held.
 type slot struct {
 	// copies are those of the seats that have come only as second copies.
 	seats, copies uint64
 	findings      []wire.Findings
-	// cameMS is when each came, or 0 if it had been kept out for want of room.
-	cameMS []int64
+	// spent says that the leader has pulled what it needs of them.
+	spent bool
 }
 
 // New returns an empty report store that follows a state and the cluster's time.
@@ -82,19 +84,25 @@ func New(head func() *state.Head, now func() time.Time) *Store {
 	return &Store{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}}
 }
 
-// over returns the last window that takes no more reports. One that is final takes them until its
-// cutoff all the same, so that evidence and suspects can tell a slow collector from a silent one.
-func over(head *state.Head, now time.Time) int64 {
-	return max(head.First-1, min(head.Final, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
+// lastOver returns the last window up to which only missed ones take reports. One that is final takes them
+// until its cutoff all the same, so that evidence and suspects can tell a slow collector from a silent one.
+func lastOver(head *state.Head, now time.Time) int64 {
+	return max(head.First-1, min(head.Passed, head.Schedule.LastClosed(now.Add(-wire.Cutoff))))
 }
 
-// Over returns the last window that takes no more reports, and so can be reviewed.
+// over reports whether a window takes no more reports.
+func over(head *state.Head, now time.Time, window int64) bool {
+	_, missed := head.FindMissed(window)
+	return window <= lastOver(head, now) && !missed
+}
+
+// Over returns the last window that can be reviewed.
 func (s *Store) Over() int64 {
 	head := s.head()
 	if head.Current == nil {
 		return 0
 	}
-	return over(head, s.now())
+	return lastOver(head, s.now())
 }
 
 // gone reports whether a window is beyond the horizon. One that has its set is not, since late alerts may rest on its reports.
@@ -114,7 +122,7 @@ func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
 	if len(s.epochs) == 0 || s.epochs[len(s.epochs)-1].Number != head.Current.Number {
 		s.epochs = append(s.epochs, head.Current)
 	}
-	for len(s.epochs) > 1 && s.epochs[1].First <= over(head, s.now())+1 {
+	for len(s.epochs) > 1 && s.epochs[1].First <= lastOver(head, s.now())+1 {
 		s.epochs = slices.Delete(s.epochs, 0, 1)
 	}
 	active := head.EpochFor(window)
@@ -140,7 +148,7 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	switch current := head.Schedule.At(now.Add(lead)); {
 	case key.Window > current:
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
-	case key.Window <= over(head, now), active == nil:
+	case over(head, now, key.Window), active == nil:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
 	case stale(head, now, key.Window):
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
@@ -188,41 +196,55 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	if refusal != nil {
 		return refusal
 	}
-	lines := len(active.Committees[committee].Lines)
+	// A backlog is mostly reports that are not needed now, so those are turned away before they are decoded.
+	if settled, refusal := s.offer(collector, key, active, committee, seat, findings, how, false); settled {
+		return refusal
+	}
 	report := scratch.Get().(*fdr.Report)
-	err := findings.Decode(report, lines)
+	err := findings.Decode(report, len(active.Committees[committee].Lines))
 	scratch.Put(report)
 	if err != nil {
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
 	}
+	_, refusal = s.offer(collector, key, active, committee, seat, findings, how, true)
+	return refusal
+}
 
-	head, most := s.head(), wire.WholeShare
-	if key.Window <= over(head, s.now())+Room(head.Schedule) { // Later windows must not keep out those that they wait for.
-		most *= 2
+// offer answers a report that would change nothing. It holds any other if that has been checked.
+func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, committee, seat int, findings wire.Findings, how manner, checked bool) (settled bool, _ *wire.Refusal) {
+	head := s.head()
+	overdue := head.Schedule.Overdue(key.Window, s.now())
+	if !overdue && !checked {
+		return false, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w, a := s.open(key, active), s.account(collector)
-	slot := &w.slots[committee]
+	slot, inBacklog := &w.slots[committee], overdue && !w.pulled
+	a.newest, a.answersPulls = max(a.newest, key.Window), a.answersPulls && how != posted
 	switch first := slot.at(seat); {
 	case first != nil && bytes.Equal(first, findings):
 		if how != copied && slot.copies>>seat&1 == 1 { // Its first owner has failed it.
 			slot.copies, a.taken = slot.copies&^(1<<seat), a.taken+1
 			s.notify()
 		}
-		return nil
+		return true, nil
 	case first != nil:
-		return wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case !s.hasRoom(collector, most-head.Schedule.Share(findings, lines)):
-		return wire.Refuse(key.Window, http.StatusTooManyRequests, "over %d bytes of undecided reports: send again later", head.Schedule.Allowance(lines))
+		return true, wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
+	case inBacklog && slot.spent:
+		return true, nil
+	case inBacklog && !s.hasRoom(head, key, w, committee, collector, size(findings)):
+		return true, wire.Refuse(key.Window, http.StatusTooManyRequests, "no room for more reports on missed windows: send it again later")
+	case !checked:
+		return false, nil
+	case inBacklog:
+		a.backlog, s.backlog = a.backlog+size(findings), s.backlog+size(findings)
 	}
 	if s.put(w, committee, seat, findings); how == copied {
 		slot.copies |= 1 << seat
 	}
-	a = s.account(collector) // The table may have grown.
 	a.taken, a.posts = a.taken+1, how == posted
-	a.noteAge(head.Schedule, s.now().Sub(head.Schedule.Close(key.Window)))
-	return nil
+	return true, nil
 }
 
 // Taken returns how many reports a collector has had taken, repeats aside.
@@ -232,34 +254,39 @@ func (s *Store) Taken(collector uint32) uint64 {
 	return s.account(collector).taken
 }
 
-// Sweep frees the allowance of windows that are over, forgets what is no longer
-// needed, and returns the windows that have ended since the last call, in order.
+// Sweep keeps the backlog within its budget, and forgets what is no longer needed. It returns the windows
+// that have ended since the last call, in order. It leaves out missed ones, of which only a part was ever here.
 func (s *Store) Sweep() (ended []Key) {
 	head, now := s.head(), s.now()
 	if head.Current == nil {
 		return nil
 	}
-	last := over(head, now)
 	s.epochFor(head, head.Last+1) // It notes the current epoch.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	keys := slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
-	kept := 0
-	for _, key := range slices.Backward(keys) {
+	if now.Sub(s.finalsAt).Abs() >= wire.Cutoff {
+		s.finals, s.finalsAt = [2]int64{s.finals[1], head.Final}, now
+	}
+	s.shed(head, now)
+	kept, oldest := 0, lastOver(head, now)-wire.EvidenceWindows+1
+	for _, key := range slices.Backward(s.keys()) {
 		w := s.windows[key]
-		if key.Window > last && !gone(head, now, key.Window) {
+		if _, missed := head.FindMissed(key.Window); missed || w.pulled {
+			w.missed = true
+		}
+		if gone(head, now, key.Window) {
+			delete(s.windows, key)
+		}
+		if !over(head, now, key.Window) {
 			continue
 		}
 		if w.ended.IsZero() {
-			w.ended = now
-			s.release(w)
-			if key.Window <= last {
+			if w.ended = now; !w.missed {
 				ended = append(ended, key)
 			}
 		}
 		kept += w.bytes
-		old := now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window <= last-wire.EvidenceWindows)
-		if old || key.Window > last {
+		if kept > keptBytes && w.missed || now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window < oldest) {
 			delete(s.windows, key)
 		}
 	}
@@ -286,19 +313,13 @@ func (s *Store) open(key Key, active *state.ActiveEpoch) *window {
 }
 
 func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
-	members, slot := w.activeEpoch.Committees[committee].Members, &w.slots[committee]
+	slot := &w.slots[committee]
 	if slot.findings == nil {
-		slot.findings, slot.cameMS = make([]wire.Findings, len(members)), make([]int64, len(members))
-	}
-	if !s.account(members[seat]).wasFull() {
-		slot.cameMS[seat] = s.now().UnixMilli()
+		slot.findings = make([]wire.Findings, w.activeEpoch.Rule.PerLine)
 	}
 	slot.findings[seat] = findings
 	slot.seats |= 1 << seat
-	w.bytes += len(findings) + wire.ReportOverhead
-	if !w.released {
-		s.account(members[seat]).held += s.head().Schedule.Share(findings, len(w.activeEpoch.Committees[committee].Lines))
-	}
+	w.bytes += size(findings)
 	s.notify()
 }
 

@@ -1,13 +1,14 @@
 package window
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The collectors of one committee, and two of another, come back long after the rest.
@@ -17,8 +18,8 @@ func TestABacklogWaitsForItsLastCollectors(t *testing.T) {
 		for i := range seats * committees {
 			r.send(i/seats, i%seats, back+map[bool]time.Duration{true: 9 * time.Second, false: 100 * ms}[i < seats+2], weakFault())
 		}
-		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
-			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -36,17 +37,19 @@ func (r *rig) flap(spell time.Duration, spells int) (starts []time.Duration) {
 	return starts
 }
 
-// One collector is dead, so the set waits. A liar beside it leaves a line in doubt, so the list does too.
-func TestTheWaitOfABacklogAddsUpOverOutages(t *testing.T) {
+// One collector is dead, and a liar beside it leaves a line in doubt. So the list stays open, and all else is committed in the first spell.
+func TestAMajorityThatComesAndGoesCommitsItsBacklog(t *testing.T) {
 	for _, spell := range []time.Duration{4500 * ms, 7 * time.Second} {
 		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 			starts := r.flap(spell, 8)
-			r.prompt(1, weakFault())
+			r.prompt(1, strong(5))
 			for seat := 1; seat < seats; seat++ {
 				r.send(0, seat, 0, map[bool]fdr.Report{true: strong(7), false: normal}[seat < need])
 			}
-			if got := r.result(); got.took > starts[3] || got.final > starts[7] || len(got.Alerts) != committees-1 || len(got.undecided) != 1 {
-				t.Errorf("spells of %v from %v: %d alerts after %v, and final after %v", spell, starts, len(got.Alerts), got.took, got.final)
+			got := r.result()
+			alerted := r.alerted[r.line(1, 5)].Sub(r.closed())
+			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > starts[7]+backlogPatience+wire.Cutoff || len(got.found()) != committees-1 || got.late.Complete {
+				t.Errorf("spells of %v from %v: %v, the first after %v", spell, starts, got, alerted)
 			}
 		})
 	}
@@ -69,8 +72,8 @@ func TestABacklogThatHasWaitedStillLetsCollectorsComeBack(t *testing.T) {
 			for i := range seats * committees / 2 {
 				r.send(i/seats, i%seats, last+scene.back(i), weakFault())
 			}
-			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
-				t.Errorf("%s: %d alerts and %d blind lines", name, len(got.Alerts), got.BlindLines)
+			if got := r.result(); !got.whole() {
+				t.Errorf("%s: %v", name, got)
 			}
 		})
 	}
@@ -107,8 +110,8 @@ func TestASetThatCouldNotBeCommittedTakesTheReportsThatCameMeanwhile(t *testing.
 		for seat := range seats {
 			r.send(0, seat, time.Minute+3*time.Second, weakFault())
 		}
-		if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
-			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -119,8 +122,8 @@ func TestAWindowThatReachesTheHorizonKeepsItsReports(t *testing.T) {
 		for i := 1; i < seats*committees; i++ {
 			r.send(i/seats, i%seats, time.Since(r.closed()), strong(3))
 		}
-		if got := r.result(); len(got.Alerts) != committees {
-			t.Errorf("%+v", got.Summary)
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -136,8 +139,8 @@ func TestAFaultThatIsContestedInABacklogIsBlind(t *testing.T) {
 			r.window++
 		}
 		r.window--
-		if got := r.result(); got.BlindLines != 1 {
-			t.Errorf("%+v", got.Record)
+		if got := r.result(); !got.AllBlind || len(got.found()) > 0 {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -161,8 +164,8 @@ func TestAJumpOfTheClustersTimeLosesNoWindow(t *testing.T) {
 		for i := range seats * committees {
 			r.send(i/seats, i%seats, time.Since(r.closed())+3*time.Second, strong(3))
 		}
-		if got := r.result(); len(got.Alerts) != committees {
-			t.Errorf("%+v", got.Summary)
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -181,13 +184,18 @@ func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		for i, committee := range next.Committees {
 			for _, collector := range committee.Members {
-				_ = r.nodes[r.owners(i)[0]].Reports.Take(collector, keyOf(r.Head(), r.window), wire.AppendFindings(nil, &normal))
+				_ = r.nodes[r.owners(i)[0]].Reports.Take(collector, keyOf(r.Head(), r.window), wire.AppendFindings(nil, new(strong(0))))
 			}
 		}
-		if got := r.result(); got.BlindLines > 0 {
-			t.Errorf("%+v", got.Summary)
+		if got := r.result(); len(got.found()) != 1 || !got.late.Complete {
+			t.Errorf("%v", got)
 		}
 	})
+}
+
+// twoFaults is weakFault, and a clear fault on the line at position 7.
+func twoFaults() fdr.Report {
+	return fdr.Report{Lines: []uint32{5, 7}, P: append(weakFault().P, fdr.Strong)}
 }
 
 // sendBacklog has each seat send its reports on so many windows, oldest first, from when it is back after an outage that ends now.
@@ -195,7 +203,7 @@ func (r *rig) sendBacklog(windows int, each time.Duration, back func(committee, 
 	for w := range windows {
 		for i := range seats * committees {
 			if after := back(i/seats, i%seats); after < never {
-				r.send(i/seats, i%seats, max(0, time.Since(r.closed())+after+time.Duration(w)*each), weakFault())
+				r.send(i/seats, i%seats, max(0, time.Since(r.closed())+after+time.Duration(w)*each), twoFaults())
 			}
 		}
 		r.window++
@@ -226,8 +234,11 @@ func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
 				time.AfterFunc(time.Duration(turn)*scene.newLeaders, func() { r.elect(uint64(turn%5 + 1)) })
 			}
 			for w := range windows {
-				if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
-					t.Errorf("%s: window %d has %d alerts and %d blind lines", name, w, len(got.Alerts), got.BlindLines)
+				// A live window is ranked on time, by the few that are back. Only its clear faults can be added.
+				got := r.result()
+				clear := !slices.ContainsFunc(r.activeEpoch.Committees, func(c placement.Committee) bool { return !slices.Contains(got.found(), c.Lines[7]) })
+				if !clear || r.closed().Before(resumed) && len(got.found()) != 2*committees || !r.closed().Before(resumed) && got.Status != wire.Published {
+					t.Errorf("%s: window %d is %v", name, w, got)
 				}
 				r.window++
 			}
@@ -239,8 +250,8 @@ func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
 }
 
 // A tenth of the collectors lie. They send each window's reports one by one, and begin on the next when they have none left.
-func TestLiarsThatTrickleHoldABacklogOnlyBesideADeadSiteAndNotForLong(t *testing.T) {
-	for deadSeats, limit := range map[int]time.Duration{0: wire.Cutoff + time.Second, 2: 110 * time.Second} {
+func TestLiarsThatTrickleHoldNoSet(t *testing.T) {
+	for _, deadSeats := range []int{0, 2} {
 		for _, gap := range []time.Duration{100 * ms, time.Second, 4 * time.Second} {
 			scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 3*time.Minute, func(t *testing.T, r *rig) {
 				const windows, liars = 18, seats * committees / 10
@@ -255,7 +266,7 @@ func TestLiarsThatTrickleHoldABacklogOnlyBesideADeadSiteAndNotForLong(t *testing
 					}
 				}
 				r.window--
-				if took := r.closed().Add(r.result().took).Sub(resumed); took > limit {
+				if took := r.closed().Add(r.result().took).Sub(resumed); took > wire.Cutoff+time.Second {
 					t.Errorf("with %d seats dead and a report every %v, the backlog took %v", deadSeats, gap, took)
 				}
 			})
@@ -276,8 +287,8 @@ func TestABacklogWaitsForAHolderThatIsSlowToMergeIt(t *testing.T) {
 		for seat := range seats {
 			r.post(0, seat, 0, weakFault(), 2)
 		}
-		if got := r.result(); len(got.Alerts) != committees {
-			t.Errorf("%d alerts and %d blind lines", len(got.Alerts), got.BlindLines)
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
 		}
 	})
 }
@@ -325,7 +336,7 @@ func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 }
 
 // One committee's links time out while they carry its backlog, and for 15 s the next ones bring nothing new.
-func TestKnownIssueALullOnSlowLinksEndsABacklog(t *testing.T) {
+func TestALullOnSlowLinksDoesNotEndABacklog(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 2*time.Minute, func(t *testing.T, r *rig) {
 		const windows = 12
 		for w := range time.Duration(windows) {
@@ -336,16 +347,12 @@ func TestKnownIssueALullOnSlowLinksEndsABacklog(t *testing.T) {
 			r.window++
 		}
 		r.window -= windows
-		lost := 0
 		for w := range windows {
-			if got := r.result(); len(got.found()) == 0 {
-				if lost++; w < windows/2 || got.BlindLines == 0 {
-					t.Errorf("window %d: %+v", w, got.Summary)
-				}
+			if got := r.result(); len(got.found()) != 1 {
+				t.Errorf("window %d: %v", w, got)
 			}
 			r.window++
 		}
-		knownbug.Shows(t, lost > 0, "%d of %d windows lost their clear fault", lost, windows)
 	})
 }
 
@@ -362,11 +369,11 @@ func (r *rig) sendStorm(windows int) {
 	r.window -= int64(windows)
 }
 
-// gainInAStorm has a line of the first window hang on seat 0, which gains on the later windows, and reports that one last.
-// It returns that window's result, and how long after the outage its list was final.
-func gainInAStorm(t *testing.T) (got result, final time.Duration) {
+// A line of the first window hangs on seat 0, which works through the later windows, and reports that one last.
+// A liar could do the same, so no set may wait for it.
+func TestALoneCollectorThatIsCatchingUpInAStormIsWaitedFor(t *testing.T) {
 	const lines, windows = 3500, 40
-	scenarioOf(t, lines, wire.Schedule{Window: 10 * time.Second}, windows*10*time.Second, func(_ *testing.T, r *rig) {
+	scenarioOf(t, lines, wire.Schedule{Window: 10 * time.Second}, windows*10*time.Second, func(t *testing.T, r *rig) {
 		resumed, first := time.Now(), r.window
 		r.sendStorm(windows)
 		for w := range time.Duration(windows) {
@@ -377,27 +384,15 @@ func gainInAStorm(t *testing.T) (got result, final time.Duration) {
 			r.window++
 		}
 		r.window = first
-		got = r.result()
-		final = time.Since(resumed)
+		got := r.result()
+		if took := r.closed().Add(got.took).Sub(resumed); took > time.Second || !slices.Contains(got.found(), r.line(0, 5)) {
+			t.Errorf("%v", got)
+		}
 	})
-	return got, final
-}
-
-// Later sets would wait for the room that only a final list frees.
-func TestALoneSeatThatKeepsGainingHoldsNoListInAStorm(t *testing.T) {
-	if _, final := gainInAStorm(t); final > 3*wire.Cutoff {
-		t.Errorf("the list was final %v after the outage", final)
-	}
-}
-
-// An honest collector on a slow link does what that liar does.
-func TestKnownIssueALoneCollectorThatIsCatchingUpInAStormIsNotWaitedFor(t *testing.T) {
-	got, _ := gainInAStorm(t)
-	knownbug.Shows(t, len(got.undecided) > 0 && len(got.late.Alerts) == 0, "%d lines were undecided, and %d alerted late", len(got.undecided), len(got.late.Alerts))
 }
 
 // Three seats of each committee of seven lie. Each sends one report on the first window, and they take turns.
-func TestKnownIssueManyLiarsHoldABacklogForMinutes(t *testing.T) {
+func TestManyLiarsHoldNoSetAfterAnOutage(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 		resumed := time.Now()
 		r.sendBacklog(1, 0, func(committee, seat int) time.Duration {
@@ -406,8 +401,20 @@ func TestKnownIssueManyLiarsHoldABacklogForMinutes(t *testing.T) {
 			}
 			return time.Duration(1+seat*committees+committee) * 2500 * ms
 		})
-		took := r.closed().Add(r.result().took).Sub(resumed)
-		knownbug.Shows(t, took > 110*time.Second, "the first set came %v after the outage", took)
+		first := r.window
+		r.window = r.schedule.At(resumed)
+		for i := range seats * committees {
+			if i%seats >= seats-need {
+				r.send(i/seats, i%seats, 0, strong(3))
+			}
+		}
+		if got := r.result(); got.took > time.Second || len(got.Alerts) != committees {
+			t.Errorf("the first live window is %v", got)
+		}
+		r.window = first
+		if took := r.closed().Add(r.result().took).Sub(resumed); took > time.Second {
+			t.Errorf("the first set came %v after the outage", took)
+		}
 	})
 }
 
@@ -458,7 +465,7 @@ func TestANewLeaderGoesOnWaitingForABacklogsLastCollector(t *testing.T) {
 }
 
 // Most of the fleet takes a minute to send what it kept. All of it reports the first window after the outage at once.
-func TestKnownIssueAWindowJustAfterAnOutageIsDeferredBehindASlowBacklog(t *testing.T) {
+func TestAWindowJustAfterAnOutageDoesNotWaitForASlowBacklog(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 25*time.Second, func(t *testing.T, r *rig) {
 		const missed = 3
 		r.sendBacklog(missed, 0, func(committee, seat int) time.Duration {
@@ -466,10 +473,13 @@ func TestKnownIssueAWindowJustAfterAnOutageIsDeferredBehindASlowBacklog(t *testi
 		})
 		r.window += missed
 		r.prompt(0, weakFault())
-		got := r.result()
-		if len(got.Alerts) != committees {
-			t.Errorf("it has %d alerts", len(got.Alerts))
+		if got := r.result(); len(got.Alerts) != committees || got.took > time.Second {
+			t.Errorf("it is %v", got)
 		}
-		knownbug.Shows(t, got.Status == wire.Deferred, "it is %v after %v", got.Status, got.took)
+		for r.window -= missed; r.window < r.Head().First+2; r.window++ {
+			if got := r.result(); len(got.found()) != 2*committees {
+				t.Errorf("a missed window is %v", got)
+			}
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -50,109 +49,6 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 		}
 	}
 	return live, answered
-}
-
-// queued reports whether a committee lacks a report for which a holder has lately had no room.
-// A set goes by that only if it is so of enough seats to alert, as in a storm, since liars can fill their own allowances.
-func (t *tally) queued() bool {
-	return t.lacks(func(a *account) []reports.Pick { return a.queued }, func(c *committee, seats uint64) bool {
-		return t.phase < open && count(seats) >= t.activeEpoch.Merger.Need() || len(c.doubts) > 0
-	})
-}
-
-// awaitsBacklog reports whether a committee lacks a report that is behind older ones on a slow network.
-// A liar could drag its own backlog out, so enough seats to alert must be gaining on theirs.
-// For a while after an outage a list waits for any seat that could end a doubt, unless a storm needs the room that it keeps.
-func (t *tally) awaitsBacklog(m moment) bool {
-	anySeat := t.phase == open && m.now.Sub(m.resumed) < longestCatchUp && !t.crowded()
-	return t.lacks(func(a *account) []reports.Pick { return a.gaining }, func(c *committee, seats uint64) bool {
-		return (anySeat || count(seats) >= t.activeEpoch.Merger.Need()) && (t.phase < open || len(c.doubts) > 0)
-	})
-}
-
-// crowded reports whether enough of any committee's seats to alert are running out of room, which only final lists free.
-func (t *tally) crowded() bool {
-	for _, seats := range t.named(func(a *account) []reports.Pick { return a.queued }) {
-		if count(seats) >= t.activeEpoch.Merger.Need() {
-			return true
-		}
-	}
-	return false
-}
-
-// missed reports whether an outage has kept the window from its deadline.
-func (m moment) missed() bool { return m.interrupted && m.inBacklog }
-
-// answerWait bounds the wait for the answers to a last call. After an outage, a holder has a whole backlog to merge.
-func (m moment) answerWait() time.Duration {
-	if m.missed() {
-		return wire.Cutoff
-	}
-	return lastWait
-}
-
-// halfway returns the middle of the wait, which adds up over outages, or the zero time if none has interrupted the window.
-func (m moment) halfway() time.Time {
-	if !m.interrupted {
-		return time.Time{}
-	}
-	return m.now.Add(-(m.waited + m.now.Sub(m.start)) / 2)
-}
-
-// awaitsReturn reports whether collectors are still coming back from an outage, or sending what they kept through it.
-//
-// The latter half of the wait must have brought a share of the window's reports that grows with the wait. So the dead
-// cannot prolong it, and liars soon run out. Nor can liars begin it: over an eighth must have been missing halfway.
-// A new leader cannot know whether it had begun, and assumes so of a set that is a second past its cutoff.
-func (t *tally) awaitsReturn(m moment) bool {
-	earlySeats, recentSeats := make([]uint64, len(t.committees)), make([]uint64, len(t.committees))
-	for _, a := range t.holders {
-		for _, pick := range a.early {
-			earlySeats[pick.Committee] |= pick.Seats
-		}
-		if t.calledAt.Sub(a.answers) <= m.answerWait() {
-			for _, pick := range a.recent {
-				recentSeats[pick.Committee] |= pick.Seats
-			}
-		}
-	}
-	var seats, early, recent int
-	for i := range t.committees {
-		counted := t.committees[i].counted
-		seats, early, recent = seats+count(counted), early+count(earlySeats[i]&counted), recent+count(recentSeats[i]&^earlySeats[i]&counted)
-	}
-	waited := m.waited + t.calledAt.Sub(m.start)
-	begun := t.returning || t.behind || t.phase == gathering && waited >= wire.Cutoff+time.Second
-	return (begun || 8*early < 7*seats) && time.Duration(recent)*longestReturn > time.Duration(seats)*waited
-}
-
-// named returns, by committee, the seats in one of the lists that came with the answers to the last call.
-func (t *tally) named(list func(*account) []reports.Pick) map[int]uint64 {
-	all := map[int]uint64{}
-	for _, a := range t.holders {
-		if !a.answers.Before(t.calledAt) {
-			for _, pick := range list(a) {
-				all[pick.Committee] |= pick.Seats & t.committees[pick.Committee].counted
-			}
-		}
-	}
-	return all
-}
-
-// lacks reports whether a report is missing from among the named seats, where that matters.
-func (t *tally) lacks(list func(*account) []reports.Pick, matters func(c *committee, seats uint64) bool) bool {
-	for i, seats := range t.named(list) {
-		if c := &t.committees[i]; matters(c, seats) && seats&^(c.known|c.merged) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitsRoom reports whether a report is queued at its collector, behind those of earlier windows that are not final.
-// The wait ends a cutoff after there was room for the largest reports, whatever liars or a holder that lags may say.
-func (t *tally) awaitsRoom(m moment) bool {
-	return t.key.Window > m.finalBefore+reports.Room(t.head.Schedule) && t.queued()
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
@@ -202,38 +98,12 @@ func (t *tally) linkedOwners(m moment, committee int) []uint64 {
 	return owners[:wire.Owners]
 }
 
-// cutoff returns when the window's reports have had their time. That adds up over outages, or a majority that
-// comes and goes would decide nothing. After each, collectors still have their time to come back, for as long as they do so in waves.
-func (t *tally) cutoff(m moment) time.Time {
-	whole, waited := m.start.Add(wire.Cutoff), m.waited
-	if waited == 0 || t.phase == gathering && !t.hasViews() {
-		return whole
-	}
-	if t.phase == open { // A list holds up no alert, and is the last chance of a slow collector's.
-		waited /= 2
-	}
-	var seats, merged int
-	for i := range t.committees {
-		if c := &t.committees[i]; t.phase == gathering || len(c.doubts) > 0 {
-			seats, merged = seats+count(c.counted), merged+count(c.merged)
-		}
-	}
-	if t.wave = min(t.wave, merged); 8*(merged-t.wave) > seats { // Liars are fewer.
-		t.wave, t.waveAt = merged, m.now
-	}
-	return earlier(whole, later(whole.Add(-waited), later(m.start, t.waveAt).Add(comeback)))
-}
-
 // lastCall returns when to ask once more for all that is lacking, and then go on without it.
 func (t *tally) lastCall(m moment) time.Time {
 	if t.phase == open {
-		return t.cutoff(m)
+		return m.start.Add(wire.Cutoff)
 	}
-	if t.notePace(m); m.behindReturn {
-		return m.now.Add(repeat)
-	} else if m.inBacklog {
-		return t.cutoff(m)
-	}
+	t.notePace(m)
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
 	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
 	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
@@ -283,17 +153,24 @@ func (m moment) beyond(reached time.Time) time.Time {
 }
 
 // recoveredAt returns until when the set waits for collectors that are coming back from an outage.
-// They come in waves, so a lull says nothing. A set that can still be published goes by the turnout,
-// which liars are too few to hold down. Any other has nothing to gain by going without a report.
+// They come in waves, so a lull says nothing. It goes by the turnout, which liars are too few to hold down.
+//
+// If the outage has left a window little of its time, a set from the first wave would lose weak faults.
+// That window waits for the turnout even if it is then deferred, which loses none.
 func (t *tally) recoveredAt(m moment) time.Time {
-	if m.inBacklog {
-		return t.cutoff(m)
+	turnedOut, latest := m.beyond(t.turnedOutAt), m.closed.Add(wire.Deadline-lastWait)
+	degraded := func(c committee) bool { return c.counted != 0 && 3*count(c.counted&^c.merged) >= count(c.counted) }
+	switch {
+	case latest.Sub(m.resumed) >= wire.Cutoff/2:
+		return earlier(turnedOut, earlier(latest, m.resumed.Add(wire.Cutoff)))
+	case slices.ContainsFunc(t.committees, degraded): // Each of its collectors has tried again by then.
+		return later(turnedOut, m.resumed.Add(longPatience))
 	}
-	return earlier(m.recovered, m.beyond(t.turnedOutAt))
+	return turnedOut
 }
 
 // recovering reports whether that wait is still on.
 func (t *tally) recovering(m moment) bool {
-	return t.phase == gathering && (m.behindReturn || m.now.Before(t.recoveredAt(m))) &&
+	return t.phase == gathering && m.now.Before(t.recoveredAt(m)) &&
 		slices.ContainsFunc(t.committees, func(c committee) bool { return c.merged != c.counted })
 }

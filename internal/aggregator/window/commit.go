@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -68,8 +67,7 @@ func (l *lane) prospect(closed, now time.Time) (overdue, unsure bool) {
 	return left < 0, left >= 0 && l.took > left && l.ended.After(closed)
 }
 
-// proposeSets labels the set that is committed, if any, and adds the sets that are gathered. Only one that
-// can still be on time needs a further commit for its label, so a backlog clears in a few.
+// proposeSets labels the set that is committed, if any, defers the windows that are past their deadlines, and adds the next set if it is gathered.
 func (all *tallies) proposeSets(head *state.Head) {
 	if all.sets.busy {
 		return
@@ -77,37 +75,32 @@ func (all *tallies) proposeSets(head *state.Head) {
 	now, next := all.Clock.Now(), head.Last+1
 	var commands []state.Command
 	var labels []*state.AppendRecord
-	label := func() {
-		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: now.Sub(head.Schedule.Close(next)) > wire.Deadline}
-		commands, labels, next = append(commands, record), append(labels, record), next+1
-	}
 	if head.Pending {
 		if _, unsure := all.sets.prospect(head.Schedule.Close(next), now); unsure {
 			all.commit(&all.sets, []state.Command{new(state.Noop)}, func(bool) {})
 			return
 		}
-		label()
+		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: now.Sub(head.Schedule.Close(next)) > wire.Deadline}
+		commands, labels, next = append(commands, record), append(labels, record), next+1
 	}
 	gone := head.Schedule.LastClosed(now) - head.Schedule.Horizon() - 1
-	if through := all.lastWithoutViews(head, next, min(gone, next-1+state.MaxAbandoned)); through >= next {
+	if through := min(gone, next-1+state.MaxAbandoned); through >= next {
 		all.Logger.Warn("deferring windows whose reports are gone", "from", next, "through", through)
 		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
 	}
-	for lines := 0; lines < linesAtOnce; label() {
-		t := all.windows[keyOf(head, next)]
-		if t == nil || t.phase != gathered && (next > gone || !t.hasViews()) { // Beyond the horizon, no more will come.
-			break
+	if through := min(head.Schedule.LastOverdue(now), next-1+state.MaxAbandoned); through >= next && next > gone {
+		commands = append(commands, &state.Defer{Through: through, NowMS: now.UnixMilli()})
+		for ; next <= through; next++ {
+			labels = append(labels, &state.AppendRecord{Window: next, NowMS: now.UnixMilli()})
+			all.outcomes[next] = &Outcome{Window: next, Undecided: head.EpochFor(next).Inventory.Count(), Ranked: now.Sub(head.Schedule.Close(next))}
 		}
-		t.recount(head)
+	}
+	if t := all.windows[keyOf(head, next)]; t != nil && t.phase == gathered && !head.Schedule.Overdue(next, now) {
 		set, closed := t.rank(), head.Schedule.Close(next)
 		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded))
-		lines += set.Alerts + len(set.Blind)
 		all.outcomes[next] = &Outcome{
 			Window: next, Reports: set.Reports, Alerts: set.Alerts, Undecided: len(set.Undecided),
 			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed),
-		}
-		if now.Sub(closed) <= wire.Deadline {
-			break
 		}
 	}
 	all.commit(&all.sets, commands, func(ok bool) {
@@ -117,16 +110,6 @@ func (all *tallies) proposeSets(head *state.Head) {
 			clear(all.outcomes)
 		}
 	})
-}
-
-// lastWithoutViews returns the end of the run of windows, within some, of which nothing is known.
-func (all *tallies) lastWithoutViews(head *state.Head, from, through int64) int64 {
-	for window := from; window <= through; window++ {
-		if t := all.windows[keyOf(head, window)]; t != nil && t.hasViews() {
-			return window - 1
-		}
-	}
-	return through
 }
 
 // report notes that the proposed sets are readable, and tells of those that are now labelled.
@@ -152,7 +135,7 @@ func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord)
 	}
 }
 
-// proposeLateLists commits the late alerts that are new, and makes the finished lists final, in order.
+// proposeLateLists commits the late alerts that are new, and makes the finished lists of live windows final, in order.
 //
 // A proposal can commit long after it was made. So, like a set, a list that can still be on time
 // is committed first and labelled after. The final command has all its alerts, in case an earlier one was refused.
@@ -163,22 +146,26 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 	now, inOrder := all.Clock.Now(), true
 	var commands []state.Command
 	var onSuccess []func()
-	for _, window := range head.Open {
+	for window := range liveLists(head) {
 		t := all.windows[keyOf(head, window)]
-		ended, found := t.phase == finished, len(t.late)
+		if t.phase == missing {
+			commands = append(commands, &state.Miss{Window: window})
+			continue
+		}
+		done, found := t.phase == finished, len(t.late)
 		overdue, unsure := all.lateLists.prospect(head.Schedule.Close(window), now)
 		shown := t.confirmed && t.committed == found && !unsure
 		alerts := t.late[t.committed:]
-		if inOrder = inOrder && ended && (shown || overdue); inOrder {
+		if inOrder = inOrder && done && (shown || overdue); inOrder {
 			alerts = t.late
-		} else if len(alerts) == 0 && (!ended || shown || overdue) {
+		} else if len(alerts) == 0 && (!done || shown || overdue) {
 			continue
 		}
-		alerts = slices.SortedFunc(slices.Values(alerts), func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })
+		alerts = ascending(alerts, t.activeEpoch.Inventory.Len())
 		couldHold, away := all.couldHold(head, t.key)
 		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, couldHold, away))
 		command.NowMS, command.Deferred = now.UnixMilli(), overdue
-		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, ended })
+		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, done })
 	}
 	all.commit(&all.lateLists, commands, func(ok bool) {
 		if !ok {

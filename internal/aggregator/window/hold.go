@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
-	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -24,7 +23,9 @@ const viewsAtOnce = 32
 type holders struct {
 	*Node
 	windows map[reports.Key]*holder
-	backlog backlog
+	pullers map[reports.Key]*puller
+	// rested says that a turn has ended since the backlog was last shed.
+	rested  bool
 	standby standby
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
@@ -38,7 +39,7 @@ type holders struct {
 }
 
 func (n *Node) hold(ctx context.Context) {
-	all := holders{Node: n, windows: map[reports.Key]*holder{}, uncounted: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
+	all := holders{Node: n, windows: map[reports.Key]*holder{}, pullers: map[reports.Key]*puller{}, uncounted: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -49,7 +50,7 @@ func (n *Node) hold(ctx context.Context) {
 		pause := all.step(head)
 		timer.Reset(pause)
 		var grown <-chan struct{}
-		if len(all.windows) > 0 && pause > 2*holderTick {
+		if len(all.windows)+len(all.pullers) > 0 && pause > 2*holderTick {
 			grown = n.Reports.Grown()
 		}
 		select {
@@ -81,7 +82,11 @@ func (all *holders) take(head *state.Head, d delivered) {
 		all.asker = d.from
 		all.follow()
 	}
-	if unfinished(head, r.Key) {
+	switch {
+	case !unfinished(head, r.Key):
+	case r.Pull:
+		all.takePull(head, d.from, r)
+	default:
 		all.holder(head, r.Key).take(r, all.Clock.Now())
 	}
 }
@@ -128,18 +133,15 @@ func (all *holders) countTurnout(head *state.Head, now time.Time) {
 func (all *holders) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, all.follow())
 	all.countTurnout(head, now)
-	newest := all.backlog.newestActive(head, now)
-	for window := head.Decided() + 1; window <= newest; window++ {
+	for window, last := liveWindows(head, now); window <= last; window++ {
 		all.holder(head, keyOf(head, window))
 	}
 	pause := min(untilNextClose(head.Schedule, now), all.askAhead(head, at))
 	for key, h := range all.windows {
-		if !unfinished(head, key) {
-			delete(all.windows, key)
-			all.uncounted[key] = h
-			continue
-		}
-		if key.Window > newest && !h.requested {
+		if _, missed := head.FindMissed(key.Window); missed || !unfinished(head, key) {
+			if delete(all.windows, key); !missed {
+				all.uncounted[key] = h
+			}
 			continue
 		}
 		m, before := at(key.Window), h.phase
@@ -153,13 +155,33 @@ func (all *holders) step(head *state.Head) time.Duration {
 			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
 		}
 	}
-	return pause
+	return min(pause, all.stepPullers(head, now))
 }
 
 func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores) {
+	all.ask(key, h.activeEpoch, todo.ask)
+	last := &delivery{Key: key, Over: todo.over, Deserted: h.toldDeserted}
+	if !todo.answers.IsZero() {
+		last.Behind = all.Reports.Behind(key, h.activeEpoch)
+	}
+	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) (view packedView, err error) {
+		c := &h.committees[pick.Committee]
+		if c.view.Pick == pick && c.view.Counted == c.counted {
+			return c.view, nil
+		}
+		if view, err = mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted); err == nil {
+			linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
+			view.Provisional = majority(linked&^view.Seats, linked)
+			c.view = view
+		}
+		return view, err
+	})
+}
+
+func (all *holders) ask(key reports.Key, active *state.ActiveEpoch, picks []reports.Pick) {
 	var collectors []uint32
-	for _, pick := range todo.ask {
-		for seat, collector := range h.activeEpoch.Committees[pick.Committee].Members {
+	for _, pick := range picks {
+		for seat, collector := range active.Committees[pick.Committee].Members {
 			if pick.Seats>>seat&1 == 1 {
 				collectors = append(collectors, collector)
 			}
@@ -168,46 +190,35 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores
 	if len(collectors) > 0 {
 		all.Ask(key.Window, collectors)
 	}
-	if all.leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
+}
+
+// deliver does the chores that are for the leader. It fills in last, which follows all the views.
+func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
+	if leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
-		all.send(head, all.leader, note{Delivery: &delivery{Key: key, Views: all.merge(key, h, todo.merge[:viewsAtOnce])}})
+		all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: all.mergeAll(last.Key, todo.merge[:viewsAtOnce], merge)}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last := &delivery{Key: key, Held: todo.held, Views: all.merge(key, h, todo.merge), Answers: todo.answers, Over: todo.over, Deserted: h.toldDeserted}
-	if !todo.answers.IsZero() {
-		last.Queued, last.Gaining = all.Reports.Queued(h.activeEpoch), all.Reports.Gaining(h.activeEpoch)
-		if !h.halfway.IsZero() {
-			last.Early, last.Recent = all.Reports.Turnout(key, h.halfway)
-		}
-	}
+	last.Held, last.Views, last.Answers = todo.held, all.mergeAll(last.Key, todo.merge, merge), todo.answers
 	for _, pick := range todo.fetch {
-		last.Reports = append(last.Reports, all.Reports.Fetch(key, pick))
+		last.Reports = append(last.Reports, all.Reports.Fetch(last.Key, pick))
 	}
-	all.send(head, all.leader, note{Delivery: last})
+	all.send(head, leader, note{Delivery: last})
 }
 
-func (all *holders) merge(key reports.Key, h *holder, picks []reports.Pick) []packedView {
+func (all *holders) mergeAll(key reports.Key, picks []reports.Pick, merge func(reports.Pick) (packedView, error)) []packedView {
 	views := make([]packedView, len(picks))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, pick := range picks {
-		c := &h.committees[pick.Committee]
-		if views[i] = c.view; c.view.Pick == pick && c.view.Counted == c.counted {
-			continue
-		}
-		group.Go(func() error {
-			held, lines := all.Reports.Fetch(key, pick), len(h.activeEpoch.Committees[pick.Committee].Lines)
-			return held.Decode(h.activeEpoch, func(reports []*fdr.Report) {
-				c.view = pack(held.Pick, c.counted, h.activeEpoch.Merger.MergeAwaiting(lines, reports, count(c.counted&^held.Seats)))
-				linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
-				c.view.Provisional = majority(linked&^held.Seats, linked)
-				views[i] = c.view
-			})
+		group.Go(func() (err error) {
+			views[i], err = merge(pick)
+			return err
 		})
 	}
-	if err := group.Wait(); err != nil { // That view is an earlier one, or empty.
+	if err := group.Wait(); err != nil { // That view is empty.
 		all.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
 	}
 	return views

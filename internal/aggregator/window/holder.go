@@ -45,14 +45,10 @@ type holder struct {
 	// toldOver says that the leader has been told that the rush is over, and toldDeserted that none is expected.
 	toldOver, toldDeserted bool
 
-	// requested says that the leader has asked for something.
-	requested bool
 	// call is the leader's last call. It came at called, and replies counts the reports of wanted committees since.
 	call, called time.Time
 	answered     bool
 	replies      Arrivals
-	// halfway is that of the last request.
-	halfway time.Time
 }
 
 // holding is a holder's knowledge of one committee. Each mask has a bit for each seat.
@@ -75,26 +71,19 @@ type holding struct {
 
 // moment is what a step sees of the world.
 type moment struct {
-	now time.Time
-	// start is the window's close, or the end of an outage since then, after which collectors send again.
-	start time.Time
-	// resumed is when the last outage ended, and recovered until when collectors may still be coming back from it.
-	resumed, recovered time.Time
-	// waited is for how long the window's reports could be taken before that outage.
-	waited time.Duration
+	now, closed time.Time
+	// resumed is when the last outage ended. start is the later of that and the close: collectors send from then on.
+	resumed, start time.Time
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
-	// decided says that the window's set is committed, and inBacklog that it has no reason left to hurry.
-	decided, inBacklog bool
-	// interrupted says that the window had begun when the last outage ended.
-	interrupted bool
-	// behindReturn says that an earlier set is waiting for collectors to return. Only the leader knows it.
-	behindReturn bool
-	// finalBefore is the last window that was final a cutoff ago. Only the leader knows it.
-	finalBefore int64
+	// decided says that the window's set is committed.
+	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.
 	silent func(id uint64) bool
 }
+
+// interrupted reports whether an outage has ended since the close.
+func (m moment) interrupted() bool { return m.resumed.After(m.closed) }
 
 // chores is what a holder's step leaves to be done.
 type chores struct {
@@ -139,10 +128,9 @@ func (h *holder) newLeader() {
 
 // take accepts a request. Whatever it names is delivered again, so asking twice makes up for a lost note.
 func (h *holder) take(r *request, now time.Time) {
-	if h.requested, h.answered, h.toldOver = true, false, false; !r.Call.Equal(h.call) {
+	if h.answered, h.toldOver = false, false; !r.Call.Equal(h.call) {
 		h.call, h.called, h.replies = r.Call, now, Arrivals{}
 	}
-	h.halfway = r.Halfway
 	for _, w := range r.Wants {
 		c := &h.committees[w.Committee]
 		c.wanted, c.counted, c.told, c.merged, c.fetch, c.fetched = true, w.Counted, 0, w.Merged, w.Fetch, 0

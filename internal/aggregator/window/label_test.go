@@ -8,7 +8,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The report that ends the last doubt comes when the leader can no longer commit. What it proposes then commits 25 s later.
@@ -50,7 +49,7 @@ func TestALateAlertThatWasRefusedIsInTheFinalList(t *testing.T) {
 }
 
 // The label is part of the answer, and the commit that carries it can be held up after its leader has chosen it.
-func TestKnownIssueALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *testing.T) {
+func TestLimitALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(0, strong(3))
 		r.at(3*hop, func() { r.trip.Store(uint64(40 * time.Second)) })
@@ -59,7 +58,9 @@ func TestKnownIssueALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *test
 		if got.took > time.Second {
 			t.Fatalf("the set took %v", got.took)
 		}
-		knownbug.Shows(t, got.late.Status == wire.Published && got.final > wire.Deadline, "the late list is %v, and could first be read after %v", got.late.Status, got.final)
+		if got.late.Status != wire.Published || got.final <= wire.Deadline {
+			t.Errorf("%v", got)
+		}
 	})
 }
 
@@ -86,7 +87,7 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 }
 
 // Each freezes before it can commit anything.
-func TestKnownIssueLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
+func TestLimitLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(1, normal)
 		for turn, at := uint64(1), wire.Cutoff; at < wire.Deadline; turn, at = turn+1, at+500*ms {
@@ -97,6 +98,8 @@ func TestKnownIssueLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
 			r.at(at+480*ms, func() { r.elect(turn%5 + 1) })
 		}
 		got := r.result()
-		knownbug.Shows(t, got.late.Status == wire.Deferred, "the late list is %v after %v", got.late.Status, got.final)
+		if got.late.Status != wire.Deferred {
+			t.Errorf("%v", got)
+		}
 	})
 }

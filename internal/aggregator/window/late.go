@@ -10,16 +10,51 @@ import (
 
 // reopen starts the search for late alerts, among the lines that the committed set left undecided.
 func (t *tally) reopen(undecided []uint32) {
-	t.phase, t.calledAt = open, time.Time{}
 	named := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	named.Add(undecided...)
+	t.doubt(func(lines []uint32) []uint32 { return positions(lines, undecided, named) })
+}
+
+// reopenUnranked is reopen for a window that was deferred with no set. Its committees share one list of all positions.
+func (t *tally) reopenUnranked() {
+	var every []uint32
+	t.unranked = true
+	t.doubt(func(lines []uint32) []uint32 {
+		for len(every) < len(lines) {
+			every = append(every, uint32(len(every)))
+		}
+		return every[:len(lines)]
+	})
+}
+
+func (t *tally) doubt(among func(lines []uint32) []uint32) {
+	t.phase, t.calledAt = open, time.Time{}
 	for i := range t.committees {
 		c := &t.committees[i]
-		c.doubts = positions(t.activeEpoch.Committees[i].Lines, undecided, named)
+		if !t.unranked || c.counted != 0 {
+			c.doubts = among(t.activeEpoch.Committees[i].Lines)
+		}
 		if c.view != nil && len(c.doubts) > 0 {
 			t.resolve(i, c.view)
 		}
 		c.view, c.wanted, c.fetching = nil, false, false
+	}
+}
+
+func (t *tally) inDoubt() bool {
+	return slices.ContainsFunc(t.committees, func(c committee) bool { return len(c.doubts) > 0 })
+}
+
+// keepDoubts ends those that keep does not want. It never changes the list in place, since that may be shared.
+func (c *committee) keepDoubts(keep func(position uint32) bool) {
+	var kept []uint32
+	for _, position := range c.doubts {
+		if keep(position) {
+			kept = append(kept, position)
+		}
+	}
+	if len(kept) < len(c.doubts) {
+		c.doubts = kept
 	}
 }
 
@@ -34,7 +69,9 @@ func (t *tally) settle(alerts []wire.Alert) {
 	}
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
-		c.doubts = slices.DeleteFunc(c.doubts, func(position uint32) bool { return alerted.Has(lines[position]) })
+		doubts := len(c.doubts)
+		c.keepDoubts(func(position uint32) bool { return !alerted.Has(lines[position]) })
+		c.alerted += doubts - len(c.doubts)
 	}
 }
 
@@ -60,14 +97,31 @@ func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
 // such lines pass in any number, and leave the set passing. docs/statistics.md has the proof.
 func (t *tally) resolve(committee int, v *view) {
 	c, clear, candidates := &t.committees[committee], t.activeEpoch.Merger.Clear().LogE(), t.candidates(committee, v)
-	c.doubts = slices.DeleteFunc(c.doubts, func(position uint32) bool {
-		if i, found := slices.BinarySearch(candidates, position); found && v.level(i) >= clear {
-			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(i)]})
-			return true
+	next, undecided := 0, v.undecided
+	c.keepDoubts(func(position uint32) bool {
+		for next < len(candidates) && candidates[next] < position {
+			next++
 		}
-		_, undecided := slices.BinarySearch(v.undecided, position)
-		return !undecided
+		if next < len(candidates) && candidates[next] == position && v.level(next) >= clear {
+			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(next)]})
+			c.alerted++
+			return false
+		}
+		for len(undecided) > 0 && undecided[0] < position {
+			undecided = undecided[1:]
+		}
+		return len(undecided) > 0 && undecided[0] == position
 	})
+	if t.unranked && count(v.seats) > count(c.best) {
+		t.weak -= len(c.weak)
+		c.best, c.weak = v.seats, nil
+		for i, position := range candidates {
+			if v.level(i) < clear {
+				c.weak = append(c.weak, candidate{t.activeEpoch.Committees[committee].Lines[position], v.level(i)})
+			}
+		}
+		t.weak += len(c.weak)
+	}
 	c.examined = append(slices.DeleteFunc(c.examined, func(seats uint64) bool { return seats&^v.seats == 0 }), v.seats)
 	c.merged = v.seats
 }
@@ -89,14 +143,11 @@ func (t *tally) noteAsked(wants []want) (first bool) {
 // complete reports whether a finished list can lack no clear fault whose honest reports
 // came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
 // aggregator which could have taken others has told of all that it took, before
-// the horizon made it drop any, and has kept none out for want of room.
+// the horizon made it drop any.
 //
 // The aggregators that were away took nothing. But a committee of which no majority is known may be cut off along with one.
 func (t *tally) complete(now time.Time, couldHold []uint64, away bool) bool {
 	schedule, doubt := t.head.Schedule, false
-	if t.queued() {
-		return false
-	}
 	for i := range t.committees {
 		if c := &t.committees[i]; len(c.doubts) > 0 {
 			doubt = true

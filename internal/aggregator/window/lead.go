@@ -2,12 +2,12 @@ package window
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // tallyTick is the least time between steps that only time calls for. An old window is stepped less often.
@@ -23,36 +23,17 @@ type tallies struct {
 	leadership context.Context
 	// reign counts the times that this node has begun to lead.
 	reign int
-	// sets and lateLists each have one commit under way at most, so neither holds up the other.
-	sets, lateLists lane
-	commits         sync.WaitGroup
+	// Each lane has one commit under way at most, so none holds up another.
+	sets, lateLists, missedLists lane
+	commits                      sync.WaitGroup
 	// committed has what to do about each commit that has ended.
 	committed chan func()
 	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.
 	outcomes map[int64]*Outcome
-	// finals has each change of the last final window, from the last one before a cutoff ago.
-	finals []progress
-}
-
-type progress struct {
-	at    time.Time
-	final int64
-}
-
-// noteFinal returns the last window that was final a cutoff ago.
-func (all *tallies) noteFinal(head *state.Head) int64 {
-	now := time.Now()
-	if len(all.finals) == 0 || all.finals[len(all.finals)-1].final != head.Final {
-		all.finals = append(all.finals, progress{now, head.Final})
-	}
-	for len(all.finals) > 1 && now.Sub(all.finals[1].at) >= wire.Cutoff {
-		all.finals = all.finals[1:]
-	}
-	return all.finals[0].final
 }
 
 func (n *Node) lead(ctx context.Context) {
-	all := tallies{Node: n, windows: map[reports.Key]*tally{}, committed: make(chan func(), 2), outcomes: map[int64]*Outcome{}}
+	all := tallies{Node: n, windows: map[reports.Key]*tally{}, committed: make(chan func(), 3), outcomes: map[int64]*Outcome{}}
 	defer all.commits.Wait()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -66,15 +47,15 @@ func (n *Node) lead(ctx context.Context) {
 				delete(all.windows, key)
 			}
 		}
-		finalBefore := all.noteFinal(head)
 		if timer.Stop(); all.leadership != nil && all.leadership.Err() == nil {
-			timer.Reset(all.step(head, finalBefore))
+			timer.Reset(all.step(head))
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case all.leadership = <-n.leading:
 			all.reign++
+			all.backlog.restart(n.Clock.Now())
 		case d := <-n.deliveries:
 			all.take(d)
 		case done := <-all.committed:
@@ -100,50 +81,75 @@ func (all *tallies) take(d delivered) {
 		return
 	}
 	t := all.tally(head, key)
-	all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
+	if _, missed := head.FindMissed(key.Window); missed {
+		for _, batch := range d.Delivery.Reports {
+			t.collect(batch)
+		}
+	} else {
+		all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
+	}
 	if err := t.take(d.from, d.Started, d.Delivery); err != nil {
 		all.Logger.Error("cannot read a view", "aggregator", d.from-1, "window", key.Window, "error", err)
 	}
 }
 
 // step steps every window, proposes what is ready, and returns how long that holds if nothing happens.
-func (all *tallies) step(head *state.Head, finalBefore int64) time.Duration {
+func (all *tallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members := make([]uint64, len(head.Aggregators))
 	for i, a := range head.Aggregators {
 		members[i] = a.ID
 	}
 	voters, pause := all.Voters(), untilNextClose(head.Schedule, now)
-	advance := func(t *tally, behindReturn bool) {
+	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.since) > Outage/2 {
+		all.backlog.restart(resumed)
+	}
+	advance := func(t *tally) {
 		m := at(t.key.Window)
-		m.finalBefore, m.behindReturn = finalBefore, behindReturn && m.inBacklog
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
+		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
+			t.phase = missing
+		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
 	}
-	returning := false
-	for window, newest := head.Decided()+1, all.backlog.newestActive(head, now); window <= newest; window++ {
-		t := all.tally(head, keyOf(head, window))
-		advance(t, returning)
-		returning = returning || t.phase == gathering && t.returning
+	for window, last := liveWindows(head, now); window <= last; window++ {
+		advance(all.tally(head, keyOf(head, window)))
 	}
 	all.proposeSets(head)
-	for _, window := range head.Open {
+	for window := range liveLists(head) {
 		t := all.tally(head, keyOf(head, window))
-		if err := all.inherit(t); err != nil {
+		if err := all.inherit(head, t); err != nil {
 			all.Logger.Warn("cannot read a window's undecided lines and late alerts", "window", window, "error", err)
 			continue
 		}
-		advance(t, false)
+		advance(t)
 	}
 	all.proposeLateLists(head)
+	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
+		pause = min(pause, splitTime)
+	}
 	return pause
 }
 
+// liveLists yields the open windows that are not missed, in order.
+func liveLists(head *state.Head) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for _, window := range head.Open {
+			if _, missed := head.FindMissed(window); !missed && !yield(window) {
+				return
+			}
+		}
+	}
+}
+
 // inherit brings the tally of an open window up to what is committed, perhaps by other leaders.
-func (all *tallies) inherit(t *tally) error {
-	if t.phase < open {
+func (all *tallies) inherit(head *state.Head, t *tally) error {
+	entry, missed := head.FindMissed(t.key.Window)
+	if t.phase < open && entry.Unranked {
+		t.reopenUnranked()
+	} else if t.phase < open {
 		undecided, err := all.Store.Undecided(t.key.Window)
 		if err != nil {
 			return err
@@ -157,6 +163,11 @@ func (all *tallies) inherit(t *tally) error {
 		}
 		t.settle(list.Alerts)
 		t.reign = all.reign
+	}
+	if missed {
+		if t.phase = resting; t.missedAt.IsZero() {
+			t.missedAt = all.Clock.Now()
+		}
 	}
 	return nil
 }

@@ -19,12 +19,12 @@
 // For whatever else is lacking, the leader sends a request: holders then ask the
 // collectors, and send on any reports that are split between them.
 //
-// A backlog is no rush. A window that is past its deadline waits for all of its reports, or for a
-// whole cutoff in which they could have been taken. It waits longer while collectors are still returning.
-// See [tally.cutoff], [tally.awaitsReturn] and [tally.awaitsRoom].
+// A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the
+// live ones follow. Such a window is missed, and so is one whose cutoff an outage cut short. Missed windows take turns:
+// the holders pull one's reports from the collectors, deliver their views, and drop the reports again.
 //
-// Two step functions make every decision: [holder] on each aggregator, and [tally]
-// on the leader. [Node] gives them the time, the network and the log.
+// Step functions make every decision: [holder] and [puller] on each aggregator, and [tally]
+// on the leader. [tallyPhase] names the states of a window. [Node] gives them the time, the network and the log.
 package window
 
 import (
@@ -33,6 +33,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
@@ -88,6 +89,8 @@ type Node struct {
 	requests   chan delivered
 	deliveries chan delivered
 	leading    chan context.Context
+	// weakBudget is the constant of that name, but in tests.
+	weakBudget atomic.Int64
 
 	mu      sync.Mutex
 	started time.Time
@@ -132,6 +135,7 @@ func New(config Config) *Node {
 		requests: make(chan delivered, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
 	}
 	n.Uptime.clock = n.Clock
+	n.weakBudget.Store(weakBudget)
 	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
 	return n
 }
@@ -201,7 +205,7 @@ func (n *Node) lost(head *state.Head, id uint64, now time.Time) bool {
 }
 
 // lags reports whether a replica lacks the leader's newest epoch or over a cutoff of its sets, as when its disk hangs.
-// It would keep its collectors from hearing of that epoch, or of the room that those windows have made.
+// It would keep its collectors from hearing of that epoch, or that those windows are final.
 func lags(head *state.Head, leader note) bool {
 	return head.Current != nil && (leader.Epoch > head.EpochFor(math.MaxInt64).Number || leader.Decided-head.Decided() > max(1, int64(wire.Cutoff/head.Schedule.Window)))
 }
@@ -216,7 +220,6 @@ func (n *Node) receive(from uint64, note note) {
 		n.leaderless = 0
 	}
 	n.mu.Unlock()
-	n.Uptime.learn(note.Spells)
 	if note.Request != nil {
 		offer(n.requests, delivered{from, note})
 	}
@@ -245,7 +248,6 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 		note.Leader = leader
 	}
 	n.mu.Unlock()
-	note.Spells = n.Uptime.spellsSince(head.Schedule.Close(head.Final + 1))
 	n.notes.Send(to, note)
 }
 
@@ -309,11 +311,10 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	return func(window int64) moment {
 		resumed, epoch := resumed, head.EpochFor(window).Number
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
-		due := later(closed, announced[epoch])
-		if due.After(closed) {
-			resumed = later(resumed, due)
+		if announced[epoch].After(closed) {
+			resumed = later(resumed, announced[epoch])
 		}
-		silent, waited := map[uint64]bool{}, n.Uptime.between(due, resumed)
+		silent := map[uint64]bool{}
 		var lostAt time.Time
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -325,44 +326,21 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 				lostAt = later(lostAt, last.at)
 			}
 		}
-		// The window whose turn it is keeps its own cutoff, if it can, and so its deadline.
-		recovered := resumed.Add(wire.Cutoff)
-		if own := closed.Add(wire.Cutoff); window == head.Decided()+1 && own.After(resumed) && own.Before(recovered) {
-			recovered = own
-		}
-		// Those behind an overdue set join the backlog at their cutoff. If each did at its deadline, its wait would make the next overdue.
-		start := later(closed, resumed)
-		inBacklog := now.Sub(closed) > wire.Deadline || now.Sub(start) >= wire.Cutoff && now.Sub(head.Schedule.Close(head.Decided()+1)) > wire.Deadline
 		return moment{
-			now: now, start: start, resumed: resumed, recovered: recovered, waited: waited, lostAt: lostAt,
-			decided: decided, inBacklog: inBacklog, interrupted: closed.Sub(resumed) < head.Schedule.Window,
-			silent: func(id uint64) bool { return silent[id] },
+			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt,
+			decided: decided, silent: func(id uint64) bool { return silent[id] },
 		}
 	}
 }
 
-// A backlog is gathered while its first window waits, as far as these bounds on its memory allow.
-const (
-	backlogLines, backlogCommittees = 20_000_000, 10_000
-	backlogTick                     = 250 * time.Millisecond
-)
-
-// backlog paces the work on the windows that are far from their turn. The zero value is ready.
-type backlog struct{ stepped time.Time }
-
-// newestActive returns the last window to step now. All but the next few wait for a backlogTick.
-func (b *backlog) newestActive(head *state.Head, now time.Time) int64 {
-	ahead := int(max(4, wire.Deadline/head.Schedule.Window)) + 1
-	if now.Sub(b.stepped).Abs() >= backlogTick {
-		b.stepped = now
-		ahead = max(ahead, min(backlogLines/max(1, head.Current.Inventory.Len()), backlogCommittees/max(1, len(head.Current.Committees))))
-	}
-	return min(head.Schedule.LastClosed(now), head.Decided()+int64(ahead))
+// liveWindows returns the closed windows that have no set, and can still be published.
+func liveWindows(head *state.Head, now time.Time) (first, last int64) {
+	return max(head.Decided(), head.Schedule.LastOverdue(now)) + 1, head.Schedule.LastClosed(now)
 }
 
 // unfinished reports whether a key names a window whose set or late list is still to be committed.
 func unfinished(head *state.Head, key reports.Key) bool {
-	return key.Window > head.Final && head.EpochFor(key.Window).Number == key.Epoch
+	return !head.LateFinal(key.Window) && head.EpochFor(key.Window).Number == key.Epoch
 }
 
 func keyOf(head *state.Head, window int64) reports.Key {

@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 // note is all that aggregators tell each other about windows. Any note may be lost.
@@ -21,8 +22,6 @@ type note struct {
 	EpochAt time.Time
 	// Started is when the sender began to take reports.
 	Started time.Time
-	// Spells are the earlier uptimes that count for windows which are not final.
-	Spells []spell
 	// Unheard says that the receiver's heartbeats have stopped coming.
 	Unheard bool
 	// Leader is the one that the sender is in touch with, or 0.
@@ -41,11 +40,8 @@ type delivery struct {
 	Reports []reports.Batch
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
-	// Queued comes with an answer. It has the seats whose collectors have lately had no room for their reports.
-	// Gaining has those that are still sending a backlog.
-	Queued, Gaining []reports.Pick
-	// Early and Recent come with the answer to a request that has a Halfway. They have the seats whose reports came by then, and since.
-	Early, Recent []reports.Pick
+	// Behind comes with an answer. It has the seats whose collectors send oldest first, and have yet to reach this window.
+	Behind []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
 	// Deserted says that none of the holder's own committees had reported by the last cutoff, nor has yet.
@@ -57,9 +53,9 @@ type request struct {
 	reports.Key
 	// Call is the time of the leader's last call, if it has made one.
 	Call time.Time
-	// Halfway is the middle of the wait so far, if an outage has interrupted the window.
-	Halfway time.Time
-	Wants   []want
+	// Pull says that the window is missed. Call then names the turn, and is zero once that is over.
+	Pull  bool
+	Wants []want
 }
 
 // want is what the leader lacks of one committee. Each mask has a bit for each seat.
@@ -69,6 +65,8 @@ type want struct {
 	Counted, Merged uint64
 	// Ask are the collectors to ask for their reports, and Fetch the reports to send on as they are.
 	Ask, Fetch uint64
+	// Asker, if not 0, is the only aggregator to pull them.
+	Asker uint64
 }
 
 // packedView is the merge of some of a committee's reports, as it is sent.
@@ -91,6 +89,15 @@ type view struct {
 	blind, undecided, contested, barely []uint32
 	// candidates is a packed set, and levels has two bytes for each.
 	candidates, levels []byte
+}
+
+// mergeBatch merges some of a committee's reports, while the rest of the counted ones may still come.
+func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted uint64) (view packedView, err error) {
+	err = batch.Decode(active, func(reports []*fdr.Report) {
+		lines := len(active.Committees[batch.Committee].Lines)
+		view = pack(batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(counted&^batch.Seats)))
+	})
+	return view, err
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {

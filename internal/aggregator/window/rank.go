@@ -1,6 +1,7 @@
 package window
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
@@ -62,6 +63,65 @@ func (t *tally) rank() *rankedSet {
 	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
 	t.nameTheRest(set, alerted)
 	return set
+}
+
+// candidate is a line that could alert, and is no clear fault.
+type candidate struct {
+	line  uint32
+	level fdr.LogE
+}
+
+// rankLate takes the global step for a window that had no set, and returns the alerts that are not among the committed ones.
+// The clear faults count as just clear, and each line counts once.
+func (t *tally) rankLate(committed []wire.Alert) []wire.Alert {
+	var counts fdr.Histogram
+	alerted, clear := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), t.activeEpoch.Merger.Clear().LogE()
+	for _, list := range [][]wire.Alert{committed, t.late} {
+		for _, alert := range list {
+			if !alerted.Has(alert.Line) {
+				alerted.Add(alert.Line)
+				counts[clear]++
+			}
+		}
+	}
+	weak := func(yield func(candidate) bool) {
+		for i := range t.committees {
+			for _, c := range t.committees[i].weak {
+				if !alerted.Has(c.line) && !yield(c) {
+					return
+				}
+			}
+		}
+	}
+	for c := range weak {
+		counts[c.level]++
+	}
+	least, _ := t.activeEpoch.Merger.Threshold(&counts)
+	alerts := slices.Clone(t.late)
+	for c := range weak {
+		if c.level >= least {
+			alerts = append(alerts, wire.Alert{Line: c.line, E: strengths()[c.level]})
+		}
+	}
+	return ascending(alerts, t.activeEpoch.Inventory.Len())
+}
+
+// ascending returns alerts of lines below a limit by line, each once. A storm's would take too long to sort by comparing them.
+func ascending(alerts []wire.Alert, limit int) []wire.Alert {
+	if len(alerts) == 0 {
+		return nil
+	}
+	lines := lineset.NewBitmap(limit)
+	for _, alert := range alerts {
+		lines.Add(alert.Line)
+	}
+	sorted, places := make([]wire.Alert, len(alerts)), lines.Positions()
+	last := 0
+	for _, alert := range alerts {
+		place := int(places.Of(alert.Line))
+		sorted[place], last = alert, max(last, place)
+	}
+	return sorted[:last+1]
 }
 
 // eachView visits the best views, with their committees' lines and their candidates' positions.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -136,6 +137,11 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 		}()
 	}
 	n.notes = wires
+	go func() {
+		for clock.Sleep(ctx, time.Second) == nil {
+			n.Reports.Sweep()
+		}
+	}()
 	return n
 }
 
@@ -214,15 +220,25 @@ func (r *rig) commit(ctx context.Context, commands []state.Command) (err error) 
 		switch c := command.(type) {
 		case *state.Decide:
 			r.decided[c.Window] = time.Now()
-		case *state.Late:
-			for _, alert := range must.Get(r.Late(c.Window)).Alerts {
-				if r.alerted[alert.Line].IsZero() {
-					r.alerted[alert.Line] = time.Now()
-				}
+		case *state.Defer:
+			for window := c.Through; window >= r.Head().First && r.decided[window].IsZero(); window-- {
+				r.decided[window] = time.Now()
 			}
+		case *state.Late:
+			r.noteLate(c)
+		case *state.RankLate:
+			r.noteLate(&c.Late)
 		}
 	}
 	return err
+}
+
+func (r *rig) noteLate(c *state.Late) {
+	for _, alert := range must.Get(r.Late(c.Window)).Alerts {
+		if r.alerted[alert.Line].IsZero() {
+			r.alerted[alert.Line] = time.Now()
+		}
+	}
 }
 
 func (r *rig) closed() time.Time { return r.schedule.Close(r.window) }
@@ -315,7 +331,7 @@ type result struct {
 }
 
 func (r *rig) result() (got result) {
-	must.Get(r.Await(r.t.Context(), func(h *state.Head) bool { return h.Final >= r.window && h.Last >= r.window }))
+	must.Get(r.Await(r.t.Context(), func(h *state.Head) bool { return h.LateFinal(r.window) && h.Last >= r.window }))
 	r.locked(func() {
 		got = result{
 			Record: must.Get(r.Record(r.window)), took: r.decided[r.window].Sub(r.closed()), final: time.Since(r.closed()),
@@ -330,6 +346,16 @@ func lines(alerts []wire.Alert) (ids []uint32) {
 		ids = append(ids, alert.Line)
 	}
 	return ids
+}
+
+// whole reports whether each committee's one fault alerted, and no report was lost.
+func (got result) whole() bool {
+	return len(got.found()) == committees && got.late.Complete && (got.BlindLines == 0 || got.Status == wire.Deferred)
+}
+
+func (got result) String() string {
+	return fmt.Sprintf("%v after %v with %d alerts and %d blind lines; %d late alerts after %v, complete %v",
+		got.Status, got.took, len(got.Alerts), got.BlindLines, len(got.late.Alerts), got.final, got.late.Complete)
 }
 
 // found returns the lines that alerted, in the set or late.

@@ -9,7 +9,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestTheCutoffLosesNoReportThatASlowHolderHas(t *testing.T) {
@@ -78,31 +77,33 @@ func TestNoPromptVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
 }
 
 // No report comes, so the first window waits for its cutoff.
-func TestAnOutageGivesOneCutoffHoweverManyElectionsFollow(t *testing.T) {
+func TestOverdueWindowsAreDeferredAtOnceHoweverManyElectionsFollow(t *testing.T) {
 	for _, every := range []time.Duration{never, 2 * time.Second} {
 		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 			resumed := time.Now()
 			for after, next := every, uint64(0); after < wire.Cutoff; after, next = after+every, next+1 {
 				time.AfterFunc(after, func() { r.elect(2 + next%4) })
 			}
-			if took := r.closed().Add(r.result().took).Sub(resumed); took < wire.Cutoff || took > wire.Cutoff+time.Second {
+			if took := r.closed().Add(r.result().took).Sub(resumed); took > time.Second {
 				t.Errorf("with an election every %v, the first set came after %v", every, took)
 			}
 		})
 	}
 }
 
-// Every window of the outage has its reports but the first, which waits a whole cutoff.
-func TestALongBacklogIsGatheredWhileItsFirstWindowWaits(t *testing.T) {
+// Every window of the outage has its reports but the first, whose list stays open.
+func TestALongBacklogIsPulledWhileItsFirstListIsOpen(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 500 * ms}, 4*time.Minute, func(t *testing.T, r *rig) {
 		resumed := time.Now()
 		r.trip.Store(uint64(200 * ms))
 		for r.window++; !r.closed().After(resumed); r.window++ {
 			r.prompt(0, normal)
 		}
-		r.window = r.schedule.LastClosed(resumed.Add(wire.Cutoff - wire.Deadline))
-		if took := r.closed().Add(r.result().took).Sub(resumed); took < wire.Cutoff || took > wire.Cutoff+time.Second {
-			t.Errorf("the last overdue window was committed %v after the outage", took)
+		for r.window = r.Head().First + 1; !r.closed().After(resumed); r.window++ {
+			r.result()
+		}
+		if took := time.Since(resumed); took > 2*wire.Cutoff || r.Head().LateFinal(r.Head().First) {
+			t.Errorf("the other lists were final %v after the outage, and these are open: %v", took, r.Head().Open)
 		}
 	})
 }
@@ -174,7 +175,7 @@ func TestAFollowerThatIsAnEpochBehindIsNotWaitedFor(t *testing.T) {
 }
 
 // Every aggregator is so short of processor time that its notes take 16 s.
-func TestKnownIssueStarvedAggregatorsDeferWindows(t *testing.T) {
+func TestLimitStarvedAggregatorsDeferWindows(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.locked(func() {
 			for id := range r.nodes {
@@ -186,7 +187,9 @@ func TestKnownIssueStarvedAggregatorsDeferWindows(t *testing.T) {
 		if len(got.found()) != committees {
 			t.Fatalf("%d clear faults alerted", len(got.found()))
 		}
-		knownbug.Shows(t, got.Status == wire.Deferred, "the window is %v after %v, with every aggregator running", got.Status, got.took)
+		if got.Status != wire.Deferred {
+			t.Errorf("%v", got)
+		}
 	})
 }
 

@@ -24,27 +24,39 @@ const (
 	detour = 2 * time.Second
 	// longestDetour bounds a set's wait for such reports. Every other committee's alerts wait too.
 	longestDetour = 2750 * time.Millisecond
-	// comeback is how long collectors take to try again after an outage.
-	comeback = 3 * time.Second
-	// longestReturn is when the wait for collectors to return ends, even if all are still coming. A tenth of them get a tenth of it.
-	longestReturn = 1000 * time.Second
-	// longestCatchUp is how long after an outage a late list waits for a few collectors that are gaining on their backlogs.
-	longestCatchUp = 5 * time.Minute
 	// repeat is how often a request is sent again.
 	repeat = time.Second
 )
 
+// tallyPhase is the state of a window on the leader.
+//
+//	gathering → gathered → open → finished                  a live window
+//	    ↓          ↓         ↓       ↓
+//	    ↓          ↓         missing ←
+//	    ↓          ↓         ↓
+//	    → → → → → → → → → → resting ⇄ pulling → ended       a missed window
+//
+// The first two arrows down are taken at the deadline, when the window is deferred with no set.
+// The log decides between them all, so a new leader starts from gathering, open or resting.
 type tallyPhase int
 
 const (
-	// gathering waits for a view of each committee.
+	// gathering waits for a view of each committee. It ends by the deadline, and waits for no other window.
 	gathering tallyPhase = iota
 	// gathered takes better views until its turn to be ranked, and waits for a set to be committed. That may be another leader's.
 	gathered
-	// open turns further views into late alerts.
+	// open turns further views into late alerts. From here on the window is in the log, and its doubts only shrink.
 	open
-	// finished has the final late list.
+	// finished has the final late list of a live window. Such lists are committed in order.
 	finished
+	// missing waits for the log to mark the window as missed. It has doubts.
+	missing
+	// resting waits for its turn. Holders keep its reports only within their budget, and nothing waits for it.
+	resting
+	// pulling has its turn: holders ask for its reports, and take them whatever the budget.
+	pulling
+	// ended has the final list of a missed window, which is ranked if the window had no set.
+	ended
 )
 
 // tally is the leader's part in one window. It has no I/O and no clock.
@@ -70,21 +82,15 @@ type tally struct {
 	thin int
 	// mostAt is when most committees were accounted for, and turnedOutAt when views had four fifths of all seats.
 	mostAt, turnedOutAt time.Time
-	// wave is how many reports had been merged at waveAt, when they last grew by an eighth of all.
-	wave   int
-	waveAt time.Time
-	// returning says that the last answers showed collectors to be still coming back from an outage.
-	returning bool
-	// behind says that an earlier set has waited for them since this window's last answers. It takes that wait over.
-	behind bool
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.
 	unansweredAt, deafAt time.Time
-	// ended is the moment at which the phase before this one did.
-	ended moment
+	// endedAt is when the phase before this one did.
+	endedAt time.Time
+	turns
 
-	// late has the late alerts, of which the first so many are committed.
+	// late has the late alerts, of which the first so many are committed. A missed window keeps only the others.
 	late      []wire.Alert
 	committed int
 	// reign is the last in which the doubts were checked against the committed late alerts.
@@ -118,14 +124,23 @@ type committee struct {
 	wanted, fetching bool
 	// asked are the seats that requests have asked for, since the set was committed.
 	asked uint64
+
+	// The rest is for a missed window. alerted counts its late alerts, and weak has the other candidates of its best view.
+	alerted int
+	best    uint64
+	weak    []candidate
+	// noted are the seats that have counted as news.
+	noted uint64
+	// split says that holders together had more than any view in the last turn. fetched has what they have sent on in this one.
+	split   bool
+	fetched reports.Batch
 }
 
 // account is what one holder has told.
 type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
-	queued, gaining           []reports.Pick
-	early, recent             []reports.Pick
+	behind                    []reports.Pick
 	over, deserted            bool
 }
 
@@ -159,10 +174,6 @@ func (t *tally) recount(head *state.Head) {
 	}
 }
 
-func (t *tally) hasViews() bool {
-	return slices.ContainsFunc(t.committees, func(c committee) bool { return c.view != nil })
-}
-
 // take accepts a delivery from a holder that started at the given time.
 func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 	a := t.holders[from]
@@ -179,28 +190,34 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		}
 	}
 	if a.deserted = d.Deserted; !d.Answers.IsZero() {
-		a.queued, a.gaining, a.early, a.recent = d.Queued, d.Gaining, d.Early, d.Recent
+		a.behind = d.Behind
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, packed := range d.Views {
-		c := &t.committees[packed.Committee]
-		if packed.Counted != c.counted || t.phase < open && count(packed.Seats) <= count(c.merged) || c.covers(packed.Seats) {
-			continue
-		}
-		v, err := packed.unpack(len(t.activeEpoch.Committees[packed.Committee].Lines), &t.scratch)
-		if err != nil {
+		if err := t.takeView(packed); err != nil {
 			return err
 		}
-		if t.phase >= open {
-			t.resolve(packed.Committee, v)
-			continue
-		}
+	}
+	return nil
+}
+
+func (t *tally) takeView(packed packedView) error {
+	c := &t.committees[packed.Committee]
+	if packed.Counted != c.counted || packed.Seats == 0 || t.phase < open && count(packed.Seats) <= count(c.merged) || c.covers(packed.Seats) {
+		return nil
+	}
+	v, err := packed.unpack(len(t.activeEpoch.Committees[packed.Committee].Lines), &t.scratch)
+	switch {
+	case err != nil:
+	case t.phase >= open:
+		t.resolve(packed.Committee, v)
+	default:
 		if c.merged == 0 {
 			t.viewBytes, c.viewedAt = t.viewBytes+len(packed.Lists), t.steppedAt
 		}
 		c.merged, c.view = v.seats, v
 	}
-	return nil
+	return err
 }
 
 // step returns what to ask of the holders now, if anything, and ends a phase whose time has come.
@@ -213,25 +230,22 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	lastCall := t.lastCall(m)
 	called := !t.calledAt.Before(lastCall)
 	heard := t.heardByMost(m, voters) && called
-	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait && !m.missed())
+	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
 	wants, news, lacking, mendable := t.wants(m, live, lastCall, heard && answered)
 	if t.phase == open && t.noteAsked(wants) {
 		called, heard, news = false, false, true // A holder is gone, and the others need their time to get its reports again.
 	}
-	waited := m.now.Sub(t.calledAt) >= m.answerWait() && m.now.Sub(t.unansweredAt) >= shortWait
-	if heard && (answered || m.now.Sub(t.calledAt) >= repeat) {
-		t.returning, t.behind = m.missed() && t.awaitsReturn(m), false
-	}
+	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
 	detoured := t.awaitsDetour(m, lastCall)
 	lacking = lacking || detoured
 	switch {
-	case lacking && heard && (t.returning || detoured || t.awaitsRoom(m) || t.awaitsBacklog(m)):
+	case heard && detoured:
 		if m.now.Sub(t.calledAt) < repeat {
 			return nil
 		}
 		t.calledAt = m.now
 	case !lacking && !t.recovering(m), heard && (answered && !mendable || waited):
-		t.phase, t.ended = t.phase+1, m
+		t.phase, t.endedAt = t.phase+1, m.now
 		return nil
 	case !called && !m.now.Before(lastCall):
 		t.calledAt = m.now
@@ -239,18 +253,12 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 		return nil
 	}
 	t.requestedAt = m.now
-	return &request{Key: t.key, Call: t.calledAt, Halfway: m.halfway(), Wants: wants}
+	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
 }
 
-// resume takes back the end of a phase if its outcome could not be committed while the reasons
-// for it held: there has been an outage since, or a set that was in a hurry has become part of a backlog.
-// A set also takes back its last call while an earlier one waits for collectors, since they send their oldest reports first.
+// resume takes back the end of a phase if an outage came before its outcome was committed.
 func (t *tally) resume(m moment) {
-	if m.behindReturn {
-		t.phase, t.calledAt, t.behind = gathering, time.Time{}, true
-	}
-	outage := m.start.After(t.ended.now)
-	if t.phase == gathered && (outage || m.inBacklog && !t.ended.inBacklog) || t.phase == finished && outage {
+	if (t.phase == gathered || t.phase == finished) && m.start.After(t.endedAt) {
 		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
 	}
 }
@@ -277,10 +285,6 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
 			better = majority(held, c.counted) && !c.covers(held)
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
-		case m.inBacklog:
-			if c.merged != 0 && held != c.counted && m.now.Before(lastCall) {
-				continue
-			}
 		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && !c.view.provisional:

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -77,8 +76,8 @@ func TestALullAfterAnOutageIsNotTheEndOfTheReports(t *testing.T) {
 			}
 			for r.window = first; r.closed().Before(resumed.Add(wire.Cutoff)); r.window++ {
 				got := r.result()
-				if len(got.Alerts) != committees || got.BlindLines > 0 || !got.late.Complete || r.closed().After(resumed) && got.Status != wire.Published {
-					t.Errorf("first wave %v, window %d: %v with %d alerts and %d blind lines", firstWave, r.window-first, got.Status, len(got.Alerts), got.BlindLines)
+				if !got.whole() || r.closed().After(resumed) && got.Status != wire.Published {
+					t.Errorf("first wave %v, window %d: %v", firstWave, r.window-first, got)
 				}
 			}
 		})
@@ -220,13 +219,15 @@ func TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet(t *testing.T) {
 }
 
 // So few reports could be the liars' alone, ahead of a slow network's honest ones.
-func TestKnownIssueTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
+func TestLimitTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(committees-1, strong(3))
 		got := r.result()
 		if len(got.Alerts) != 1 || got.Status != wire.Published {
 			t.Fatalf("%+v", got.Record)
 		}
-		knownbug.Shows(t, got.took >= wire.Cutoff, "the one whole committee's alert took %v", got.took)
+		if got.took < wire.Cutoff || got.took > wire.Cutoff+time.Second {
+			t.Errorf("%v", got)
+		}
 	})
 }

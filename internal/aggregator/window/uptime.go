@@ -1,7 +1,6 @@
 package window
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -21,15 +20,7 @@ type QuorumUptime struct {
 	// clock, if set, is the cluster's. lastTime is what it showed at last, and jumped when it was last seen to jump.
 	clock            *clock.Clock
 	lastTime, jumped time.Time
-	// earlier has the last uptimes that outages have ended, oldest first. It is replaced, never changed.
-	earlier []spell
 }
-
-// A spell is an uptime that has ended, in the cluster's time.
-type spell struct{ From, To time.Time }
-
-// mostSpells are enough to add up to two cutoffs.
-const mostSpells = int(2*wire.Cutoff/comeback) + 1
 
 // Extend notes that there is a leader and reports are taken now, and that the uptime is at least so
 // long. It returns the uptime. Call it well within each Outage.
@@ -55,9 +46,6 @@ func (u *QuorumUptime) Adopt(uptime time.Duration, expires time.Time) {
 func (u *QuorumUptime) extend(now time.Time, atLeast time.Duration) time.Duration {
 	if u.clock != nil && u.clock.Known() {
 		shown := u.clock.Now()
-		if !u.lastTime.IsZero() && now.Sub(u.last) > Outage {
-			u.add(spell{u.lastTime.Add(u.began.Sub(u.last)), u.lastTime})
-		}
 		if !u.lastTime.IsZero() && shown.Sub(u.lastTime)-now.Sub(u.last) > Outage {
 			u.began, u.jumped = now, now
 		}
@@ -71,49 +59,4 @@ func (u *QuorumUptime) extend(now time.Time, atLeast time.Duration) time.Duratio
 	}
 	u.last = now
 	return now.Sub(u.began)
-}
-
-// add notes a spell, unless it was too short for collectors to come back. It needs u.mu.
-func (u *QuorumUptime) add(s spell) {
-	if s.To.Sub(s.From) < comeback {
-		return
-	}
-	var all []spell
-	for _, other := range u.earlier {
-		if other.To.Before(s.From) || other.From.After(s.To) {
-			all = append(all, other)
-		} else {
-			s = spell{earlier(s.From, other.From), later(s.To, other.To)}
-		}
-	}
-	all = append(all, spell{s.From.Round(0), s.To.Round(0)})
-	slices.SortFunc(all, func(a, b spell) int { return a.From.Compare(b.From) })
-	u.earlier = all[max(0, len(all)-mostSpells):]
-}
-
-// learn takes a peer's spells, so that they outlast restarts and changes of leader.
-func (u *QuorumUptime) learn(spells []spell) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, s := range spells {
-		u.add(s)
-	}
-}
-
-// spellsSince returns those that ended after a time.
-func (u *QuorumUptime) spellsSince(t time.Time) []spell {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if first := slices.IndexFunc(u.earlier, func(s spell) bool { return s.To.After(t) }); first >= 0 {
-		return u.earlier[first:]
-	}
-	return nil
-}
-
-// between returns how much of the time between two moments was in earlier spells.
-func (u *QuorumUptime) between(from, to time.Time) (sum time.Duration) {
-	for _, s := range u.spellsSince(from) {
-		sum += max(0, earlier(s.To, to).Sub(later(s.From, from)))
-	}
-	return sum
 }

@@ -421,8 +421,8 @@ func TestALongBacklogLosesNoReport(t *testing.T) {
 			}
 		}
 		for r.window = first; r.closed().Before(resumed); r.window++ {
-			if got := r.result(); len(got.Alerts) != committees || got.BlindLines > 0 {
-				t.Fatalf("window %d: %+v", r.window-first, got)
+			if got := r.result(); !got.whole() {
+				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}
 		if took := time.Since(resumed); took > 7*time.Second {

@@ -173,7 +173,7 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		if answer != nil {
 			_, _ = conn.Write(answer)
 		}
-		if kind != wire.KindFetch && kind != wire.KindCopy && kind != wire.KindWhy {
+		if kind != wire.KindFetch && kind != wire.KindCopy && kind != wire.KindPulled && kind != wire.KindWhy {
 			time.AfterFunc(wire.StatusDelay, status)
 		}
 	}
@@ -194,6 +194,10 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 	case wire.KindCopy:
 		_, window, _, _ := wire.SplitReport(body)
 		n.copies = append(n.copies, window)
+	case wire.KindPulled:
+		if _, window, _, err := wire.SplitReport(body); err == nil {
+			n.windows = append(n.windows, window)
+		}
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)
 		if code := n.refuse; code != 0 {

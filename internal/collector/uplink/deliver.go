@@ -84,45 +84,60 @@ func (p *pending) copyOn(l *link) {
 	}
 }
 
-// oweHolders has the reports from a window on sent to the first two links, as they get room.
-func (u *Uplink) oweHolders(window int64) {
-	for _, l := range []*link{u.preferred(), u.second()} {
-		if l != nil {
-			l.owe(window)
-			l.send(pingFrame)
+// find returns the report on a window, or nil.
+func (u *Uplink) find(window int64) *pending {
+	if at := slices.IndexFunc(u.pending, func(p *pending) bool { return p.window == window }); at >= 0 {
+		return u.pending[at]
+	}
+	return nil
+}
+
+// live yields the newest report, and those before it whose windows may still be published. The others wait until they are pulled.
+func (u *Uplink) live(yield func(*pending) bool) {
+	a := u.Assignment()
+	for _, p := range slices.Backward(u.pending) {
+		newest := u.pending[len(u.pending)-1].window
+		if p.window < newest && (a == nil || a.Schedule().Overdue(p.window, a.Schedule().Close(newest))) || !yield(p) {
+			return
 		}
 	}
 }
 
 // onRequest sends a window's report to an aggregator that has asked for it, now or once there is one.
-// One that the aggregator has no room for waits its turn, or it would hold up those that it has room for.
 func (u *Uplink) onRequest(l *link, window int64) {
 	l.requested = max(l.requested, window)
-	switch at := slices.IndexFunc(u.pending, func(p *pending) bool { return p.window == window }); {
-	case at < 0:
-	case at < u.withinAllowance():
-		u.pending[at].sendOn(l)
-	case l.resendFrom == 0:
-		l.send(pingFrame)
-		fallthrough
-	default:
-		l.owe(window)
+	if p := u.find(window); p != nil {
+		p.sendOn(l)
 	}
 }
 
-// promote makes up for a link that has ended: the most preferred one that is left gets every report, and the next a copy.
+// onPull always answers, since the aggregator asks for the next window only then.
+func (u *Uplink) onPull(l *link, window int64) {
+	var body []byte
+	if p := u.find(window); p != nil {
+		body = p.frame[wire.HeaderSize:]
+	}
+	l.enqueue(wire.Frame(wire.KindPulled, body))
+}
+
+// resend sends again the reports that a link's aggregator could not take before.
+func (u *Uplink) resend(l *link) {
+	for _, window := range l.refused {
+		if p := u.find(window); p != nil {
+			p.sent = slices.DeleteFunc(p.sent, func(sent *link) bool { return sent == l })
+			p.sendOn(l)
+		}
+	}
+	l.refused = nil
+}
+
+// promote makes up for a link that has ended: the most preferred one that is left gets the live reports, and the next a copy.
 func (u *Uplink) promote() {
-	first := u.preferred()
-	if first == nil {
-		return
-	}
-	due := u.withinAllowance()
-	for _, p := range u.pending[:due] {
-		p.sendOn(first)
-		p.copyOn(u.second())
-	}
-	if due < len(u.pending) {
-		u.oweHolders(u.pending[due].window)
+	if first := u.preferred(); first != nil {
+		for p := range u.live {
+			p.sendOn(first)
+			p.copyOn(u.second())
+		}
 	}
 }
 

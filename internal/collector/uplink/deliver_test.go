@@ -67,9 +67,9 @@ func TestCopiesLeaveASecondOwnerThatHasGoneSilent(t *testing.T) {
 func TestARequestIsAnsweredOnceAndAsSoonAsThereIsAReport(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.send(7)
-		c.tell("b", wire.RequestFrame(7))
-		c.tell("b", wire.RequestFrame(7))
-		c.tell("c", wire.RequestFrame(8))
+		c.tell("b", wire.WindowFrame(wire.KindRequest, 7))
+		c.tell("b", wire.WindowFrame(wire.KindRequest, 7))
+		c.tell("c", wire.WindowFrame(wire.KindRequest, 8))
 		c.send(8, 9)
 		time.Sleep(time.Millisecond)
 		c.wantWindows("a", 7, 8, 9)
@@ -162,7 +162,7 @@ func TestAReportGetsPastOwnersThatHaveAllGoneSilent(t *testing.T) {
 			})
 			window := c.reportAtTheClose()
 			time.Sleep(size.within + time.Millisecond)
-			c.wantWindows(order[size.frozen], window-1, window)
+			c.wantWindows(order[size.frozen], window, window-1)
 		})
 	}
 }
@@ -180,7 +180,7 @@ func TestAReportDoesNotWaitForSilentLinksToFail(t *testing.T) {
 			})
 			window := c.reportAtTheClose()
 			time.Sleep(within + time.Millisecond)
-			c.wantWindows(order[frozen], window-1, window)
+			c.wantWindows(order[frozen], window, window-1)
 		})
 	}
 }

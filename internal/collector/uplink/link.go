@@ -50,11 +50,11 @@ type link struct {
 	asked    time.Time // when a frame last began a wait for an answer
 	answers  int       // Statuses so far
 
-	decided    int64  // the aggregator's
-	requested  int64  // the newest window that it has asked for
-	revision   uint64 // the aggregator's
-	resendFrom int64  // the oldest window to send again at the next Status, or 0
-	offsets    offsets
+	decided   int64   // the aggregator's
+	requested int64   // the newest window that it has asked for
+	revision  uint64  // the aggregator's
+	refused   []int64 // the windows to send again at the next Status
+	offsets   offsets
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.

@@ -21,9 +21,10 @@ func (u *Uplink) SetPolling(windows int) {
 }
 
 func (u *Uplink) pollingPing() []byte {
-	body := binary.AppendUvarint(nil, uint64(u.polling))
+	flags := byte(wire.AnswersPulls)
 	if u.config.WarmsUp {
-		body = append(body, wire.WarmsUp)
+		flags |= wire.WarmsUp
 	}
+	body := append(binary.AppendUvarint(nil, uint64(u.polling)), flags)
 	return wire.Frame(wire.KindPing, body)
 }

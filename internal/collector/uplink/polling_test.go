@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func TestEveryOwnerLearnsHowOftenTheCollectorPolls(t *testing.T) {
@@ -12,7 +14,7 @@ func TestEveryOwnerLearnsHowOftenTheCollectorPolls(t *testing.T) {
 			time.Sleep(time.Minute)
 			c.locked(func() {
 				for _, name := range owners {
-					if got := c.nodes[name].polling; !bytes.Equal(got, []byte{windows}) {
+					if got := c.nodes[name].polling; !bytes.Equal(got, []byte{windows, wire.AnswersPulls}) {
 						t.Errorf("%s was told %v, want %d", name, got, windows)
 					}
 				}

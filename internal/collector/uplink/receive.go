@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -15,7 +16,7 @@ const restoreAfter = 2 * wire.PingInterval
 
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
-	if kind != wire.KindRequest && kind != wire.KindRefusal { // An aggregator that is cut off from the others sends these too.
+	if kind != wire.KindRequest && kind != wire.KindPull && kind != wire.KindRefusal { // An aggregator that is cut off from the others sends these too.
 		u.received.Add(1)
 	}
 	switch kind {
@@ -40,6 +41,11 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.onRequest(l, window)
+	case wire.KindPull:
+		window, _ := binary.Varint(body)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.onPull(l, window)
 	case wire.KindRefusal:
 		refusal, err := wire.DecodeRefusal(body)
 		if err != nil {
@@ -64,7 +70,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 			u.linkedAt = time.Now()
 			u.stagger()
 		}
-		l.route.link, l.resendFrom = l, 1
+		l.route.link = l
 		l.ping.Reset(wire.PingInterval)
 		u.nudge()
 	} else {
@@ -86,7 +92,11 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		u.faults, u.faultsOf = status.Faults, status.Decided
 	}
 	u.forget(u.decided)
-	u.resend(l)
+	if u.resend(l); opened {
+		for p := range u.live {
+			p.sendOn(l)
+		}
+	}
 	if l == u.preferred() {
 		u.pingSpares(l)
 	}
@@ -151,6 +161,8 @@ func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	l.owe(refusal.Window)
+	if !slices.Contains(l.refused, refusal.Window) {
+		l.refused = append(l.refused, refusal.Window)
+	}
 	return nil
 }

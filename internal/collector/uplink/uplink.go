@@ -79,8 +79,6 @@ type pending struct {
 	window int64
 	epoch  uint64
 	frame  []byte
-	// share is worked out once, while the assignment still has its window's duty.
-	share wire.Share
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
@@ -214,12 +212,7 @@ func (u *Uplink) submit(report *pending) {
 	if a := u.Assignment(); a != nil {
 		u.forget(report.window - a.Schedule().Horizon())
 	}
-	due := u.withinAllowance()
-	if due == len(u.pending) || report.window < u.pending[due].window {
-		u.deliver(report)
-		return
-	}
-	u.oweHolders(report.window)
+	u.deliver(report)
 }
 
 // SendTo sends a report once, on the open link of that rank (0 is the most

@@ -45,7 +45,7 @@ func TestFailoverResendsAndReturns(t *testing.T) {
 		c.kill("b")
 		synctest.Wait()
 		c.wantLinks("acd")
-		c.wantWindows("d", 6, 7)
+		c.wantWindows("d", 7, 6)
 
 		time.Sleep(time.Minute)
 		c.locked(func() {
@@ -56,7 +56,7 @@ func TestFailoverResendsAndReturns(t *testing.T) {
 		})
 		time.Sleep(maxBackoff + time.Millisecond)
 		c.wantLinks("abc")
-		c.wantWindows("b", 6, 7)
+		c.wantWindows("b", 7, 6)
 	})
 }
 
@@ -64,7 +64,7 @@ func TestAStuckLinkDelaysNoOtherAndIsReplaced(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.locked(func() { c.nodes["a"].frozen = true })
 		c.send(1, 2, 3)
-		c.tell("b", wire.RequestFrame(2))
+		c.tell("b", wire.WindowFrame(wire.KindRequest, 2))
 		c.wantWindows("b", 2)
 		time.Sleep(overdue)
 		c.locked(func() { slices.Sort(c.nodes["b"].windows); slices.Sort(c.nodes["c"].windows) })
@@ -72,7 +72,7 @@ func TestAStuckLinkDelaysNoOtherAndIsReplaced(t *testing.T) {
 		c.wantWindows("c", 1, 2, 3)
 		time.Sleep(wire.LinkTimeout - overdue)
 		c.wantLinks("bcd")
-		c.wantWindows("d", 1, 2, 3)
+		c.wantWindows("d", 3, 2)
 	})
 }
 
@@ -94,7 +94,11 @@ func TestAnOutageKeepsReportsWithinTheHorizon(t *testing.T) {
 		}
 		c.locked(func() { c.nodes["e"].down = false })
 		time.Sleep(maxBackoff + time.Millisecond)
-		c.wantWindows("e", kept...)
+		c.wantWindows("e", 200, 199)
+		for w := range int64(200) {
+			c.tell("e", wire.WindowFrame(wire.KindPull, w+1))
+		}
+		c.wantWindows("e", append([]int64{200, 199}, kept...)...)
 	})
 }
 
@@ -102,7 +106,7 @@ func TestOnlyRetryableRefusalsAreRetried(t *testing.T) {
 	scenario(t, nil, func(t *testing.T, c *cluster) {
 		c.locked(func() { c.nodes["a"].refuse, c.nodes["b"].refuse = http.StatusTooEarly, http.StatusConflict })
 		c.send(4)
-		c.tell("b", wire.RequestFrame(4))
+		c.tell("b", wire.WindowFrame(wire.KindRequest, 4))
 		time.Sleep(time.Minute)
 		c.wantWindows("a", 4)
 		c.wantWindows("b")

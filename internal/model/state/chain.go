@@ -13,6 +13,9 @@ var chainCommands = []func() Command{
 	func() Command { return new(Decide) },
 	func() Command { return new(AppendRecord) },
 	func() Command { return new(Late) },
+	func() Command { return new(Defer) },
+	func() Command { return new(Miss) },
+	func() Command { return new(RankLate) },
 	func() Command { return new(hiddenDecide) },
 	func() Command { return new(timedAppendRecord) },
 	func() Command { return new(expiringAppendRecord) },
@@ -103,7 +106,7 @@ type Abandon struct {
 	NowMS   int64 `json:"now_ms"`
 }
 
-// MaxAbandoned is the most windows that one Abandon may cover.
+// MaxAbandoned is the most windows that one Abandon or Defer may cover.
 const MaxAbandoned = 8192
 
 // Kind implements Command.
@@ -121,21 +124,33 @@ func (a *Abandon) apply(c *change) ([]byte, error) { return a.abandon(c, c.expir
 
 func (a *Abandon) abandon(c *change, expire func(window int64) error) ([]byte, error) {
 	h := c.head
-	switch {
-	case h.Current == nil || h.Pending || a.Through <= h.Last || a.Through > h.Last+MaxAbandoned:
-		return refuse("the windows up to %d are not the next to be decided", a.Through)
-	case label(h.Schedule, a.Through, a.NowMS, false) == wire.Published:
-		return refuse("window %d can still be published", a.Through)
+	if err := h.checkOverdue(a.Through, a.NowMS); err != nil {
+		return nil, err
 	}
 	for h.Last < a.Through {
-		record := h.nextRecord(a.NowMS)
-		lines := h.Current.Inventory.Count()
-		record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
-		if err := c.extend(record, expire); err != nil {
+		if err := c.extend(h.nextBlindRecord(a.NowMS), expire); err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
+}
+
+// checkOverdue returns a Refusal unless the windows up to one are the next to be decided, and past their deadlines.
+func (h *Head) checkOverdue(through, nowMS int64) (err error) {
+	switch {
+	case h.Current == nil || h.Pending || through <= h.Last || through > h.Last+MaxAbandoned:
+		_, err = refuse("the windows up to %d are not the next to be decided", through)
+	case label(h.Schedule, through, nowMS, false) == wire.Published:
+		_, err = refuse("window %d can still be published", through)
+	}
+	return err
+}
+
+// nextBlindRecord returns the next window's record, as deferred with every line blind.
+func (h *Head) nextBlindRecord(nowMS int64) *wire.Record {
+	record, lines := h.nextRecord(nowMS), h.Current.Inventory.Count()
+	record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
+	return record
 }
 
 // Lose marks the undecided windows up to Through as lost. Resume applies

@@ -80,14 +80,20 @@ type Chain struct {
 	// from the newest base. A new base is written when they add up to its size.
 	BlindSpent int `json:"blind_spent"`
 
-	// Final is the last window whose late list is final or lost. Reports count until then.
+	// Final is the last window up to which every late list is final or lost. Collectors keep their reports until then.
 	Final int64 `json:"final"`
-	// Open lists the windows after Final that have undecided lines, ascending.
-	Open []int64 `json:"open,omitempty"`
+	// Passed is the last window up to which that is so of all but the missed windows. Final <= Passed <= Decided.
+	Passed int64 `json:"passed,omitempty"`
+	// Open lists the windows that have undecided lines and no final list, ascending. Missed has some of them, and all up to Passed.
+	Open   []int64        `json:"open,omitempty"`
+	Missed []MissedWindow `json:"missed,omitempty"`
+	// MissedSeq counts the lists of missed windows that have ended.
+	MissedSeq uint64 `json:"missed_seq,omitempty"`
 	// LateSeq counts the commands that added late alerts.
 	LateSeq uint64 `json:"late_seq,omitempty"`
-	// LateDigest is that of the last final list of a window with undecided lines.
+	// LateDigest is that of the last list with undecided lines to end, and LateLast its window if that is known.
 	LateDigest wire.Digest `json:"late_digest,omitzero"`
+	LateLast   int64       `json:"late_last,omitempty"`
 	// Earlier locates Head.earlier in the stream of epochs.
 	Earlier []Tenure `json:"earlier,omitempty"`
 	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.

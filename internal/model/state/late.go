@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -9,16 +10,16 @@ import (
 )
 
 // A window with undecided lines is open from its Decide until a final Late.
-// While it is open, its late alerts are under a key of their own. The final
-// list goes into streamLate, chained by digests. A window with no undecided
-// lines stores nothing: its list is empty, and is final once the window is
-// labelled and every earlier list is final.
+// While it is open, its late alerts are under a key of their own. Final lists are
+// chained by digests, in the order in which they end. That is the order of their
+// windows, but for missed ones. A window with no undecided lines stores nothing:
+// its list is empty, and is final once the window is labelled and its turn has come.
 
 // Late adds late alerts to an open window, and may make its list final. A line
 // that is already on the list keeps its e-value, so a repeat changes nothing.
 type Late struct {
 	Window int64 `json:"window"`
-	// Final closes the list. Only the first open window's can be closed.
+	// Final closes the list. That must wait for the earlier windows that are open and not missed.
 	Final bool `json:"final,omitempty"`
 	// Complete says of a final list that none of the window's reports were lost.
 	Complete bool `json:"complete,omitempty"`
@@ -44,8 +45,8 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	switch {
 	case !slices.Contains(h.Open, l.Window):
 		return refuse("window %d has no open late list", l.Window)
-	case l.Final && l.Window != h.Open[0]:
-		return refuse("the late list of window %d must be final before that of %d", h.Open[0], l.Window)
+	case l.Final && l.Window > h.nextInTurn():
+		return refuse("the late list of window %d must be final before that of %d", h.nextInTurn(), l.Window)
 	}
 	limit := h.Current.Inventory.Len()
 	undecided, err := readUndecided(c.tx, l.Window, limit)
@@ -76,26 +77,46 @@ func (l *Late) apply(c *change) ([]byte, error) {
 
 func (l *Late) close(c *change, alerts []wire.Alert, undecided []uint32) {
 	h := c.head
-	link := lateLink{nowMS: l.NowMS, packed: wire.AppendAlerts(nil, alerts), LateList: wire.LateList{
+	link := lateLink{nowMS: l.NowMS, follows: h.LateLast, packed: wire.AppendAlerts(nil, alerts), LateList: wire.LateList{
 		Window: l.Window, Alerts: alerts, Complete: l.Complete, Previous: h.LateDigest,
 		Status: label(h.Schedule, l.Window, l.NowMS, l.Deferred),
 	}}
 	link.Digest = link.Sum(h.Cluster, undecided, h.Current.Inventory.Name)
-	c.tx.Append(streamLate, uint64(l.Window), link.encode())
+	if at, missed := h.searchMissed(l.Window); missed {
+		h.Missed, h.MissedSeq = slices.Concat(h.Missed[:at], h.Missed[at+1:]), h.MissedSeq+1
+		storeMissedLink(c.tx, h.MissedSeq, &link)
+	} else {
+		c.tx.Append(streamLate, uint64(l.Window), link.encode())
+	}
 	c.tx.Delete(openListKey(l.Window))
-	h.Open, h.Final, h.LateDigest = h.Open[1:], l.Window, link.Digest
+	at := slices.Index(h.Open, l.Window)
+	h.Open, h.Passed = slices.Concat(h.Open[:at], h.Open[at+1:]), max(h.Passed, l.Window)
+	h.LateDigest, h.LateLast = link.Digest, l.Window
 	h.advanceFinal()
 }
 
-// advanceFinal passes the labelled windows before the first open one, and lets go of the epochs that are then over.
-func (h *Head) advanceFinal() {
-	through := h.Last
-	if len(h.Open) > 0 {
-		through = min(through, h.Open[0]-1)
-	} else {
-		h.Open = nil
+// nextInTurn returns the first open window that is not missed, or one beyond all.
+func (h *Head) nextInTurn() int64 {
+	for _, window := range h.Open {
+		if _, missed := h.searchMissed(window); !missed {
+			return window
+		}
 	}
-	h.Final = max(h.Final, through)
+	return math.MaxInt64
+}
+
+// LateFinal reports whether a window's late list is final, or lost.
+func (h *Head) LateFinal(window int64) bool {
+	_, missed := h.searchMissed(window)
+	return window <= h.Passed && !missed
+}
+
+// advanceFinal moves Passed and Final as far as they can go, and lets go of the epochs that are then over.
+func (h *Head) advanceFinal() {
+	h.Passed = max(h.Passed, h.Final, min(h.Last, h.nextInTurn()-1))
+	if h.Final = h.Passed; len(h.Missed) > 0 {
+		h.Final = min(h.Passed, h.Missed[0].Window-1)
+	}
 	for len(h.earlier) > 0 && h.EpochFor(h.Final+1) != h.earlier[0] {
 		h.earlier, h.Earlier = slices.Clone(h.earlier[1:]), h.Earlier[1:]
 	}
@@ -126,10 +147,16 @@ func (c *change) loseUnfinished() error {
 	for _, window := range h.Open {
 		c.tx.Delete(openListKey(window))
 	}
-	if h.Final < h.Decided() {
-		h.LateLost = append(slices.Clip(h.LateLost), Span{From: h.Final + 1, Through: h.Decided()})
+	h.LateLost = slices.Clone(h.LateLost)
+	for window := h.Final + 1; window <= h.Decided(); window++ {
+		if h.LateFinal(window) {
+			continue
+		} else if window == h.Final+1 || h.LateFinal(window-1) {
+			h.LateLost = append(h.LateLost, Span{From: window})
+		}
+		h.LateLost[len(h.LateLost)-1].Through = window
 	}
-	h.Open = nil
+	h.Open, h.Missed = nil, nil
 	if h.advanceFinal(); h.unlabelled == nil {
 		return c.save(keyChain, h.Chain)
 	}

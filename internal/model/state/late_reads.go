@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -15,15 +16,29 @@ type LateNews struct {
 	Alerts []wire.Alert
 }
 
-// LateAfter returns the late alerts that were added after Head.LateSeq was seq, in that order, unless their windows have expired.
+// newsAtOnce is about the most alerts that LateAfter returns. A storm's backlog has a hundred times as many.
+const newsAtOnce = 1 << 20
+
+// LateAfter returns the first of the late alerts that were added after Head.LateSeq was seq,
+// in that order, unless their windows have expired. Call it again for the rest.
 func (s *Store) LateAfter(seq uint64) ([]LateNews, error) {
+	return s.lateAfter(seq, newsAtOnce, func(int64) bool { return true })
+}
+
+// LateOfWindowAfter returns all of those that are of one window.
+func (s *Store) LateOfWindowAfter(window int64, seq uint64) ([]LateNews, error) {
+	return s.lateAfter(seq, math.MaxInt, func(other int64) bool { return other == window })
+}
+
+func (s *Store) lateAfter(seq uint64, room int, wanted func(window int64) bool) ([]LateNews, error) {
 	head := s.Head()
 	return view(s, func(r raftlog.Reader) (all []LateNews, err error) {
 		scanErr := r.Items(streamLateNews, seq+1, head.LateSeq+1, false, func(seq uint64, value []byte) bool {
-			news := LateNews{Seq: seq, Window: int64(binary.BigEndian.Uint64(value))}
-			news.Alerts, _, err = wire.DecodeAlerts(value[8:], head.Current.Inventory.Len())
-			all = append(all, news)
-			return err == nil
+			if news := (LateNews{Seq: seq, Window: int64(binary.BigEndian.Uint64(value))}); wanted(news.Window) {
+				news.Alerts, _, err = wire.DecodeAlerts(value[8:], head.Current.Inventory.Len())
+				all, room = append(all, news), room-len(news.Alerts)
+			}
+			return err == nil && room > 0
 		})
 		return all, errors.Join(scanErr, err)
 	})
@@ -33,7 +48,7 @@ func (s *Store) LateAfter(seq uint64) ([]LateNews, error) {
 // It is ErrUndecided until the list is final. The other errors are those of Absent.
 func (h *Head) LateAbsent(window int64) error {
 	switch {
-	case h.Current == nil || window > h.Final:
+	case h.Current == nil || !h.LateFinal(window):
 		return ErrUndecided
 	case window >= h.Oldest && covers(h.LateLost, window):
 		return ErrLost
@@ -45,7 +60,7 @@ func (h *Head) LateAbsent(window int64) error {
 // fails as Head.SetAbsent does, or with ErrLost if a restore lost the list.
 func (s *Store) Late(window int64) (*wire.LateList, error) {
 	head := s.Head()
-	absent, final := head.LateAbsent(window), window <= head.Final
+	absent, final := head.LateAbsent(window), head.LateFinal(window)
 	if !final {
 		absent = head.SetAbsent(window)
 	}
@@ -54,7 +69,7 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 	}
 	limit := head.Current.Inventory.Len()
 	return view(s, func(r raftlog.Reader) (*wire.LateList, error) {
-		link, err := lastLateLink(r, window)
+		link, err := readLateLink(r, window)
 		list := &wire.LateList{Window: window}
 		switch {
 		case err != nil:
@@ -62,7 +77,7 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 			*list = link.LateList
 			list.Alerts, _, err = wire.DecodeAlerts(link.packed, limit)
 		case final:
-			list, err = emptyList(r, head, window, link)
+			list, err = emptyList(r, head, window)
 		default:
 			list.Alerts, err = readOpenList(r, window, limit)
 		}
@@ -72,7 +87,11 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 
 // emptyList returns the final list of a window with no undecided lines. It is
 // incomplete if every line was blind, and deferred if it had to wait too long for the link before.
-func emptyList(r raftlog.Reader, h *Head, window int64, before lateLink) (*wire.LateList, error) {
+func emptyList(r raftlog.Reader, h *Head, window int64) (*wire.LateList, error) {
+	before, err := lastLateLink(r, window)
+	if err != nil {
+		return nil, err
+	}
 	stored, err := loadRecord(r, window)
 	return &wire.LateList{
 		Window: window, Final: true, Complete: !stored.AllBlind, Previous: before.Digest, Digest: before.Digest,

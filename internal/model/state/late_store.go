@@ -25,7 +25,56 @@ func trimLate(tx raftlog.Tx, below int64) error {
 		return true
 	})
 	tx.Trim(streamLateNews, expired+1)
-	return errors.Join(err, scanErr)
+	return errors.Join(err, scanErr, trimMissedLinks(tx, below))
+}
+
+// Missed windows' lists end in any order, and a stream only ascends. So each item of theirs starts
+// with its window, and a key leads from the window to the item.
+
+func missedLinkKey(window int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte("missed/"), uint64(window))
+}
+
+func storeMissedLink(tx raftlog.Tx, seq uint64, link *lateLink) {
+	tx.Append(streamLateMissed, seq, append(binary.BigEndian.AppendUint64(nil, uint64(link.Window)), link.encode()...))
+	tx.Set(missedLinkKey(link.Window), binary.BigEndian.AppendUint64(nil, seq))
+}
+
+func trimMissedLinks(tx raftlog.Tx, below int64) error {
+	var expired []int64
+	var last uint64
+	err := tx.Items(streamLateMissed, 0, math.MaxUint64, false, func(seq uint64, value []byte) bool {
+		window := int64(binary.BigEndian.Uint64(value))
+		if window < below {
+			expired, last = append(expired, window), seq
+		}
+		return window < below
+	})
+	for _, window := range expired {
+		tx.Delete(missedLinkKey(window))
+	}
+	if last > 0 {
+		tx.Trim(streamLateMissed, last+1)
+	}
+	return err
+}
+
+// readLateLink returns a window's final list. Its window is 0 if none is stored.
+func readLateLink(r raftlog.Reader, window int64) (link lateLink, err error) {
+	seq, err := r.Get(missedLinkKey(window))
+	if err != nil {
+		return link, err
+	}
+	var stored []byte
+	if seq == nil {
+		stored, err = r.Item(streamLate, uint64(window))
+	} else if stored, err = r.Item(streamLateMissed, binary.BigEndian.Uint64(seq)); stored != nil {
+		stored = stored[8:]
+	}
+	if stored == nil {
+		return link, err
+	}
+	return decodeLateLink(window, stored)
 }
 
 func openListKey(window int64) []byte {
@@ -42,14 +91,17 @@ func readOpenList(r raftlog.Reader, window int64, limit int) ([]wire.Alert, erro
 }
 
 // lateLink is a final list as stored: a format byte, its status, whether it is
-// complete, both digests, eight bytes of time, and the alerts.
+// complete, both digests, eight bytes each of time and of follows, and the alerts.
 type lateLink struct {
 	wire.LateList
-	nowMS  int64
-	packed []byte
+	nowMS int64
+	// follows is the window of the link before. If it is 0, that is the last one of an earlier window.
+	follows int64
+	packed  []byte
 }
 
-const lateFormat = 1
+// lateFormat 1 lacks follows.
+const lateFormat = 2
 
 func (l *lateLink) encode() []byte {
 	data := []byte{lateFormat, byte(l.Status), 0}
@@ -57,22 +109,26 @@ func (l *lateLink) encode() []byte {
 		data[2] = 1
 	}
 	data = append(append(data, l.Previous[:]...), l.Digest[:]...)
-	return append(binary.BigEndian.AppendUint64(data, uint64(l.nowMS)), l.packed...)
+	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, uint64(l.nowMS)), uint64(l.follows))
+	return append(data, l.packed...)
 }
 
 // decodeLateLink leaves the alerts packed.
 func decodeLateLink(window int64, data []byte) (l lateLink, err error) {
-	if len(data) < 3+2*len(l.Digest)+8 || data[0] != lateFormat {
+	if len(data) == 0 || data[0] == 0 || data[0] > lateFormat || len(data) < 3+2*len(l.Digest)+8*int(data[0]) {
 		return l, fmt.Errorf("the late list of window %d is stored in an unknown format: run a newer quorvet", window)
 	}
+	format := data[0]
 	l.Window, l.Final, l.Status, l.Complete, data = window, true, wire.Label(data[1]), data[2] == 1, data[3:]
 	data = data[copy(l.Previous[:], data):]
 	data = data[copy(l.Digest[:], data):]
-	l.nowMS, l.packed = int64(binary.BigEndian.Uint64(data)), data[8:]
+	if l.nowMS, l.packed = int64(binary.BigEndian.Uint64(data)), data[8:]; format > 1 {
+		l.follows, l.packed = int64(binary.BigEndian.Uint64(l.packed)), l.packed[8:]
+	}
 	return l, nil
 }
 
-// lastLateLink returns the newest link up to a window. Its window is 0 if there is none.
+// lastLateLink returns the newest link up to a window, leaving out missed ones. Its window is 0 if there is none.
 func lastLateLink(r raftlog.Reader, through int64) (link lateLink, err error) {
 	scanErr := r.Items(streamLate, 0, uint64(through)+1, true, func(seq uint64, value []byte) bool {
 		link, err = decodeLateLink(int64(seq), slices.Clone(value))

@@ -127,7 +127,7 @@ func (f *lineFinder) lookLate(into *Sighting) error {
 	}
 	into.Undecided = true
 	late, openErr := f.reader.Get(openListKey(into.Window))
-	link, err := lastLateLink(f.reader, into.Window)
+	link, err := readLateLink(f.reader, into.Window)
 	if link.Window == into.Window {
 		late = link.packed
 	}

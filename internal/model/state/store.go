@@ -22,7 +22,8 @@ const (
 	streamLate      raftlog.Stream = 5
 	streamKept      raftlog.Stream = 6
 
-	streamLateNews raftlog.Stream = 7 // by Chain.LateSeq
+	streamLateNews   raftlog.Stream = 7 // by Chain.LateSeq
+	streamLateMissed raftlog.Stream = 8 // by Chain.MissedSeq
 )
 
 var (

@@ -27,12 +27,18 @@ import (
 //   - KindCopy is a KindReport that gets a Status only if it is not taken as new.
 //   - KindRequest, from the aggregator, has a window as a varint. The collector sends
 //     that window's report on this link too, at once or when it has one.
+//   - KindPull is a KindRequest for a window that is past its deadline. It is answered at once with
+//     KindPulled, which has the report's body, or none if there is no such report. One is asked at a time.
 //   - KindWhy, from the aggregator, is answered at once with a KindWhy, or ignored.
 //
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
 // It sends a KindCopy on the second, so that the report outlives it and the first together.
 // One that sends every report on all links may ignore requests.
+//
+// A collector keeps each report until Status.Decided reaches it. On a new link it sends those that are not
+// past their deadlines, newest first, and leaves the rest to be pulled. One that has not said AnswersPulls sends
+// them all. The aggregator then drops quietly what it has no room for, and refuses it with 429 once it wants it.
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // pings a link on which it has sent neither for PingInterval, or for SparePingInterval
@@ -63,6 +69,9 @@ type Kind byte
 // One that has neither said so nor sent any is soon trusted to be warm.
 const WarmsUp = 1
 
+// AnswersPulls is the flag that says that it answers KindPull.
+const AnswersPulls = 2
+
 // Frames from a collector, then frames from an aggregator.
 const (
 	KindReport Kind = 1
@@ -75,11 +84,13 @@ const (
 	KindCopy Kind = 5
 	// KindSparePing is a ping on a link that is not the first. Its Status has no ActiveFaults.
 	KindSparePing Kind = 6
+	KindPulled    Kind = 7
 
 	KindStatus     Kind = 16
 	KindAssignment Kind = 17
 	KindRefusal    Kind = 18
 	KindRequest    Kind = 19
+	KindPull       Kind = 20
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.
@@ -94,8 +105,10 @@ func Frame(kind Kind, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body...)
 }
 
-// RequestFrame returns a whole KindRequest frame.
-func RequestFrame(window int64) []byte { return Frame(KindRequest, binary.AppendVarint(nil, window)) }
+// WindowFrame returns a whole KindRequest or KindPull frame.
+func WindowFrame(kind Kind, window int64) []byte {
+	return Frame(kind, binary.AppendVarint(nil, window))
+}
 
 // ReadFrame reads one frame with a body of at most limit bytes. A TLS
 // connection needs no further buffering.
@@ -124,7 +137,7 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 type Status struct {
 	// NowMS is the cluster's time in Unix milliseconds.
 	NowMS int64
-	// Decided is the last window whose set and late list are final. Reports up to it can be forgotten.
+	// Decided is the last window up to which all sets and late lists are final. Reports up to it can be forgotten.
 	Decided int64
 	// Revision is that of the aggregator's current Assignment.
 	Revision uint64

@@ -22,37 +22,15 @@ type Report struct {
 // MaxReportSize bounds the encoding of any report on so many lines.
 func MaxReportSize(lines int) int { return 64 + 4*lines }
 
-// Allowance is how many bytes of reports on open windows an aggregator holds for one
+// Allowance is the most bytes of reports on overdue windows that an aggregator holds unasked for one
 // collector with so many lines: the largest for each window up to the cutoff and fifteen
 // more, or 256 KiB. Each report counts for its bytes and ReportOverhead.
 func (s Schedule) Allowance(lines int) int {
-	return max(leastAllowance, s.reportsAllowed()*MaxReportSize(lines))
+	return max(256<<10, (15+max(1, int(Cutoff/s.Window)))*MaxReportSize(lines))
 }
 
-func (s Schedule) reportsAllowed() int { return 15 + max(1, int(Cutoff/s.Window)) }
-
-const (
-	leastAllowance = 256 << 10
-	// ReportOverhead is what a held report costs beyond its bytes.
-	ReportOverhead = 64
-)
-
-// A Share is a part of a collector's allowance. Each report counts against the allowance of its own
-// epoch, so a collector and its aggregators agree on what fits while its number of lines changes.
-type Share int64
-
-// WholeShare is all of an allowance.
-const WholeShare Share = 1 << 24
-
-// Share returns what findings on so many lines count for.
-func (s Schedule) Share(findings Findings, lines int) Share {
-	return WholeShare * Share(len(findings)+ReportOverhead) / Share(s.Allowance(lines))
-}
-
-// LargestShare is the most that any report counts for.
-func (s Schedule) LargestShare() Share {
-	return WholeShare/Share(s.reportsAllowed()) + WholeShare*ReportOverhead/leastAllowance
-}
+// ReportOverhead is what a held report costs beyond its bytes.
+const ReportOverhead = 64
 
 // Encode returns the body of a KindReport frame: the epoch and the window as
 // varints, then the findings.

@@ -36,7 +36,15 @@ func (s Schedule) Close(window int64) time.Time { return s.End(window).Add(s.Lag
 // LastClosed returns the latest window that has closed at t.
 func (s Schedule) LastClosed(t time.Time) int64 { return s.At(t.Add(-s.Lag)) - 1 }
 
-// Horizon is how many undecided windows keep their reports during an outage:
+// LastOverdue returns the latest window whose deadline has passed at t.
+func (s Schedule) LastOverdue(t time.Time) int64 {
+	return s.LastClosed(t.Add(-Deadline - time.Millisecond))
+}
+
+// Overdue reports whether a window's deadline has passed at t.
+func (s Schedule) Overdue(window int64, t time.Time) bool { return window <= s.LastOverdue(t) }
+
+// Horizon is how many missed windows keep their reports during an outage:
 // 90 windows, or five minutes if that is more. Older windows are deferred with
 // every line blind.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// An outage makes the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
+
+const (
+	// deferring is how long a working cluster may take to commit a window that is past its deadline.
+	deferring = 5 * time.Second
+	// lingering is how long a list may stay open while nothing fails and nothing comes: a minute, and some time for its turns.
+	lingering = time.Minute + 2*cutoff
+)
+
+// unranked reports whether a window was deferred with no set.
+func (w *window) unranked() bool {
+	return w.Status == "deferred" && w.AlertCount == 0 && w.blind != nil && w.undecided != nil && w.blind.All && len(w.undecided.Lines) == len(w.blind.Lines)
+}
+
+// interrupted reports whether the majority was lost between a window's close and its deadline, or just before.
+func (c *checker) interrupted(number int64) bool {
+	closed := c.Close(number)
+	return !c.timeline.healthy(closed.Add(-c.slack-deadline), closed.Add(deadline+c.slack+labelling))
+}
+
+// findMissed notes the windows that may have been missed. Apart from those that were interrupted, a window's reports must have
+// been held up by the backlog of one that was: collectors were kept away, or a JSON reporter, which sends oldest first, had not sent its own.
+func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
+	var openUntil record.Time
+	for number := c.First; number <= c.Last; number++ {
+		w, closed := c.windows[number], c.Close(number)
+		switch {
+		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0:
+			continue
+		case c.interrupted(number):
+		case w == nil || w.late == nil || w.late.Status != "deferred" || openUntil < closed.Add(-c.slack):
+			continue
+		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !lacksJSON(epochs[w.Epoch], reports[number], closed.Add(cutoff-transit)):
+			continue
+		}
+		if c.missed[number] = true; w != nil {
+			openUntil = max(openUntil, w.final)
+		}
+	}
+}
+
+// lacksJSON reports whether some collector that reports in JSON had sent nothing by a time.
+func lacksJSON(e *epoch, reports []record.Report, by record.Time) bool {
+	if e == nil {
+		return true
+	}
+	for _, duty := range e.duties {
+		if duty.JSON && !slices.ContainsFunc(reports, func(r record.Report) bool { return r.Collector == duty.Collector && r.Sent <= by }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkBacklog wants a window that is past its deadline to be committed at once, and its list to end.
+func (c *checker) checkBacklog(w *window) {
+	due, quiet := c.Close(w.Number).Add(deadline), func(from, to record.Time) bool { return c.timeline.calm(from, to) && c.timeline.steady(from, to) }
+	if from := w.committed.Add(-deferring - c.slack); from > due && quiet(from.Add(-cutoff), w.committed) {
+		c.fail(NotHeld, w.Number, "it was past its deadline while nothing failed, and was committed only at %v", w.committed)
+	}
+	// A JSON reporter that lacks a window may be behind with it, until the lists before have ended.
+	open := c.sighting(w.Number, lateStage).absent
+	if from := open.Add(-2 * lingering); from > due && quiet(from, open) {
+		c.fail(NotHeld, w.Number, "nothing failed, and its late list was still open at %v", open)
+	}
+}
+
+// checkLateChain wants the lists that have undecided lines to form one chain, in the order in which they ended.
+// That is the order of their windows, but for missed ones.
+func (c *checker) checkLateChain() {
+	links, followed := map[string]*window{}, map[string]*window{}
+	for _, w := range c.windows {
+		if w.late != nil && w.undecided != nil && len(w.undecided.Lines) > 0 {
+			links[w.late.Digest] = w
+		}
+	}
+	// newest has the digests that the next empty list may carry. It is nil while they are not known.
+	var newest []string
+	headless := 0
+	for number := c.First; number <= c.Last; number++ {
+		w := c.windows[number]
+		if w == nil || w.late == nil || w.undecided == nil || c.lost(number, lateStage) {
+			newest, headless = nil, 0
+			clear(followed) // A restore starts again from an earlier link.
+			continue
+		}
+		late := w.late
+		if len(w.undecided.Lines) == 0 {
+			if newest != nil && !slices.Contains(newest, late.Previous) {
+				c.fail(Chain, number, "the previous digest of its late list is not that of the list before")
+			}
+			newest = []string{late.Digest}
+			continue
+		}
+		before, other := links[late.Previous], followed[late.Previous]
+		switch {
+		case other != nil && !c.undone(c.Close(other.Number), other.final, w.final):
+			c.fail(Chain, number, "its late list follows the same one as that of window %d", other.Number)
+		case before == nil && c.missed[number] && w.final > c.Close(c.Last+1): // That one may be after the record's last.
+		case before == nil && (headless > 0 || newest != nil && !c.missed[number] && !slices.Contains(newest, late.Previous)):
+			c.fail(Chain, number, "the previous digest of its late list is not that of any list")
+		case before == nil:
+			headless++
+		case before.Number > number && !c.missed[number], c.sighting(before.Number, lateStage).absent > w.final && !c.undone(c.Close(number), w.final, record.Never):
+			c.fail(Chain, number, "its late list follows that of window %d, which ended later", before.Number)
+		}
+		if followed[late.Previous] = w; !c.missed[number] {
+			newest = []string{late.Digest}
+		} else if newest != nil {
+			newest = append(newest, late.Digest)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package simcluster_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A committee dies in an outage, so the missed windows' lists stay open for a minute.
+func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		seated, collectors := committees(t, c), c.StartCollectors(simcluster.Faulty())
+		time.Sleep(15 * time.Second)
+		first := c.Schedule.At(time.Now())
+		for _, a := range c.Aggregators[:3] {
+			a.Kill()
+		}
+		for _, name := range seated[0] {
+			collectors[name].Stop()
+		}
+		time.Sleep(time.Minute)
+		for _, a := range c.Aggregators[:3] {
+			a.Start()
+		}
+		live := c.Schedule.At(time.Now()) + 2
+		came := map[int64]time.Time{}
+		for late, err := range c.Operator().FollowLate(t.Context(), first) {
+			if must.Do(err); !came[late.Number].IsZero() {
+				t.Errorf("window %d came twice", late.Number-first)
+			}
+			if came[late.Number] = time.Now(); late.Number == live+10 {
+				break
+			}
+		}
+		if took := came[live].Sub(c.Schedule.Close(live)); took > wire.Deadline || !came[first].After(came[live]) || len(came) != int(live+11-first) {
+			t.Errorf("a live list took %v, the first came %v after it, and %d came in all", took, came[first].Sub(came[live]), len(came))
+		}
+		if verified := must.Get(c.Operator().Verify(t.Context(), client.VerifyOptions{})); len(verified.Problems) > 0 || verified.LateLists == 0 {
+			t.Errorf("%+v", verified)
+		}
+	})
+}
+
+// As in an upgrade, at each phase of a window. One collector is dead.
+func TestAStopAndStartOfAllAggregatorsDefersNoWindow(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Collectors: 21, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))[c.CollectorNames()[0]].Stop()
+		time.Sleep(15 * time.Second)
+		first := c.Schedule.At(time.Now())
+		for range 10 {
+			for _, a := range c.Aggregators {
+				a.Stop()
+			}
+			time.Sleep(4 * time.Second)
+			for _, a := range c.Aggregators {
+				a.Start()
+			}
+			time.Sleep(27 * time.Second)
+		}
+		for window := first; window <= c.Schedule.LastClosed(time.Now()); window++ {
+			if got := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)); got.Status != client.Published || got.AlertCount != 1 {
+				t.Errorf("window %d: %+v", window-first, got)
+			}
+		}
+	})
+}

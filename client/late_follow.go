@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// backlogPoll is how often a follower asks which missed windows' lists have ended.
+const backlogPoll = time.Second
+
+// FollowLate is Follow for late lists. It yields one for every window, and most are empty.
+//
+// They come in order, but for the windows that an outage made the cluster miss. Those lists can stay open for
+// minutes, so each comes when it ends. To resume, start from the first window that you have not been given.
+func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
+	return func(yield func(*Late, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		f := &lateFollower{Client: c, found: make(chan lateOrError)}
+		var both sync.WaitGroup
+		defer both.Wait()
+		defer cancel()
+		both.Go(func() { f.followLive(ctx, from); cancel() })
+		both.Go(func() { f.followMissed(ctx) })
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case next := <-f.found:
+				if !yield(next.late, next.err) || next.err != nil && !errors.Is(next.err, ErrGone) {
+					return
+				}
+			}
+		}
+	}
+}
+
+type lateFollower struct {
+	*Client
+	found chan lateOrError
+
+	mu sync.Mutex
+	// passed has the missed windows that followLive has left to followMissed, ascending.
+	passed []int64
+}
+
+type lateOrError struct {
+	late *Late
+	err  error
+}
+
+func (f *lateFollower) offer(ctx context.Context, late *Late, err error) {
+	select {
+	case f.found <- lateOrError{late, err}:
+	case <-ctx.Done():
+	}
+}
+
+// lateUnlessMissed is Late, but does not wait for a missed window. It returns all those whose lists are open instead.
+func (c *Client) lateUnlessMissed(ctx context.Context, number int64, wait time.Duration) (late *Late, backlog []int64, err error) {
+	late, err = c.readLate(ctx, fmt.Sprintf("/v1/windows/%d/late?wait=%dms&pass=true", number, wait.Milliseconds()), wait)
+	if refusal, ok := errors.AsType[*Error](err); ok && len(refusal.Backlog) > 0 {
+		return nil, refusal.Backlog, nil
+	}
+	return late, nil, err
+}
+
+func (f *lateFollower) followLive(ctx context.Context, from int64) {
+	lists := follow(ctx, f.Client, from, func(next *int64) (*Late, error) {
+		if *next == FromLatest {
+			set, err := f.Set(ctx, FromLatest, followWait)
+			if err != nil {
+				return nil, err
+			}
+			*next = set.Number
+		}
+		for {
+			late, backlog, err := f.lateUnlessMissed(ctx, *next, followWait)
+			if backlog == nil {
+				return late, err
+			}
+			f.mu.Lock()
+			for ; slices.Contains(backlog, *next); *next++ {
+				f.passed = append(f.passed, *next)
+			}
+			f.mu.Unlock()
+		}
+	}, func(l *Late) int64 { return l.Number })
+	for late, err := range lists {
+		f.offer(ctx, late, err)
+	}
+}
+
+// followMissed reads the lists of the windows that were passed, once they have ended. It leaves outages for followLive to report.
+func (f *lateFollower) followMissed(ctx context.Context) {
+	for clock.Sleep(ctx, backlogPoll) == nil {
+		f.mu.Lock()
+		passed := slices.Clone(f.passed)
+		f.mu.Unlock()
+		var open []int64
+		for _, window := range passed {
+			if slices.Contains(open, window) {
+				continue
+			}
+			late, backlog, err := f.lateUnlessMissed(ctx, window, 0)
+			if ctx.Err() != nil || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) {
+				break
+			}
+			if backlog != nil {
+				open = backlog
+				continue
+			}
+			f.offer(ctx, late, err)
+			f.mu.Lock()
+			f.passed = slices.DeleteFunc(f.passed, func(other int64) bool { return other == window })
+			f.mu.Unlock()
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package ingest
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// pulls are the old windows whose reports are wanted from one link. They are asked for
+// one at a time, so that on a slow link at most one is ahead of a live report.
+type pulls struct {
+	mu sync.Mutex
+	// understood says that the collector has sent wire.AnswersPulls.
+	understood bool
+	// waiting has yet to be asked for, and asked says that an answer is due.
+	waiting []int64
+	asked   bool
+}
+
+// pull asks for the report on a window that is past its deadline, even if the link has carried it before.
+func (l *link) pull(window int64) {
+	p := &l.pulls
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.understood:
+		if !slices.Contains(p.waiting, window) {
+			p.waiting = append(p.waiting, window)
+		}
+		l.askNext()
+	case window <= l.newest.Load():
+		// This collector sends no report twice on a link, unless it was refused. It then sends all from that one on.
+		l.newest.Store(window - 1)
+		go func() {
+			l.refuse(wire.Refuse(window, http.StatusTooManyRequests, "there was no room for the report on window %d: send it again", window))
+			l.sendStatus()
+		}()
+	default:
+		go l.send(wire.WindowFrame(wire.KindRequest, window))
+	}
+}
+
+// askNext needs l.pulls.mu.
+func (l *link) askNext() {
+	p := &l.pulls
+	for !p.asked && len(p.waiting) > 0 {
+		window := p.waiting[0]
+		if p.waiting = p.waiting[1:]; !l.Head().LateFinal(window) {
+			p.asked = true
+			go l.send(wire.WindowFrame(wire.KindPull, window))
+		}
+	}
+}
+
+// pullAnswered asks for the next window, and reports whether an answer was due.
+func (l *link) pullAnswered() (due bool) {
+	p := &l.pulls
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	due, p.asked = p.asked, false
+	l.askNext()
+	return due
+}
+
+func (p *pulls) understand() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.understood = true
+}

@@ -1,0 +1,128 @@
+package reports
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// The backlog is the reports on windows that are past their deadlines and not final. Collectors keep all
+// of it. An aggregator holds the few windows that the leader is pulling, and of the rest what fits its budget.
+
+// backlogBytes is that budget.
+const backlogBytes = 64 << 20
+
+// quota returns a collector's share of the budget: an equal part among those that have this aggregator as their first owner.
+func quota(head *state.Head, active *state.ActiveEpoch, committee int) int {
+	equal := backlogBytes * max(1, len(head.Aggregators)) / (len(active.Committees) * active.Rule.PerLine)
+	return min(equal, head.Schedule.Allowance(len(active.Committees[committee].Lines)))
+}
+
+func size(findings wire.Findings) int { return len(findings) + wire.ReportOverhead }
+
+// Pull has a window's reports taken whatever the budget, until Rest.
+func (s *Store) Pull(key Key, active *state.ActiveEpoch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open(key, active).pulled = true
+}
+
+// Rest ends a Pull. The reports of all but the needed committees have served their purpose, and give way to others.
+func (s *Store) Rest(key Key, needed func(committee int) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[key]; w != nil {
+		w.pulled = false
+		for committee := range w.slots {
+			w.slots[committee].spent = !needed(committee)
+		}
+	}
+}
+
+// SetAnswersPulls notes whether a collector sends its newest report first, and leaves the backlog to be pulled.
+func (s *Store) SetAnswersPulls(collector uint32, answers bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.account(collector).answersPulls = answers
+}
+
+// Behind returns the seats whose collectors are alive, and have yet to get as far as a window.
+// They send their oldest reports first, and may not go on until earlier lists are final.
+func (s *Store) Behind(key Key, active *state.ActiveEpoch) (behind []Pick) {
+	heard := s.Heard(active)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c, committee := range active.Committees {
+		pick := Pick{Committee: c}
+		for seat, collector := range committee.Members {
+			if a := s.account(collector); !a.answersPulls && s.finals[0] < a.newest && a.newest < key.Window {
+				pick.Seats |= 1 << seat
+			}
+		}
+		if pick.Seats &= heard[c]; pick.Seats != 0 {
+			behind = append(behind, pick)
+		}
+	}
+	return behind
+}
+
+// Shed drops the reports of the backlog that are over the budget, newest window first.
+func (s *Store) Shed() {
+	head, now := s.head(), s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shed(head, now)
+}
+
+// The rest needs s.mu.
+
+// hasRoom reports whether a report fits the budget. The oldest window's always does, since all
+// that a collector sends oldest first waits for it.
+func (s *Store) hasRoom(head *state.Head, key Key, w *window, committee int, collector uint32, bytes int) bool {
+	if w.pulled || key.Window == head.Final+1 {
+		return true
+	}
+	return s.backlog+bytes <= backlogBytes && s.account(collector).backlog+bytes <= quota(head, w.activeEpoch, committee)
+}
+
+// shed counts the backlog afresh.
+func (s *Store) shed(head *state.Head, now time.Time) {
+	crowded := s.backlog > backlogBytes/2
+	if s.backlog > 0 {
+		for i := range s.collectors {
+			s.collectors[i].counted, s.collectors[i].backlog = s.collectors[i].backlog, 0
+		}
+		s.backlog = 0
+	}
+	for _, key := range s.keys() {
+		w := s.windows[key]
+		if !head.Schedule.Overdue(key.Window, now) || over(head, now, key.Window) || w.pulled {
+			continue
+		}
+		for committee := range w.slots {
+			slot, half := &w.slots[committee], quota(head, w.activeEpoch, committee)/2
+			for seat, findings := range slot.findings {
+				collector := w.activeEpoch.Committees[committee].Members[seat]
+				switch a := s.account(collector); {
+				case findings == nil:
+				case slot.spent && (crowded || a.counted > half), !s.hasRoom(head, key, w, committee, collector, size(findings)):
+					slot.findings[seat], slot.seats, slot.copies = nil, slot.seats&^(1<<seat), slot.copies&^(1<<seat)
+					w.bytes -= size(findings)
+				default:
+					a.backlog, s.backlog = a.backlog+size(findings), s.backlog+size(findings)
+				}
+			}
+			if slot.seats == 0 {
+				slot.findings = nil
+			}
+		}
+	}
+}
+
+// keys returns the windows that are here, oldest first.
+func (s *Store) keys() []Key {
+	return slices.SortedFunc(maps.Keys(s.windows), func(a, b Key) int { return int(a.Window - b.Window) })
+}

@@ -1,0 +1,198 @@
+package window
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// backlogPatience is how long a missed window's list waits for a committee that sends nothing new.
+	backlogPatience = time.Minute
+	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
+	linesPerBatch, windowsPerBatch = 2_000_000, 16
+	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
+	weakBudget = 4_000_000
+)
+
+// backlog is the leader's knowledge of how the fleet is coming back, which all missed windows share.
+type backlog struct {
+	// since is when the last outage ended, or this node began to lead if that was later.
+	since time.Time
+	// turnout is the largest share of the seats that one window has had since then. It last grew by a hundredth at grewAt.
+	turnout float64
+	grewAt  time.Time
+	// openAt is the last time that a missed window's list was open.
+	openAt time.Time
+	// news has when each committee last brought a new report on a missed window.
+	news map[int]time.Time
+}
+
+func (b *backlog) restart(since time.Time) {
+	*b = backlog{since: since, grewAt: since, openAt: b.openAt, news: map[int]time.Time{}}
+}
+
+func (b *backlog) noteTurnout(t *tally, now time.Time) {
+	var seats, reported int
+	for i := range t.committees {
+		c := &t.committees[i]
+		seats, reported = seats+count(c.counted), reported+count(c.known|c.merged)
+	}
+	if share := float64(reported) / float64(max(1, seats)); share >= b.turnout+0.01 {
+		b.turnout, b.grewAt = share, now
+	}
+}
+
+// returnedAt returns when the fleet is as far back as it will get: most of it reports, and a cutoff has brought no more.
+func (b *backlog) returnedAt() time.Time {
+	if b.turnout <= 0.5 {
+		return later(b.grewAt.Add(wire.Cutoff), b.since.Add(backlogPatience))
+	}
+	return b.grewAt.Add(wire.Cutoff)
+}
+
+// misses reports whether a live list should stay open as a missed window's. Either an outage came
+// before its cutoff, or a report that it lacks may be held up by the backlog of an earlier one.
+func (b *backlog) misses(t *tally, m moment) bool {
+	switch {
+	case t.phase != open && t.phase != finished, m.now.Before(m.closed.Add(wire.Cutoff)), !t.inDoubt():
+		return false
+	case m.interrupted():
+		return true
+	case t.phase == open || b.openAt.Before(m.closed):
+		return false
+	}
+	// A liar can always be behind, so a minority counts only while the outage's own windows can be open.
+	least := 1
+	if schedule := t.head.Schedule; m.now.Sub(m.resumed) > time.Duration(schedule.Horizon())*schedule.Window {
+		least = t.activeEpoch.Merger.Need()
+	}
+	return b.returnedAt().After(m.closed.Add(wire.Cutoff)) || t.behind(least)
+}
+
+// endsAt returns from when a turn that leaves something lacking is a missed window's last.
+func (b *backlog) endsAt(t *tally) time.Time {
+	ends := b.returnedAt()
+	for i := range t.committees {
+		if len(t.committees[i].doubts) > 0 {
+			ends = later(ends, later(later(b.since, t.missedAt), b.news[i]).Add(backlogPatience))
+		}
+	}
+	return ends
+}
+
+// stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.
+func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, members, voters []uint64) {
+	if len(head.Missed) == 0 {
+		return
+	}
+	m := at(head.Decided() + 1)
+	all.backlog.openAt = m.now
+	var due []*tally
+	var busy bool
+	var weak, uncommitted int
+	for _, missed := range head.Missed {
+		t := all.tally(head, keyOf(head, missed.Window))
+		if t.phase == pulling && t.reign == all.reign {
+			if r := t.stepTurn(at(missed.Window), &all.backlog, members, voters); r != nil {
+				all.broadcast(head, note{Request: r})
+			}
+		}
+		if t.phase == resting && !t.ending && int64(weak+t.weak) > all.weakBudget.Load() {
+			t.dropWeak()
+		}
+		weak, uncommitted = weak+t.weak, uncommitted+len(t.late)
+		switch {
+		case t.phase < resting || t.reign != all.reign, t.phase == resting && !t.dueAt.After(m.now):
+			due = append(due, t)
+		case t.phase == pulling:
+			busy = true
+		}
+	}
+	if liveNeedsRoom(head, m) {
+		return
+	}
+	all.proposeMissedLists(head)
+	if !busy && uncommitted <= linesPerBatch {
+		all.beginTurns(head, due, at)
+	}
+}
+
+// liveNeedsRoom reports whether the next set is about to be gathered, or is likely to be decided in a moment.
+func liveNeedsRoom(head *state.Head, next moment) bool {
+	lull := head.Schedule.Lull()
+	return next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
+}
+
+// beginTurns takes first the windows that are ending, then those that have waited longest, and of those the oldest.
+func (all *tallies) beginTurns(head *state.Head, due []*tally, at func(window int64) moment) {
+	place := func(t *tally) int64 {
+		if t.ending {
+			return math.MinInt64
+		}
+		return t.turnAt.UnixMilli()
+	}
+	slices.SortStableFunc(due, func(a, b *tally) int { return cmp.Compare(place(a), place(b)) })
+	room := linesPerBatch
+	for i, t := range due[:min(len(due), windowsPerBatch)] {
+		if err := all.inherit(head, t); err != nil {
+			all.Logger.Warn("cannot read a window's undecided lines and late alerts", "window", t.key.Window, "error", err)
+			continue
+		}
+		if room -= t.neededLines(); room < 0 && i > 0 {
+			return
+		}
+		all.broadcast(head, note{Request: t.beginTurn(head, at(t.key.Window), &all.backlog)})
+	}
+}
+
+// proposeMissedLists commits what the turns have found, and ends the lists that are done.
+func (all *tallies) proposeMissedLists(head *state.Head) {
+	if all.missedLists.busy {
+		return
+	}
+	var commands []state.Command
+	proposed, lines := map[*tally]int{}, 0
+	for _, missed := range head.Missed {
+		t := all.windows[keyOf(head, missed.Window)]
+		if lines >= linesAtOnce || t.reign != all.reign || t.phase != ended && (t.phase != resting || len(t.late) == 0) {
+			continue
+		}
+		command, err := all.missedCommand(t)
+		if err != nil {
+			all.Logger.Warn("cannot read a window's late alerts", "window", missed.Window, "error", err)
+			continue
+		}
+		commands, proposed[t], lines = append(commands, command), len(t.late), lines+len(t.late)+t.weak
+		if t.phase == ended {
+			lines += t.activeEpoch.Inventory.Len() / 4 // Its digest covers every undecided line.
+		}
+	}
+	all.commit(&all.missedLists, commands, func(ok bool) {
+		for t, committed := range proposed {
+			if ok {
+				t.late = slices.Clone(t.late[committed:])
+			}
+		}
+	})
+}
+
+func (all *tallies) missedCommand(t *tally) (state.Command, error) {
+	final, lines := t.phase == ended, t.activeEpoch.Inventory.Len()
+	if !final || t.weak == 0 {
+		late := state.NewLate(t.key.Window, ascending(t.late, lines), final, final && !t.inDoubt())
+		late.NowMS, late.Deferred = all.Clock.Now().UnixMilli(), true
+		return late, nil
+	}
+	committed, err := all.Store.Late(t.key.Window)
+	if err != nil {
+		return nil, err
+	}
+	ranked := state.NewRankLate(t.key.Window, t.rankLate(committed.Alerts), !t.inDoubt())
+	ranked.NowMS, ranked.Deferred = all.Clock.Now().UnixMilli(), true
+	return ranked, nil
+}

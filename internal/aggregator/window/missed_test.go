@@ -1,0 +1,150 @@
+package window
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+var tenSeconds = wire.Schedule{Window: 10 * time.Second}
+
+// The majority is lost just before a close. Collectors come back within 4 s of its return, and one never does.
+func TestAShortOutageLosesNoFault(t *testing.T) {
+	t.Parallel()
+	for ends := 9 * time.Second; ends <= 16*time.Second; ends += 700 * ms {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.at(-time.Second, func() { r.elect(0) })
+			r.at(ends, func() { r.elect(2) })
+			for i := 1; i < seats*committees; i++ {
+				r.send(i%committees, i/committees, ends+time.Duration(i)*4*time.Second/(seats*committees), twoFaults())
+			}
+			if got := r.result(); len(got.found()) != 2*committees || !got.late.Complete {
+				t.Errorf("if it ends after %v: %v", ends, got)
+			}
+		})
+	}
+}
+
+// A set was committed before the outage, with a line in doubt. The report that it needs comes 40 s after.
+func TestAListThatAnOutageInterruptsWaitsPastItsCutoff(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		for seat := range seats {
+			r.send(0, seat, map[bool]time.Duration{true: 48 * time.Second}[seat == 0], map[bool]fdr.Report{true: strong(7), false: normal}[seat < need])
+		}
+		r.at(2*time.Second, func() { r.elect(0) })
+		r.at(8*time.Second, func() { r.elect(3) })
+		if got := r.result(); got.Status != wire.Published || len(got.late.Alerts) != 1 || !got.late.Complete {
+			t.Errorf("%v", got)
+		}
+	})
+}
+
+// Each committee has faults of many strengths, some of which only the ranking admits, and some of which it does not.
+func TestALateRankingFindsWhatALiveOneWould(t *testing.T) {
+	t.Parallel()
+	var report fdr.Report
+	for position, p := range []float64{1e-13, 1e-9, 1e-6, 3e-5, 1e-3, 4e-3} {
+		report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, must.Get(fdr.ParseP(p)))
+	}
+	var live []uint32
+	scenario(t, func(_ *testing.T, r *rig) {
+		r.prompt(0, report)
+		live = r.result().found()
+	})
+	if len(live) <= committees || len(live) >= committees*len(report.Lines) {
+		t.Fatalf("a live window has %d alerts", len(live))
+	}
+	for _, newLeader := range []time.Duration{never, 50 * ms, 300 * ms, 5 * time.Second} {
+		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+			time.AfterFunc(newLeader, func() { r.elect(2) })
+			for i := range seats * committees {
+				r.send(i/seats, i%seats, time.Since(r.closed())+map[bool]time.Duration{true: 8 * time.Second}[i == 0], report)
+			}
+			if got := r.result(); !slices.Equal(got.found(), live) {
+				t.Errorf("with a new leader after %v: %v, and %d live", newLeader, got, len(live))
+			}
+		})
+	}
+}
+
+// A committee is dead, so the list stays open. The others' weak candidates are dropped meanwhile, as a weak storm's would be.
+func TestWeakCandidatesThatWereDroppedArePulledAgain(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		for _, node := range r.nodes {
+			node.weakBudget.Store(1)
+		}
+		r.prompt(1, weakFault())
+		if got := r.result(); len(got.found()) != committees-1 || got.late.Complete {
+			t.Errorf("%v", got)
+		}
+	})
+}
+
+// No holder has a majority of the committee, and its collectors cannot be asked.
+func TestAMissedWindowsSplitReportsAreMerged(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		r.prompt(1, twoFaults())
+		for seat := range seats {
+			r.post(0, seat, 0, twoFaults(), uint64(2+seat%3))
+		}
+		if got := r.result(); len(got.found()) != 2*committees || !got.late.Complete {
+			t.Errorf("%v", got)
+		}
+	})
+}
+
+// One committee is dead, which keeps the missed lists open. A live window has a late alert.
+func TestAnOpenMissedListDelaysNoLiveList(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		first, live := r.window, r.schedule.At(time.Now())+1
+		for ; r.window <= live; r.window++ {
+			r.prompt(2, normal)
+			for seat := range seats {
+				r.send(1, seat, map[bool]time.Duration{true: 3 * time.Second}[r.window == live], strong(3))
+			}
+		}
+		r.window = live
+		if got := r.result(); got.took > time.Second || len(got.late.Alerts) != 1 || got.late.Status != wire.Published || r.Head().LateFinal(first) {
+			t.Errorf("%v, with %+v", got, r.Head().Missed)
+		}
+	})
+}
+
+// Most of one committee runs 0.4.0 in a storm: it pings, and sends no further than five windows past the last final one.
+// A dead committee keeps each of those lists open.
+func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, 2*time.Minute, func(t *testing.T, r *rig) {
+		const windows, room = 30, 5
+		first, members := r.window, r.activeEpoch.Committees[1].Members
+		for ; r.window < first+windows; r.window++ {
+			r.prompt(2, normal)
+		}
+		go func() {
+			for next := first; next < first+windows && t.Context().Err() == nil; time.Sleep(time.Second) {
+				for _, collector := range members {
+					r.nodes[r.owners(1)[0]].Reports.Hear(collector)
+				}
+				for ; next <= min(r.Head().Final+room, r.schedule.LastClosed(time.Now())); next++ {
+					for _, collector := range members {
+						r.deliver(r.owners(1)[0], sent{next, collector}, wire.AppendFindings(nil, new(strong(3))))
+					}
+				}
+			}
+		}()
+		for r.window = first; r.window < first+windows; r.window++ {
+			if got := r.result(); len(got.found()) != 1 {
+				t.Errorf("window %d: %v", r.window-first, got)
+			}
+		}
+	})
+}

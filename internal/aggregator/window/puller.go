@@ -1,0 +1,129 @@
+package window
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// puller is one aggregator's part in one turn of a missed window. It has no I/O and no clock.
+type puller struct {
+	self, leader uint64
+	activeEpoch  *state.ActiveEpoch
+	// call names the turn, which began here at began. The last request came at requestedAt.
+	call, began, requestedAt time.Time
+	wants                    []want
+	// asked and merged are, by committee, the seats that have been asked and those of the view that was delivered.
+	asked, merged []uint64
+	// replies counts the reports that are here or not needed, since collectors were last asked.
+	replies  Arrivals
+	askedAt  time.Time
+	answered bool
+}
+
+// step takes, by committee, the seats whose reports are here and those whose collectors could send them now.
+func (p *puller) step(now time.Time, held, reachable []uint64) (todo chores) {
+	var got, expected int
+	for _, w := range p.wants {
+		i := w.Committee
+		// A merge needs all the reports again. That is worth their bytes only once there is a new one.
+		here, ask := held[i]&w.Counted, w.Counted&^w.Merged
+		if here&^w.Merged != 0 || w.Fetch != 0 {
+			ask = w.Counted
+		}
+		if w.Asker != 0 && w.Asker != p.self {
+			ask = 0
+		}
+		if fresh := ask &^ p.asked[i] &^ here; fresh != 0 && !p.answered {
+			todo.ask, p.asked[i] = append(todo.ask, reports.Pick{Committee: i, Seats: fresh}), p.asked[i]|fresh
+			p.askedAt, p.replies = now, Arrivals{}
+		}
+		in := count(here | w.Merged&^ask)
+		got, expected = got+in, expected+in+count(ask&reachable[i]&^here)
+	}
+	p.replies.Observe(now, got)
+	answering := !p.answered && (got == expected && len(todo.ask) == 0 || p.replies.Ripe(expected, p.askedAt) || now.Sub(p.began) >= wire.Cutoff/2)
+	for _, w := range p.wants {
+		i, here := w.Committee, held[w.Committee]&w.Counted
+		if (answering || here == w.Counted) && majority(here, w.Counted) && here&^w.Merged != 0 && here != p.merged[i] {
+			todo.merge, p.merged[i] = append(todo.merge, reports.Pick{Committee: i, Seats: here}), here
+		}
+		if answering && here != 0 {
+			if todo.held = append(todo.held, reports.Pick{Committee: i, Seats: here}); w.Fetch != 0 {
+				todo.fetch = append(todo.fetch, reports.Pick{Committee: i, Seats: here})
+			}
+		}
+	}
+	if answering {
+		todo.answers, p.answered = p.call, true
+	}
+	return todo
+}
+
+// takePull accepts a request on a missed window.
+func (all *holders) takePull(head *state.Head, leader uint64, r *request) {
+	if r.Call.IsZero() {
+		all.rest(r.Key, r.Wants)
+		return
+	}
+	now, p := all.Clock.Now(), all.pullers[r.Key]
+	if p == nil || !p.call.Equal(r.Call) {
+		active := head.EpochFor(r.Window)
+		p = &puller{
+			self: all.self, leader: leader, activeEpoch: active, call: r.Call, began: now, askedAt: now,
+			asked: make([]uint64, len(active.Committees)), merged: make([]uint64, len(active.Committees)),
+		}
+		all.pullers[r.Key] = p
+		all.Reports.Pull(r.Key, active)
+	}
+	p.wants, p.requestedAt, p.answered = r.Wants, now, false // The answer may have been lost.
+}
+
+// rest ends a turn, and lets go of the reports that the leader no longer needs.
+func (all *holders) rest(key reports.Key, wants []want) {
+	needed := map[int]bool{}
+	for _, w := range wants {
+		needed[w.Committee] = true
+	}
+	delete(all.pullers, key)
+	all.Reports.Rest(key, func(committee int) bool { return needed[committee] })
+	all.rested = true
+}
+
+// stepPullers returns how long its work holds if nothing happens.
+func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
+	for key, p := range all.pullers {
+		if !unfinished(head, key) || now.Sub(p.requestedAt) > Outage {
+			all.rest(key, p.wants)
+		}
+	}
+	if all.rested {
+		all.Reports.Shed()
+		all.rested = false
+	}
+	pause := time.Hour
+	// Oldest first, since a collector that sends a report again sends all later ones too.
+	for _, key := range slices.SortedFunc(maps.Keys(all.pullers), func(a, b reports.Key) int { return cmp.Compare(a.Window, b.Window) }) {
+		p := all.pullers[key]
+		if p.answered {
+			continue
+		}
+		reachable, behind := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch)
+		for _, pick := range behind {
+			reachable[pick.Committee] &^= pick.Seats
+		}
+		todo := p.step(now, all.Reports.Held(key, p.activeEpoch), reachable)
+		all.ask(key, p.activeEpoch, todo.ask)
+		all.deliver(head, p.leader, &delivery{Key: key, Behind: behind}, todo, func(pick reports.Pick) (packedView, error) {
+			counted := p.wants[slices.IndexFunc(p.wants, func(w want) bool { return w.Committee == pick.Committee })].Counted
+			return mergeBatch(p.activeEpoch, all.Reports.Fetch(key, pick), counted)
+		})
+		pause = answerTime / 3
+	}
+	return pause
+}
