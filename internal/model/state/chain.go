@@ -206,7 +206,7 @@ func (c *change) extend(record *wire.Record, expire func(window int64) error) er
 	}
 	if h.Oldest-h.Trimmed >= trimStep {
 		h.Trimmed = h.Oldest
-		if err := c.tx.Tidy(func(tx raftlog.Tx) error { return trimRecords(tx, h.Oldest) }); err != nil {
+		if err := errors.Join(c.trimMissedLinks(), c.tx.Tidy(func(tx raftlog.Tx) error { return trimRecords(tx, h.Oldest) })); err != nil {
 			return err
 		}
 	}

@@ -15,14 +15,15 @@ import (
 // DescribeGap names what a backup lacks.
 func DescribeGap(g raftlog.Gap) string {
 	what, known := map[raftlog.Stream]string{
-		streamRecords:   "windows",
-		streamBlind:     "the blind lines that were first listed in windows",
-		streamEpochs:    "epochs",
-		streamUndecided: "the undecided lines of windows",
-		streamLate:      "the late alerts of windows",
-		streamKept:      "the unlabelled sets of windows",
-		streamLateNews:  "the notices of late alerts",
-		streamEvents:    "events",
+		streamRecords:    "windows",
+		streamBlind:      "the blind lines that were first listed in windows",
+		streamEpochs:     "epochs",
+		streamUndecided:  "the undecided lines of windows",
+		streamLate:       "the late alerts of windows",
+		streamKept:       "the unlabelled sets of windows",
+		streamLateNews:   "the notices of late alerts",
+		streamLateMissed: "the late alerts of missed windows, by the order of their ends,",
+		streamEvents:     "events",
 	}[g.Stream]
 	if !known {
 		what = fmt.Sprintf("stream %d's items", g.Stream)

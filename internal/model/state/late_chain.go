@@ -29,6 +29,12 @@ func (s *Store) LateLinks(from, to int64, visit func(LateLink) bool) error {
 				found.List = &link.LateList
 				found.Broken, err = link.broken(r, oldest)
 			}
+			if errors.Is(err, ErrLost) { // A backup lacked this list, or the one before.
+				if err = nil; found.List == nil {
+					return true
+				}
+				found.Broken = false
+			}
 			return err == nil && visit(found)
 		})
 		return errors.Join(scanErr, err)

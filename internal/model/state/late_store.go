@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,38 +26,43 @@ func trimLate(tx raftlog.Tx, below int64) error {
 		return true
 	})
 	tx.Trim(streamLateNews, expired+1)
-	return errors.Join(err, scanErr, trimMissedLinks(tx, below))
+	return errors.Join(err, scanErr)
 }
 
-// Missed windows' lists end in any order, and a stream only ascends. So each item of theirs starts
-// with its window, and a key leads from the window to the item.
+// Missed windows' lists end in any order, and a stream only ascends. So a key leads from the window to its item.
 
 func missedLinkKey(window int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte("missed/"), uint64(window))
 }
 
 func storeMissedLink(tx raftlog.Tx, seq uint64, link *lateLink) {
-	tx.Append(streamLateMissed, seq, append(binary.BigEndian.AppendUint64(nil, uint64(link.Window)), link.encode()...))
+	tx.Append(streamLateMissed, seq, link.encode())
 	tx.Set(missedLinkKey(link.Window), binary.BigEndian.AppendUint64(nil, seq))
 }
 
-func trimMissedLinks(tx raftlog.Tx, below int64) error {
-	var expired []int64
-	var last uint64
-	err := tx.Items(streamLateMissed, 0, math.MaxUint64, false, func(seq uint64, value []byte) bool {
-		window := int64(binary.BigEndian.Uint64(value))
-		if window < below {
-			expired, last = append(expired, window), seq
+// trimMissedLinks deletes those of the windows that have expired.
+func (c *change) trimMissedLinks() error {
+	if c.head.MissedSeq == 0 {
+		return nil
+	}
+	var expired [][]byte
+	oldest, firstKept := missedLinkKey(c.head.Oldest), c.head.MissedSeq+1
+	err := c.tx.Scan(missedLinkKey(0), missedLinkKey(math.MaxInt64), false, func(key, seq []byte) bool {
+		if bytes.Compare(key, oldest) < 0 {
+			expired = append(expired, bytes.Clone(key))
+		} else {
+			firstKept = min(firstKept, binary.BigEndian.Uint64(seq))
 		}
-		return window < below
+		return true
 	})
-	for _, window := range expired {
-		tx.Delete(missedLinkKey(window))
+	if err != nil || len(expired) == 0 {
+		return err
 	}
-	if last > 0 {
-		tx.Trim(streamLateMissed, last+1)
+	for _, key := range expired {
+		c.tx.Delete(key)
 	}
-	return err
+	c.tx.Trim(streamLateMissed, firstKept)
+	return nil
 }
 
 // readLateLink returns a window's final list. Its window is 0 if none is stored.
@@ -65,12 +71,11 @@ func readLateLink(r raftlog.Reader, window int64) (link lateLink, err error) {
 	if err != nil {
 		return link, err
 	}
-	var stored []byte
-	if seq == nil {
-		stored, err = r.Item(streamLate, uint64(window))
-	} else if stored, err = r.Item(streamLateMissed, binary.BigEndian.Uint64(seq)); stored != nil {
-		stored = stored[8:]
+	stream, item := streamLate, uint64(window)
+	if seq != nil {
+		stream, item = streamLateMissed, binary.BigEndian.Uint64(seq)
 	}
+	stored, err := r.Item(stream, item)
 	if stored == nil {
 		return link, err
 	}

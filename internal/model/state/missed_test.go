@@ -97,3 +97,19 @@ func TestARestoreLosesOnlyTheMissedListsThatWereOpen(t *testing.T) {
 		t.Errorf("%+v", h.Chain)
 	}
 }
+
+func TestMissedListsExpire(t *testing.T) {
+	r := newChain(t, 100)
+	r.Must(t, &state.SetRetention{Windows: 300}, deferThrough(firstWindow), finalAfter(firstWindow, time.Minute))
+	for range 280 {
+		leaveOpen(t, r)
+	}
+	kept := r.Head().Last + 1
+	r.Must(t, deferThrough(kept), finalAfter(kept, time.Minute, wire.Alert{Line: 4, E: 250}))
+	for range 290 {
+		leaveOpen(t, r)
+	}
+	if _, err := r.Late(firstWindow); !errors.Is(err, state.ErrExpired) || r.Head().Trimmed <= firstWindow || len(must.Get(r.Late(kept)).Alerts) != 1 {
+		t.Errorf("%v, with %+v", err, r.Head().Chain)
+	}
+}
