@@ -28,7 +28,7 @@ func (c *checker) interrupted(number int64) bool {
 }
 
 // findMissed notes the windows that may have been missed. Apart from those that were interrupted, a window's reports must have
-// been held up by the backlog of one that was: collectors were kept away, or a JSON reporter, which sends oldest first, had not sent its own.
+// been held up by the backlog of one that was: collectors were kept away, or may have been returning.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
 	var openUntil record.Time
 	for number := c.First; number <= c.Last; number++ {
@@ -39,7 +39,7 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		case c.interrupted(number):
 		case w == nil || w.late == nil || w.late.Status != "deferred" || openUntil < closed.Add(-c.slack):
 			continue
-		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !lacksJSON(epochs[w.Epoch], reports[number], closed.Add(cutoff-transit)):
+		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
 			continue
 		}
 		if c.missed[number] = true; w != nil {
@@ -48,17 +48,21 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 	}
 }
 
-// lacksJSON reports whether some collector that reports in JSON had sent nothing by a time.
-func lacksJSON(e *epoch, reports []record.Report, by record.Time) bool {
+// mayBeReturning reports whether a tenth of the reports were not prompt, or a JSON reporter, which may send oldest first, had not sent its own.
+func mayBeReturning(e *epoch, reports []record.Report, closed record.Time) bool {
 	if e == nil {
 		return true
 	}
+	swift := 0
 	for _, duty := range e.duties {
-		if duty.JSON && !slices.ContainsFunc(reports, func(r record.Report) bool { return r.Collector == duty.Collector && r.Sent <= by }) {
+		sentBy := func(limit time.Duration) bool {
+			return slices.ContainsFunc(reports, func(r record.Report) bool { return r.Collector == duty.Collector && r.Sent <= closed.Add(limit) })
+		}
+		if swift += one(sentBy(prompt)); duty.JSON && !sentBy(cutoff-transit) {
 			return true
 		}
 	}
-	return false
+	return 10*swift < 9*len(e.panels)*e.perLine
 }
 
 // checkBacklog wants a window that is past its deadline to be committed at once, and its list to end.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -40,7 +39,7 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	if oldest := s.Store.Head().Oldest; oldest > w.From { // Its first windows expired meanwhile.
 		return s.walkLate(oldest, through, contents)
 	}
-	if last := cmp.Or(head.LateLast, head.Final); w.From <= last && last <= w.Through && w.Windows > 0 && !sawLast {
+	if w.From <= head.LateLast && head.LateLast <= w.Through && !sawLast && !errors.Is(head.LateAbsent(head.LateLast), state.ErrLost) {
 		w.problem(w.Through, "the last late list is missing")
 	}
 	w.Fold = hex.EncodeToString(w.fold.Sum(nil))

@@ -14,7 +14,7 @@ const (
 	// backlogPatience is how long a missed window's list waits for a committee that sends nothing new.
 	backlogPatience = time.Minute
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
-	linesPerBatch, windowsPerBatch = 2_000_000, 16
+	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
 	weakBudget = 4_000_000
 )
@@ -71,7 +71,8 @@ func (b *backlog) misses(t *tally, m moment) bool {
 	if schedule := t.head.Schedule; m.now.Sub(m.resumed) > time.Duration(schedule.Horizon())*schedule.Window {
 		least = t.activeEpoch.Merger.Need()
 	}
-	return b.returnedAt().After(m.closed.Add(wire.Cutoff)) || t.behind(least)
+	returning := b.turnout < 0.9 && b.returnedAt().After(m.closed.Add(wire.Cutoff))
+	return returning || t.behind(least)
 }
 
 // endsAt returns from when a turn that leaves something lacking is a missed window's last.

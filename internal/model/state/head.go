@@ -91,7 +91,7 @@ type Chain struct {
 	MissedSeq uint64 `json:"missed_seq,omitempty"`
 	// LateSeq counts the commands that added late alerts.
 	LateSeq uint64 `json:"late_seq,omitempty"`
-	// LateDigest is that of the last list with undecided lines to end, and LateLast its window if that is known.
+	// LateDigest is that of the last list with undecided lines to end, and LateLast its window.
 	LateDigest wire.Digest `json:"late_digest,omitzero"`
 	LateLast   int64       `json:"late_last,omitempty"`
 	// Earlier locates Head.earlier in the stream of epochs.

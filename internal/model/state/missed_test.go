@@ -100,7 +100,7 @@ func TestARestoreLosesOnlyTheMissedListsThatWereOpen(t *testing.T) {
 
 func TestMissedListsExpire(t *testing.T) {
 	r := newChain(t, 100)
-	r.Must(t, &state.SetRetention{Windows: 300}, deferThrough(firstWindow), finalAfter(firstWindow, time.Minute))
+	r.Must(t, &state.Retain{Windows: 300}, deferThrough(firstWindow), finalAfter(firstWindow, time.Minute))
 	for range 280 {
 		leaveOpen(t, r)
 	}

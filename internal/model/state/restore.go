@@ -1,11 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
 
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -100,9 +100,9 @@ func (c *change) renumber(nowMS int64) error {
 // recoverLateChain finds where the late alerts and lists end, if the chain does not say. The release 341c992
 // accepted backups of 4fb5333, and kept those streams, but dropped the fields that it did not know.
 func (h *Head) recoverLateChain(r raftlog.Reader) error {
-	if h.LateDigest == (wire.Digest{}) {
-		link, err := lastLateLink(r, h.Last)
-		if h.LateDigest = link.Digest; err != nil {
+	if h.LateLast == 0 { // 0.4.0 did not store it.
+		link, err := lastLateLink(r, h.Last+1)
+		if h.LateDigest, h.LateLast = cmp.Or(h.LateDigest, link.Digest), link.Window; err != nil {
 			return err
 		}
 	}
