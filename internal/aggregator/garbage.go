@@ -2,8 +2,10 @@ package aggregator
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +16,8 @@ type headroom struct{ fixed, perLine int }
 var (
 	// resting lets about two calm windows pass between collections.
 	resting = headroom{16 << 20, 5}
+	// pulling is for a backlog, which makes garbage all the time, and needs memory of its own.
+	pulling = headroom{32 << 20, 15}
 	// working is enough for a storm.
 	working = headroom{32 << 20, 80}
 )
@@ -23,32 +27,49 @@ const rushLinks = 200
 
 // paceGarbage keeps the garbage collector from taking half of the cores between a close and its readers.
 func (s *Server) paceGarbage(ctx context.Context) {
+	var closing atomic.Bool
+	// The runtime takes a share of the live heap, so that is worked out again whenever the live heap is.
+	afterEachCollection(ctx, func() { s.allowGarbage(closing.Load()) })
 	schedule := s.Folder.Schedule
 	for {
 		links := s.ingest.Links()
-		s.allowGarbage(resting)
+		closing.Store(false)
+		s.allowGarbage(false)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
 		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/20)) != nil {
 			return
 		}
-		if s.ingest.Links() < links+rushLinks {
-			s.allowGarbage(working)
-		}
+		closing.Store(s.ingest.Links() < links+rushLinks)
+		s.allowGarbage(closing.Load())
 		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
 			return
 		}
 	}
 }
 
-func (s *Server) allowGarbage(room headroom) {
+func afterEachCollection(ctx context.Context, do func()) {
+	runtime.AddCleanup(new([16]byte), func(struct{}) {
+		if ctx.Err() == nil {
+			do()
+			afterEachCollection(ctx, do)
+		}
+	}, struct{}{})
+}
+
+func (s *Server) allowGarbage(closing bool) {
 	// Until there is an epoch the heap is about to grow, so its size says little.
 	const startingPercent = 25
-	active := s.store.Head().Current
-	if active == nil {
+	head, room := s.store.Head(), resting
+	switch {
+	case head.Current == nil:
 		debug.SetGCPercent(startingPercent)
 		return
+	case len(head.Missed) > 0:
+		room = pulling
+	case closing:
+		room = working
 	}
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(live)
-	debug.SetGCPercent(1 + 100*(room.fixed+room.perLine*active.Inventory.Len())/max(1<<24, int(live[0].Value.Uint64())))
+	debug.SetGCPercent(1 + 100*(room.fixed+room.perLine*head.Current.Inventory.Len())/max(1<<24, int(live[0].Value.Uint64())))
 }

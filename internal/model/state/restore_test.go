@@ -70,7 +70,7 @@ func TestLateListsGoOnAfterAnOlderBuildDroppedTheirPlace(t *testing.T) {
 	r.Must(t, finalAfter(leaveOpen(t, r, 3), time.Second, wire.Alert{Line: 3, E: 200}))
 	want := r.Head().Chain
 	r.AlterKey("chain", func(stored []byte) []byte {
-		return regexp.MustCompile(`"(late_seq|late_digest|final)"`).ReplaceAll(stored, []byte(`"dropped"`))
+		return regexp.MustCompile(`"(late_seq|late_digest|late_last|final|passed)"`).ReplaceAll(stored, []byte(`"dropped"`))
 	})
 	if got := r.Restarted(t).Head().Chain; want.LateSeq == 0 || !reflect.DeepEqual(got, want) {
 		t.Errorf("the chain is %+v, and was %+v", got, want)
