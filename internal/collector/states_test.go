@@ -32,6 +32,11 @@ func TestAStateAlertsHoweverItIsSent(t *testing.T) {
 		"its label":           {`docsIfCmStatusValue_info,docsIfCmStatusValue=%s value=1`, "operational", "accessDenied"},
 		"an undeclared word":  {`onu,x=1 state="%s"`, "online", "dying-gasp"},
 		"an undeclared label": {`onu_status,status=%s value=1`, "online", "ranging"},
+		"GPON's words":        {`gpon,x=1 onu_state="%s"`, "O5", "O6"},
+		"unknown words":       {`dsl,x=1 state="%s"`, "Synchronised", "Training"},
+		"a known fault":       {`dsl,x=1 state="%s"`, "Synchronised", "Down"},
+		"an unknown label":    {`dsl_state,state=%s value=1`, "Synchronised", "Training"},
+		"an undeclared _info": {`onu_state_info,onu_state=%s value=1`, "online", "los"},
 		"an undeclared code":  {`gpon,x=1 onu_state=%s`, "5", "6"},
 		"the code before":     {`gpon,x=1 onu_state=%s`, "4", "3"},
 	} {

@@ -102,6 +102,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return s.contradicted(m), 8
 	case !current && s.missed(m, o, end):
 		return "it has stopped, and no new series has taken its place: bring it back, or accept the line", 7
+	case current && s.Reach == unreached && m.role == linkState && !m.config.Declared():
+		return fmt.Sprintf("it is %g, and has never been 1, which was taken for up: state its healthy codes", s.Reader.LastValue), 6 - 4*int(oneIf(o.sibling))
 	case current && s.Reach == unreached:
 		return "it has never worked", 6 - 4*int(oneIf(o.sibling))
 	case current && s.unreadable():

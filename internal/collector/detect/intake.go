@@ -160,7 +160,7 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 		case slices.ContainsFunc(st.carried, func(c Stream) bool { return c.Metric == name }):
 			labels = labels.Without(name)
 		case m.config.GivesState(name, value):
-			if m.config.Measures == profile.Code {
+			if profile.IsHealthyWord(value) && m.config.Measures == profile.Code {
 				m = d.revise(id)
 			}
 			st.state, labels = newStateLabel(m, value), labels.Without(name)

@@ -185,6 +185,16 @@ func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int
 			m.tails, m.scaled = old.tails, old.scaled
 		}
 	}
+	for _, m := range joined { // Those versions called a line healthy without a sibling that had stopped, so it is not missed now.
+		latest := map[int32]int64{}
+		for slot, o := range m.bindings {
+			latest[o.Line] = max(latest[o.Line], m.series[slot].Reader.LastTime)
+		}
+		for slot, o := range m.bindings {
+			s := &m.series[slot]
+			s.Retired = s.Retired || s.HeldSince == 0 && s.Reader.LastTime != 0 && s.Until < latest[o.Line]
+		}
+	}
 	for _, saved := range waiting {
 		if int(slices.Max(saved.Lines)) >= lines {
 			return nil, errors.New("the waiting samples do not fit the lines")

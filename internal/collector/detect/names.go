@@ -66,6 +66,8 @@ func (m *metric) reading(v float64) (_ float64, counts bool) {
 // No verdict of healthy can then be trusted.
 func (s *series) contradicted(m *metric) string {
 	switch r := &s.Reader; {
+	case m.status && r.LastValue == profile.Unhealthy:
+		return "it is not healthy, and no line's has been known to be: state its healthy codes"
 	case m.config.Declared():
 	case m.role == lossPercent && m.openScale && r.LastValue >= lightLoss:
 		return "it was taken for a percentage, but has never been over 1: state its scale"

@@ -17,6 +17,13 @@ func (d *Detector) Open(window int64, lag time.Duration) {
 		*b = newBuffer(time.Duration(b.length))
 	}
 	b.closed, b.latest, b.behind = window-1, nil, (int64(lag)+b.length-1)/b.length
+	for _, m := range d.metrics {
+		for slot := range m.bindings {
+			if o := &m.bindings[slot]; b.early(o.Source.Newest.Time / b.length) {
+				o.Source.Newest.Time, o.standsUntil, o.untestedUntil = 0, 0, 0
+			}
+		}
+	}
 	var missed []*batch
 	for number, open := range b.open {
 		if number < window {

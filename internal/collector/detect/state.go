@@ -34,13 +34,13 @@ func (d *Detector) CodeOf(metric, word string) (code float64, isState bool) {
 }
 
 func (d *Detector) codeOf(name string, meaning profile.Meaning, word string) (code float64, isState bool) {
-	if meaning.Measures == profile.Code && profile.IsStateWord(word) {
+	if meaning.Measures == profile.Code && profile.IsHealthyWord(word) {
 		if id, tested := d.Metric(name); tested {
 			meaning = d.revise(id).config
 		}
 	}
 	code, _ = meaning.CodeOf(word)
-	return code, meaning.Measures == profile.State
+	return code, meaning.TakesText(word)
 }
 
 // A stateLabel is the state that a stream's label gives.
@@ -51,17 +51,14 @@ type stateLabel struct {
 
 func newStateLabel(m *metric, word string) *stateLabel {
 	code, _ := m.config.CodeOf(word)
-	return &stateLabel{code, m.failure(code) == 0}
+	return &stateLabel{code, m.role == linkState && m.failure(code) == 0}
 }
-
-// notHealthy stands for a state of which only that is known.
-const notHealthy = -1
 
 // read returns the code that a sample under the label stands for, if it stands for any.
 func (l *stateLabel) read(m *metric, o *binding, s stream.Sample) (code float64, counts bool) {
 	switch zero := s.Value == 0; {
 	case zero && l.healthy: // Another word may be healthy too, and then the one that is 1 tells.
-		return notHealthy, len(m.config.Healthy) == 1 && o.Form.Counts(s.Time, o.Source.Newest.Time, false)
+		return profile.Unhealthy, len(m.config.Healthy) == 1 && o.Form.Counts(s.Time, o.Source.Newest.Time, false)
 	case zero || s.Value == 1:
 		return l.code, o.Form.Counts(s.Time, o.Source.Newest.Time, zero)
 	}

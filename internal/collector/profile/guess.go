@@ -45,7 +45,7 @@ var (
 	ratioName   = regexp.MustCompile(`(?i)ratio|fraction|rate$`)
 	percentName = regexp.MustCompile(`(?i)percent|pct`)
 	resultName  = regexp.MustCompile(`(?i)(^|_)result_code$`)
-	statusName  = regexp.MustCompile(`(?i)(status|state)$`)
+	statusName  = regexp.MustCompile(`(?i)(status|state)(_?(code|value|info))?$`)
 	linkName    = regexp.MustCompile(`(?i)(oper|link)_?(up|status|state)$|(network|interface|port)_(up|carrier)$`)
 
 	trafficName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|throughput`)
@@ -61,7 +61,7 @@ var (
 	// labelled finds the labels that --metric-label puts after a well-known ending. They say nothing of what is measured.
 	labelled = regexp.MustCompile(`(?i)^(.*(?:oper_?(?:status|state)|link_?(?:up|status|state)|(?:network|interface|port)_(?:up|carrier)|` +
 		`(?:probe|ping|icmp)_(?:success|up)|duration_seconds|(?:(?:packet|ping|probe)_?loss|loss_(?:percent|pct|ratio|rate|fraction))` + lossEndings + `|` +
-		`_(?:dbm?|dbmv|ms|total|count)|errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|last_?change))(?:_(.+))?$`)
+		`_(?:dbm?|dbmv|ms|total|count|state|status)|errors|errs|errored_seconds|discards|retransmits|corrected|uncorrectables|violations|last_?change))(?:_(.+))?$`)
 	// qualifier is of the words that go on with a name, and so are no label.
 	qualifier = regexp.MustCompile(`(?i)(^|_)(total|count|sum|bucket|rate|ratio|fraction|percent|pct|per|seconds|ms|time|duration|age|since|last|` +
 		`changes?|flaps?|events?|transitions?|code|info|margin|threshold|limit|speed|bytes|[kmg]?bps|sent|transmitted|received|samples|probes|packets)($|_)`)

@@ -38,5 +38,5 @@ func (m Meaning) GivesState(label, value string) bool {
 	}
 	_, known := m.CodeOf(value)
 	vague := m.States != nil && (label == "state" || label == "status") // It may be the subscriber's.
-	return m.Measures == State && (known || !vague) || m.Measures == Code && IsStateWord(value)
+	return m.Measures == State && (known || !vague) || m.Measures == Code && m.TakesText(value)
 }

@@ -1,53 +1,65 @@
 package profile
 
 import (
+	"hash/crc32"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// These words mean the same for any state, whatever its profile lists. So does any word that ends in "down".
+// These words mean the same for any state, whatever its profile lists. So does any word that ends in "down". O1 to O7 are a GPON terminal's.
 var (
-	goodWords = []string{"up", "online", "connected", "operational", "working", "showtime", "inservice", "active", "ok", "true"}
-	badWords  = []string{"offline", "disconnected", "testing", "unknown", "dormant", "notpresent", "nocarrier", "los", "lof", "dyinggasp", "outofservice", "false"}
+	goodWords = strings.Fields("up online connected operational working showtime synchronized established registered locked running normal inservice active ok true o5")
+	badWords  = strings.Fields("offline disconnected testing unknown dormant notpresent nocarrier los lof dyinggasp outofservice failed false o1 o2 o3 o4 o6 o7")
 )
 
-// unlisted is the code of a word that is not healthy, and has none of its own.
-const unlisted = -1
+// Unhealthy is the code of a word that is not healthy, and has none of its own.
+const Unhealthy = -1
 
 // CodeOf returns the code of a state that comes as text: a word, a number, or both as in "down(2)".
-// A word that is not known is not healthy.
+// A word that is not known is not healthy. Where the healthy code is not known either, each word gets a code of its own.
 func (m Meaning) CodeOf(text string) (code float64, known bool) {
 	number := strings.TrimSpace(text)
 	if _, inBrackets, found := strings.Cut(number, "("); found {
 		number = strings.TrimSuffix(inBrackets, ")")
 	}
-	if code, err := strconv.Atoi(number); err == nil {
-		return float64(code), true
+	if code, err := strconv.ParseFloat(number, 64); err == nil && math.Abs(code) <= MaxValue {
+		return code, true
 	}
-	word := Fold(text[strings.LastIndexByte(text, ':')+1:]) // YANG puts a module's name before it.
+	word := wordIn(text)
 	for listed, code := range m.States {
 		if Fold(listed) == word {
 			return code, true
 		}
 	}
 	switch {
-	case !slices.Contains(goodWords, word):
-		return unlisted, strings.HasSuffix(word, "down") || slices.Contains(badWords, word)
-	case len(m.Healthy) == 0:
+	case IsHealthyWord(text) && len(m.Healthy) > 0:
+		return m.Healthy[0], true
+	case IsHealthyWord(text):
 		return 1, true
+	case strings.HasSuffix(word, "down") || slices.Contains(badWords, word):
+		return Unhealthy, true
+	case m.Measures == Code:
+		return float64(1<<16 + crc32.ChecksumIEEE([]byte(word))>>12), false
 	}
-	return m.Healthy[0], true
+	return Unhealthy, false
 }
 
-// IsStateWord reports whether text is a word that says by itself if a line works.
-func IsStateWord(text string) bool {
-	_, known := Meaning{}.CodeOf(text)
-	return known && !strings.ContainsAny(text, "0123456789")
+// wordIn leaves out the name of a module, which YANG puts before a word.
+func wordIn(text string) string { return Fold(text[strings.LastIndexByte(text, ':')+1:]) }
+
+// IsHealthyWord reports whether text says by itself that a line works.
+func IsHealthyWord(text string) bool { return slices.Contains(goodWords, wordIn(text)) }
+
+// TakesText reports whether some text is a sample of the metric. An undeclared status may be a message, which changes at any time.
+func (m Meaning) TakesText(text string) bool {
+	_, known := m.CodeOf(text)
+	return m.Measures == State || m.Measures == Code && (known || len(text) <= 32 && !strings.ContainsAny(text, "0123456789"))
 }
 
 // Revised returns the meaning of a metric whose samples have settled what its name left open:
-// a loss of over 1 is a percentage, and a code that comes as "up" or "down" is a state.
+// a loss of over 1 is a percentage, and a code that comes as "up" is a state.
 func (m Meaning) Revised() Meaning {
 	switch m.Measures {
 	case Loss:

@@ -2,7 +2,8 @@
 version: 1
 metrics:
   "{scrape_*, exporter_build_*, exporter_last_*, exporter_config_*, build_info, target_info, otel_scope_info}": &ignored {ignore: true}
-  "{collector_duration_seconds, collector_success, collect_duration_seconds, collection_duration_seconds, config_last_reload*}": *ignored
+  "{collector,collect,collection,walk,poll,gather}_{duration_seconds,duration_ms,time_ns}": *ignored
+  "{collector_success, scrapes_total, config_last_reload*}": *ignored
   "^{,prometheus_}{go,process,promhttp}_*": *ignored
   "^{otelcol,vm_promscrape,vmagent,blackbox_exporter,blackbox_module}_*": *ignored
   # snmp_exporter

@@ -10,6 +10,8 @@ metrics:
   # ping_exporter, whose older releases call the ratio a percentage. OpenTelemetry's ICMP check has the same name, for 0 to 100.
   "ping_loss_{ratio,percent}": {measures: loss, scale: 1}
   "ping_rtt_{mean,best,worst,avg,min,max}": &delay {measures: delay, scale: 0.001}
+  # Its ping_up has a version, and says only that the exporter runs.
+  ping_up: {measures: success, only: {version: ""}}
   "ping_rtt_{std_deviation,stddev}": *ignored
 
   # Telegraf's inputs ping and net_response.
