@@ -25,8 +25,8 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 	if err != nil {
 		return made, err
 	}
-	revoked.assumeRemoved(home.Credentials.Removed()) // A folder that was installed afresh has no other word of them.
-	store := state.NewStore(nil)                      // Only its head is read.
+	revoked.assumeRemoved(home.Credentials.Listed().Removed()) // A folder that was installed afresh has no other word of them.
+	store := state.NewStore(nil)                               // Only its head is read.
 	if revoked.has(peerIdentity(uint64(home.Index)+1), store.Head()) {
 		return made, fmt.Errorf("aggregator %d was removed: restore on another voter", home.Index)
 	}

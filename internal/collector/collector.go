@@ -41,6 +41,7 @@ type Collector struct {
 	config   Config
 	logger   *slog.Logger
 	uplink   *uplink.Uplink
+	distrust *distrustKeeper
 	disk     disk
 	assigned chan struct{} // signals a new assignment
 	adopted  chan struct{} // and that it has been taken in
@@ -98,7 +99,12 @@ func New(config Config) (*Collector, error) {
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}
-	config.Uplink.OnAssignment = func(*wire.Assignment) {
+	var err error
+	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials); err != nil {
+		return nil, err
+	}
+	config.Uplink.OnAssignment = func(a *wire.Assignment) {
+		c.distrust.tell(a)
 		select {
 		case c.assigned <- struct{}{}:
 		default:
@@ -121,6 +127,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { c.uplink.Run(ctx) })
+	background.Go(func() { c.keepDistrust(ctx) })
 
 	if err := c.adoptNext(ctx, nil); err != nil || ctx.Err() != nil {
 		return err

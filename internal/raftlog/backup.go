@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
@@ -19,7 +21,7 @@ import (
 //
 // It leaves out the history that no replica can read, and records what that is: see Lacks.
 func (l *Log) Backup(ctx context.Context, w io.Writer) error {
-	return l.export(ctx, w, imageRequest{lacking: func(gaps []Gap) {
+	return l.export(ctx, w, imageRequest{effort: zstd.SpeedDefault, lacking: func(gaps []Gap) {
 		l.cfg.Logger.Error("a backup lacks history that no replica could read", "gaps", len(gaps))
 	}})
 }

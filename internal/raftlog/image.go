@@ -81,6 +81,8 @@ func (w *imageWriter) flush() {
 type imageRequest struct {
 	header imageHeader
 	have   holdings
+	// effort is how hard to compress. By default it is the least, since a peer is waiting.
+	effort zstd.EncoderLevel
 	// lenders returns those to ask for what corrupt blocks hide. It may be nil.
 	lenders func(core.Head) []lender
 	// lacking, if set, is told what none of them had, and the image records those gaps. Otherwise they fail it.
@@ -98,7 +100,8 @@ func writeImage(out io.Writer, v *view, request imageRequest) error {
 		return ErrRecovering
 	}
 	w := &imageWriter{w: out, digest: sha256.New()}
-	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(imageFrameBytes)) // The options are valid.
+	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(cmp.Or(request.effort, zstd.SpeedFastest)), zstd.WithAllLitEntropyCompression(request.effort > zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(imageFrameBytes)) // The options are valid.
 	_, w.err = io.WriteString(out, imageMagic)
 	text, _ := json.Marshal(header)
 	w.frame(append([]byte{frameHeader}, text...))

@@ -163,8 +163,14 @@ func TestACorruptBlockHidesOnlyItsOwnItems(t *testing.T) {
 	}
 }
 
+// Like an epoch's names, these bytes repeat nothing, but have few values.
 func TestABackupIsCompressed(t *testing.T) {
-	if size := len(imageOf(t, storeWithManyKeys(t))); size > 400<<10 {
-		t.Errorf("4 MB of one letter take %d bytes", size)
+	c, item := startCluster(t, 1, 0), make([]byte, 1<<20)
+	for i := range item {
+		item[i] = byte(rand.IntN(16))
+	}
+	c.propose(item)
+	if size := len(c.backup()); size > len(item)*6/10 {
+		t.Errorf("half a MiB of information takes %d bytes", size)
 	}
 }

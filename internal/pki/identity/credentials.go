@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,9 +30,17 @@ type Credentials struct {
 	founded  time.Time
 	dir      string // empty if they are held only in memory
 
+	// told is what its holder has heard to distrust, beyond ca.pem.
+	told atomic.Pointer[toldDistrust]
+
 	mu       sync.Mutex
 	current  *tls.Certificate
 	loadedAs os.FileInfo // the certificate file behind current
+}
+
+type toldDistrust struct {
+	Distrust
+	source string
 }
 
 // New returns credentials that have no files behind them.
@@ -82,8 +91,11 @@ func (c *Credentials) Identity() Identity { return c.id }
 // Founded returns when the cluster's authority was made, by the clock of the machine that made it.
 func (c *Credentials) Founded() time.Time { return c.founded }
 
-// Removed returns the aggregators that the node's ca.pem lists.
-func (c *Credentials) Removed() []int { return c.distrust.Removed() }
+// Listed returns what the node's ca.pem distrusts.
+func (c *Credentials) Listed() Distrust { return c.distrust }
+
+// AlsoDistrust has a collector refuse more than its ca.pem lists, in place of what it was told before. source says who told it.
+func (c *Credentials) AlsoDistrust(d Distrust, source string) { c.told.Store(&toldDistrust{d, source}) }
 
 // Leaf returns the certificate that the next handshake shows.
 func (c *Credentials) Leaf() *x509.Certificate { return c.certificate().Leaf }
@@ -183,6 +195,11 @@ func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
 	}
 	if c.id.Role == Aggregator { // It goes by the cluster's own revocations.
 		return c.Watch(state)()
+	}
+	if told := c.told.Load(); told != nil {
+		if err := told.Check(state.PeerCertificates[0], told.source); err != nil {
+			return err
+		}
 	}
 	return c.distrust.Check(state.PeerCertificates[0], CAFile)
 }

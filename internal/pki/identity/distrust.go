@@ -54,8 +54,9 @@ func (d Distrust) Removed() []int {
 // Check refuses a server's certificate if it is distrusted. source says who distrusts it.
 func (d Distrust) Check(cert *x509.Certificate, source string) error {
 	who, _ := subject(cert)
-	switch index, err := strconv.Atoi(who.Name); {
-	case err != nil || who.Role != Aggregator || Issued(cert) >= d[index]:
+	index, _ := strconv.Atoi(who.Name) // The authority names every aggregator by its index.
+	switch {
+	case who.Role != Aggregator || Issued(cert) >= d[index]:
 		return nil
 	case d[index] == never:
 		return fmt.Errorf("the server is aggregator %d, which %s lists as removed", index, source)

@@ -1,0 +1,80 @@
+package collector
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+
+	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// A collector keeps the aggregators that its assignment distrusts. After a restart it would otherwise dial
+// a removed one's address again, and whoever had stolen that one's key could give it a false assignment.
+
+const distrustFile = "distrust.json"
+
+// storedDistrust is the form of distrustFile.
+type storedDistrust struct {
+	Version int `json:"version"`
+	// Listed is what ca.pem distrusted at the time. A thief can tell a collector to distrust the true
+	// aggregators, so the operator's word comes first: a ca.pem that has changed voids the file.
+	Listed identity.Distrust `json:"listed"`
+	Told   identity.Distrust `json:"told"`
+}
+
+// distrustKeeper passes each assignment's Distrust to the credentials and to the disk.
+type distrustKeeper struct {
+	credentials *identity.Credentials
+	disk        disk
+	// told is the latest. Only the goroutine that calls tell uses it.
+	told identity.Distrust
+	// unsaved holds the latest that is not on the disk yet.
+	unsaved chan identity.Distrust
+}
+
+func loadDistrust(d disk, given uplink.Credentials) (*distrustKeeper, error) {
+	credentials, certified := given.(*identity.Credentials)
+	if !certified { // A simulation's stand-in checks no certificates.
+		credentials = new(identity.Credentials)
+	}
+	k := &distrustKeeper{credentials: credentials, disk: d, unsaved: make(chan identity.Distrust, 1)}
+	var stored storedDistrust
+	err := d.readJSON(distrustFile, 1, &stored)
+	if len(stored.Told) > 0 && maps.Equal(stored.Listed, credentials.Listed()) {
+		k.told = stored.Told
+		credentials.AlsoDistrust(k.told, d.path(distrustFile))
+	}
+	return k, err
+}
+
+// tell never waits for the disk.
+func (k *distrustKeeper) tell(a *wire.Assignment) {
+	told := identity.NewDistrust(a.Removed, a.Renewed)
+	if maps.Equal(told, k.told) {
+		return
+	}
+	k.told = told
+	k.credentials.AlsoDistrust(told, "the assignment")
+	select {
+	case <-k.unsaved:
+	default:
+	}
+	k.unsaved <- told
+}
+
+// keepDistrust saves what the collector is told, until ctx ends.
+func (c *Collector) keepDistrust(ctx context.Context) {
+	for k := c.distrust; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case told := <-k.unsaved:
+			text, _ := json.Marshal(storedDistrust{1, k.credentials.Listed(), told}) // This type always encodes.
+			if err := k.disk.write(distrustFile, text); err != nil {
+				c.logger.Warn("cannot save which aggregators were removed: copy the new ca.pem here before a restart", "error", err)
+			}
+		}
+	}
+}

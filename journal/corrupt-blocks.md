@@ -1,0 +1,43 @@
+# A corrupt block costs only its own windows
+
+## The problem
+
+Every copy of the state had to be whole. So a block that was corrupt on every voter failed every later backup, and with one voter a single bad block did it.
+A corrupt block could also hide intact windows. A table that held both an expiry and new items spanned all the items in between, and each search for one of them loaded its first block.
+Two tests that were expected to fail showed these.
+
+## The options
+
+| option | why not, or what it gave |
+| --- | --- |
+| Keep history in sealed segments of our own, outside Pebble | The estimate was 900 lines, a migration, and a second store to keep in step with the log. Not built. |
+| Bloom filters, so that a search skips the bad table | One search in a hundred still fails, and scans do not use them. Not built. |
+| Drop a lost block by itself, on a running cluster | An I/O error can pass, and the history cannot be replaced. So an operator decides, by restoring. |
+| At a restore, turn the missing items into lost windows | Windows depend on sparse streams of blind and undecided lines, where one block can span months. That would lose intact windows. |
+| Record the gaps beside each stream's bounds, and fail only the reads that meet one (chosen) | With real programs and the same block corrupt on three voters, the backup lacked 317 windows. It restored, and `verify` passed. |
+
+Three rules do it:
+
+- Backups, transfers and salvages read history alike: from this disk, or else from memory, or else from any peer. Memory has the epochs in use, without which no backup could be restored.
+- A scan that fails halves its range, until only the very next item fails. Only the salvage did that before.
+- A stream's expired items get tables of their own.
+
+The salvage stays, with a third of its code gone. A replica that gave up its disk instead might hold the only good copy of a block.
+
+## Compression
+
+A cluster of 50,000 lines had a backup of 409,606 bytes. It is now 78,657, and `gzip -1` made the old one 84,670.
+Transfers to peers use Zstandard's fastest setting, since a replica is waiting.
+
+## Wrong guesses
+
+- We took a failed read to be cheap. Pebble answers a wrong checksum by flipping each bit of the first 40 KiB in turn, and summing the block again. By its code, that is about a minute for a block of 4 MB. Blocks are now checked before Pebble sees them.
+- Once failures were quick, a simulated cluster hung. Pebble retries a compaction of its newest level with no pause, and would in the end have stopped all writes. Such a read now waits a second, and writes no longer wait for that level.
+- A sole voter never tried a salvage, since only an answer from a peer began one.
+- A scan in reverse lost the first item after the block: a step back reads the key before too.
+- Zstandard's fastest setting left an epoch as it was, 281,594 bytes, since it skips entropy coding where it finds no repeats. The default setting with that coding gave 140,849.
+
+## Tests that were replaced
+
+`TestABlockThatIsCorruptOnEveryVoterStopsNoBackup` and `TestACorruptBlockInATableWithAnExpiryHidesNoOlderItems` assert the opposite of the two known issues.
+The gates for mixed aggregators went at the same time, with the tests of their waiting. The data folder's label and the name of the log's protocol keep older builds out instead.
