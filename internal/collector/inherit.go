@@ -202,14 +202,14 @@ func (c *Collector) inheritSecondFault(name string, d *doubt, expected wire.Expe
 func fromWire(b wire.Baseline) detect.Baseline {
 	return detect.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Below: b.Below, Above: b.Above, Since: b.Since, Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
+		Evidence: b.Evidence, Below: b.Below, Above: b.Above, Since: b.Since, Alerting: b.Alerting, Now: b.Now, Reading: detect.Reading(b.Reading),
 	}
 }
 
 func toWire(b detect.Baseline) wire.Baseline {
 	return wire.Baseline{
 		Metric: b.Metric, Usual: b.Usual, Noise: b.Noise, Wander: b.Wander, Step: b.Step, Strays: b.Strays, Rate: b.Rate,
-		Evidence: b.Evidence, Beat: b.Beat, Leap: b.Leap, Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped, Delay: b.Delay,
+		Evidence: b.Evidence, Alerting: b.Alerting, Now: b.Now, Reading: string(b.Reading), Stopped: b.Stopped, Delay: b.Delay,
 	}
 }
 

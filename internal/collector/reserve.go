@@ -348,7 +348,7 @@ func (c *Collector) reserveOf(line int) wire.Expected {
 	byMetric := map[string]wire.Baseline{}
 	for poll := range c.detector.Polls(line) {
 		b := wire.Baseline{Metric: poll.Metric, Unknown: true}
-		if level, ok := levelOf(levels, poll.Metric); ok && (!level.Fitful || c.detector.Leaps(level)) {
+		if level, ok := levelOf(levels, poll.Metric); ok && !level.Fitful {
 			b = toWire(level)
 			b.Below, b.Above, b.Since = level.Below, level.Above, level.Since
 		}

@@ -50,7 +50,8 @@ type baseline struct {
 	Former      former
 	Stood       float32 // seconds since Level last jumped, up to longestFormer
 	Rate        errorRate
-	Beat        beat
+	Beat        *beatV6 // only while older baselines are being read
+	Lasting     lasting
 	Seeds       [seeds]float64
 	Zeros       float32 // share of the values that are exactly 0
 	Fractional  bool    // some value was not a whole number

@@ -1,5 +1,10 @@
 package detect
 
+import (
+	"cmp"
+	"time"
+)
+
 const (
 	// A series' own rises and falls decide its kind from enoughMoves on. Both are halved at mostMoves.
 	enoughMoves = 8
@@ -11,9 +16,6 @@ const (
 	settledRises = 24
 	// longestStep is the most polling intervals over which a counter's rate is believed.
 	longestStep = 8
-	// A counter is cached if it stands still and then leaps by leapAt or more, in cachedAfter of its first windows.
-	leapAt      = 1000
-	cachedAfter = 3
 	// wrapsFrom is the total from which a fall is taken for the wrap of 32 bits.
 	wrapsFrom = 1 << 31
 )
@@ -34,14 +36,12 @@ type reader struct {
 
 	Rises, Falls uint8 // a restart is neither
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves
-	Leaps        uint8
 	Counter      bool
 	Rested       bool // the last two samples were above zero, and did not fall
 	Fell         bool // it has not risen since it last restarted
 	Looping      bool // a settled counter has restarted, and has not risen for long since
 
-	Stale stalePolls
-
+	Span span
 	// SwitchedAt is the time from which the samples are another poller's. No rate may be taken across it.
 	SwitchedAt int64
 }
@@ -146,42 +146,57 @@ func (r *reader) climbs() bool {
 	return r.Rises >= 3 && r.Falls == 0 || r.Rises >= sureRises && int(r.Rises) >= 7*int(r.Falls)
 }
 
-// read appends a window's values. Young says that the series has no baseline yet.
-func (r *reader) read(m *metric, values []float64, samples []sample, at moment, young bool) []float64 {
+// spanned reports whether a counter's pauses may be a cache's. Errors pause by themselves.
+func (m *metric) spanned() bool { return !m.errors() && (m.config.Bad != High || m.config.Span > 0) }
+
+// A yield is what a window's samples gave.
+type yield struct {
+	values []float64
+	// covered is the time that a counter's rates are of. Open says that its last poll is in a span that goes on.
+	covered time.Duration
+	open    bool
+	cached  float64 // see reading
+}
+
+// read appends a window's values.
+func (r *reader) read(m *metric, values []float64, samples []sample, at moment, p pace) yield {
+	y := yield{values: values}
 	if !r.Counter {
 		for _, one := range samples {
-			values = append(values, one.value)
+			y.values = append(y.values, one.value)
 		}
-		return values
+		return y
 	}
-	lastTime, last := r.LastTime, r.LastValue
-	sum, still, leap := 0.0, 0, 0.0
+	lastTime, last, restarts := r.LastTime, r.LastValue, float64(m.config.Restarts)
 	for _, one := range samples {
 		now, change := at.timeOf(one), one.value-last
+		elapsed, known := float64(now-lastTime), false
 		switch {
-		case lastTime == 0:
+		case lastTime == 0 || lastTime < r.SwitchedAt && r.SwitchedAt <= now:
+		case restarts > 0 && one.value >= 0 && one.value <= MaxValue && (change < 0 || elapsed > 0.9*restarts): // It has counted from zero since.
+			change, elapsed, known = one.value, min(elapsed, restarts), true
 		case !(change >= 0 && change <= 2*MaxValue): // It wrapped or was reset, or its agent gave no reading.
 			r.Fell = one.value <= 0 || one.value > MaxValue || last < wrapsFrom
 		case r.Fell && change > 0: // It may be back at its old total, or have restarted again.
 			r.Fell = false
-		case r.Interval == 0 || float32(now-lastTime) <= longestStep*r.Interval:
-			rate := change * 1e9 / float64(now-lastTime)
-			sum, still, leap = sum+rate, still+int(oneIf(change == 0)), max(leap, change)
-			if !m.stated() { // A tolerance needs no estimate of the noise, and errors come in bursts of their own.
-				rate = r.Stale.rate(change, float64(now-lastTime))
-			}
-			values = append(values, rate)
+		default:
+			known = r.Interval == 0 || float32(elapsed) <= longestStep*r.Interval
 		}
-		lastTime, last = now, one.value
+		lastTime, last, y.open = now, one.value, false
+		switch {
+		case !known:
+			r.Span.drop()
+		case !m.spanned():
+			y.values = append(y.values, change*1e9/elapsed)
+		default:
+			got, ended := r.Span.take(change, elapsed, p.polled(cmp.Or(r.Interval, float32(elapsed))))
+			if y.open = !ended; got.cached > 0 {
+				y = yield{values: y.values[:0], cached: got.cached}
+			}
+			if ended {
+				y.values, y.covered = append(y.values, got.perSecond), y.covered+got.length
+			}
+		}
 	}
-	if young && 4*still >= len(values) && leap >= leapAt && r.Leaps < cachedAfter {
-		r.Leaps++
-	}
-	switch {
-	case r.Leaps < cachedAfter:
-		return values
-	case len(values) < len(samples): // The step that is unknown may have been the leap.
-		return values[:0]
-	}
-	return append(values[:0], sum/float64(len(values))) // Only a whole window tells a cached counter's rate.
+	return y
 }

@@ -15,28 +15,26 @@ func (d *Detector) withoutUnanswered(b *batch, id MetricID) []sample {
 	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.value == 0 && dead[m.bindings[s.slot].Line] })
 }
 
-// A run of quiet windows on a dead line is usual for mostZeroWindows if nearly all a series' values are 0, and for fewErrorsWindows if they have errors.
-const mostZeroWindows, fewErrorsWindows = 32, 4
+// A run of zeros on a dead line is usual for mostZeroWindows if nearly all a series' values are 0.
+const mostZeroWindows = 32
 
-// followOutage takes a window's sorted values, and reports whether they may be a dead line's, which a warm baseline must not learn.
+// followOutage reports whether a window's values may be a dead line's, which a warm baseline must not learn.
 // Those are zeros, or under half the usual errors.
 //
 // The line may only ignore its probes, so any other level is learnt. Leaving out every
-// quiet window of a series that has many anyway would then raise its level, so it learns the first of each run.
-func (s *series) followOutage(m *metric, sorted []float64, at moment) bool {
+// zero of a series that has many anyway would then raise its level, so it learns the first of each run.
+func (s *series) followOutage(m *metric, at moment) bool {
 	b := &s.Baseline
-	if !at.dead || b.Age < WarmUp || b.Last != 0 && !(m.errors() && b.Last < b.Level/2) {
+	quiet := b.Last == 0
+	if m.errors() {
+		quiet = b.Lasting.quiet()
+	}
+	if !at.dead || b.Age < WarmUp || !quiet {
 		s.quietFor = 0
 		return false
 	}
-	usual := mostZeroWindows * b.Zeros
-	if b.Last != 0 {
-		usual = max(usual, fewErrorsWindows)
-	} else if len(sorted) > 0 && sorted[len(sorted)-1] != 0 { // Its median hides its errors.
-		s.quietFor = 0
-	}
 	s.quietFor = min(s.quietFor+1, mostZeroWindows)
-	return float32(s.quietFor) >= usual
+	return m.errors() || float32(s.quietFor) >= mostZeroWindows*b.Zeros
 }
 
 // deadLines says, by line, whether all its probes were lost in a batch or, if it has none, all its links were down.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // An outage feeds each line a sign of life and one other metric, once a window. Line 0's is so many times its usual level.
@@ -157,7 +155,10 @@ func TestTheStrayErrorsOfADeadLineAreNotItsLevel(t *testing.T) {
 }
 
 // A line that only ignores pings, and whose errors have become rarer, gives the same samples.
-func TestKnownIssueADeadLinesStrayErrorsAreLearntIfItHadFew(t *testing.T) {
-	alerts := alertsAfterStrays(t, 1)
-	knownbug.Shows(t, alerts > 0, "its usual errors alert in %d windows after the repair", alerts)
+func TestADeadLinesStrayErrorsAreNotLearntIfItHadFew(t *testing.T) {
+	for _, usual := range []float64{0.3, 1, 3} {
+		if alerts := alertsAfterStrays(t, usual); alerts > 0 {
+			t.Errorf("its usual %g errors a poll alert in %d windows after the repair", usual, alerts)
+		}
+	}
 }

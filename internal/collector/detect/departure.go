@@ -42,8 +42,7 @@ type excursion struct {
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
 // Doubtful says that the series may still be faulty, whatever the p-value.
 func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) (_ float64, doubtful bool) {
-	b, sorted, chances := &s.Baseline, buffers.sorted[:0], s.chances
-	s.chances = 0
+	b, sorted := &s.Baseline, buffers.sorted[:0]
 	for _, v := range values {
 		if s.Reader.Counter || !noReading(v) {
 			sorted = append(sorted, v)
@@ -73,8 +72,11 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, false
 	}
 	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
+	if t.polls = len(values); s.Reader.Counter && m.spanned() {
+		t.polls = max(t.polls, int(float32(elapsed)/s.Reader.Interval+0.5))
+	}
 	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
-	t.outage = s.followOutage(m, sorted, at)
+	t.outage = s.followOutage(m, at)
 	t.measure(m, s, values)
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
@@ -85,20 +87,17 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
 	switch {
 	case t.showsNoLevel() && s.Fault.Probation == 0: // It is no part of a fault, so the next window may still catch up.
-		s.chances = chances
-	case !t.showsNoLevel() && t.drifted(chances > 0):
-		if doubtful = s.Departed && s.Fault.Unsteady && int(b.Rejoined+1)*len(values) < backAfter; !doubtful {
+	case !t.showsNoLevel() && t.drifted():
+		if doubtful = s.Departed && s.Fault.Unsteady && int(b.Rejoined+1)*t.polls < backAfter; !doubtful {
 			s.endDeparture()
 		}
 		s.endExcursions()
 		if b.rejoin() {
-			s.Fault, s.Inherited = fault{}, false
-		} else {
-			s.chances = chances
+			s.Fault, s.Inherited, s.unplaced = fault{}, false, false
 		}
 		return oneIf(warm && !s.habitual(m)), doubtful
 	default:
-		b.Rejoined, s.chances = 0, max(chances, 1)-1
+		b.Rejoined, s.unplaced = 0, s.unplaced && warm && (t.showsNoLevel() || t.outsideNow())
 	}
 	for _, side := range m.sides {
 		found := t.test(side)
@@ -109,12 +108,17 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			told, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
 		}
 	}
-	if stalled := b.Beat.chance(s.Reader.Interval); warm && stalled < told {
-		p, told, s.Value, s.Expected = min(p, stalled), stalled, 0, b.Beat.perSecond()
+	if m.errors() && told <= alertAt {
+		b.Lasting.yield()
+	} else if m.errors() {
+		b.Lasting.take(m, sorted, elapsed, at.dead)
+		if lasts := b.Lasting.chance(); warm && lasts < told && !m.config.Tolerance.Stated {
+			p, told, s.Value, s.Expected = min(p, lasts), lasts, float64(b.Lasting.Last), b.Lasting.usual()
+		}
 	}
 	s.Inherited = s.Inherited && p <= suspectAt
 	s.Alerts *= 1 - 1.0/restlessMemory
-	if told, doubtful = t.follow(p, told, elapsed); told < p && read && !s.stalled() {
+	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
 	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
@@ -132,12 +136,11 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	return told * oneIf(warm), doubtful
 }
 
-// misleads reports whether a window that is not suspect would still teach the baseline wrongly. A stale poll would.
-// So would one poll of errors soon after a bad one: their tolerance is many times their level, and would outrun a fault that the level followed.
+// misleads reports whether a window that is not suspect would still teach the baseline wrongly. One poll of errors
+// soon after a bad one would: their tolerance is many times their level, and would outrun a fault that the level followed.
 func (t *sideTest) misleads() bool {
 	s := t.series
-	return s.Reader.Counter && s.Reader.Stale.Last && s.Baseline.Last == 0 ||
-		t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
+	return t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
 }
 
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
@@ -161,6 +164,7 @@ type sideTest struct {
 	series   *series
 	m        *metric
 	values   []float64
+	polls    int     // that they are of
 	previous float64 // the level of the window before
 	window   time.Duration
 	teaches  bool

@@ -10,13 +10,13 @@
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
-//   - counter.go turns a counter's totals into rates, stale.go allows for stale polls, and beat.go notices when a cached one stops.
+//   - counter.go turns a counter's totals into rates, over the spans of span.go, which allow for stale polls.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
 //     lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
-//   - rate.go tests the rate of errors that come one by one, and trickle.go says when a few have stopped.
+//   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //

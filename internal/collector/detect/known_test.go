@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
@@ -137,18 +138,10 @@ func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at four times their errors", healthy, erringFaults)
 }
 
-// The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, a stale cache, a run of spikes.
+// The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, or a run of spikes.
 func TestLimitSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 	for name, story := range map[string]func(b *bench) (healthy, faulty signal){
 		"a fall to zero at one poll a window": func(*bench) (_, _ signal) { return polled(constant(48_000)), polled(constant(0)) },
-		"a cached counter that stops": func(b *bench) (_, _ signal) {
-			b.metric = "octets"
-			total := func(line, second int) float64 {
-				read := float64(min(second+line, 2999+line+1e6*min(line, 1)) / 3 * 3)
-				return 1e6*read + 1e5*math.Round(math.Sin(read*read))
-			}
-			return total, total
-		},
 		"errors whose rate wanders": func(b *bench) (_, _ signal) {
 			states := make([]float64, len(b.Lines()))
 			return func(line, _ int) float64 {
@@ -168,16 +161,38 @@ func TestLimitSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 	}
 }
 
-// A cache of 15 s that is polled every 10 s gives a third of its rates as zero, so its noise is as large as the fall.
-func TestKnownIssueAFallOfTrafficAmidManyStalePollsReadsHealthy(t *testing.T) {
-	healthy := healthyAfterAFallAmidStalePolls(t, 3, true)
-	knownbug.Shows(t, healthy > 20, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
+func TestKnownIssueABurstSoonAfterTheRepairOfSlightErrorsCanAlert(t *testing.T) {
+	alerts := alertsAfterARepairAmidBursts(t, 4) + alertsAfterARepairAmidBursts(t, 5)
+	knownbug.Shows(t, alerts > 0, "%d of 60,000 verdicts of repaired lines alert", alerts)
 }
 
-// Few of its polls are past the tolerance by a whole error, and the baseline follows the others.
-func TestKnownIssueARiseToAFewErrorsAPollIsMissed(t *testing.T) {
-	healthy := healthyAfterARiseOfErrors(t, "fec_corrected_total", 0.5, 0, 20)
-	knownbug.Shows(t, healthy > 10, "%d of 50 lines are healthy at twenty times their corrections", healthy)
-	healthy = healthyAfterARiseOfErrors(t, "crc_errors_total", 0.0005, 0, 1000)
-	knownbug.Shows(t, healthy > 10, "%d of 50 clean lines are healthy with an error in every other poll", healthy)
+// Its polls hold one refresh or two, and none is stale, so nothing shows that it is cached.
+func TestKnownIssueAFallIsMissedIfACacheIsALittleQuickerThanItsPolls(t *testing.T) {
+	b, c, s := newCaches(t, Config{}, 7, 10)
+	c.fallen = true
+	healthy := b.healthyOf(70, s)
+	knownbug.Shows(t, healthy > 20, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
+
+	b, c, s = newCaches(t, Config{Metrics: map[string]MetricConfig{"ifHCInOctets": {Span: time.Minute}}}, 7, 10)
+	c.fallen = true
+	b.within(30, s)
+}
+
+// An idle household's keepalives give the same samples.
+func TestKnownIssueACachedCounterOfFewThingsStopsUnseen(t *testing.T) {
+	healthyAfterAStop := func(span time.Duration) int {
+		b, stopped := newBench(t, 20, Config{Metrics: map[string]MetricConfig{"ifHCInUcastPkts": {Span: span}}}), false
+		b.metric = "ifHCInUcastPkts"
+		s := polled(running(func(line, second int) float64 {
+			return b.poisson(300) * oneIf(second%30 == 0 && !(stopped && line == 0))
+		}))
+		b.quiet(400, s)
+		stopped = true
+		return b.healthyOf(100, s)
+	}
+	healthy := healthyAfterAStop(0)
+	knownbug.Shows(t, healthy > 50, "%d of 100 windows are healthy after it stopped", healthy)
+	if healthy := healthyAfterAStop(time.Minute); healthy > 50 {
+		t.Errorf("with a span, %d of 100 windows are healthy after it stopped", healthy)
+	}
 }

@@ -27,7 +27,7 @@ type seriesV2 struct {
 	Interval, Samples, Zeros, Quantum       float32
 	P, Before, Latest                       float32
 	Age                                     uint16
-	Rises, Falls, Leaps                     uint8
+	Rises, Falls                            uint8
 	Counter, Flag, Rested, Rare, Told, Held bool
 }
 
@@ -47,7 +47,7 @@ func (d *Detector) migrateMetric(decoder *gob.Decoder, count int) (*metric, erro
 func (old *seriesV2) migrate(m *metric, bad Direction) series {
 	s := series{Until: old.Until, P: old.P, Before: old.Before, Told: old.Told, Reader: reader{
 		LastTime: old.LastTime, LastValue: old.LastValue, FirstValue: old.FirstValue, Interval: old.Interval,
-		Rises: old.Rises, Falls: old.Falls, Leaps: old.Leaps / 8 * cachedAfter, Counter: old.Counter, Rested: old.Rested,
+		Rises: old.Rises, Falls: old.Falls, Counter: old.Counter, Rested: old.Rested,
 	}}
 	if old.Age < seeds {
 		return s
@@ -211,4 +211,28 @@ func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int
 		waiting[i].Metric, _, _ = strings.Cut(waiting[i].Metric, "\x00")
 	}
 	return joined, nil
+}
+
+// beatV6 is how versions 4 to 6 knew a cached counter. They tested its stale polls as rates of zero.
+type beatV6 struct {
+	Period, Leap, Still float32
+	Score               uint8
+}
+
+// takeBeats gives such counters their usual pause, and their mean rate as a baseline.
+func (m *metric) takeBeats() {
+	const known = 16
+	for i := range m.series {
+		s, b := &m.series[i], &m.series[i].Baseline
+		beat, poll := b.Beat, s.Reader.Interval
+		if b.Beat = nil; beat == nil || beat.Score < known || !m.spanned() {
+			continue
+		}
+		pause := max(beat.Period-poll, 0)
+		s.Reader.Span = span{Length: float64(beat.Still), Still: beat.Still, Untold: min(beat.Still, pause+poll), Pause: pause, Longest: pause + poll, Rises: firstRises, Learnt: pauseRises}
+		if rate := float64(beat.Leap) * 1e9 / float64(beat.Period); b.Zeros > 0.1 {
+			s.Fault, s.Sides = fault{}, [2]excursion{}
+			s.inherit(m, baselineFrom(Baseline{Usual: rate, Now: rate * oneIf(!s.Departed), Noise: rate / 10, Wander: rate / 30}), s.Departed)
+		}
+	}
 }

@@ -61,18 +61,14 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	if f.Probation == 0 {
 		t.beginFault(distance)
 	}
-	if told > alertAt && f.Within > 0 && len(t.values) == 1 && s.usualPause() { // Only the next poll can tell it from a relapse.
-		f.Again = 1
-		return told, s.Departed
-	}
 	outside, atFault := t.outsideNow(), t.nearerTheFault()
 	f.Within = min(f.Within+1, backAfter) * uint8(oneIf(!outside))
 	f.Again = min(f.Again+1, 2) * uint8(oneIf(outside && atFault))
-	if outside && s.Departed || f.Again == 2 {
+	if outside && s.Departed || f.Again == 2 && !t.m.errors() {
 		told = min(told, cmp.Or(float64(f.P), 1))
 	}
 	if s.Departed && t.m.role == noRole {
-		doubtful = outside || atFault && f.Within < backAfter || f.Unsteady && int(f.Within)*len(t.values) < backAfter
+		doubtful = outside || atFault && f.Within < backAfter || f.Unsteady && int(f.Within)*t.polls < backAfter
 	} else {
 		doubtful = outside && atFault
 	}
@@ -98,6 +94,9 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	case doubtful || p <= suspectAt:
 		f.Probation = min(f.Probation+relapseCost, probation)
 	default:
+		if s.Departed && t.m.errors() { // Or its next harmless burst would add to the fault's evidence.
+			s.Counts[high].withdraw()
+		}
 		s.endDeparture()
 		if f.Probation--; f.Probation == 0 {
 			*f = fault{}
@@ -148,9 +147,6 @@ func (t *sideTest) outsideNow() bool {
 	if t.m.role != noRole { // Its limit tells how many probes are lost.
 		return false
 	}
-	if t.series.stalled() {
-		return true
-	}
 	distance, last := t.distance(), t.series.Baseline.Last
 	for _, side := range t.m.sides {
 		t.side = side
@@ -178,13 +174,13 @@ func (t *sideTest) nearerTheFault() bool {
 // showsNoLevel reports whether the window says nothing of where the series stands while it works.
 func (t *sideTest) showsNoLevel() bool {
 	t.side = low
-	return t.unread() || t.series.stalled() || t.dead(t.series.Baseline.Last) || t.series.quietFor > 0
+	return t.unread() || t.dead(t.series.Baseline.Last) || t.series.quietFor > 0
 }
 
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
-func (t *sideTest) drifted(silent bool) bool {
+func (t *sideTest) drifted() bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
-	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !silent {
+	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !s.unplaced {
 		return false
 	}
 	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {
@@ -193,6 +189,11 @@ func (t *sideTest) drifted(silent bool) bool {
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step
 	if b.Rejoined == 0 && (math.Abs(distance) <= noise || t.m.improves(distance) && !s.Inherited) {
 		return false
+	}
+	// It has been there while it was healthy.
+	seen := b.Least-noise <= b.Last && b.Last <= b.Most+noise
+	if seen && s.unplaced && !t.fellFar() {
+		return true
 	}
 	if distance*f.Onset > 0 && math.Abs(distance) >= math.Abs(f.Onset)/2 { // Most of the fault is left.
 		return false
@@ -210,8 +211,7 @@ func (t *sideTest) drifted(silent bool) bool {
 	if s.Inherited && f.Probation == 0 { // It may be a little stale.
 		within = max(within, t.tolerance[low])
 	}
-	// It has been there while it was healthy, or the fault's own level has moved as far, and as slowly.
-	seen := b.Least-noise <= b.Last && b.Last <= b.Most+noise
+	// The fault's own level may have moved as far, and as slowly.
 	return seen || math.Abs(distance) <= within || math.Abs(distance-(f.Stands-f.Onset)) <= noise ||
 		b.Rejoined > 0 && math.Abs(b.Last-b.Seeds[0]) <= 2*noise
 }
@@ -230,11 +230,11 @@ func (m *metric) improves(move float64) bool {
 // overdue reports whether accept_after makes a series' level its baseline now.
 func (s *series) overdue(m *metric, at moment) bool {
 	lasted := time.Duration(s.Fault.Seconds*1e3)*time.Millisecond + max(time.Duration(at.length), time.Duration(s.Reader.Interval))
-	if at.acceptAfter == 0 || !s.Departed || lasted < at.acceptAfter {
+	if at.acceptAfter == 0 || !s.Departed || s.Fault.Within > 0 || lasted < at.acceptAfter {
 		return false
 	}
 	b, reading := &s.Baseline, s.Reader.LastValue
-	dead := b.Last == 0 && b.Level > 0 && !m.signed || s.stalled() || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
+	dead := b.Last == 0 && b.Level > 0 && !m.signed || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
 	return !dead && !(m.limited() && m.pastLimit(b.Last) > 0)
 }
 

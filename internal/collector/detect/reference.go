@@ -52,7 +52,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 		tolerance = errorsTolerance * size
 	}
 	if s.Reader.Counter {
-		unit = 1e9 / float64(s.Reader.Interval)
+		unit = 1e9 / max(float64(s.Reader.Interval), float64(m.config.Span)*oneIf(m.spanned()))
 	} else if m.role != noRole {
 		if unit = m.oneProbe(); !m.config.Tolerance.Stated && s.Reader.Interval >= float32(slowPoll) {
 			tolerance = unit // Congestion seldom spans two polls.

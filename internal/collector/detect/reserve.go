@@ -56,16 +56,14 @@ func (d *Detector) Compare(line int, l Baseline) (st Standing) {
 	if b.Age == 0 {
 		st.Now = l.Usual
 	}
-	if st.Comparable = (b.Age > 0 || unread) && len(m.sides) > 0 && (l.Reading == "" || l.Reading == s.Reader.reading()); !st.Comparable {
+	if st.Comparable = (b.Age > 0 || unread) && len(m.sides) > 0 && (l.Reading == "" || (l.Reading == asGauge) != s.Reader.Counter); !st.Comparable {
 		return st
 	}
-	if d.Leaps(l) {
-		beat := inheritedBeat(l, b.Beat.Still)
-		st.Away = beat.stalled(s.Reader.Interval)
-		st.Far, st.Gross, st.Began = st.Away, st.Away, !st.Away
+	if s.awaitsRate(m) {
+		st.Began, st.Comparable, st.Warm = s.Reader.Span.Rises == 0, s.Reader.Span.Rises == 0, false
 		return st
 	}
-	last := s.lastLevel()
+	last := b.Last
 	other := series{Reader: s.Reader, Baseline: baselineFrom(l)}
 	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = b.Fractional, b.Varied, l.Usual
 	y := other.lastReference(m)
@@ -129,9 +127,6 @@ func (s *series) fitful(m *metric) bool {
 	return m.config.Bad != High && volume && (b.Varied || s.Reader.Counter) && (b.Zeros > oftenZero || b.Between)
 }
 
-// Leaps reports whether a baseline is that of a counter which leaps in only some windows. Only its beat says anything of its line.
-func (d *Detector) Leaps(l Baseline) bool { return l.Beat*1e9*(1-oftenZero) > float64(d.buffer.length) }
-
 // Disown keeps a series' present excursion from teaching what healthy lines do.
 func (d *Detector) Disown(line int, metric string) {
 	d.beforeChange()
@@ -175,9 +170,6 @@ func (d *Detector) Remember(line int, l Baseline) {
 	if own := b.Rate; l.Rate > 0 && m.testsRate() && !own.held() {
 		b.Rate = inheritedRate(l.Rate, false)
 		b.Rate.catchUp(own)
-	}
-	if l.Beat > 0 && s.Reader.Counter && m.config.Bad != High && !b.Beat.known(s.Reader.Interval) {
-		b.Beat = inheritedBeat(l, b.Beat.Still)
 	}
 	if start := min(max(b.Anchor, least), most); !m.local(l) && !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0

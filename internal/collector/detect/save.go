@@ -201,6 +201,7 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		if data[start-1] == 4 || data[start-1] == 5 {
 			m.mendRanges()
 		}
+		m.takeBeats()
 		metrics = append(metrics, m)
 	}
 	if h.waiting, err = decodeWaiting(decoder); err == nil && data[start-1] < 7 {

@@ -16,6 +16,9 @@ const (
 // mostSkipped is for how many windows a verdict stands while its samples give no value.
 const mostSkipped = 2
 
+// wrongBy is how far from a cached counter's rate a baseline must be to have been learnt from its stale polls.
+const wrongBy = 1.2
+
 // quickerBy is how many times more often a counter must be polled for its baseline to be learnt again.
 const quickerBy = 4
 
@@ -68,8 +71,8 @@ type series struct {
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
-	// chances counts the windows that may still show a drift in its last long silence: see drifted.
-	chances uint8
+	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.
+	unplaced bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
 }
@@ -92,10 +95,11 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	quickened := s.quickened(m, samples, at)
 	if quickened && s.Skipped >= mostSkipped { // It was not just one early poll.
 		s.forgetBaseline()
+		r.Span = span{}
 	}
-	leaps, before := r.Leaps, r.LastValue
-	values := r.read(m, buffers.values[:0], samples, at, s.Baseline.Age < seeds)
-	if buffers.values = values; leaps < cachedAfter && r.Leaps == cachedAfter {
+	before, read := r.LastValue, r.read(m, buffers.values[:0], samples, at, pace{stated: float32(m.config.Span), faulty: s.Fault.Probation > 0, usual: s.Baseline.Level / 1e9})
+	values := read.values
+	if buffers.values = values; read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, s.Baseline.Level) {
 		s.forgetBaseline()
 	}
 	if r.LastTime == 0 {
@@ -103,17 +107,12 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
-	if s.silence(elapsed, at) {
-		s.chances = 1 + uint8(oneIf(r.Counter)) // A stale poll can make one rate wrong.
-	}
-	if r.Counter && m.config.Bad != High {
-		stalled := s.stalled()
-		if s.Baseline.Beat.follow(previous, before, samples, at, r.Interval); stalled && !s.stalled() {
-			s.endDeparture()
-			s.Fault.Seconds = 0 // That time was no change of level, for accept_after.
-		}
-	}
+	s.unplaced = s.unplaced || s.silence(elapsed, at)
 	trains := buffers.findTrains(m, r, previous, samples, at)
+	if len(values) == 0 && read.open && !lapsed && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
+		return // Its verdict stands until the span ends.
+	}
+	elapsed = max(elapsed, read.covered)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
 		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped || lapsed {
 			s.P = 0

@@ -23,8 +23,6 @@ type Baseline struct {
 	Rate float64
 	// Evidence is the logarithm of the evidence that they have become more frequent, once that is a sign of a fault.
 	Evidence float64
-	// Beat is the seconds between the leaps of a cached counter, and Leap their size, or else both are 0.
-	Beat, Leap float64
 	// Below and Above are how far from Usual it has been while it was healthy.
 	Below, Above float64
 	// Since is when the oldest of those levels began, in Unix seconds, as far as a day back. It is 0 if that is not known.
@@ -47,17 +45,13 @@ type Reading string
 const (
 	asGauge   Reading = "gauge"
 	asCounter Reading = "counter"
-	asCached  Reading = "cached"
 )
 
 func (r *reader) reading() Reading {
-	switch {
-	case !r.Counter:
-		return asGauge
-	case r.Leaps < cachedAfter:
+	if r.Counter {
 		return asCounter
 	}
-	return asCached
+	return asGauge
 }
 
 // adopt has a reader give values in the units of another collector's baseline. It fails if the config says otherwise.
@@ -73,7 +67,7 @@ func (r *reader) adopt(m *metric, as Reading) bool {
 	case !counter && r.Counter:
 		r.Rises, r.Falls = 0, enoughMoves
 	}
-	r.Counter, r.Leaps = counter, cachedAfter*uint8(oneIf(as == asCached))
+	r.Counter = counter
 	return true
 }
 
@@ -87,9 +81,6 @@ func (d *Detector) Baselines(line int) (levels []Baseline) {
 			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
 			level.Below, level.Above, level.Since = s.reach(m, level.Usual)
 			level.Delay, level.Fitful = m.quantity == delay, s.fitful(m)
-			if b.Beat.known(s.Reader.Interval) {
-				level.Beat, level.Leap = float64(b.Beat.Period)/1e9, float64(b.Beat.Leap)
-			}
 			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
 			for _, side := range m.sides {
 				healthy := &s.Counts[side].History.Healthy
@@ -168,9 +159,6 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 		b.Rate.Fault = max(b.Rate.Fault, own.Fault, float32(min(l.Evidence, mostEvidence)))
 	} else if own.Vouched { // The others may have learnt unlike parts of a fault.
 		b.Rate = own
-	}
-	if b.Beat = was.Baseline.Beat; l.Beat > 0 && s.Reader.Counter && m.config.Bad != High {
-		b.Beat = inheritedBeat(l, b.Beat.Still)
 	}
 	s.inherit(m, b, l.Alerting)
 	for _, side := range m.sides {

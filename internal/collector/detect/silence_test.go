@@ -5,8 +5,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // With short windows, the samples that waited at a clean stop count in the first window after a long one.
@@ -148,10 +146,13 @@ func TestOneWrongRateAfterASilenceDoesNotKeepABaselineFromCatchingUp(t *testing.
 	}
 }
 
-func TestKnownIssueTwoWrongRatesAfterASilenceKeepABaselineFromCatchingUp(t *testing.T) {
-	o := afterAnEvening(t, true)
-	o.run(1, 1, 0.9)
-	o.run(2, 1, 1.8)
-	_, alerts := o.run(100, 1, 0.9)
-	knownbug.Shows(t, alerts > 50, "%d of 100 windows alert at a level that the line has had", alerts)
+func TestNoNumberOfWrongRatesAfterASilenceKeepsABaselineFromCatchingUp(t *testing.T) {
+	for _, wrong := range []int{2, 3, 10} {
+		o := afterAnEvening(t, true)
+		o.run(1, 1, 0.9)
+		o.run(wrong, 1, 1.8)
+		if _, alerts := o.run(100, 1, 0.9); alerts > 0 {
+			t.Errorf("after %d, %d of 100 windows alert at a level that the line has had", wrong, alerts)
+		}
+	}
 }

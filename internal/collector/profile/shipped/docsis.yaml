@@ -36,9 +36,9 @@ metrics:
   "{docsIfCmStatusTxPower, docsIf3CmStatusUsTxPower}": {measures: decibels, scale: 0.1, tolerance: 25, bad: high}
   docsIf31CmUsOfdmaChanTxPower: {measures: decibels, scale: 0.25, tolerance: 10, bad: high}
 
-  "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Uncorrectables": {measures: errors, kind: counter, span: 1m}
-  "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Correcteds": {measures: corrections, kind: counter, span: 1m}
-  "docsIf{,3}CmStatus{Resets,LostSyncs,T1Timeouts,T2Timeouts}": &failures {measures: failures, kind: counter, span: 1m}
+  "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Uncorrectables": {measures: errors, kind: counter}
+  "docsIf{SigQ,SigQExt,CmtsCmStatus,CmtsCmStatusExt,3CmtsCmUsStatus}Correcteds": {measures: corrections, kind: counter}
+  "docsIf{,3}CmStatus{Resets,LostSyncs,T1Timeouts,T2Timeouts}": &failures {measures: failures, kind: counter}
   "docsIf{CmStatus,3CmStatusUs}{T3Timeouts,T4Timeouts,RangingAborteds}": *failures
 
   # The rest is settings, frequencies, and counts of what went well.

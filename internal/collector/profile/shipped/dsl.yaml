@@ -22,11 +22,11 @@ metrics:
   "{x,a}dsl2LineStatusPwrMngState": {measures: state, states: {l0: 1, l1: 2, l2: 3, l3: 4}, healthy: [1, 2, 3]}
 
   # Running totals.
-  "adsl{Atuc,Atur}ChanUncorrectBlks": &errors {measures: errors, kind: counter, span: 1m}
+  "adsl{Atuc,Atur}ChanUncorrectBlks": &errors {measures: errors, kind: counter}
   vdslChanBadBlks: *errors
-  "adsl{Atuc,Atur}ChanCorrectedBlks": &corrections {measures: corrections, kind: counter, span: 1m}
+  "adsl{Atuc,Atur}ChanCorrectedBlks": &corrections {measures: corrections, kind: counter}
   vdslChanFixedOctets: *corrections
-  "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,Inits,StatSesL,StatUasL}": &failures {measures: failures, kind: counter, span: 1m}
+  "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,Inits,StatSesL,StatUasL}": &failures {measures: failures, kind: counter}
   "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failures
 
   # Counts for the present quarter of an hour.

@@ -7,11 +7,11 @@ metrics:
     healthy: [1]
   "{ifSpeed, ifHighSpeed, net.if.speed}": {kind: gauge, bad: low}
 
-  "if{In,Out}Errors": &errors {measures: errors, kind: counter, span: 1m}
+  "if{In,Out}Errors": &errors {measures: errors, kind: counter}
   "dot3{,HC}Stats{Alignment,FCS,Symbol,InternalMacTransmit,InternalMacReceive}Errors": *errors
-  "if{In,Out}Discards": &failures {measures: failures, kind: counter, span: 1m}
+  "if{In,Out}Discards": &failures {measures: failures, kind: counter}
   "dot3Stats{CarrierSenseErrors,LateCollisions,ExcessiveCollisions}": *failures
-  "if{,HC}{In,Out}{Octets,UcastPkts}": &traffic {measures: traffic, kind: counter, span: 1m}
+  "if{,HC}{In,Out}{Octets,UcastPkts}": &traffic {measures: traffic, kind: counter}
 
   # Zabbix's templates turn these totals into rates, and a user's own items may not.
   "net.if.{in,out}.errors": {measures: errors, kind: auto}

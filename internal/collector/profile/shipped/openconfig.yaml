@@ -9,15 +9,15 @@ metrics:
     on_change: true
     labels: &interface [name, subinterface_index]
   "counters/{in-errors,out-errors,in-fcs-errors,in-crc-errors,in-block-errors,in-symbol-error,in-mac-errors-rx,out-mac-errors-tx}":
-    {measures: errors, kind: counter, span: 1m, labels: *interface}
+    {measures: errors, kind: counter, labels: *interface}
   "counters/{in-discards,out-discards,carrier-transitions,link-transitions,interface-transitions}":
-    {measures: failures, kind: counter, span: 1m, labels: *interface}
-  "counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, span: 1m, labels: *interface}
+    {measures: failures, kind: counter, labels: *interface}
+  "counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, labels: *interface}
 
   "{input,output}-power/{instant,avg}": {measures: decibels, tolerance: 2, bad: low, labels: &part [component_name|name, index]}
   "laser-bias-current/{instant,avg}": {kind: gauge, bad: high, tolerance: 50%, labels: *part}
-  "fec-uncorrectable-{blocks,words}": {measures: errors, kind: counter, span: 1m, labels: *part}
-  "fec-corrected-{blocks,bytes,bits}": {measures: corrections, kind: counter, span: 1m, labels: *part}
+  "fec-uncorrectable-{blocks,words}": {measures: errors, kind: counter, labels: *part}
+  "fec-corrected-{blocks,bytes,bits}": {measures: corrections, kind: counter, labels: *part}
 
   "{input-power,output-power,laser-bias-current}/{min,max,interval,upper,lower}": &ignored {ignore: true}
   "counters/{in,out}-{broadcast-pkts,multicast-pkts,8021q-frames,mac-control-frames,mac-pause-frames}": *ignored

@@ -1,0 +1,89 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// errorSpan is the time over which errors are added up, unless the config states another.
+	errorSpan = time.Minute
+	// A series is tested once it has had firstSpans. Its usual rate follows about spanMemory of them.
+	firstSpans, spanMemory = 10, 60
+	// A healthy spell runs on into the next span with a chance of at most spellGoesOn. A fault spoils faultySpans of them.
+	spellGoesOn, faultySpans = 0.25, 0.9
+	// A fault has ended after cleanSpans in a row.
+	cleanSpans = 3
+	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
+	lastingCost = 10
+)
+
+// A lasting test finds a rise of errors that is too slight for single polls to show, but outlasts any spell.
+// It adds them up over spans that do not overlap, and runs Page's CUSUM on how many of those are past the tolerance.
+type lasting struct {
+	Sum, Values, Seconds float32 // of the open span
+	Last                 float32 // the mean of the span before
+	// Waiting has the spans since Evidence was last 0. They may be a fault's first, so they are not yet part of Healthy.
+	Healthy, Waiting spanTally
+	Evidence         float32
+	Clean            uint8 // spans in a row, up to cleanSpans
+	// WhileDead is the recent mean of the spans in which its line has been dead, and 0 while that works.
+	WhileDead float32
+}
+
+// A spanTally adds up spans, their means, and how many were past the tolerance.
+type spanTally struct{ Spans, Means, Bad float32 }
+
+func (l *lasting) usual() float64 { return float64(l.Healthy.Means / max(l.Healthy.Spans, 1)) }
+
+// quiet reports whether a dead line has far fewer errors than it had while it worked.
+func (l *lasting) quiet() bool { return float64(l.WhileDead) <= l.usual()/2 }
+
+// take adds a window's values, which cover so much time.
+func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead bool) {
+	for _, v := range values {
+		l.Sum += float32(min(max(v, 0), math.MaxUint32))
+	}
+	l.Values, l.Seconds = l.Values+float32(len(values)), l.Seconds+float32(elapsed.Seconds())
+	if l.Values == 0 || l.Seconds < 0.95*float32(cmp.Or(m.config.Span, errorSpan).Seconds()) {
+		return
+	}
+	l.Last, l.Sum, l.Values, l.Seconds = l.Sum/l.Values, 0, 0, 0
+	l.WhileDead = (l.WhileDead + (l.Last-l.WhileDead)/4) * float32(oneIf(dead))
+	if !dead || !l.quiet() {
+		l.weigh(m)
+	}
+}
+
+func (l *lasting) weigh(m *metric) {
+	h, w := &l.Healthy, &l.Waiting
+	bad := oneIf(h.Spans > 0 && float64(l.Last) > l.usual()+m.tolerance(l.usual()))
+	w.Spans, w.Means, w.Bad = w.Spans+1, w.Means+l.Last, w.Bad+float32(bad)
+	l.Clean = min(l.Clean+1, cleanSpans) * uint8(1-bad)
+	if h.Spans >= firstSpans {
+		healthy := min(spellGoesOn+float64((1.25*h.Bad+2)/h.Spans), faultySpans)
+		l.Evidence = betOn(faultySpans, healthy).add(l.Evidence, bad)
+	}
+	if l.chance() <= alertAt {
+		*w = spanTally{}
+	}
+	if l.Clean == cleanSpans {
+		l.Evidence = 0
+	}
+	if l.Evidence == 0 {
+		kept := max(1-w.Spans/spanMemory, 0.5)
+		*h, *w = spanTally{h.Spans*kept + w.Spans, h.Means*kept + w.Means, h.Bad*kept + w.Bad}, spanTally{}
+	}
+}
+
+// yield is for a window in which single polls alert. The fault is theirs to end, which is quicker, unless spans had found it first.
+func (l *lasting) yield() {
+	if l.Sum, l.Values, l.Seconds, l.Waiting = 0, 0, 0, (spanTally{}); l.chance() > alertAt {
+		l.Clean = cleanSpans
+	}
+}
+
+func (l *lasting) chance() float64 {
+	return min(1, lastingCost*math.Exp(-float64(l.Evidence)*oneIf(l.Clean < cleanSpans)))
+}

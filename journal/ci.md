@@ -1,0 +1,19 @@
+# CI side by side
+
+**Problem.** `.ci/run` took 30 to 35 minutes on 32 cores. Its steps followed one another, and most had one long serial part: simulated clusters ran one at a time, and the manual's six minutes of waiting came last.
+
+All plain and integration tests in one `go test` took 389 s, and 4,900 core-seconds. So the work fits in under 10 minutes, and only the order was wrong.
+
+| option | why not, or what it gave |
+| --- | --- |
+| One queue of single tests, longest first | It needs a runner of our own, and would no longer call the README's command. |
+| Fixed cores for each step | The tests in real time mostly wait, so their cores would be idle. |
+| `nice` inside `simcluster.Run` | On two cores a package could then starve past Go's limit of 10 minutes. |
+| **`t.Parallel` in `simcluster.Run`** | With 8 at a time, `audit/simcluster` took 27 s in place of 108, and `internal/aggregator` 33 s in place of 177. |
+| **Six lanes** | Three that mostly compute run at `nice 10`, on three quarters of the cores. The tests in real time may use all of them. |
+
+A failed step stops no other, so one run shows every failure. Under 16 cores the lanes follow one another.
+
+Running each benchmark once found two that had rotted: the incidents' cost, and the history of a year.
+
+**A wrong guess.** A search for callers of `simcluster.Run` missed `audit/simulate`, which passes it as a value and had called `t.Parallel` itself.
