@@ -49,6 +49,19 @@ func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	}
 }
 
+func TestEveryAlertHasARunbook(t *testing.T) {
+	alert := regexp.MustCompile(`\bQuorvet[A-Z][A-Za-z]+`)
+	runbooks := heading.FindAllString(string(must.Get(os.ReadFile("../../docs/runbooks.md"))), -1)
+	explained, shipped := alert.FindAllString(strings.Join(runbooks, "\n"), -1), []string{}
+	for _, text := range pages("deploy/prometheus/rules.yml", "docs/paging.md") {
+		shipped = append(shipped, alert.FindAllString(text, -1)...)
+	}
+	slices.Sort(explained)
+	if slices.Sort(shipped); len(shipped) < 20 || !slices.Equal(slices.Compact(shipped), explained) {
+		t.Errorf("the alerts are %v, and the runbooks %v", slices.Compact(shipped), explained)
+	}
+}
+
 func TestEveryCommandsHelpHasAnExample(t *testing.T) {
 	root := newParser(t.Context(), &commands{}, nil).Model.Node
 	for _, command := range root.Leaves(true) {
