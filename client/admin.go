@@ -25,6 +25,8 @@ type ChangeRequest struct {
 	Trust bool `json:"trust,omitempty"`
 	// PerLine raises the size of every committee to this.
 	PerLine int `json:"per_line,omitempty"`
+	// Regroup deals the lines afresh, with each port's on one committee and each node's on few.
+	Regroup bool `json:"regroup,omitempty"`
 	// Rotate draws every seat again under a new key, in Batch committees at a time.
 	Rotate bool `json:"rotate,omitempty"`
 	Batch  int  `json:"batch,omitempty"`
@@ -49,6 +51,10 @@ type Enrolment struct {
 	Name     string `json:"name"`
 	Host     string `json:"host,omitempty"`
 	Replaces string `json:"replaces,omitempty"`
+	// Region is where it stands, and Reaches the further regions whose lines it can measure. With
+	// neither it has those of the one that it replaces, or else reaches every line.
+	Region  string   `json:"region,omitempty"`
+	Reaches []string `json:"reaches,omitempty"`
 }
 
 // Names is a count of things, with the names of the first hundred.
@@ -86,6 +92,9 @@ type ChangePlan struct {
 	// Skipped are listed collectors that have retired. A name is never enrolled twice.
 	Skipped Names `json:"skipped"`
 	Seats   int   `json:"seats_changed"`
+
+	// UnknownRegions are reached by some collector, but have neither lines nor collectors. They may be misspelt.
+	UnknownRegions []string `json:"unknown_regions,omitempty"`
 
 	Committees int `json:"committees"`
 	PerLine    int `json:"per_line"`
@@ -138,12 +147,15 @@ type Committee struct {
 	Index   int      `json:"committee"`
 	Lines   int      `json:"lines"`
 	Members []Member `json:"members"`
+	// Region is the one that it serves, if collectors have regions.
+	Region string `json:"region,omitempty"`
 }
 
 // Member is a collector in a seat.
 type Member struct {
-	Name string `json:"name"`
-	Host string `json:"host,omitempty"`
+	Name   string `json:"name"`
+	Host   string `json:"host,omitempty"`
+	Region string `json:"region,omitempty"`
 	// State is "seated", "doubtful", "leaving", "quarantined" or "revoked".
 	State string `json:"state"`
 }

@@ -132,10 +132,10 @@ func (r *run) create() (err error) {
 		}
 	}
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.program(), Dir: r.Dir, Cores: 2,
+		Binary: r.program(), Dir: r.Dir, Cores: 2, Earlier: r.scenario.upgrades,
 		Options: folder.Options{
 			Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
-			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine, SharedKey: r.scenario.upgrades,
+			Aggregators: r.public[:aggregators], Window: window, PerLine: perLine,
 		},
 		Flags: func(node int) []string { return []string{"--listen", private[node]} },
 	})

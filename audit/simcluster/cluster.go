@@ -42,6 +42,8 @@ import (
 type Config struct {
 	// The defaults are 5 aggregators, and 9 collectors that test 300 lines in committees of 3.
 	Aggregators, Collectors, Lines, PerLine int
+	// Regions, if set, are those of [placement.SyntheticRegions], and ports stay whole. Otherwise lines are scattered, so that committees are equal.
+	Regions int
 	// Window is 10 s by default.
 	Window time.Duration
 	// Network has a round trip of 2 ms by default.
@@ -104,8 +106,10 @@ func RunHere(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
 }
 
 func (c *Cluster) found(config Config) {
+	inventory, collectors, err := placement.SyntheticRegions(cmp.Or(config.Lines, 300), cmp.Or(config.Collectors, 9), config.Regions)
+	must.Do(err)
 	options := folder.Options{
-		Inventory: placement.SyntheticInventory(cmp.Or(config.Lines, 300)), Collectors: placement.SyntheticCollectors(cmp.Or(config.Collectors, 9)),
+		Inventory: inventory, Collectors: collectors, Scatter: config.Regions == 0,
 		PerLine: cmp.Or(config.PerLine, 3), Window: config.Window, Key: new(placement.Key),
 	}
 	binary.BigEndian.PutUint64(options.Key[:], config.Seed)

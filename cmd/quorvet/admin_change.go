@@ -100,8 +100,9 @@ func enrol(ctx context.Context, home *folder.Operator, cluster *client.Client, r
 
 type applyCommand struct {
 	Lines      string      `type:"existingfile" placeholder:"FILE" help:"CSV of every line, with optional region, node, port, address and ping_limit."`
-	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host and replaces."`
+	Collectors string      `type:"existingfile" placeholder:"FILE" help:"CSV of every collector, with optional host, region, reaches and replaces."`
 	PerLine    int         `placeholder:"K" help:"Raise the number of collectors that test each line. See quorvet plan."`
+	Regroup    bool        `help:"Deal the lines afresh, with each port on one committee and each node on few. Nearly every line moves."`
 	Trust      bool        `help:"Declare that no collector is one that left a seat and came back under a new name."`
 	Change     changeFlags `embed:""`
 }
@@ -118,8 +119,8 @@ Examples:
 }
 
 func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if c.Lines == "" && c.Collectors == "" && c.PerLine == 0 && !c.Trust {
-		return errors.New("give --lines, --collectors, --per-line or --trust")
+	if c.Lines == "" && c.Collectors == "" && c.PerLine == 0 && !c.Trust && !c.Regroup {
+		return errors.New("give --lines, --collectors, --per-line, --regroup or --trust")
 	}
 	lines, linesErr := readZipped(c.Lines)
 	collectors, err := readZipped(c.Collectors)
@@ -128,7 +129,7 @@ func (c applyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	warnOfUnused(os.Stderr, c.Lines, bytes.NewReader(lines), placement.LineColumns)
 	warnOfUnused(os.Stderr, c.Collectors, bytes.NewReader(collectors), placement.CollectorColumns)
-	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, PerLine: c.PerLine, Trust: c.Trust})
+	return c.Change.submit(ctx, logger, client.ChangeRequest{Lines: lines, Collectors: collectors, PerLine: c.PerLine, Regroup: c.Regroup, Trust: c.Trust})
 }
 
 // readZipped returns a file's content gzipped once, or nil if path is empty.

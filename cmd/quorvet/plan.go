@@ -6,17 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 
+	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
 type planCommand struct {
-	Collectors  string `required:"" placeholder:"FILE|N" help:"A count, or CSV with a collector column and an optional host."`
-	Lines       string `required:"" placeholder:"FILE|N" help:"A count, or CSV with a line column."`
-	Compromised share  `default:"0.1" help:"The share of collectors, or of hosts, that may be taken over."`
+	Collectors  string `required:"" placeholder:"FILE|N" help:"A count, or CSV with a collector column and optional host, region and reaches."`
+	Lines       string `required:"" placeholder:"FILE|N" help:"A count, or CSV with a line column and optional region, node and port."`
+	Compromised share  `default:"0.1" help:"The share of collectors, or of hosts, that may be taken over in each region."`
 	Hosts       int    `placeholder:"N" help:"Spread the collectors evenly over this many hosts."`
+	Regions     int    `placeholder:"N" help:"With two counts, put the lines and collectors in so many simulated regions."`
 	PerLine     int    `placeholder:"K" help:"Report on this size instead of the smallest safe one."`
 	JSON        bool   `help:"Print one JSON object."`
 }
@@ -28,6 +36,7 @@ smallest odd one that keeps the chance of any capture at or under 0.1%.
 Examples:
 
 	quorvet plan --collectors 12000 --lines 2000000 --compromised 0.1
+	quorvet plan --collectors 12000 --lines 2000000 --regions 25
 	quorvet plan --collectors collectors.csv --lines lines.csv --per-line 15 --json`
 }
 
@@ -40,10 +49,14 @@ type fleetPlan struct {
 	placement.Sizing
 	Safe  bool               `json:"safe"`
 	Sizes []placement.Sizing `json:"sizes"`
+	placement.Exposure
+	// Pollers is how many collectors test the lines of the median node, and MostPollers of any. They are of one deal.
+	Pollers     int `json:"pollers_per_node,omitempty"`
+	MostPollers int `json:"most_pollers_per_node,omitempty"`
 }
 
 func (c planCommand) Run() error {
-	fleet, err := c.fleet()
+	fleet, lists, err := c.fleet()
 	if err != nil {
 		return err
 	}
@@ -53,12 +66,17 @@ func (c planCommand) Run() error {
 		return refusal
 	}
 	plan := fleetPlan{
-		Lines: fleet.Lines, Collectors: fleet.Collectors(), Hosts: len(fleet.Hosts), Compromised: c.Compromised,
+		Lines: fleet.Lines(), Collectors: fleet.Collectors(), Hosts: fleet.Hosts(), Compromised: c.Compromised,
 		Sizing: chosen, Safe: chosen.Capture <= placement.SafeCapture,
 	}
 	for k := 1; k <= min(placement.MaxPerLine, cmp.Or(chosen.PerLine, placement.MaxPerLine)+8); k++ {
 		if size, err := fleet.Size(k, compromised); err == nil && (k == chosen.PerLine || (k%2 == 1 && k >= placement.MinPerLine)) {
 			plan.Sizes = append(plan.Sizes, size)
+		}
+	}
+	if refusal == nil {
+		if err := plan.examine(fleet, lists); err != nil {
+			return err
 		}
 	}
 	if c.JSON {
@@ -67,29 +85,63 @@ func (c planCommand) Run() error {
 	return errors.Join(plan.print(os.Stdout), refusal)
 }
 
-func (c planCommand) fleet() (placement.Fleet, error) {
-	lines, err := countOrFile(c.Lines, "lines", placement.MaxLines, func(count int) int { return count }, placement.LineColumns, countLines)
+// fleet returns what is planned for. It has no lists if the lines are only a count, since those have no nodes.
+func (c planCommand) fleet() (placement.Fleet, *folder.Options, error) {
+	if c.Regions != 0 || !countPattern.MatchString(c.Lines) {
+		inventory, collectors, err := loadLists(c.Lines, c.Collectors, c.Regions)
+		if err == nil {
+			err = c.setHosts(collectors)
+		}
+		if err != nil {
+			return placement.Fleet{}, nil, err
+		}
+		return placement.FleetOf(collectors, inventory), &folder.Options{Inventory: inventory, Collectors: collectors}, placement.CheckRegions(collectors, inventory)
+	}
+	lines, err := parseCount(c.Lines, "lines", placement.MaxLines)
 	if err != nil {
-		return placement.Fleet{}, err
+		return placement.Fleet{}, nil, err
 	}
 	collectors, err := loadCollectors(c.Collectors)
-	switch {
-	case err != nil:
-		return placement.Fleet{}, err
-	case c.Hosts == 0:
-		return placement.FleetOf(collectors, lines), nil
-	case c.Hosts < 0 || c.Hosts > len(collectors):
-		return placement.Fleet{}, fmt.Errorf("--hosts must be from 1 to the number of collectors, %d", len(collectors))
+	if err == nil {
+		err = c.setHosts(collectors)
 	}
-	return placement.EvenFleet(len(collectors), c.Hosts, lines), nil
+	fleet := placement.FleetFor(collectors, lines)
+	if err == nil && fleet.Regional() {
+		err = errors.New("the collectors have regions, so --lines must be a file that gives the lines theirs")
+	}
+	return fleet, nil, err
 }
 
-func countLines(r io.Reader) (int, error) {
-	inventory, err := placement.ReadInventory(r, nil)
-	if err != nil {
-		return 0, err
+// setHosts applies --hosts.
+func (c planCommand) setHosts(collectors []placement.Collector) error {
+	switch {
+	case c.Hosts == 0:
+		return nil
+	case c.Hosts < 0 || c.Hosts > len(collectors):
+		return fmt.Errorf("--hosts must be from 1 to the number of collectors, %d", len(collectors))
+	case placement.FleetFor(collectors, 1).Regional():
+		return errors.New("--hosts cannot be used with regions: give each collector a host in the file")
 	}
-	return inventory.Count(), nil
+	for id := range collectors {
+		collectors[id].Host = strconv.Itoa(id % c.Hosts)
+	}
+	return nil
+}
+
+// examine adds what the chosen size means for whole regions and nodes.
+func (p *fleetPlan) examine(fleet placement.Fleet, lists *folder.Options) (err error) {
+	if p.Exposure, err = fleet.Exposure(p.PerLine, float64(p.Compromised)); err != nil || lists == nil {
+		return err
+	}
+	rule, err := fdr.DefaultParams(p.Lines, p.PerLine, placement.DefaultAlpha)
+	if err != nil {
+		return err
+	}
+	epoch, err := placement.NewEpoch(lists.Inventory, lists.Collectors, rule, placement.Key{})
+	if err == nil {
+		p.Pollers, p.MostPollers = epoch.Pollers()
+	}
+	return err
 }
 
 func (p fleetPlan) print(out io.Writer) error {
@@ -103,10 +155,44 @@ func (p fleetPlan) print(out io.Writer) error {
 		}
 		fmt.Fprintln(columns)
 	}
-	if p.PerLine != 0 {
-		fmt.Fprintf(columns, "\n%s\n", describeSizing(p.Sizing, p.Compromised))
+	if err := columns.Flush(); err != nil || p.PerLine == 0 {
+		return err
+	}
+	fmt.Fprintf(out, "\n%s\n", describeSizing(p.Sizing, p.Compromised))
+	if p.Pollers > 0 {
+		fmt.Fprintf(out, "A node has %d pollers, and at most %d.\n", p.Pollers, p.MostPollers)
+	}
+	if !slices.ContainsFunc(p.Regions, func(r placement.RegionPlan) bool { return r.Region != "" }) {
+		return nil
+	}
+	fmt.Fprintf(out, "%s\n\n", describeExposure(p.Exposure))
+	return printRegions(out, p.Regions, p.PerLine)
+}
+
+func printRegions(out io.Writer, regions []placement.RegionPlan, perLine int) error {
+	name := func(region string) string { return display.Plain(cmp.Or(region, "(none)")) }
+	columns := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "region\tlines\tcollectors\tcommittees\tlines a collector\tmost seats from one region\tcapture if it lies\tblind if it is lost")
+	for _, r := range slices.SortedStableFunc(slices.Values(regions), func(a, b placement.RegionPlan) int { return b.Lines - a.Lines }) {
+		var blind []string
+		for _, region := range slices.Sorted(maps.Keys(r.BlindIfLost)) {
+			blind = append(blind, fmt.Sprintf("%d in %s", r.BlindIfLost[region], name(region)))
+		}
+		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d of %d\t%s\t%s\n", name(r.Region), r.Lines, r.Collectors, r.Committees, r.Load,
+			r.Spread, perLine, percentOf(r.CaptureIfLying), cmp.Or(strings.Join(blind, ", "), "none"))
 	}
 	return columns.Flush()
+}
+
+func describeExposure(x placement.Exposure) string {
+	vital := 0
+	for _, r := range x.Regions {
+		if len(r.BlindIfLost) > 0 {
+			vital++
+		}
+	}
+	return fmt.Sprintf("That is for the same share of each region. Even odds of a capture take %d liars so, but only %d if the attacker picks the regions.\n"+
+		"Regions whose collectors' loss would leave lines blind: %d of %d.", x.AtRandom, x.ByChoice, vital, len(x.Regions))
 }
 
 func describeSizing(size placement.Sizing, compromised share) string {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,7 +19,8 @@ import (
 type initCommand struct {
 	Dir         string        `arg:"" help:"A new or empty folder. Keep it private: it can enrol any node."`
 	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node, port, address and ping_limit; or a count of synthetic lines."`
-	Collectors  string        `required:"" placeholder:"FILE|N" help:"CSV with a collector column and an optional host; or a count."`
+	Collectors  string        `required:"" placeholder:"FILE|N" help:"CSV with a collector column and optional host, region and reaches; or a count."`
+	Regions     int           `placeholder:"N" help:"With two counts, put the lines and collectors in so many simulated regions."`
 	Aggregators []string      `required:"" placeholder:"HOST:PORT" help:"Where each aggregator is dialled. The first five vote."`
 	Window      time.Duration `default:"10s" help:"The length of a window."`
 	Lag         time.Duration `default:"0s" help:"How long after a window's end its samples may still arrive."`
@@ -45,10 +47,7 @@ func (c initCommand) Run() error {
 		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised),
 	}
 	var err error
-	if options.Inventory, err = loadInventory(c.Lines); err != nil {
-		return err
-	}
-	if options.Collectors, err = loadCollectors(c.Collectors); err != nil {
+	if options.Inventory, options.Collectors, err = loadLists(c.Lines, c.Collectors, c.Regions); err != nil {
 		return err
 	}
 	size, err := options.Sizing()
@@ -62,6 +61,13 @@ func (c initCommand) Run() error {
 		c.Dir, options.Inventory.Count(), len(options.Collectors), len(c.Aggregators), c.Window)
 	fmt.Println(describeColumns(options))
 	fmt.Println(describeSizing(size, c.Compromised))
+	if fleet := placement.FleetOf(options.Collectors, options.Inventory); fleet.Regional() {
+		exposure, err := fleet.Exposure(size.PerLine, options.Compromised)
+		if err != nil {
+			return err
+		}
+		fmt.Println(describeExposure(exposure))
+	}
 	fmt.Printf("Start each node from its folder:\n  quorvet aggregator %s\n  quorvet collector %s\n",
 		folder.AggregatorDir(c.Dir, 0), folder.CollectorDir(c.Dir, options.Collectors[0].Name))
 	if size.Capture > placement.SafeCapture {
@@ -91,7 +97,7 @@ func describeColumns(o folder.Options) string {
 	if !slices.ContainsFunc(o.Collectors, func(c placement.Collector) bool { return c.Host != "" }) {
 		return grouping + " No collector has a host, so each counts as a machine of its own."
 	}
-	return fmt.Sprintf("%s Hosts of collectors: %d.", grouping, len(placement.FleetOf(o.Collectors, 0).Hosts))
+	return fmt.Sprintf("%s Hosts of collectors: %d.", grouping, placement.FleetOf(o.Collectors, o.Inventory).Hosts())
 }
 
 // share is a fraction, typed as 0.1 or as 10%.
@@ -106,6 +112,28 @@ func (s *share) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// loadLists reads or makes up the lines and the collectors.
+func loadLists(lines, collectors string, regions int) (*placement.Inventory, []placement.Collector, error) {
+	if regions != 0 && !(countPattern.MatchString(lines) && countPattern.MatchString(collectors)) {
+		return nil, nil, errors.New("--regions needs counts for --lines and --collectors; files give regions in their columns")
+	}
+	inventory, err := loadInventory(lines)
+	if err != nil {
+		return nil, nil, err
+	}
+	fleet, err := loadCollectors(collectors)
+	if err != nil {
+		return nil, nil, err
+	}
+	if regions != 0 {
+		return placement.SyntheticRegions(inventory.Count(), len(fleet), regions)
+	}
+	if unknown := placement.UnknownRegions(fleet, inventory); len(unknown) > 0 {
+		fmt.Fprintf(os.Stderr, "warning: collectors reach regions that have no lines or collectors: %q; separate regions by semicolons, and spell them as the lines do\n", unknown[:min(len(unknown), 5)])
+	}
+	return inventory, fleet, nil
+}
+
 func loadInventory(source string) (*placement.Inventory, error) {
 	return countOrFile(source, "lines", placement.MaxLines, placement.SyntheticInventory, placement.LineColumns,
 		func(r io.Reader) (*placement.Inventory, error) { return placement.ReadInventory(r, nil) })
@@ -117,12 +145,20 @@ func loadCollectors(source string) ([]placement.Collector, error) {
 
 var countPattern = regexp.MustCompile(`^-?\d[\d,_]*$`)
 
+func parseCount(source, noun string, limit int) (int, error) {
+	count, err := strconv.Atoi(strings.NewReplacer(",", "", "_", "").Replace(source))
+	if err != nil || count < 1 || count > limit {
+		return 0, fmt.Errorf("--%s must be a file, or a count from 1 to %d", noun, limit)
+	}
+	return count, nil
+}
+
 // countOrFile makes a list from a count, or reads it from the file of that name.
 func countOrFile[T any](source, noun string, limit int, synthesise func(int) T, columns []table.Column, read func(io.Reader) (T, error)) (list T, err error) {
 	if countPattern.MatchString(source) {
-		count, err := strconv.Atoi(strings.NewReplacer(",", "", "_", "").Replace(source))
-		if err != nil || count < 1 || count > limit {
-			return list, fmt.Errorf("--%s must be a file, or a count from 1 to %d", noun, limit)
+		count, err := parseCount(source, noun, limit)
+		if err != nil {
+			return list, err
 		}
 		return synthesise(count), nil
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"time"
@@ -11,7 +12,7 @@ import (
 
 type demoCommand struct {
 	Lines       int           `default:"20000" help:"Lines to watch."`
-	Collectors  int           `default:"30" help:"Collectors in the fleet."`
+	Collectors  *int          `placeholder:"N" help:"Collectors in the fleet (default: 30, or 30 for each region)."`
 	Aggregators int           `default:"5" help:"Aggregator processes."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line (default: the smallest safe number)."`
 	Window      time.Duration `default:"1s" help:"Length of a window."`
@@ -35,6 +36,7 @@ faults that only the scorer knows, and prints what readers got for each window.
 Examples:
   quorvet demo
   quorvet demo --windows 200 --window 200ms --attack flood --json
+  quorvet demo --regions 5 --lose-region
   quorvet demo --kill leader --windows 0
   quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values`
 }
@@ -45,7 +47,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := demo.Run(ctx, demo.Config{
-		Scenario: c.Scenario, Lines: c.Lines, Collectors: c.Collectors, Aggregators: c.Aggregators, PerLine: c.PerLine,
+		Scenario: c.Scenario, Lines: c.Lines, Collectors: *cmp.Or(c.Collectors, new(30*max(1, c.Scenario.Regions))), Aggregators: c.Aggregators, PerLine: c.PerLine,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,

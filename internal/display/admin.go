@@ -37,6 +37,7 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	}
 	some(w, "collectors enrolled", client.Names{Count: len(p.Enrolled), First: p.Enrolled})
 	some(w, "collectors retired", p.Retired)
+	some(w, "unknown regions", client.Names{Count: len(p.UnknownRegions), First: p.UnknownRegions})
 	some(w, "skipped as retired", p.Skipped)
 	fmt.Fprintf(w, "%-20s %d\n", "seats changed", p.Seats)
 	committees := count(p.Committees, "committee")
@@ -89,7 +90,7 @@ func ChangeProgress(w io.Writer, p client.ChangeProgress) {
 
 // Committees is the table of who sits where.
 var Committees = Table[client.Committee]{
-	Columns: []string{"committee", "lines", "members"},
+	Columns: []string{"committee", "lines", "members", "region"},
 	Row: func(c client.Committee) []string {
 		members := make([]string, len(c.Members))
 		for i, m := range c.Members {
@@ -97,6 +98,6 @@ var Committees = Table[client.Committee]{
 				members[i] += " (" + m.State + ")"
 			}
 		}
-		return []string{number(c.Index), number(c.Lines), strings.Join(members, ", ")}
+		return []string{number(c.Index), number(c.Lines), strings.Join(members, ", "), c.Region}
 	},
 }

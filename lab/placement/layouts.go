@@ -50,10 +50,17 @@ func (l *lab) eachLine(k int) [][]uint32 {
 
 // committees deals the fleet as init does, times times over.
 func (l *lab) committees(fleet []placement.Collector, k, times int) (groups [][]uint32, err error) {
+	lines := placement.NewBuilder(nil) // With no ports, so that few lines fill every committee.
+	for _, c := range fleet {
+		if _, err := lines.Add(c.Name, placement.Place{}); err != nil {
+			return nil, err
+		}
+	}
+	inventory := lines.Build()
 	rule, err := fdr.DefaultParams(len(fleet), k, placement.DefaultAlpha)
 	for ; err == nil && times > 0; times-- {
 		var epoch *placement.Epoch
-		if epoch, err = placement.NewEpoch(placement.SyntheticInventory(len(fleet)), fleet, rule, l.key()); err == nil {
+		if epoch, err = placement.NewEpoch(inventory, fleet, rule, l.key()); err == nil {
 			for _, committee := range epoch.Committees {
 				groups = append(groups, committee.Members)
 			}
@@ -144,7 +151,7 @@ func (l *lab) hosts() error {
 			lies = append(lies, size > 11)
 		}
 	}
-	sizes := placement.FleetOf(fleet, l.lines)
+	sizes := placement.FleetFor(fleet, l.lines)
 	safe, err := sizes.SafeSize(0.1)
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
 // Command placement compares ways to give lines to collectors.
 //
-//	go run ./lab/placement [layouts|beyond|churn]
+//	go run ./lab/placement [layouts|beyond|churn|regions|nodes]
 package main
 
 import (
@@ -33,7 +33,7 @@ func main() {
 	for _, part := range []struct {
 		name string
 		run  func() error
-	}{{"layouts", l.layouts}, {"beyond", l.beyond}, {"churn", l.churn}} {
+	}{{"layouts", l.layouts}, {"beyond", l.beyond}, {"churn", l.churn}, {"regions", l.regions}, {"nodes", l.nodes}} {
 		if flag.NArg() > 0 && flag.Arg(0) != part.name {
 			continue
 		}

@@ -134,7 +134,7 @@ func describe(r client.ChangeRequest) string {
 		asked bool
 	}{
 		{"lines", r.Lines != nil}, {"collectors", r.Collectors != nil || len(r.Enrol)+len(r.Remove) > 0 || r.Trust},
-		{"wider committees", r.PerLine != 0}, {"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
+		{"wider committees", r.PerLine != 0}, {"regrouping", r.Regroup}, {"rotation", r.Rotate}, {"evacuation", len(r.Evacuate) > 0}, {"force", r.Force}, {"cancel", r.Cancel},
 	} {
 		if part.asked {
 			parts = append(parts, part.name)

@@ -68,8 +68,9 @@ func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
 func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine int) *drill {
 	config.Cores, config.Options = 2, folder.Options{
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
-		PerLine: perLine, Window: window, Key: &placement.Key{1}, SharedKey: config.Binary != binary,
+		PerLine: perLine, Window: window, Key: &placement.Key{1},
 	}
+	config.Earlier = config.Binary != binary
 	d := &drill{T: t, perLine: perLine, Cluster: must.Get(cluster.Create(config))}
 	t.Cleanup(d.Close)
 	t.Cleanup(d.explain)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,6 +34,9 @@ func edit(draft *placement.Draft, current *placement.Epoch, request client.Chang
 	}
 	if request.Trust {
 		draft.Trust()
+	}
+	if request.Regroup {
+		draft.Regroup()
 	}
 	if request.PerLine != 0 {
 		err = draft.Widen(request.PerLine)
@@ -74,9 +78,9 @@ func editCollectors(draft *placement.Draft, request client.ChangeRequest) (skipp
 }
 
 func editedRoster(roster []placement.Collector, request client.ChangeRequest) ([]placement.Collector, error) {
-	stays := make(map[string]bool, len(roster))
+	stays, vantages := make(map[string]bool, len(roster)), make(map[string]placement.Vantage, len(roster))
 	for _, c := range roster {
-		stays[c.Name] = true
+		stays[c.Name], vantages[c.Name] = true, c.Vantage
 	}
 	for _, name := range request.Remove {
 		if _, enrolled := stays[name]; !enrolled {
@@ -92,8 +96,12 @@ func editedRoster(roster []placement.Collector, request client.ChangeRequest) ([
 		if _, enrolled := stays[c.Name]; enrolled {
 			return nil, fmt.Errorf("collector %q is already enrolled", c.Name)
 		}
+		if c.Vantage, err = placement.NewVantage(e.Region, e.Reaches); err != nil {
+			return nil, fmt.Errorf("collector %q: %w", c.Name, err)
+		}
 		if c.Succeeds = e.Replaces; c.Succeeds != "" {
 			stays[c.Succeeds] = false
+			c.Vantage = cmp.Or(c.Vantage, vantages[c.Succeeds])
 		}
 		roster, stays[c.Name] = append(roster, c), true
 	}

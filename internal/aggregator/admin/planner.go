@@ -10,6 +10,7 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -68,11 +69,37 @@ func latest(head *state.Head) *placement.Epoch {
 
 // stage announces an epoch, and starts its warm-up if it needs one. Any evacuated collectors are quarantined in the same command.
 func (o *Planner) stage(ctx context.Context, head *state.Head, next *placement.Epoch, evacuated state.Quarantine) error {
-	next.Change.Ready = head.Schedule.At(o.cluster.Now())
-	if placement.Compare(head.Current.Epoch, next).NeedsWarmUp() {
-		next.Change.Ready += 1 + next.Change.WarmUp
+	d := placement.Compare(head.Current.Epoch, next)
+	switch next.Change.Joined = joins(head, next, d); {
+	case next.Change.Joined:
+		next.Change.Ready = head.Next.Change.Ready
+	case d.NeedsWarmUp():
+		next.Change.Ready = head.Schedule.At(o.cluster.Now()) + 1 + next.Change.WarmUp
+	default:
+		next.Change.Ready = head.Schedule.At(o.cluster.Now())
 	}
 	return o.submit(ctx, head, next, evacuated)
+}
+
+// joins reports whether an epoch goes on with the warm-up of the staged one that it replaces. If each
+// change began a new warm-up, a steady trickle of them would never take effect. A line that is new
+// loses nothing by a short one: it is blind until it is learnt. So only moves, seats, or a batch that
+// more than doubles the new lines begin again.
+func joins(head *state.Head, next *placement.Epoch, d placement.Difference) bool {
+	if head.Next == nil || next.Change.WarmUp != head.Next.Change.WarmUp {
+		return false
+	}
+	was := placement.Compare(head.Current.Epoch, head.Next.Epoch)
+	if !d.NeedsWarmUp() || !was.NeedsWarmUp() || len(was.LinesAdded) > 0 && len(d.LinesAdded) > 2*len(was.LinesAdded) {
+		return false
+	}
+	for _, line := range d.LinesMoved {
+		to, _, _ := next.Position(line)
+		if before, _, staged := head.Next.Position(line); !staged || before != to {
+			return false
+		}
+	}
+	return slices.EqualFunc(next.Committees, head.Next.Committees, func(a, b placement.Committee) bool { return slices.Equal(a.Members, b.Members) })
 }
 
 func (o *Planner) submit(ctx context.Context, head *state.Head, next *placement.Epoch, evacuated state.Quarantine) error {

@@ -24,10 +24,11 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
 		LinesMoved: names(slices.Concat(d.LinesMoved, d.LinesEvacuated), line), LinesRewired: names(d.LinesRewired, line),
 		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
-		Spares: placement.FleetOf(end.Collectors, 0).Collectors(), CaptureProbability: end.Capture(),
+		Spares: end.Fleet().Collectors(), CaptureProbability: end.Capture(),
 	}
 	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, constraints), line)
 	plan.LinesDisplaced = names(end.Inventory.Displaced(), line)
+	plan.UnknownRegions = placement.UnknownRegions(end.Collectors, end.Inventory)
 	plan.Committees = watching(end)
 	plan.Spares -= plan.Committees * plan.PerLine
 	before := latest(head)
@@ -81,14 +82,15 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	if lost := end.Inventory.AddressesLost(before.Inventory); lost > 1 && float64(lost) > massRetirement*float64(before.Inventory.Count()) {
 		risks = append(risks, fmt.Sprintf("it takes away the addresses of %d lines, which collectors then cannot probe", lost))
 	}
-	was, will := staying(before), staying(end)
+	was, will := before.Fleet(), end.Fleet()
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
 		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
 	}
-	if !before.Change.Unfinished && watching(end) > watching(before) {
-		was.Lines = watching(before) // Its spares were to form no committee, and a fleet has no more of those than lines.
-	}
+	risks = append(risks, regionRisks(before, end)...)
 	old, _ := was.Size(max(before.Rule.PerLine, before.Change.PerLine), before.Compromised) // A fleet that is in use has a size.
+	if !before.Change.Unfinished && watching(end) > watching(before) {
+		old.Capture = min(old.Capture, before.Capture()) // Its spares were to form no committee.
+	}
 	if size, err := will.Size(end.Rule.PerLine, end.Compromised); err == nil && size.Capture > max(placement.SafeCapture, 1.05*old.Capture) {
 		risk := fmt.Sprintf("it raises the chance of capture from %.3g%% to %.3g%%", 100*old.Capture, 100*size.Capture)
 		if safe, err := will.SafeSize(end.Compromised); err == nil && safe.PerLine > size.PerLine {
@@ -99,8 +101,29 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	return risks
 }
 
-func staying(e *placement.Epoch) placement.Fleet {
-	return placement.FleetOf(slices.DeleteFunc(slices.Clone(e.Collectors), func(c placement.Collector) bool { return c.Leaving }), e.Rule.Lines)
+// regionRisks lists what a cluster that has regions would lose of them.
+func regionRisks(before, end *placement.Epoch) (risks []string) {
+	if !before.Regional() {
+		return nil
+	}
+	stripped := 0
+	for id, was := range before.Collectors {
+		if now := end.Collectors[id]; was.Region != "" && now.Region == "" && !now.Retired {
+			stripped++
+		}
+	}
+	if stripped > 0 {
+		risks = append(risks, fmt.Sprintf("it takes away the regions of %d collectors, which may then be given lines anywhere", stripped))
+	}
+	if settled, _, err := before.Finish(nil); err == nil {
+		accepted, served := settled.Reliances(), settled.Inventory.ByRegion()
+		for _, r := range end.Reliances() {
+			if served[r.Region] > 0 && !slices.Contains(accepted, r) {
+				risks = append(risks, fmt.Sprintf("lines of region %q would go blind if the collectors of %q were lost", r.Region, r.On))
+			}
+		}
+	}
+	return risks
 }
 
 // watching counts the committees that have lines.

@@ -131,7 +131,7 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 	mostWatched := majorityReaches(watched)
 	for position, line := range committee.Lines {
 		was, _, moves := r.current.Position(line)
-		if moves && (was == c || r.next.Committees[was].Evacuated) {
+		if moves && (was == c || r.next.Committees[was].Evacuated) || !moves && r.next.Change.Joined {
 			continue
 		}
 		if moves && r.tooSoon(was, mostWatched) {

@@ -84,8 +84,8 @@ func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
 		t.Skip("give -fixture NAME when a stored format gains a version")
 	}
 	const window = 3500 * time.Millisecond
-	d := &drill{T: t, Cluster: must.Get(cluster.Create(cluster.Config{Binary: cmp.Or(*oldBuild, binary), Aggregators: 1, Cores: 2, Options: folder.Options{
-		Inventory: placement.SyntheticInventory(100), Collectors: placement.SyntheticCollectors(15), PerLine: 5, Window: window, SharedKey: true,
+	d := &drill{T: t, Cluster: must.Get(cluster.Create(cluster.Config{Binary: cmp.Or(*oldBuild, binary), Earlier: *oldBuild != "", Aggregators: 1, Cores: 2, Options: folder.Options{
+		Inventory: placement.SyntheticInventory(100), Collectors: placement.SyntheticCollectors(15), PerLine: 5, Window: window,
 	}}))}
 	t.Cleanup(d.Close)
 	d.operator = must.Get(client.New(must.Get(d.Access(identity.Operator))))

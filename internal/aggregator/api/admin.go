@@ -103,7 +103,7 @@ func (s *server) committees(c *call) (any, error) {
 	}
 	return pageUp(c, watching, func(index int) client.Committee {
 		committee := head.Current.Committees[index]
-		return client.Committee{Index: index, Lines: len(committee.Lines), Members: convert(committee.Members, func(id uint32) client.Member {
+		return client.Committee{Index: index, Region: committee.Region, Lines: len(committee.Lines), Members: convert(committee.Members, func(id uint32) client.Member {
 			return seated(head, id)
 		})}
 	})
@@ -111,7 +111,7 @@ func (s *server) committees(c *call) (any, error) {
 
 func seated(head *state.Head, id uint32) client.Member {
 	collector := head.Current.Collectors[id]
-	member := client.Member{Name: collector.Name, Host: collector.Host, State: "seated"}
+	member := client.Member{Name: collector.Name, Host: collector.Host, Region: collector.Region, State: "seated"}
 	switch _, quarantined := head.Quarantined[id]; {
 	case head.IsRevoked(identity.Identity{Role: identity.Collector, Name: collector.Name}):
 		member.State = "revoked"

@@ -1177,10 +1177,19 @@ components:
         collectors: {type: string, format: byte, description: "CSV of every collector, likewise."}
         enrol:
           type: array
-          items: {type: object, required: [name], properties: {name: {type: string}, host: {type: string}, replaces: {type: string}}}
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string}
+              host: {type: string}
+              replaces: {type: string}
+              region: {type: string, description: "Where it stands. With none, it has the region and reaches of the one that it replaces, or else reaches every line."}
+              reaches: {type: array, items: {type: string}, description: The further regions whose lines it can measure.}
         remove: {type: array, items: {type: string}}
         trust: {type: boolean, description: "No collector is one that left a seat and came back."}
         per_line: {type: integer, description: "Raises the size of every committee to this."}
+        regroup: {type: boolean, description: "Deals the lines afresh, with each port on one committee and each node on few."}
         rotate: {type: boolean}
         batch: {type: integer, description: "How many committees each step of a rotation touches."}
         evacuate: {type: array, items: {type: integer}}
@@ -1212,6 +1221,7 @@ components:
         committees: {type: integer, format: int64}
         per_line: {type: integer, format: int64}
         spares: {type: integer, format: int64}
+        unknown_regions: {type: array, items: {type: string}, description: "Regions that some collector reaches, but that have neither lines nor collectors."}
         doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
         risks: {type: array, items: {type: string}}
@@ -1253,6 +1263,7 @@ components:
             required: [committee, lines, members]
             properties:
               committee: {type: integer, format: int64}
+              region: {type: string, description: "The one that it serves, if collectors have regions."}
               lines: {type: integer, format: int64}
               members:
                 type: array
@@ -1262,6 +1273,7 @@ components:
                   properties:
                     name: {type: string}
                     host: {type: string}
+                    region: {type: string}
                     state: {type: string, enum: [seated, doubtful, leaving, quarantined, revoked]}
         next: {type: string}
     Revocation:

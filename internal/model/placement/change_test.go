@@ -66,7 +66,7 @@ func remove(gone func(Collector) bool) func(*Draft) error {
 
 func replaceAll(roster []Collector) []Collector {
 	for i, c := range roster {
-		roster[i] = Collector{Name: c.Name + "+", Host: c.Host, Succeeds: c.Name}
+		roster[i] = Collector{Name: c.Name + "+", Host: c.Host, Vantage: c.Vantage, Succeeds: c.Name}
 	}
 	return roster
 }
@@ -117,7 +117,7 @@ func TestOnePercentMoreOrFewerCollectorsMoveOnePercentOfLines(t *testing.T) {
 		if moved := len(Compare(e, after).LinesMoved); moved < 150 || moved > 250 {
 			t.Errorf("%s: %d of 20,000 lines moved", name, moved)
 		}
-		if got := len(NewDraft(after, nil).Roster()); got != FleetOf(after.Collectors, 1).Collectors() || got == 700 {
+		if got := len(NewDraft(after, nil).Roster()); got != FleetFor(after.Collectors, 1).Collectors() || got == 700 {
 			t.Errorf("%s: the roster has %d", name, got)
 		}
 	}

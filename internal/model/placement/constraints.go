@@ -49,13 +49,13 @@ func Holding(current, next *Epoch, constraints Constraints) (lines []uint32) {
 	if next.Change.Forced {
 		return nil
 	}
-	holding := lineset.NewBitmap(current.Inventory.Len())
+	holding, regional := lineset.NewBitmap(current.Inventory.Len()), next.Regional()
 	holding.Add(Endangered(current, next, constraints)...)
 	for c, committee := range current.Committees {
 		wanted := next.Committees[c]
 		seatsWait := wanted.Stale != 0 || next.Widening() || slices.ContainsFunc(wanted.Members, func(id uint32) bool { return next.Collectors[id].Leaving })
 		for _, line := range committee.Lines {
-			if !wanted.Evacuated && (seatsWait && constraints.Fragile.Has(line) || wanted.Closed && constraints.Pinned.Has(line)) {
+			if !wanted.Evacuated && (seatsWait && constraints.Fragile.Has(line) || constraints.Pinned.Has(line) && (wanted.Closed || next.Inventory.served(next.Inventory.placeOf[line], regional) != wanted.Region)) {
 				holding.Add(line)
 			}
 		}

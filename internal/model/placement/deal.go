@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -29,102 +30,86 @@ func (k Key) stream(purpose string, epoch uint64) *rand.Rand {
 	return rand.New(rand.NewChaCha8([32]byte(mac.Sum(nil))))
 }
 
-func shuffle[T any](random *rand.Rand, items []T) {
-	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+// NewEpoch returns epoch 1: it deals the collectors into committees of rule.PerLine
+// as [Fleet.Size] plans them, and each region's lines among its committees.
+func NewEpoch(inventory *Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
+	return deal(&Epoch{Inventory: inventory, Collectors: slices.Clone(collectors), Rule: rule, Whole: true, key: key})
 }
 
-// NewEpoch returns epoch 1: it deals the collectors into as many committees of
-// rule.PerLine as their hosts allow, and the lines evenly among those.
-func NewEpoch(inventory *Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
-	if inventory.Count() == 0 {
+// NewScatteredEpoch is NewEpoch with each line dealt by itself, as in a cluster from before format 4 that has not
+// been regrouped. Its loads are equal however few the ports, which tests and simulations rely on.
+func NewScatteredEpoch(inventory *Inventory, collectors []Collector, rule fdr.Params, key Key) (*Epoch, error) {
+	return deal(&Epoch{Inventory: inventory, Collectors: slices.Clone(collectors), Rule: rule, key: key})
+}
+
+func deal(e *Epoch) (*Epoch, error) {
+	if e.Inventory.Count() == 0 {
 		return nil, errors.New("the inventory has no lines")
 	}
-	size, err := FleetOf(collectors, inventory.Count()).Size(rule.PerLine, 0)
+	if err := CheckRegions(e.Collectors, e.Inventory); err != nil {
+		return nil, err
+	}
+	l, err := e.Fleet().layOut(e.Rule.PerLine, nil)
 	if err != nil {
 		return nil, err
 	}
-	count := size.Committees
-	collectors = slices.Clone(collectors)
-	for id := range collectors {
-		collectors[id].Succeeds = "" // There is nobody to replace yet.
+	for id := range e.Collectors {
+		e.Collectors[id].Succeeds = "" // There is nobody to replace yet.
 	}
-	e := &Epoch{Number: 1, Inventory: inventory, Collectors: collectors, Rule: rule, Compromised: DefaultCompromised, key: key}
-	e.Committees = make([]Committee, count)
-	for c, members := range dealSeats(key.stream("seats", e.Number), collectors, count, rule.PerLine) {
-		e.Committees[c].Members = members
-	}
-	e.setLines(dealLines(key.stream("lines", e.Number), inventory, count))
+	e.Number, e.Compromised, e.Committees = 1, DefaultCompromised, l.dealSeats(e.key.stream("seats", 1))
+	s := newStep(e, slices.Repeat([]uint32{nowhere}, e.Inventory.Len()), Constraints{})
+	s.mixSeats()
+	s.moveLines()
+	e.setLines(s.homes)
 	return e, nil
 }
 
-// dealSeats fills count committees of k, which the collectors' hosts must allow.
-//
-// It deals in rounds that give each committee one member, in a fresh random
-// order. A host's collectors are dealt one after another and number at most
-// count, so only a host that straddles two rounds could meet a committee twice.
-func dealSeats(random *rand.Rand, collectors []Collector, count, k int) [][]uint32 {
-	members := make([][]uint32, count)
-	var round []int
-	for _, host := range drawHosts(random, collectors, count, count*k) {
-		joined := map[int]bool{}
-		for _, id := range host {
-			if len(round) == 0 {
-				round = random.Perm(count)
-			}
-			i := slices.IndexFunc(round, func(c int) bool { return !joined[c] })
-			round[0], round[i] = round[i], round[0]
-			joined[round[0]] = true
-			members[round[0]] = append(members[round[0]], id)
-			round = round[1:]
+// dealSeats draws the collectors that fill each share, and deals them round their region's committees.
+// A host's are dealt one after another and number at most the committees, so none meets one twice.
+func (l *layout) dealSeats(random *rand.Rand) (committees []Committee) {
+	drawn := make([]int, len(l.fleet.groups)) // A group's hosts give one collector each, in turn.
+	for _, g := range l.fleet.groups {
+		shuffle(random, g.hosts)
+		for _, host := range g.hosts {
+			shuffle(random, host)
 		}
 	}
-	return members
+	for _, r := range l.regions {
+		own, next := slices.Repeat([]Committee{{Region: r.region}}, r.Committees), 0
+		for _, s := range r.shares {
+			for _, link := range s.links {
+				hosts, from, seats := l.fleet.groups[link.group].hosts, drawn[link.group], l.arcs[link.arc].flow
+				for first := from; first < from+min(seats, len(hosts)); first++ {
+					for turn := first; turn < from+seats; turn += len(hosts) {
+						c := &own[next%len(own)]
+						c.Members, next = append(c.Members, hosts[turn%len(hosts)][turn/len(hosts)]), next+1
+					}
+				}
+				drawn[link.group] += seats
+			}
+		}
+		committees = append(committees, own...)
+	}
+	return committees
 }
 
-// drawHosts picks seats collectors at random, at most perHost from one host,
-// and returns them by host, the hosts in random order.
-func drawHosts(random *rand.Rand, collectors []Collector, perHost, seats int) [][]uint32 {
-	var hosts [][]uint32
-	indexOf := map[string]int{}
-	for _, id := range random.Perm(len(collectors)) {
-		if seats == 0 || collectors[id].Retired {
-			continue
+// mixSeats shuffles the members that one region lends to another. Dealt in turn, two
+// large hosts would meet in all their committees or in none.
+func (s *step) mixSeats() {
+	open := s.openByRegion()
+	for _, region := range slices.Sorted(maps.Keys(open)) {
+		var all []seat
+		for _, c := range open[region] {
+			for index := range s.Committees[c].Members {
+				all = append(all, seat{c, index})
+			}
 		}
-		machine := collectors[id].machine()
-		h, known := indexOf[machine]
-		if !known {
-			h = len(hosts)
-			indexOf[machine] = h
-			hosts = append(hosts, nil)
-		}
-		if len(hosts[h]) < perHost {
-			hosts[h] = append(hosts[h], uint32(id))
-			seats--
-		}
+		s.redraw(all)
 	}
-	shuffle(random, hosts)
-	return hosts
 }
 
 // nowhere is the committee of a line that has none.
 const nowhere = ^uint32(0)
-
-// dealLines returns each line's committee. Their loads differ by one at most.
-func dealLines(random *rand.Rand, inventory *Inventory, count int) []uint32 {
-	deck := make([]uint32, inventory.Count())
-	for i := range deck {
-		deck[i] = uint32(i % count)
-	}
-	shuffle(random, deck)
-	home := make([]uint32, inventory.Len())
-	for id := range home {
-		home[id] = nowhere
-		if inventory.active[id] {
-			home[id], deck = deck[0], deck[1:]
-		}
-	}
-	return home
-}
 
 // setLines fills the committees' lists from each line's committee.
 func (e *Epoch) setLines(home []uint32) {

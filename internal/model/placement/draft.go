@@ -15,6 +15,9 @@ type Draft struct {
 	next    *Epoch
 	homes   []uint32 // each line's committee in next
 	moved   bool
+	// wasRegional says that regions bound the epoch that it started from.
+	wasRegional bool
+	regroup     bool
 }
 
 // NewDraft starts from the staged epoch, or from the current one if staged is nil.
@@ -22,8 +25,8 @@ func NewDraft(current, staged *Epoch) *Draft {
 	if staged == nil {
 		staged = current
 	}
-	d := &Draft{current: current, next: staged.successor(), homes: staged.homes()}
-	d.next.Change.Routine = false
+	d := &Draft{current: current, next: staged.successor(), homes: staged.homes(), wasRegional: staged.Regional()}
+	d.next.Change.Routine, d.next.Quotas = false, nil
 	// Force lasts only as long as the work that it was given for.
 	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
 	if d.next.Change.PerLine <= current.Rule.PerLine {
@@ -36,7 +39,7 @@ func NewDraft(current, staged *Epoch) *Draft {
 // the place of staged, which must be nil or [Change.Routine].
 func CarryOn(current, staged *Epoch) *Draft {
 	d := NewDraft(current, nil)
-	if d.next.Change.Routine = true; staged != nil {
+	if d.next.Change.Routine, d.next.Quotas = true, current.Quotas; staged != nil {
 		d.next.Number = staged.Number + 1
 	}
 	return d
@@ -47,7 +50,7 @@ func (e *Epoch) successor() *Epoch {
 	return &Epoch{
 		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
 		Collectors: slices.Clone(e.Collectors), Committees: cloneCommittees(e.Committees),
-		Compromised: e.Compromised, Departed: e.Departed, Change: e.Change,
+		Compromised: e.Compromised, Whole: e.Whole, Quotas: e.Quotas, Departed: e.Departed, Change: e.Change,
 	}
 }
 
@@ -72,6 +75,12 @@ func (d *Draft) SetInventory(inventory *Inventory) error {
 			if homes[id] = d.homes[id]; homes[id] == nowhere {
 				homes[id] = home
 			}
+		}
+	}
+	// A line that is only staged has its id anew, and keeps the collectors that are learning it.
+	for id := uint32(d.current.Inventory.Len()); int(id) < inventory.Len() && d.next.Inventory != d.current.Inventory; id++ {
+		if staged, was := inventory.lastSeen(id, []*Inventory{d.next.Inventory}); staged != nil {
+			homes[id] = d.homes[was]
 		}
 	}
 	inventory.follow(d.next.Inventory, d.current.Inventory)
@@ -102,6 +111,9 @@ func (d *Draft) Trust() {
 	}
 }
 
+// Regroup houses every line afresh, with ports and nodes kept together from then on.
+func (d *Draft) Regroup() { d.regroup = true }
+
 // Force lets the unfinished work go on although lines are pinned.
 func (d *Draft) Force() { d.next.Change.Forced = true }
 
@@ -112,7 +124,7 @@ func Cancel(current, staged *Epoch) *Epoch {
 	if staged != nil {
 		next.Number = staged.Number + 1
 	}
-	next.Change = Change{}
+	next.Change, next.Quotas = Change{}, nil
 	for id, collector := range next.Collectors {
 		// A successor without a seat to wait for would be a spare that was never meant.
 		next.Collectors[id].Retired = collector.Retired || collector.Succeeds != ""

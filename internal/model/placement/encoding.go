@@ -178,7 +178,7 @@ func (e *Epoch) check() error {
 		}
 		machines := map[string]bool{}
 		for _, id := range committee.Members {
-			if int(id) >= len(seated) || seated[id] {
+			if int(id) >= len(seated) || seated[id] && !e.Collectors[id].Retired {
 				return fmt.Errorf("committee %d has an unknown or repeated member", c)
 			}
 			seated[id] = true

@@ -11,9 +11,10 @@ import (
 // Collector is one enrolled collector. Its id is its index in an epoch's
 // list, and neither the id nor the name is ever given to another.
 type Collector struct {
-	Name    string `json:"name"`
-	Host    string `json:"host,omitempty"` // empty: a machine of its own
-	Retired bool   `json:"retired,omitempty"`
+	Name string `json:"name"`
+	Host string `json:"host,omitempty"` // empty: a machine of its own
+	Vantage
+	Retired bool `json:"retired,omitempty"`
 
 	// Leaving says that it retires as soon as its seat can be handed over.
 	Leaving bool `json:"leaving,omitempty"`
@@ -35,8 +36,10 @@ func (c Collector) machine() string {
 // Committee is a set of collectors, all on different hosts, that watch the
 // same lines.
 type Committee struct {
+	// Region is the one whose lines it tests, or empty if regions do not bind.
+	Region string `json:"region,omitempty"`
 	// Members gives the collector in each seat. The seat of a retired
-	// collector is vacant.
+	// collector is vacant, and only such a one may be listed twice.
 	Members []uint32 `json:"members"`
 	// Lines gives the line id at each position, ascending. It may be empty.
 	Lines []uint32 `json:"-"`
@@ -59,6 +62,8 @@ type Change struct {
 	Ready int64 `json:"ready,omitempty"`
 	// WarmUp is how many windows a collector is given to learn new lines.
 	WarmUp int64 `json:"warm_up,omitempty"`
+	// Joined says that it took over the warm-up of an earlier change, so its new lines are not waited for.
+	Joined bool `json:"joined,omitempty"`
 	// Batch is how many committees a rotation touches at a time.
 	Batch int `json:"batch,omitempty"`
 	// PerLine is the size to which committees are being widened, or were in this epoch.
@@ -83,6 +88,10 @@ type Epoch struct {
 
 	// Compromised is the share of liars that the fleet was sized for.
 	Compromised float64 `json:"compromised"`
+	// Whole says that ports and nodes are kept together. Formats before 4 dealt each line by itself.
+	Whole bool `json:"whole,omitempty"`
+	// Quotas are what the change that made this epoch works towards.
+	Quotas []Quota `json:"quotas,omitempty"`
 	// Departed counts the collectors that ever left a seat without a successor.
 	Departed int    `json:"departed,omitempty"`
 	Change   Change `json:"change,omitzero"`

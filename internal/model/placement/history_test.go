@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,7 +41,8 @@ func TestTheKeyAndTheChangesFixThePlacement(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePlacementDependsOnTheOrderOfChanges(t *testing.T) {
-	apart := linesApart(grown(1000, Key{1}), grown(1500, Key{1}))
-	knownbug.Shows(t, apart > 0, "with one key and one inventory, %d of 2,000 lines have other committees", apart)
+func TestLimitPlacementDependsOnTheOrderOfChanges(t *testing.T) {
+	if linesApart(grown(1000, Key{1}), grown(1500, Key{1})) == 0 {
+		t.Error("one key and one inventory gave one placement, so the manual's limit no longer holds")
+	}
 }

@@ -51,9 +51,10 @@ type Inventory struct {
 	pingLimits column[pingLimit]
 	leases     map[uint32]lease // by line
 
-	count    int
-	groupsOf [][levels]GroupID // by place
-	sizes    [levels][]int     // active lines, by group
+	count      int
+	placeSizes []int             // active lines, by place
+	groupsOf   [][levels]GroupID // by place
+	sizes      [levels][]int     // active lines, by group
 
 	indexOnce sync.Once
 	index     nameIndex
@@ -71,7 +72,7 @@ func (v *Inventory) summarise() {
 			sizes[v.placeOf[id]]++
 		}
 	}
-	v.groupsOf = make([][levels]GroupID, len(v.places))
+	v.placeSizes, v.groupsOf = sizes, make([][levels]GroupID, len(v.places))
 	for level := range levels {
 		ids := map[Place]GroupID{}
 		for i, place := range v.places {

@@ -8,14 +8,14 @@ import (
 // Owners ranks all aggregators by their claim to a committee (rendezvous
 // hashing). Adding or removing one leaves the order of the others unchanged.
 func Owners(committee int, aggregators []uint64) []uint64 {
-	salt := mix(uint64(committee) + 0x9e3779b97f4a7c15)
+	salt := scramble(uint64(committee) + 0x9e3779b97f4a7c15)
 	ranked := slices.Clone(aggregators)
-	slices.SortFunc(ranked, func(a, b uint64) int { return cmp.Compare(mix(salt+mix(b)), mix(salt+mix(a))) })
+	slices.SortFunc(ranked, func(a, b uint64) int { return cmp.Compare(scramble(salt+scramble(b)), scramble(salt+scramble(a))) })
 	return ranked
 }
 
-// mix is the SplitMix64 finaliser. It is a bijection, so claims never tie.
-func mix(x uint64) uint64 {
+// scramble is the SplitMix64 finaliser. It is a bijection, so claims never tie.
+func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

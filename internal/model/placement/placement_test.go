@@ -51,7 +51,7 @@ func TestSafeSize(t *testing.T) {
 		t.Errorf("full size: %+v", even)
 	}
 	// A tenth of these hosts hold nearly a fifth of the collectors.
-	uneven := Fleet{Lines: 2_000_000, Hosts: append(slices.Repeat([]int{22}, 100), slices.Repeat([]int{11}, 900)...)}
+	uneven := FleetFor(hosted(append(slices.Repeat([]int{22}, 100), slices.Repeat([]int{11}, 900)...)...), 2_000_000)
 	if got := must.Get(uneven.SafeSize(0.1)); got.PerLine <= even.PerLine || got.Capture > SafeCapture {
 		t.Errorf("large hosts: %+v", got)
 	}
@@ -60,7 +60,7 @@ func TestSafeSize(t *testing.T) {
 	_, err = EvenFleet(600, 4, 100_000).SafeSize(0.1)
 	wantError(t, err, "too concentrated", "4 hosts")
 	// Only the 50 small hosts can fill committees, and a tenth of the fleet covers them all.
-	_, err = Fleet{Lines: 100_000, Hosts: append([]int{950}, slices.Repeat([]int{1}, 50)...)}.SafeSize(0.1)
+	_, err = FleetFor(hosted(append([]int{950}, slices.Repeat([]int{1}, 50)...)...), 100_000).SafeSize(0.1)
 	wantError(t, err, "too concentrated")
 	_, err = EvenFleet(12000, 12000, 100_000).SafeSize(0.4)
 	wantError(t, err, "no committee")
@@ -71,12 +71,12 @@ func TestDealKeepsHostsApartAndLinesEven(t *testing.T) {
 		collectors := hosted(rapid.SliceOfN(rapid.IntRange(1, 30), 7, 40).Draw(t, "hosts")...)
 		lines, k := rapid.IntRange(1, 500).Draw(t, "lines"), rapid.IntRange(1, 7).Draw(t, "k")
 		rule := must.Get(fdr.DefaultParams(lines, k, DefaultAlpha))
-		e := must.Get(NewEpoch(SyntheticInventory(lines), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
+		e := must.Get(NewEpoch(must.Get(ReadInventory(lineList(0, lines), nil)), collectors, rule, Key{rapid.Byte().Draw(t, "key")}))
 		if err := e.check(); err != nil {
 			t.Fatal(err)
 		}
 		count := len(e.Committees)
-		if count < lines && seatable(FleetOf(collectors, lines).Hosts, count+1) >= (count+1)*k {
+		if count < lines && seatable(FleetFor(collectors, lines).hostsBy()[""], count+1) >= (count+1)*k {
 			t.Fatalf("%d committees, and the hosts allow more", count)
 		}
 		for c, committee := range e.Committees {

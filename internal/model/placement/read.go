@@ -27,6 +27,8 @@ var (
 		{Name: "collector", Aliases: []string{"collector id", "collector name"}},
 		{Name: "host", Aliases: []string{"host name", "host id"}, Optional: true},
 		{Name: "replaces", Optional: true},
+		{Name: "region", Aliases: []string{"region id", "region name"}, Optional: true},
+		{Name: "reaches", Optional: true},
 	}
 )
 
@@ -85,8 +87,8 @@ func region(field string) string {
 	return optional(field)
 }
 
-// ReadCollectors reads CSV with a collector column, an optional host, and an
-// optional replaces, which names the collector whose seat a new one inherits.
+// ReadCollectors reads CSV with a collector column, and optional host, region, reaches
+// and replaces. The last names the collector whose seat a new one inherits.
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
@@ -94,6 +96,9 @@ func ReadCollectors(r io.Reader) ([]Collector, error) {
 		collector, err := NewCollector(fields[0], optional(fields[1]))
 		if err != nil {
 			return err
+		}
+		if collector.Vantage, err = NewVantage(region(fields[3]), strings.Split(region(fields[4]), ";")); err != nil {
+			return fmt.Errorf("collector %q: %w", collector.Name, err)
 		}
 		if first, listed := rowOf[collector.Name]; listed {
 			return fmt.Errorf("collector %q is %w, first in row %d", collector.Name, ErrDuplicate, first)

@@ -1,5 +1,36 @@
 package placement
 
+import (
+	"maps"
+	"slices"
+)
+
+// plan finds the quotas that the work of a change ends with, unless the epoch has them.
+// They are fixed once, so that its steps cannot chase a target that moves.
+func (s *step) plan() error {
+	if s.Quotas == nil {
+		present, seated := map[string]int{}, s.seated()
+		for region, open := range s.openByRegion() {
+			present[region] = len(open)
+		}
+		fleet := s.fleetOf(func(id uint32) bool { return seated[id] || !s.Excluded[id] })
+		l, err := fleet.layOut(max(s.Rule.PerLine, s.Change.PerLine), present)
+		switch {
+		case err == nil:
+			s.Quotas = l.quotas()
+		case s.regional:
+			return err
+		default: // With one region, the rehearsal can say just what is missing.
+			s.Quotas = []Quota{{Committees: 1, Spread: s.Rule.PerLine}}
+		}
+	}
+	s.quotas = map[string]Quota{}
+	for _, quota := range s.Quotas {
+		s.quotas[quota.Region] = quota
+	}
+	return nil
+}
+
 // closing reports whether some closed committee had lines before this step.
 func (s *step) closing() bool {
 	for c, committee := range s.Committees {
@@ -10,63 +41,137 @@ func (s *step) closing() bool {
 	return false
 }
 
-// shrink closes enough committees for their members to fill the seats that
-// nobody can take. It first lets any that are closing give up their lines.
-func (s *step) shrink(short []int) {
-	if s.closing() {
-		return
+// meetQuotas takes committees from the regions that have too many. They serve
+// the regions that have too few, or else close. Every region ends with at least one.
+func (s *step) meetQuotas() {
+	open := s.openByRegion()
+	for _, quota := range s.Quotas {
+		if len(open[quota.Region]) == 0 && !s.regrouping && s.newExchange().found(quota.Region, reaching) {
+			open[quota.Region] = []int{len(s.Committees) - 1}
+		}
 	}
-	needed := 0
-	for _, seats := range short {
-		needed += seats
+	var surplus []int
+	for _, region := range slices.Sorted(maps.Keys(open)) {
+		committees := s.leastUseful(open[region])
+		surplus = append(surplus, committees[:max(0, len(committees)-s.quotas[region].Committees)]...)
 	}
-	open := s.openBy(func(c int) int { return -short[c] })
-	for ; needed > 0 && len(open) > 1; needed, open = needed-s.Rule.PerLine, open[1:] {
-		s.close(open[0])
+	for had, wanted := 0, true; wanted && len(surplus) > 0; had++ { // In rounds, so that those with none come first.
+		wanted = false
+		for _, quota := range s.Quotas {
+			if wanted = wanted || quota.Committees > had; len(open[quota.Region]) == had && had < quota.Committees && len(surplus) > 0 {
+				at := s.bestFor(quota.Region, surplus)
+				c := surplus[at]
+				s.Committees[c].Region, s.relabelled[c], s.changed = quota.Region, true, true
+				open[quota.Region], surplus = append(open[quota.Region], c), slices.Delete(surplus, at, at+1)
+			}
+		}
+	}
+	for _, c := range surplus {
+		s.close(c)
+	}
+	for _, quota := range s.Quotas {
+		if len(open[quota.Region]) == 0 {
+			s.newExchange().found(quota.Region, anybody)
+		}
 	}
 }
 
-// grow makes committees out of spares. A spare that is doubtful, or shares a
-// host with another, first trades places with a member drawn from the table.
+// leastUseful orders committees by the members that they must lose, the most first, and then by load.
+func (s *step) leastUseful(committees []int) []int {
+	losing := map[int]int{}
+	for _, c := range committees {
+		losing[c] = s.strays(c)
+		for _, id := range s.Committees[c].Members {
+			if s.Collectors[s.successorOf(id)].Leaving {
+				losing[c]++
+			}
+		}
+	}
+	committees = slices.Clone(committees)
+	shuffle(s.random, committees)
+	slices.SortStableFunc(committees, func(a, b int) int {
+		if losing[a] != losing[b] {
+			return losing[b] - losing[a]
+		}
+		return s.loads[a] - s.loads[b]
+	})
+	return committees
+}
+
+// bestFor returns the index of the committee, among the first few, that has most members who reach a region.
+func (s *step) bestFor(region string, committees []int) (best int) {
+	const compared = 64
+	most := -1
+	for at, c := range committees[:min(len(committees), compared)] {
+		if reach := s.reachers(c, region); reach > most {
+			best, most = at, reach
+		}
+	}
+	return best
+}
+
+// reachers counts the members of a committee that stay and reach a region.
+func (s *step) reachers(c int, region string) (count int) {
+	for _, id := range s.Committees[c].Members {
+		if s.available(id) && s.Collectors[id].Covers(region) {
+			count++
+		}
+	}
+	return count
+}
+
+// shrink closes enough committees for their members to fill some seats that nobody can take.
+// A quota can be too high for that, since it knows nothing of doubts. No region loses its last committee.
+func (s *step) shrink(short []seat) {
+	lacking, open := map[int]int{}, s.openByRegion()
+	for _, at := range short {
+		lacking[at.committee]++
+	}
+	needed, region := len(short), s.Committees[short[0].committee].Region
+	for _, c := range s.openBy(func(c int) int { return -lacking[c]*(MaxPerLine+1) - s.reachers(c, region) }) {
+		if own := s.Committees[c].Region; needed > 0 && len(open[own]) > 1 {
+			s.close(c)
+			needed, open[own] = needed-s.Rule.PerLine, open[own][1:]
+		}
+	}
+}
+
+// grow makes committees out of spares, for the regions that are under their quotas.
 func (s *step) grow() {
-	k, spares := s.Rule.PerLine, s.spares()
-	for open := len(s.open()); len(spares) >= k && open < s.Inventory.Count(); open++ {
-		var members, rest []uint32
-		hosts := map[string]bool{}
-		admit := func(id uint32) bool {
-			c := s.Collectors[id]
-			if len(members) == k || c.Doubtful || hosts[c.machine()] {
-				return false
+	open := s.openByRegion()
+	var x *exchange
+	for _, quota := range s.Quotas {
+		for range quota.Committees - len(open[quota.Region]) {
+			if x == nil {
+				x = s.newExchange()
 			}
-			members, hosts[c.machine()] = append(members, id), true
-			return true
-		}
-		for _, id := range spares {
-			if !admit(id) {
-				rest = append(rest, id)
+			if !x.found(quota.Region, even) {
+				break
 			}
 		}
-		for ; len(members) < k; rest = rest[1:] {
-			if !s.trade(rest[0], admit) {
-				return
-			}
-		}
-		s.Committees = append(s.Committees, Committee{Members: members})
-		s.loads, s.worn, s.idle, s.frozen = append(s.loads, 0), append(s.worn, 0), append(s.idle, true), append(s.frozen, false)
-		spares, s.changed = rest, true
 	}
 }
 
-// trade seats a spare in place of a random member whom admit takes.
-func (s *step) trade(spare uint32, admit func(id uint32) bool) bool {
-	for _, c := range s.openAtRandom() {
-		for _, index := range s.random.Perm(s.Rule.PerLine) {
-			at := seat{c, index}
-			if id := *s.holder(at); s.available(id) && s.mayChange(c, index) && s.fits(at, spare) && admit(id) {
-				s.put(at, spare)
-				return true
-			}
-		}
+// found adds a committee for a region, if all its seats can be filled.
+func (x *exchange) found(region string, least rigour) bool {
+	s, c := x.step, len(x.Committees)
+	if sum(x.pools, func(p *pool) int { return len(p.spares) }) < s.Rule.PerLine {
+		return false
 	}
-	return false
+	s.Committees = append(s.Committees, Committee{Region: region})
+	s.loads, s.worn, s.idle, s.frozen, s.relabelled = append(s.loads, 0), append(s.worn, 0), append(s.idle, true), append(s.frozen, false), append(s.relabelled, false)
+	_, ok := x.fillAll(s.addSeats(c, s.Rule.PerLine), least)
+	if !ok {
+		s.Committees, s.loads, s.worn, s.idle, s.frozen, s.relabelled = s.Committees[:c], s.loads[:c], s.worn[:c], s.idle[:c], s.frozen[:c], s.relabelled[:c]
+	}
+	return ok
+}
+
+// addSeats gives a committee vacant seats until it has k, and returns them.
+func (s *step) addSeats(c, k int) (added []seat) {
+	for index := len(s.Committees[c].Members); index < k; index++ {
+		s.Committees[c].Members, added = append(s.Committees[c].Members, s.vacancy()), append(added, seat{c, index})
+		s.worn[c] |= 1 << index
+	}
+	return added
 }

@@ -2,134 +2,152 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"gonum.org/v1/gonum/stat/combin"
 )
 
-const (
-	// MaxPerLine is the largest committee: its seats fit in a 64-bit mask.
-	MaxPerLine = 63
-	// MinPerLine is the smallest committee that outvotes one liar.
-	MinPerLine = 3
-	// SafeCapture is the largest chance of capture that a default size allows.
-	SafeCapture = 0.001
-	// DefaultCompromised is the share of liars that a fleet is sized for.
-	DefaultCompromised = 0.1
-)
-
-// Fleet is what sizing needs to know.
-type Fleet struct {
-	Lines int
-	Hosts []int // the number of collectors on each host, largest first
-}
-
-// EvenFleet spreads collectors as evenly as possible over hosts.
-func EvenFleet(collectors, hosts, lines int) Fleet {
-	f := Fleet{Lines: lines, Hosts: slices.Repeat([]int{collectors / hosts}, hosts)}
-	for h := range collectors % hosts {
-		f.Hosts[h]++
-	}
-	return f
-}
-
-// FleetOf describes the collectors that are not retired.
-func FleetOf(collectors []Collector, lines int) Fleet {
-	sizes := map[string]int{}
-	for _, c := range collectors {
-		if !c.Retired {
-			sizes[c.machine()]++
-		}
-	}
-	f := Fleet{Lines: lines}
-	for _, size := range sizes {
-		f.Hosts = append(f.Hosts, size)
-	}
-	slices.Sort(f.Hosts)
-	slices.Reverse(f.Hosts)
-	return f
-}
-
-// Collectors returns the size of the fleet.
-func (f Fleet) Collectors() int { return seatable(f.Hosts, math.MaxInt) }
-
-// seatable counts the collectors that can sit, one of a host to a committee.
-func seatable(hosts []int, committees int) (total int) {
-	for _, size := range hosts {
-		total += min(size, committees)
-	}
-	return total
-}
-
-// committees returns how many committees of k the fleet can fill and use.
-func (f Fleet) committees(k int) int {
-	count := min(f.Collectors()/k, f.Lines)
-	for seatable(f.Hosts, count) < count*k {
-		count = seatable(f.Hosts, count) / k
-	}
-	return count
-}
-
-// Sizing is what one committee size buys and costs.
-type Sizing struct {
-	PerLine    int `json:"per_line"`
-	Committees int `json:"committees"`
-	Spares     int `json:"spares"`
-	// Capture is the chance that liars hold half or more of some committee.
-	Capture float64 `json:"capture_probability"`
-	// Hidden is the expected share of lines in such committees.
-	Hidden float64 `json:"hidden_share"`
-	// Load is the number of lines that each collector tests.
-	Load int `json:"lines_per_collector"`
-}
-
-// Size works out the risk and load of committees of k, against an attacker who
-// cannot see the committees and takes a share either of the collectors or of
-// the hosts, the largest first, whichever is worse.
-func (f Fleet) Size(k int, compromised float64) (Sizing, error) {
-	if k < 1 || k > MaxPerLine {
-		return Sizing{}, fmt.Errorf("collectors per line must be from 1 to %d, not %d", MaxPerLine, k)
-	}
-	if !(compromised >= 0 && compromised <= 1) {
-		return Sizing{}, fmt.Errorf("the compromised share is %v: it must be from 0 to 1, such as 0.1 for 10%%", compromised)
-	}
-	count := f.committees(k)
-	if count == 0 {
-		return Sizing{}, f.tooFewHosts(k)
-	}
-	each := f.captureOfOne(k, Majority(k), count, compromised)
-	return Sizing{
-		PerLine:    k,
-		Committees: count,
-		Spares:     f.Collectors() - count*k,
-		Capture:    anyOf(count, each),
-		Hidden:     each,
-		Load:       (f.Lines + count - 1) / count,
-	}, nil
-}
-
 // Majority is the fewest liars among k that break the guarantee.
 func Majority(k int) int { return (k + 1) / 2 }
 
-// captureOfOne is the chance of at least need liars in k seats of one of count
-// committees.
-func (f Fleet) captureOfOne(k, need, count int, compromised float64) float64 {
-	pool := seatable(f.Hosts, count)
-	chance := Tail(pool, f.seatableLiars(shareOf(f.Collectors(), compromised), count), k, need)
-	if taken := f.Hosts[:shareOf(len(f.Hosts), compromised)]; len(taken) >= need {
-		chance = max(chance, Tail(pool, seatable(taken, count), k, need))
+// A mix counts a committee's members by the region in which they stand. Seats that it leaves out count as liars'.
+type mix []seats
+
+type seats struct {
+	origin string
+	count  int
+}
+
+func (m *mix) add(origin string) {
+	if at := slices.IndexFunc(*m, func(s seats) bool { return s.origin == origin }); at >= 0 {
+		(*m)[at].count++
+	} else {
+		*m = append(*m, seats{origin, 1})
+	}
+}
+
+func (m mix) of(origin string) int {
+	for _, s := range m {
+		if s.origin == origin {
+			return s.count
+		}
+	}
+	return 0
+}
+
+// A seating is what the risks depend on: the fleet, and the mix of each committee.
+type seating struct {
+	fleet   Fleet
+	perLine int
+	kinds   []kind
+	indexOf map[string]int // of kinds
+	drawing map[string]int // by origin, the committees that have members from it
+}
+
+// A kind is the committees of one region that have one mix.
+type kind struct {
+	region string
+	mix    mix
+	count  int
+	lines  float64 // in all
+	// need is the fewest liars in the mix that capture one.
+	need int
+}
+
+func newSeating(f Fleet, k int) *seating {
+	return &seating{fleet: f, perLine: k, indexOf: map[string]int{}, drawing: map[string]int{}}
+}
+
+func (t *seating) add(region string, m mix, lines float64) {
+	key := fmt.Sprintf("%q %v", region, m)
+	at, known := t.indexOf[key]
+	if !known {
+		need := Majority(t.perLine) - t.perLine + sum(m, func(s seats) int { return s.count })
+		at, t.indexOf[key], t.kinds = len(t.kinds), len(t.kinds), append(t.kinds, kind{region: region, mix: m, need: need})
+	}
+	t.kinds[at].count++
+	t.kinds[at].lines += lines
+	for _, s := range m {
+		t.drawing[s.origin]++
+	}
+}
+
+// A takeover says, by origin, how many of the collectors that can sit are liars.
+type takeover map[string]urn
+
+type urn struct{ size, liars int }
+
+// A threat is the takeovers that an attacker may choose from.
+type threat struct {
+	collectors, hosts takeover
+	hostsTaken        map[string]int
+}
+
+// threat takes a share of each region.
+func (t *seating) threat(share float64) threat {
+	th := threat{takeover{}, takeover{}, map[string]int{}}
+	for origin, hosts := range t.fleet.hostsBy() {
+		committees, taken := t.drawing[origin], hosts[:shareOf(len(hosts), share)]
+		size := seatable(hosts, committees)
+		th.collectors[origin] = urn{size, seatableLiars(hosts, shareOf(seatable(hosts, math.MaxInt), share), committees)}
+		th.hosts[origin], th.hostsTaken[origin] = urn{size, seatable(taken, committees)}, len(taken)
+	}
+	return th
+}
+
+// captureOfOne is the chance that one committee of a kind is captured.
+func (th threat) captureOfOne(k kind) float64 {
+	chance := th.collectors.captureOfOne(k)
+	if sum(k.mix, func(s seats) int { return th.hostsTaken[s.origin] }) >= k.need { // A host has one seat at most.
+		chance = max(chance, th.hosts.captureOfOne(k))
 	}
 	return chance
 }
 
+// captureOfOne draws each part of the mix from its own urn.
+func (t takeover) captureOfOne(k kind) (chance float64) {
+	liars := []float64{1} // the chance of each number
+	for _, s := range k.mix {
+		u := t[s.origin]
+		if u.liars == 0 {
+			continue
+		}
+		next := make([]float64, len(liars)+s.count)
+		for drawn := range s.count + 1 {
+			p := exactly(max(u.size, s.count), u.liars, s.count, drawn)
+			for before, q := range liars {
+				next[before+drawn] += p * q
+			}
+		}
+		liars = next
+	}
+	for _, p := range liars[min(max(k.need, 0), len(liars)):] {
+		chance += p
+	}
+	return min(chance, 1)
+}
+
+// capture is the chance that any committee is captured, over all regions.
+func (t *seating) capture(attack interface{ captureOfOne(kind) float64 }) (chance float64) {
+	for _, k := range t.kinds {
+		chance += (1 - chance) * anyOf(k.count, attack.captureOfOne(k))
+	}
+	return chance
+}
+
+// seatable counts the collectors that can sit, one of a host to a committee.
+func seatable(hosts []int, committees int) int {
+	return sum(hosts, func(size int) int { return min(size, committees) })
+}
+
 // seatableLiars is how many of so many liars can expect to sit. The attacker
 // starts with the smallest hosts, since most of a very large one's collectors are spares.
-func (f Fleet) seatableLiars(liars, committees int) (total int) {
-	for _, size := range slices.Backward(f.Hosts) {
+func seatableLiars(hosts []int, liars, committees int) (total int) {
+	for _, size := range slices.Backward(hosts) {
 		taken := min(size, liars)
-		total += (taken*min(size, committees) + size - 1) / size
+		total += divideUp(taken*min(size, committees), size)
 		liars -= taken
 	}
 	return total
@@ -139,29 +157,29 @@ func (f Fleet) seatableLiars(liars, committees int) (total int) {
 // lines. It counts as lies every vacant seat, and as many doubtful members as
 // have ever departed.
 func (e *Epoch) Capture() float64 {
-	committees := map[int]int{} // by the number of seats that count as lies
-	count, returned := 0, 0
+	t := e.seating(e.Departed)
+	return t.capture(t.threat(e.Compromised))
+}
+
+// seating describes the committees that have lines, with up to so many doubtful members as liars.
+func (e *Epoch) seating(returned int) *seating {
+	t := newSeating(Fleet{groups: groupsOf(e.Collectors, func(id uint32) bool { return !e.Collectors[id].Retired })}, e.Rule.PerLine)
 	for _, committee := range e.Committees {
 		if len(committee.Lines) == 0 {
 			continue
 		}
-		lost := 0
+		var m mix
 		for _, id := range committee.Members {
-			if member := e.Collectors[id]; member.Retired {
-				lost++
-			} else if member.Doubtful && returned < e.Departed {
-				lost, returned = lost+1, returned+1
+			if member := e.Collectors[id]; member.Doubtful && returned > 0 {
+				returned--
+			} else if !member.Retired {
+				m.add(member.Region)
 			}
 		}
-		committees[lost]++
-		count++
+		slices.SortFunc(m, func(a, b seats) int { return strings.Compare(a.origin, b.origin) })
+		t.add(committee.Region, m, float64(len(committee.Lines)))
 	}
-	fleet, k, chance := FleetOf(e.Collectors, e.Rule.Lines), e.Rule.PerLine, 0.0
-	for _, lost := range slices.Sorted(maps.Keys(committees)) {
-		each := fleet.captureOfOne(k-lost, Majority(k)-lost, count, e.Compromised)
-		chance += (1 - chance) * anyOf(committees[lost], each)
-	}
-	return chance
+	return t
 }
 
 // shareOf rounds up, but not for the error in a product such as 0.1 * 30.
@@ -174,62 +192,19 @@ func anyOf(count int, each float64) float64 {
 
 // Tail is the chance that a draw without replacement from a population holds
 // at least need of its liars: the hypergeometric upper tail.
-func Tail(population, liars, draws, need int) float64 {
+func Tail(population, liars, draws, need int) (chance float64) {
+	for drawn := max(need, 0); drawn <= draws; drawn++ {
+		chance += exactly(population, liars, draws, drawn)
+	}
+	return min(chance, 1)
+}
+
+// exactly is the chance that such a draw holds just so many liars.
+func exactly(population, liars, draws, drawn int) float64 {
+	honest := population - liars
+	if drawn > liars || draws-drawn > honest {
+		return 0
+	}
 	choose := func(n, k int) float64 { return combin.LogGeneralizedBinomial(float64(n), float64(k)) }
-	honest, sum := population-liars, 0.0
-	for drawn := max(need, draws-honest, 0); drawn <= min(draws, liars); drawn++ {
-		sum += math.Exp(choose(liars, drawn) + choose(honest, draws-drawn) - choose(population, draws))
-	}
-	return min(sum, 1)
-}
-
-// Choose returns the sizing of the operator's own k, or the safe one if k is 0.
-func (f Fleet) Choose(k int, compromised float64) (Sizing, error) {
-	if k == 0 {
-		return f.SafeSize(compromised)
-	}
-	return f.Size(k, compromised)
-}
-
-// SafeSize returns the smallest odd committee size whose chance of capture is
-// at most SafeCapture, or says why the fleet has none.
-func (f Fleet) SafeSize(compromised float64) (Sizing, error) {
-	best, err := f.Size(MinPerLine, compromised)
-	if err != nil {
-		return Sizing{}, err
-	}
-	for k := MinPerLine; k <= min(MaxPerLine, len(f.Hosts)); k += 2 {
-		size, err := f.Size(k, compromised)
-		if err != nil || size.Capture <= SafeCapture {
-			return size, err
-		}
-		if size.Capture < best.Capture {
-			best = size
-		}
-	}
-	return Sizing{}, fmt.Errorf("%s: with %.3g%% compromised, the best committee size (%d) has a %.3g%% chance of capture, above the limit of %g%%",
-		f.weakness(compromised), 100*compromised, best.PerLine, 100*best.Capture, 100*SafeCapture)
-}
-
-// weakness says why no committee size is safe.
-func (f Fleet) weakness(compromised float64) string {
-	all := f.Collectors()
-	if all > len(f.Hosts) {
-		if _, err := EvenFleet(all, all, f.Lines).SafeSize(compromised); err == nil {
-			taken := f.Hosts[:shareOf(len(f.Hosts), compromised)]
-			return fmt.Sprintf("the fleet is too concentrated (%d collectors on %d hosts, %d of them on the largest %d), so spread it over more hosts",
-				all, len(f.Hosts), seatable(taken, all), len(taken))
-		}
-	}
-	if all < MaxPerLine {
-		return fmt.Sprintf("a fleet of %d collectors is too small", all)
-	}
-	return fmt.Sprintf("no committee of up to %d collectors is safe", MaxPerLine)
-}
-
-func (f Fleet) tooFewHosts(k int) error {
-	if all := f.Collectors(); all < k {
-		return fmt.Errorf("the fleet is too small: each line needs %d collectors, and there are %d", k, all)
-	}
-	return fmt.Errorf("the fleet is too concentrated: each line needs collectors on %d different hosts, and there are %d", k, len(f.Hosts))
+	return math.Exp(choose(liars, drawn) + choose(honest, draws-drawn) - choose(population, draws))
 }

@@ -9,7 +9,7 @@ import (
 func (d *Draft) Roster() (roster []Collector) {
 	for _, c := range d.next.Collectors {
 		if !c.Retired && !c.Leaving {
-			roster = append(roster, Collector{Name: c.Name, Host: c.Host})
+			roster = append(roster, Collector{Name: c.Name, Host: c.Host, Vantage: c.Vantage})
 		}
 	}
 	return roster
@@ -33,7 +33,7 @@ func (d *Draft) SetCollectors(list []Collector) (skipped []string, err error) {
 		case e.Collectors[id].Retired || e.Collectors[id].Leaving:
 			skipped = append(skipped, c.Name)
 		default:
-			listed[id], e.Collectors[id].Host = true, c.Host
+			listed[id], e.Collectors[id].Host, e.Collectors[id].Vantage = true, c.Host, c.Vantage
 		}
 	}
 	if len(e.Collectors)+len(newcomers) > MaxCollectors {
@@ -45,7 +45,24 @@ func (d *Draft) SetCollectors(list []Collector) (skipped []string, err error) {
 	if err := d.enrol(newcomers, ids); err != nil {
 		return nil, err
 	}
-	return skipped, e.checkHosts()
+	if err := e.checkHosts(); err != nil || !d.wasRegional || !e.Regional() {
+		return skipped, err
+	}
+	return skipped, e.checkHeirs()
+}
+
+// checkHeirs refuses a successor that cannot measure the lines of the seat that it is promised.
+func (e *Epoch) checkHeirs() error {
+	heirs := e.heirs()
+	for _, committee := range e.Committees {
+		for _, member := range committee.Members {
+			if both := e.claimants(member, heirs); len(both) == 2 && !committee.Closed && both[0].Covers(committee.Region) && !both[1].Covers(committee.Region) {
+				return fmt.Errorf("%q would take the seat of %q, which tests the lines of region %q, and does not reach it: add that to its reaches, or remove the one and enrol the other on another host",
+					both[1].Name, both[0].Name, committee.Region)
+			}
+		}
+	}
+	return nil
 }
 
 // enrol pairs newcomers with leavers, the explicit pairs first.

@@ -10,7 +10,14 @@ import (
 // rotate shuffles some seats among the committees with the most stale ones.
 func (s *step) rotate() {
 	stale := func(c int) int { return bits.OnesCount64(s.Committees[c].Stale) }
-	open := s.openBy(func(c int) int { return -stale(c) })
+	open := s.openAtRandom()
+	if !slices.ContainsFunc(open, func(c int) bool { return stale(c) > 0 }) {
+		return
+	}
+	// Those of one region come together, since they have members that can change places.
+	slices.SortStableFunc(open, func(a, b int) int {
+		return cmp.Or(stale(b)-stale(a), cmp.Compare(s.Committees[a].Region, s.Committees[b].Region))
+	})
 
 	var drawn []seat
 	committees, most := 0, 0
@@ -27,16 +34,54 @@ func (s *step) rotate() {
 	if committees < 2 {
 		return
 	}
+	drawn = append(drawn, s.partners(drawn, open)...)
 	for _, at := range drawn {
 		s.Committees[at.committee].Stale &^= 1 << at.index
 		s.Collectors[*s.holder(at)].Doubtful = false // This draw is one that it could not choose.
 	}
-	for i, a := range drawn {
-		if b := drawn[i+s.random.IntN(len(drawn)-i)]; s.fits(a, *s.holder(b)) && s.fits(b, *s.holder(a)) {
-			s.swap(a, b)
+	s.redraw(drawn)
+	s.changed = true
+}
+
+// partners returns further seats to draw, for the regions whose drawn collectors are all on one
+// committee. Those could otherwise only change places with each other.
+func (s *step) partners(drawn []seat, open []int) (further []seat) {
+	lonely, first, busy := map[string]int{}, map[string]int{}, map[int]bool{}
+	for _, at := range drawn {
+		origin := s.Collectors[*s.holder(at)].Region
+		if c, seen := first[origin]; !seen || c == at.committee {
+			first[origin] = at.committee
+			lonely[origin]++
+		} else {
+			lonely[origin] = 0
+		}
+		busy[at.committee] = true
+	}
+	for _, c := range open {
+		for _, at := range s.drawSeats(c, s.Rule.PerLine) {
+			if member := s.Collectors[*s.holder(at)]; !busy[c] && lonely[member.Region] > 0 && member.Covers(s.Committees[first[member.Region]].Region) {
+				further = append(further, at)
+				lonely[member.Region]--
+			}
 		}
 	}
-	s.changed = true
+	return further
+}
+
+// redraw shuffles the holders of some seats. Only collectors that stand in one region change places, so every spread stays as it is.
+func (s *step) redraw(drawn []seat) {
+	origin := func(at seat) string { return s.Collectors[*s.holder(at)].Region }
+	suits := func(at seat, id uint32) bool {
+		return s.Collectors[id].Covers(s.Committees[at.committee].Region) && s.fits(at, id)
+	}
+	slices.SortStableFunc(drawn, func(a, b seat) int { return cmp.Compare(origin(a), origin(b)) })
+	for _, hat := range slices.Collect(runs(drawn, func(a, b seat) bool { return origin(a) == origin(b) })) {
+		for i, a := range hat {
+			if b := hat[i+s.random.IntN(len(hat)-i)]; suits(a, *s.holder(b)) && suits(b, *s.holder(a)) {
+				s.swap(a, b)
+			}
+		}
+	}
 }
 
 // drawSeats picks up to limit seats of a committee that may change, the stale ones first.

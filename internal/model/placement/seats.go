@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 )
 
@@ -21,52 +22,82 @@ func (s *step) put(at seat, id uint32) {
 	s.changed = true
 }
 
+func (s *step) swap(a, b seat) {
+	first, second := *s.holder(a), *s.holder(b)
+	s.put(a, second)
+	s.put(b, first)
+}
+
 func (s *step) retire(id uint32) {
 	c := &s.Collectors[id]
 	*c = Collector{Name: c.Name, Host: c.Host, Retired: true}
 	s.changed = true
 }
 
-// fits reports whether a draw may put a collector in a seat.
+// fits reports whether a collector can sit with the other members of a committee, whatever region it serves.
 func (s *step) fits(at seat, id uint32) bool {
-	candidate := s.Collectors[id]
+	candidate := &s.Collectors[id]
+	clashes := func(other uint32) bool {
+		c := &s.Collectors[other]
+		return !c.Retired && (c.Host != "" && c.Host == candidate.Host || c.Doubtful && candidate.Doubtful)
+	}
 	for index, member := range s.Committees[at.committee].Members {
-		if index == at.index || member == id {
-			continue
-		}
-		for _, other := range s.claimants(member, s.heirOf) {
-			if other.machine() == candidate.machine() || (other.Doubtful && candidate.Doubtful) {
-				return false
-			}
+		if index != at.index && member != id && (clashes(member) || clashes(s.successorOf(member))) {
+			return false
 		}
 	}
 	return true
 }
 
+// successorOf returns who is promised a member's seat, or else the member.
+func (s *step) successorOf(member uint32) uint32 {
+	if c := &s.Collectors[member]; c.Leaving {
+		if heir, ok := s.heirOf[c.Name]; ok {
+			return heir
+		}
+	}
+	return member
+}
+
+// stray reports whether a seat's holder cannot measure its committee's lines.
+func (s *step) stray(at seat) bool {
+	return !s.Collectors[*s.holder(at)].Covers(s.Committees[at.committee].Region)
+}
+
+// strays counts those of a committee.
+func (s *step) strays(c int) (count int) {
+	for index := range s.Committees[c].Members {
+		if s.stray(seat{c, index}) {
+			count++
+		}
+	}
+	return count
+}
+
+// others returns where the members stand that will stay on a committee, but for the one in some seat.
+func (s *step) others(at seat) (m mix) {
+	committee := &s.Committees[at.committee]
+	for index, member := range committee.Members {
+		if c := &s.Collectors[s.successorOf(member)]; index != at.index && !c.Retired && !c.Leaving && c.Covers(committee.Region) {
+			m.add(c.Region)
+		}
+	}
+	return m
+}
+
+// crowds reports whether one more member from a region would pass a committee's spread.
+func (s *step) crowds(c int, others mix, origin string) bool {
+	quota, planned := s.quotas[s.Committees[c].Region]
+	return planned && origin != "" && others.of(origin) >= quota.Spread
+}
+
 func (s *step) available(id uint32) bool {
-	c := s.Collectors[id]
+	c := &s.Collectors[id]
 	return !c.Retired && !c.Leaving && c.Succeeds == "" && !s.Excluded[id]
 }
 
-// spares returns the available collectors that have no seat, in random order,
-// the doubtful ones last.
-func (s *step) spares() []uint32 {
-	var trusted, doubtful []uint32
-	for id, seated := range s.seated() {
-		switch {
-		case seated || !s.available(uint32(id)):
-		case s.Collectors[id].Doubtful:
-			doubtful = append(doubtful, uint32(id))
-		default:
-			trusted = append(trusted, uint32(id))
-		}
-	}
-	shuffle(s.random, trusted)
-	shuffle(s.random, doubtful)
-	return append(trusted, doubtful...)
-}
-
-// retireSpares retires the leavers that have no seat, or none with lines.
+// retireSpares retires the leavers that have no seat, or none with lines. The other
+// members of a closed committee become spares once it has given up its lines.
 func (s *step) retireSpares() {
 	for id, seated := range s.seated() {
 		if !seated && s.Collectors[id].Leaving {
@@ -77,88 +108,75 @@ func (s *step) retireSpares() {
 		if !committee.Evacuated && (!committee.Closed || !s.idle[c]) {
 			continue
 		}
-		for _, id := range committee.Members {
-			if !s.Collectors[id].Leaving {
-				continue
-			}
-			if heir, ok := s.heirOf[s.Collectors[id].Name]; ok {
-				s.Collectors[heir].Succeeds, s.Collectors[heir].Doubtful = "", true
-			}
-			s.retire(id)
-			s.Departed++
-		}
-	}
-}
-
-// handOver gives leavers' seats to their successors, or else to spares, and
-// reports whether any leaver remains.
-func (s *step) handOver() (remaining bool) {
-	pool := s.newPool()
-	short := make([]int, len(s.Committees)) // the seats that nobody can take
-	for c, committee := range s.Committees {
 		for index, id := range committee.Members {
-			if !s.Collectors[id].Leaving {
-				continue
-			}
-			at := seat{c, index}
-			heir, inherited := s.heirOf[s.Collectors[id].Name]
-			switch {
-			case !s.mayChange(c, index) || (committee.Closed && !inherited):
-				remaining = true
-				continue
-			case inherited:
-				s.Collectors[heir].Succeeds = ""
-				s.put(at, heir)
-			case pool.fill(at):
+			if member := s.Collectors[id]; member.Leaving {
+				if heir, ok := s.heirOf[member.Name]; ok {
+					s.Collectors[heir].Succeeds, s.Collectors[heir].Doubtful = "", true
+				}
+				s.retire(id)
 				s.Departed++
-			default:
-				short[c]++
-				remaining = true
-				continue
+			} else if !member.Retired && s.idle[c] {
+				committee.Members[index] = s.vacancy()
 			}
-			s.retire(id)
 		}
 	}
-	s.shrink(short)
-	return remaining
 }
 
-// pool holds who can take a seat that has no heir.
-type pool struct {
-	*step
-	unseated []uint32
-	benched  []seat // in closed committees that have given up their lines
+// vacancy returns the collector that marks a vacant seat: a retired one, under a name that no other can have.
+func (s *step) vacancy() uint32 {
+	if s.vacant == nowhere {
+		const name = ".vacant"
+		at := slices.IndexFunc(s.Collectors, func(c Collector) bool { return c.Name == name })
+		if at < 0 {
+			at, s.Collectors = len(s.Collectors), append(s.Collectors, Collector{Name: name, Retired: true})
+		}
+		s.vacant = uint32(at)
+	}
+	return s.vacant
 }
 
-func (s *step) newPool() *pool {
-	p := &pool{step: s, unseated: s.spares()}
+// handOver gives leavers' seats to their successors.
+func (s *step) handOver() {
 	for c, committee := range s.Committees {
 		for index, id := range committee.Members {
-			if committee.Closed && s.idle[c] && s.available(id) {
-				p.benched = append(p.benched, seat{c, index})
+			if heir := s.successorOf(id); heir != id && s.mayChange(c, index) {
+				s.Collectors[heir].Succeeds = ""
+				s.put(seat{c, index}, heir)
+				s.retire(id)
 			}
 		}
 	}
-	shuffle(s.random, p.benched)
-	return p
 }
 
-func (p *pool) fill(at seat) bool {
-	if i := slices.IndexFunc(p.benched, func(from seat) bool { return p.fits(at, *p.holder(from)) }); i >= 0 {
-		p.swap(at, p.benched[i]) // The leaver marks the bench as vacant.
-		p.benched = slices.Delete(p.benched, i, i+1)
-		return true
+// mend gives new members to the seats that need them: those of leavers and strays first, and then
+// those that pass a spread. If the first cannot be filled, the spread gives way, and then committees close.
+func (s *step) mend() {
+	x := s.newExchange()
+	unfit := func(at seat) bool {
+		id := *s.holder(at)
+		return s.successorOf(id) == id && (s.Collectors[id].Leaving || s.stray(at))
 	}
-	if i := slices.IndexFunc(p.unseated, func(id uint32) bool { return p.fits(at, id) }); i >= 0 {
-		p.put(at, p.unseated[i])
-		p.unseated = slices.Delete(p.unseated, i, i+1)
-		return true
+	stuck := func() bool { return !s.changed && !x.blocked && !s.closing() }
+	short := x.refill(unfit, even)
+	if len(short) > 0 && stuck() {
+		if short = x.refill(unfit, reaching); stuck() {
+			s.shrink(short)
+		}
 	}
-	return false
+	if s.regional && !s.Widening() {
+		x.refill(func(at seat) bool {
+			id := *s.holder(at)
+			return s.available(id) && !s.stray(at) && s.crowds(at.committee, s.others(at), s.Collectors[id].Region)
+		}, even)
+	}
 }
 
-func (s *step) swap(a, b seat) {
-	first, second := *s.holder(a), *s.holder(b)
-	s.put(a, second)
-	s.put(b, first)
+// checkReach refuses a table in which a line would for good have a member that cannot measure it.
+func (s *step) checkReach() error {
+	for c, committee := range s.Committees {
+		if strays := s.strays(c); strays > 0 && s.loads[c] > 0 {
+			return fmt.Errorf("region %q would lack %d collectors that reach it and can sit together: enrol others on more hosts, or trust the doubtful ones", committee.Region, strays)
+		}
+	}
+	return nil
 }

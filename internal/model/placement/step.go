@@ -23,22 +23,43 @@ type step struct {
 	// frozen says which committees have a fragile line.
 	frozen []bool
 	// idle says which committees had no lines before this step.
-	idle    []bool
-	heirOf  map[string]uint32
-	changed bool
+	idle []bool
+	// relabelled says which committees were given another region in this step.
+	relabelled []bool
+	// before has the committees of the epoch in force. A rehearsal has none.
+	before []Committee
+
+	regional bool
+	quotas   map[string]Quota // by region
+	// regrouping says that every line is to be housed afresh, and housedBy which committees last took lines.
+	regrouping bool
+	housedBy   map[string][]int
+	heirOf     map[string]uint32
+	vacant     uint32 // see vacancy
+	changed    bool
 }
 
 // Step returns the next epoch. The draft must not be edited or stepped again.
 func (d *Draft) Step(constraints Constraints) (*Epoch, error) {
 	e := d.next
+	if err := CheckRegions(d.Roster(), e.Inventory); err != nil {
+		return nil, err
+	}
 	s := newStep(e, d.homes, constraints)
+	// When regions first bind, nearly every line moves anyway.
+	s.before, s.regrouping = d.current.Committees, d.regroup || s.regional && !d.wasRegional
+	e.Whole = e.Whole || s.regrouping
 	for c, committee := range d.current.Committees {
 		s.idle[c] = len(committee.Lines) == 0
 		s.worn[c] = newcomers(committee, e.Committees[c])
 		s.frozen[c] = slices.ContainsFunc(committee.Lines, s.Fragile.Has)
 	}
-	if s.advance(); len(e.open()) == 0 {
-		return nil, errors.New("no committee would be left to take the lines: enrol more collectors first")
+	if err := s.plan(); err != nil {
+		return nil, err
+	}
+	s.advance()
+	if err := s.checkServed(); err != nil {
+		return nil, err
 	}
 	for c, committee := range d.current.Committees {
 		e.Committees[c].Newcomers = newcomers(committee, e.Committees[c])
@@ -57,6 +78,7 @@ func newStep(e *Epoch, homes []uint32, constraints Constraints) *step {
 	s := &step{
 		Epoch: e, Constraints: constraints, random: e.key.stream("step", e.Number), homes: homes,
 		loads: make([]int, count), worn: make([]uint64, count), idle: make([]bool, count), frozen: make([]bool, count),
+		relabelled: make([]bool, count), regional: e.Regional(), vacant: nowhere,
 	}
 	if e.Change.Forced {
 		s.Pinned, s.Fragile = nil, nil
@@ -72,8 +94,12 @@ func newStep(e *Epoch, homes []uint32, constraints Constraints) *step {
 func (s *step) advance() {
 	s.heirOf = s.heirs()
 	s.retireSpares()
-	switch leavers := s.handOver(); {
-	case leavers:
+	s.meetQuotas()
+	s.freezeLeftBehind()
+	s.handOver()
+	s.mend()
+	switch {
+	case s.leavers():
 	case s.Widening():
 		s.widen()
 	default:
@@ -81,6 +107,47 @@ func (s *step) advance() {
 	}
 	s.rotate()
 	s.moveLines()
+}
+
+func (s *step) leavers() bool {
+	return slices.ContainsFunc(s.Collectors, func(c Collector) bool { return c.Leaving })
+}
+
+// regionOf returns the region whose committees test a line.
+func (s *step) regionOf(line uint32) string {
+	return s.Inventory.served(s.Inventory.placeOf[line], s.regional)
+}
+
+// freezeLeftBehind keeps a committee's members while it has a pinned line of another region, which new ones might not reach.
+func (s *step) freezeLeftBehind() {
+	for c, committee := range s.before {
+		s.frozen[c] = s.frozen[c] || slices.ContainsFunc(committee.Lines, func(line uint32) bool {
+			return s.Pinned.Has(line) && s.Inventory.Active(line) && s.regionOf(line) != s.Committees[c].Region
+		})
+	}
+}
+
+// checkServed refuses a step that leaves some lines without a committee.
+func (s *step) checkServed() error {
+	open := s.openByRegion()
+	for _, quota := range s.Quotas {
+		switch {
+		case len(open[quota.Region]) > 0:
+		case s.regional:
+			return fmt.Errorf("no committee would be left to take the lines of region %q: enrol more collectors that reach it, or let the change under way end first", quota.Region)
+		default:
+			return errors.New("no committee would be left to take the lines: enrol more collectors first")
+		}
+	}
+	return nil
+}
+
+func (s *step) openByRegion() map[string][]int {
+	open := map[string][]int{}
+	for _, c := range s.open() {
+		open[s.Committees[c].Region] = append(open[s.Committees[c].Region], c)
+	}
+	return open
 }
 
 func (s *step) openAtRandom() []int {
@@ -117,46 +184,55 @@ func (s *step) mayChange(c, seat int) bool {
 		return false
 	}
 	worn := s.worn[c] | 1<<seat
-	return worn == s.worn[c] || bits.OnesCount64(worn) <= SeatsPerStep(s.Rule.PerLine) ||
+	return worn == s.worn[c] || s.idle[c] && s.loads[c] == 0 || bits.OnesCount64(worn) <= SeatsPerStep(s.Rule.PerLine) ||
 		s.Excluded[s.Committees[c].Members[seat]]
 }
 
 // nextStep returns a step that follows e if no line is pinned.
-func (e *Epoch) nextStep(excluded map[uint32]bool) *step {
+func (e *Epoch) nextStep(excluded map[uint32]bool) (*step, error) {
 	s := newStep(e.successor(), e.homes(), Constraints{Excluded: excluded})
 	s.begin()
-	return s
+	return s, s.plan()
 }
 
 // begin readies a rehearsal for its next step.
 func (s *step) begin() {
 	for c, load := range s.loads {
-		s.idle[c], s.worn[c] = load == 0, 0
+		s.idle[c], s.worn[c], s.relabelled[c] = load == 0, 0, false
 	}
 	s.changed = false
 }
 
 func (e *Epoch) markUnfinished(constraints Constraints) {
-	s := e.nextStep(constraints.Excluded)
-	s.advance()
+	s, err := e.nextStep(constraints.Excluded)
+	if err == nil {
+		s.advance()
+	}
 	e.Change.Unfinished = s.changed
 }
 
-// Finish returns where the work begun by e ends if no line is pinned, and
-// the number of further steps. It fails if some collector could never leave.
+// Finish returns where the work begun by e ends if no line is pinned, and the number of further
+// steps. It fails if some collector could never leave, or some line never be measured by all its members.
 func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
-	s, steps := e.nextStep(excluded), 0
+	s, err := e.nextStep(excluded)
+	steps := 0
 	if e.Change.Unfinished { // No step follows a cancel, even if its spares could form a committee.
+		if err != nil {
+			return nil, 0, err
+		}
 		for s.advance(); s.changed; s.advance() {
 			s.begin()
 			steps++
 		}
 	}
-	if slices.ContainsFunc(s.Collectors, func(c Collector) bool { return c.Leaving }) {
-		return nil, 0, errors.New("too few collectors would be left to fill a committee: enrol others first, and say which ones they replace")
+	if at := slices.IndexFunc(s.Collectors, func(c Collector) bool { return c.Leaving }); at >= 0 {
+		return nil, 0, fmt.Errorf("too few collectors would be left to fill the committee of %q: enrol others first, and say which ones they replace", s.Collectors[at].Name)
 	}
 	if s.Widening() {
 		return nil, 0, fmt.Errorf("too few collectors can sit together in a committee of %d: enrol others on more hosts, or trust the doubtful ones", s.Change.PerLine)
+	}
+	if err := s.checkReach(); err != nil && e.Quotas != nil { // A cancel leaves everything where it is.
+		return nil, 0, err
 	}
 	s.setLines(s.homes)
 	return s.Epoch, steps, nil

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -50,11 +52,53 @@ func SyntheticCollectors(count int) []Collector {
 	return collectors
 }
 
-// Synthetic returns epoch 1 of a synthetic fleet under the default rule.
+// Synthetic returns epoch 1 of a synthetic fleet under the default rule. Its lines are scattered.
 func Synthetic(lines, collectors, perLine int, key Key) (*Epoch, error) {
 	rule, err := fdr.DefaultParams(lines, perLine, DefaultAlpha)
 	if err != nil {
 		return nil, err
 	}
-	return NewEpoch(SyntheticInventory(lines), SyntheticCollectors(collectors), rule, key)
+	return NewScatteredEpoch(SyntheticInventory(lines), SyntheticCollectors(collectors), rule, key)
+}
+
+// SyntheticRegions returns the lines of [SyntheticInventory] and the collectors of [SyntheticCollectors] in very uneven
+// regions: the nth has 1/n as many of each as the first. They form a ring, and a collector reaches both neighbours.
+// A region is a stretch of whole nodes, or of whole ports if nodes are too few. With 0 regions, collectors have none.
+func SyntheticRegions(lines, collectors, regions int) (*Inventory, []Collector, error) {
+	v, fleet := SyntheticInventory(lines), SyntheticCollectors(collectors)
+	if regions == 0 {
+		return v, fleet, nil
+	}
+	if most := min(len(v.places), collectors); regions < 0 || regions > most {
+		return nil, nil, fmt.Errorf("%d lines and %d collectors allow from 0 to %d regions", lines, collectors, most)
+	}
+	name := func(region int) string { return "region-" + strconv.Itoa((region+regions)%regions) }
+	unit := PortsPerNode
+	if len(v.places) < regions*PortsPerNode {
+		unit = 1
+	}
+	of := unevenRegions(divideUp(len(v.places), unit), regions)
+	for port := range v.places {
+		v.places[port].Region = name(of[port/unit])
+	}
+	v = &Inventory{names: v.names, active: v.active, placeOf: v.placeOf, places: v.places}
+	v.summarise()
+	for id, region := range unevenRegions(collectors, regions) {
+		fleet[id].Vantage, _ = NewVantage(name(region), []string{name(region - 1), name(region + 1)}) // The names are sound.
+	}
+	return v, fleet, nil
+}
+
+// unevenRegions returns the region of each of so many things. Each region has at least one.
+func unevenRegions(count, regions int) (of []int) {
+	var all, passed float64
+	for region := range regions {
+		all += 1 / float64(region+1)
+	}
+	for region := range regions {
+		passed += 1 / float64(region+1)
+		end := region + 1 + int(math.Round(float64(count-regions)*passed/all))
+		of = append(of, slices.Repeat([]int{region}, end-len(of))...)
+	}
+	return of
 }

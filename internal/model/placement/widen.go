@@ -18,7 +18,7 @@ func (d *Draft) Widen(k int) error {
 	if k < e.Rule.PerLine || k > MaxPerLine {
 		return fmt.Errorf("committees have %d seats, which can only be raised, up to %d", e.Rule.PerLine, MaxPerLine)
 	}
-	if _, err := FleetOf(d.Roster(), e.Rule.Lines).Size(k, e.Compromised); err != nil {
+	if _, err := e.Fleet().Size(k, e.Compromised); err != nil {
 		return err
 	}
 	if _, err := fdr.DefaultParams(e.Rule.Lines, k, e.Rule.Alpha()); err != nil {
@@ -33,10 +33,9 @@ func (d *Draft) Widen(k int) error {
 // Widening reports whether committees have yet to reach the size that was asked for.
 func (e *Epoch) Widening() bool { return e.Change.PerLine > e.Rule.PerLine }
 
-// widen closes the committees that the fleet could not fill at the wanted size,
-// and once their lines have moved, adds seats to the others.
+// widen adds seats to every committee, once those that the quotas closed have given up their lines.
 func (s *step) widen() {
-	if s.closeSurplus(); s.closing() {
+	if s.closing() {
 		return
 	}
 	k := s.widest()
@@ -44,33 +43,26 @@ func (s *step) widen() {
 	if k == s.Rule.PerLine || err != nil {
 		return
 	}
-	collectors, committees, worn, changed := slices.Clone(s.Collectors), cloneCommittees(s.Committees), slices.Clone(s.worn), s.changed
-	if s.fillNewSeats(k) {
+	x, worn := s.newExchange(), slices.Clone(s.worn)
+	var added []seat
+	for c, committee := range s.Committees {
+		if seats := s.addSeats(c, k); !committee.Closed { // The new seats of a closed one stay vacant.
+			added = append(added, seats...)
+		}
+	}
+	shuffle(s.random, added)
+	slices.SortStableFunc(added, func(a, b seat) int { return a.index - b.index })
+	short, filled := x.fillAll(added, reaching)
+	if filled {
 		s.Rule = rule
 		return
 	}
 	// Hosts or doubts keep too many out, so one more committee must give its members.
-	s.Collectors, s.Committees, s.worn, s.changed = collectors, committees, worn, changed
-	s.closeLightest(1)
-}
-
-// closeSurplus leaves as many committees open as the available collectors can fill.
-func (s *step) closeSurplus() {
-	var available []Collector
-	for id, c := range s.Collectors {
-		if s.available(uint32(id)) {
-			available = append(available, c)
-		}
+	for c := range s.Committees {
+		s.Committees[c].Members = s.Committees[c].Members[:s.Rule.PerLine]
 	}
-	s.closeLightest(len(s.open()) - FleetOf(available, s.Rule.Lines).committees(s.Change.PerLine))
-}
-
-// closeLightest closes up to count committees, and never the last.
-func (s *step) closeLightest(count int) {
-	open := s.openBy(func(c int) int { return s.loads[c] })
-	for _, c := range open[:max(0, min(count, len(open)-1))] {
-		s.close(c)
-	}
+	s.worn = worn
+	s.shrink([]seat{short})
 }
 
 // widest returns the largest size that every committee may reach in this step.
@@ -90,41 +82,4 @@ func (s *step) widest() int {
 		}
 	}
 	return s.Rule.PerLine
-}
-
-// fillNewSeats gives every committee k seats, and reports whether the open ones
-// could all be filled. The new seats of a closed committee stay vacant.
-func (s *step) fillNewSeats(k int) bool {
-	pool, vacancy := s.newPool(), s.vacancies()
-	for c := range s.Committees {
-		for len(s.Committees[c].Members) < k {
-			s.Committees[c].Members = append(s.Committees[c].Members, vacancy())
-		}
-	}
-	open := s.open()
-	for index := s.Rule.PerLine; index < k; index++ {
-		shuffle(s.random, open)
-		for _, c := range open {
-			if !pool.fill(seat{c, index}) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// vacancies returns a source of retired collectors that hold no seat, by which
-// a vacant seat is marked. When those run out it makes up more, under names
-// that no collector can have.
-func (s *step) vacancies() func() uint32 {
-	seated, id := s.seated(), -1
-	return func() uint32 {
-		for id++; id < len(seated); id++ {
-			if !seated[id] && s.Collectors[id].Retired {
-				return uint32(id)
-			}
-		}
-		s.Collectors = append(s.Collectors, Collector{Name: fmt.Sprint(".vacant-", len(s.Collectors)), Retired: true})
-		return uint32(len(s.Collectors) - 1)
-	}
 }

@@ -35,13 +35,18 @@ type Options struct {
 	Alpha       float64        // default placement.DefaultAlpha
 	Compromised float64        // the share of liars to size for; default placement.DefaultCompromised
 	Key         *placement.Key // default random; set it only to repeat a simulation
-	// SharedKey makes the token key as earlier releases did, for a test that runs one of them.
+	// Scatter deals each line by itself, for a test that needs equal committees from a few ports.
+	Scatter bool
+	// SharedKey makes the token key as earlier releases did, for a test of that.
 	SharedKey bool
 }
 
 // Sizing returns the committee size that Init would use, with its risk.
 func (o Options) Sizing() (placement.Sizing, error) {
-	fleet := placement.FleetOf(o.Collectors, o.Inventory.Count())
+	fleet := placement.FleetOf(o.Collectors, o.Inventory)
+	if o.Scatter {
+		fleet = placement.FleetFor(o.Collectors, o.Inventory.Count())
+	}
 	return fleet.Choose(o.PerLine, cmp.Or(o.Compromised, placement.DefaultCompromised))
 }
 
@@ -69,7 +74,11 @@ func (o Options) firstEpoch() (*placement.Epoch, error) {
 	if o.Key != nil {
 		key = *o.Key
 	}
-	epoch, err := placement.NewEpoch(o.Inventory, o.Collectors, rule, key)
+	deal := placement.NewEpoch
+	if o.Scatter {
+		deal = placement.NewScatteredEpoch
+	}
+	epoch, err := deal(o.Inventory, o.Collectors, rule, key)
 	if err != nil {
 		return nil, err
 	}

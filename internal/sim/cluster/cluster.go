@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/quorvet/quorvet/client"
@@ -29,6 +31,9 @@ type Config struct {
 	// addresses on loopback are chosen, 5 by default.
 	Options     folder.Options
 	Aggregators int
+	// Earlier says that Binary is an earlier release, which cannot read what this one's init writes. Its
+	// own init then makes a synthetic cluster, from the options' counts, aggregators, window and size.
+	Earlier bool
 	// Cores, if set, is each aggregator's GOMAXPROCS. Pin also gives each that
 	// many CPUs of its own, and keeps the other processes off them (Linux only).
 	Cores int
@@ -95,7 +100,7 @@ func (c *Cluster) initialise() (err error) {
 			return err
 		}
 	}
-	if err := folder.Init(c.Dir, options); err != nil {
+	if err := c.makeFolders(options); err != nil {
 		return err
 	}
 	c.config.Options = folder.Options{} // The inventory can be large.
@@ -108,6 +113,18 @@ func (c *Cluster) initialise() (err error) {
 		return err
 	}
 	return os.Mkdir(filepath.Join(c.Dir, "logs"), 0o700)
+}
+
+func (c *Cluster) makeFolders(o folder.Options) error {
+	if !c.config.Earlier {
+		return folder.Init(c.Dir, o)
+	}
+	out, err := exec.Command(c.config.Binary, "init", c.Dir, "--lines", strconv.Itoa(o.Inventory.Count()), "--collectors", strconv.Itoa(len(o.Collectors)),
+		"--aggregators", strings.Join(o.Aggregators, ","), "--window", o.Window.String(), "--per-line", strconv.Itoa(o.PerLine)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("the earlier release's init: %w: %s", err, out)
+	}
+	return nil
 }
 
 // Close kills every process, and removes the folder if it is temporary.

@@ -59,10 +59,14 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (r *run) create() (err error) {
 	key := placement.Key(sha256.Sum256(fmt.Append(nil, "demo ", r.Scenario.Seed)))
+	inventory, collectors, err := placement.SyntheticRegions(r.Lines, r.Collectors, r.Scenario.Regions)
+	if err != nil {
+		return err
+	}
 	r.cluster, err = cluster.Create(cluster.Config{
 		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
 		Options: folder.Options{
-			Inventory: placement.SyntheticInventory(r.Lines), Collectors: placement.SyntheticCollectors(r.Collectors),
+			Inventory: inventory, Collectors: collectors,
 			Window: r.Window, PerLine: r.PerLine, Key: &key,
 		},
 	})

@@ -30,8 +30,15 @@ func Random(seed uint64, collectors int, share float64) Set {
 	for id := range ids {
 		ids[id] = uint32(id)
 	}
+	return ByRegion(seed, collectors, [][]uint32{ids}, share)
+}
+
+// ByRegion takes over a share of each of some regions, which are given by their collectors.
+func ByRegion(seed uint64, collectors int, regions [][]uint32, share float64) Set {
 	set := make(Set, collectors)
-	set.take(seed, ids, portion(collectors, share))
+	for _, ids := range regions {
+		set.take(seed, ids, portion(len(ids), share))
+	}
 	return set
 }
 

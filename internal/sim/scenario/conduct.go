@@ -80,7 +80,7 @@ func (s *Stage) afflict() []Ailment {
 func (s *Stage) Ailment(collector uint32) Ailment { return s.ailments[collector] }
 
 // Loses reports whether the scenario has losses of collectors.
-func (s Scenario) Loses() bool { return s.Lose > 0 || s.LoseSite > 0 }
+func (s Scenario) Loses() bool { return s.Lose > 0 || s.LoseSite > 0 || s.LoseRegion }
 
 // InLoss reports whether some collectors are lost at a window's close.
 func (s Scenario) InLoss(window int64) bool {
@@ -93,6 +93,9 @@ func (s *Stage) Lost(window int64, collector uint32) bool {
 		return false
 	}
 	key, place := s.key("lost").At(uint64(window/int64(s.LoseEvery))), s.places[collector]
+	if s.LoseRegion {
+		return s.Epoch.Collectors[collector].Region == s.Epoch.Collectors[s.regions[key.Below(len(s.regions))][0]].Region
+	}
 	if s.LoseSite > 0 {
 		return place.site(s.LoseSite) == key.Below(s.LoseSite)
 	}

@@ -68,3 +68,15 @@ func placesOf(epoch *placement.Epoch) []place {
 	}
 	return places
 }
+
+// regionsOf groups an epoch's collectors by the region in which they stand.
+func regionsOf(epoch *placement.Epoch) (regions [][]uint32) {
+	indexOf := map[string]int{}
+	for id, collector := range epoch.Collectors {
+		if _, known := indexOf[collector.Region]; !known {
+			indexOf[collector.Region], regions = len(regions), append(regions, nil)
+		}
+		regions[indexOf[collector.Region]] = append(regions[indexOf[collector.Region]], uint32(id))
+	}
+	return regions
+}

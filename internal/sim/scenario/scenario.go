@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -33,9 +34,10 @@ const BriefWithMetrics = 3
 type Scenario struct {
 	Seed           uint64      `json:"seed" default:"1" help:"Seed of the faults, the noise and the takeover."`
 	Source         string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
+	Regions        int         `json:"regions" placeholder:"N" help:"Simulated regions of very uneven size, in a ring. For fleet and score, make the cluster with init --regions N."`
 	Liars          float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
 	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, linger, repeat, json, json-burst, bigjson, fetch or connect."`
-	Takeover       string      `json:"takeover" default:"random" enum:"random,hosts,minority" help:"Who lies: a random share, whole hosts, or the largest minority of every committee whatever --liars says."`
+	Takeover       string      `json:"takeover" default:"random" enum:"random,hosts,minority,region" help:"Who lies: a random share of each region, or whole hosts. Whatever --liars says: the largest minority of every committee, or one whole region."`
 	Noise          world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
 	Rho            float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
 	Faults         float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
@@ -55,6 +57,7 @@ type Scenario struct {
 
 	Lose         float64 `json:"lose" placeholder:"SHARE" help:"Share of the collectors that are lost at once, on random hosts."`
 	LoseSite     int     `json:"lose_site" placeholder:"N" help:"Instead, lose one of N sites. A site is what fleet --part I/N hosts."`
+	LoseRegion   bool    `json:"lose_region" help:"Instead, lose the collectors of one region."`
 	LoseEvery    int     `json:"lose_every" default:"4" help:"Windows from one loss to the next."`
 	LoseFor      int     `json:"lose_for" default:"1" help:"Windows that a loss lasts."`
 	LoseSilently bool    `json:"lose_silently" help:"Leave the lost collectors' connections open and silent, as after a power cut."`
@@ -114,6 +117,8 @@ type Stage struct {
 	// ailments and places, in the order of ByHost, are by collector id.
 	ailments []Ailment
 	places   []place
+	// regions has the collectors of each region. A cluster with none has one.
+	regions [][]uint32
 }
 
 // Load sets a scenario on the cluster that init made in dir. Unless withLines
@@ -140,7 +145,13 @@ func (s Scenario) On(epoch *placement.Epoch, schedule wire.Schedule, withLines b
 	if err != nil {
 		return nil, err
 	}
-	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w, Schedule: schedule}
+	stage := &Stage{Scenario: s, Epoch: epoch, Rule: rule, World: w, Schedule: schedule, regions: regionsOf(epoch)}
+	if s.Regions > 0 && (s.Regions != len(stage.regions) || !epoch.Regional()) {
+		return nil, fmt.Errorf("the cluster's collectors are not in %d regions: make it with init --regions %d", s.Regions, s.Regions)
+	}
+	if (s.LoseRegion || s.Takeover == "region") && !epoch.Regional() {
+		return nil, errors.New("--lose-region and --takeover region need a cluster with regions")
+	}
 	stage.Lying = stage.takeOver()
 	stage.Gang = liar.Gang{Attack: s.Attack, Seed: s.Seed, Cutoff: wire.Cutoff}.Cast(stage.Lying).Ranked(stage.Lying, stage.Members())
 	stage.ailments, stage.places = stage.afflict(), placesOf(epoch)
@@ -172,6 +183,8 @@ func (s *Stage) takeOver() liar.Set {
 		return nil
 	case s.Takeover == "minority":
 		return liar.Minority(s.Seed, len(collectors), s.Members())
+	case s.Takeover == "region":
+		return liar.ByRegion(s.Seed, len(collectors), s.regions[s.key("lying region").Below(len(s.regions)):][:1], 1)
 	case s.Takeover == "hosts":
 		hosts := make([]string, len(collectors))
 		for id, collector := range collectors {
@@ -179,7 +192,7 @@ func (s *Stage) takeOver() liar.Set {
 		}
 		return liar.ByHost(s.Seed, hosts, s.Liars)
 	}
-	return liar.Random(s.Seed, len(collectors), s.Liars)
+	return liar.ByRegion(s.Seed, len(collectors), s.regions, s.Liars)
 }
 
 // Members returns the collector ids of each committee.

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestPlanSaysWhatDependsOnEachRegion(t *testing.T) {
+	file := func(text string) string {
+		path := filepath.Join(t.TempDir(), "list.csv")
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	command := planCommand{
+		Lines:      file("line,region,node\na,north,n1\nb,north,n1\nc,south,n2\n"),
+		Collectors: file("collector,region\nn1,north\nn2,north\nn3,north\ns1,south\ns2,south\ns3,south\n"),
+	}
+	fleet, lists, err := command.fleet()
+	must.Do(err)
+	plan := fleetPlan{Lines: 3, Compromised: 0.1, Sizing: must.Get(fleet.SafeSize(0.1))}
+	must.Do(plan.examine(fleet, lists))
+	var out strings.Builder
+	must.Do(plan.print(&out))
+	for _, want := range []string{"A node has 3 pollers", "only 2 if the attacker picks", "north 2 3 1 2 3 of 3 100% 2 in north"} {
+		if !strings.Contains(strings.Join(strings.Fields(out.String()), " "), want) {
+			t.Errorf("no %q in\n%s", want, out.String())
+		}
+	}
+	command.Lines = "3"
+	if _, _, err := command.fleet(); err == nil || !strings.Contains(err.Error(), "--lines must be a file") {
+		t.Errorf("with a count of lines: %v", err)
+	}
+}

@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A committee serves one region, and every member reaches it. Regions bind only once a
+// collector has one. Until then every line counts as in the region "", and so does every
+// committee: a cluster with no regions is the case of one region.
+
+// A Vantage is where a collector stands, and which lines it can measure from there.
+// The zero value reaches every line.
+type Vantage struct {
+	Region string `json:"region,omitempty"`
+	// Reaches lists the further regions, sorted and joined by semicolons.
+	Reaches string `json:"reaches,omitempty"`
+}
+
+// NewVantage checks a collector's region and the further ones that it reaches.
+func NewVantage(region string, reaches []string) (Vantage, error) {
+	var further []string
+	for _, name := range append([]string{region}, reaches...) {
+		if name = strings.TrimSpace(name); name == "" {
+			continue
+		}
+		if err := checkName(name); err != nil {
+			return Vantage{}, err
+		}
+		if name != strings.TrimSpace(region) {
+			further = append(further, name)
+		}
+	}
+	if region = strings.TrimSpace(region); region == "" && len(further) > 0 {
+		return Vantage{}, fmt.Errorf("it reaches %q and has no region: give it one, or leave both empty if it reaches every line", further[0])
+	}
+	slices.Sort(further)
+	return Vantage{Region: region, Reaches: strings.Join(slices.Compact(further), ";")}, nil
+}
+
+// Further returns the regions that it reaches besides its own.
+func (v Vantage) Further() []string {
+	if v.Reaches == "" {
+		return nil
+	}
+	return strings.Split(v.Reaches, ";")
+}
+
+// Covers reports whether it can measure a region's lines.
+func (v Vantage) Covers(region string) bool {
+	if v.Region == "" || v.Region == region {
+		return true
+	}
+	for name := range strings.SplitSeq(v.Reaches, ";") {
+		if name == region && name != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// Regional reports whether some collector that stays has a region.
+func (e *Epoch) Regional() bool {
+	return slices.ContainsFunc(e.Collectors, func(c Collector) bool { return c.Region != "" && !c.Retired && !c.Leaving })
+}
+
+// ByRegion counts the active lines of each region. Those that have none are under "".
+func (v *Inventory) ByRegion() map[string]int {
+	lines := map[string]int{}
+	for id, size := range v.placeSizes {
+		if size > 0 {
+			lines[v.places[id].Region] += size
+		}
+	}
+	return lines
+}
+
+// CheckRegions refuses a list of collectors that contradicts itself, or spells a region in two ways.
+func CheckRegions(collectors []Collector, inventory *Inventory) error {
+	spelt, hosts := map[string]string{}, map[string]Collector{}
+	lines := inventory.ByRegion()
+	for _, name := range slices.Sorted(maps.Keys(lines)) {
+		spelt[plainLower(name)] = name
+	}
+	checked := map[Vantage]bool{}
+	for _, c := range collectors {
+		if other, shared := hosts[c.Host]; shared && other.Vantage != c.Vantage {
+			return fmt.Errorf("%q and %q share the host %q, so they must have the same region and reaches", other.Name, c.Name, c.Host)
+		} else if c.Host != "" {
+			hosts[c.Host] = c
+		}
+		if checked[c.Vantage] {
+			continue
+		}
+		checked[c.Vantage] = true
+		for _, name := range append(c.Further(), c.Region) {
+			if first, seen := spelt[plainLower(name)]; !seen {
+				spelt[plainLower(name)] = name
+			} else if first != name && lines[name] == 0 {
+				return fmt.Errorf("collector %q has the region %+q, which differs only in case, Unicode form or a final dot from %+q: spell them alike", c.Name, name, first)
+			}
+		}
+	}
+	return nil
+}
+
+// UnknownRegions returns the regions that collectors are said to reach, but that have neither lines nor collectors. They may be misspelt.
+func UnknownRegions(collectors []Collector, inventory *Inventory) []string {
+	lines, vantages, unknown := inventory.ByRegion(), map[Vantage]bool{}, map[string]bool{}
+	for _, c := range collectors {
+		vantages[c.Vantage] = true
+	}
+	for v := range vantages {
+		for _, name := range v.Further() {
+			if lines[name] == 0 {
+				unknown[name] = true
+			}
+		}
+	}
+	for v := range vantages {
+		delete(unknown, v.Region)
+	}
+	return slices.Sorted(maps.Keys(unknown))
+}
