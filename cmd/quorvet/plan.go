@@ -191,7 +191,7 @@ func describeExposure(x placement.Exposure) string {
 			vital++
 		}
 	}
-	return fmt.Sprintf("That is for the same share of each region. Even odds of a capture take %d liars so, but only %d if the attacker picks the regions.\n"+
+	return fmt.Sprintf("That is for the same share of each region. Even odds of a capture take %d liars at random, and %d if the attacker picks the regions.\n"+
 		"Regions whose collectors' loss would leave lines blind: %d of %d.", x.AtRandom, x.ByChoice, vital, len(x.Regions))
 }
 

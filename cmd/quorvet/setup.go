@@ -114,7 +114,7 @@ func (s *share) UnmarshalText(text []byte) error {
 
 // loadLists reads or makes up the lines and the collectors.
 func loadLists(lines, collectors string, regions int) (*placement.Inventory, []placement.Collector, error) {
-	if regions != 0 && !(countPattern.MatchString(lines) && countPattern.MatchString(collectors)) {
+	if regions != 0 && (!countPattern.MatchString(lines) || !countPattern.MatchString(collectors)) {
 		return nil, nil, errors.New("--regions needs counts for --lines and --collectors; files give regions in their columns")
 	}
 	inventory, err := loadInventory(lines)

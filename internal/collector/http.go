@@ -2,16 +2,16 @@ package collector
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,10 +38,11 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		_, _ = w.Write(r.text())
 	}))
-	guarded.HandleFunc("GET /targets", c.withRoster(func(w http.ResponseWriter, r lineTable) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(r.targets(feeds.Naming.Line))
-	}))
+	guarded.HandleFunc("GET /targets", func(w http.ResponseWriter, request *http.Request) {
+		c.withRoster(func(w http.ResponseWriter, r lineTable) {
+			r.serveTargets(w, request.FormValue("by"), feeds.Naming.Line)
+		})(w, request)
+	})
 	guarded.HandleFunc("GET /explain", c.explain)
 
 	mux := http.NewServeMux()
@@ -65,6 +66,9 @@ func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
 	var text bytes.Buffer
 	c.mu.Lock()
 	_ = c.detector.Explain(&text) // A buffer takes any write.
+	for _, line := range slices.Sorted(maps.Keys(c.lineTable.displaced)) {
+		fmt.Fprintf(&text, "%s is blind: its address was given to another line\n", line)
+	}
 	c.mu.Unlock()
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	_, _ = text.WriteTo(w)
@@ -79,29 +83,6 @@ func (c *Collector) withRoster(serve func(http.ResponseWriter, lineTable)) http.
 			http.Error(w, "the collector has no assignment yet", http.StatusServiceUnavailable)
 		}
 	}
-}
-
-// A targetGroup is one entry of Prometheus's HTTP service discovery.
-type targetGroup struct {
-	Targets []string          `json:"targets"`
-	Labels  map[string]string `json:"labels"`
-}
-
-// targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
-// It leaves out displaced lines: a poller would take the name for a host, and report the line dead.
-func (r lineTable) targets(lineLabels []string) []targetGroup {
-	groups, addresses := make([]targetGroup, 0, len(r.lines)), r.addresses()
-	for i, line := range r.lines {
-		if r.displaced[line] {
-			continue
-		}
-		group := targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}
-		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
-			group.Labels[lineLabels[part]] = value
-		}
-		groups = append(groups, group)
-	}
-	return groups
 }
 
 // requireToken takes the token as Prometheus (Bearer), Influx 2 (Token) and Influx 1

@@ -68,7 +68,7 @@ func newDrill(t *testing.T, lines, collectors, perLine int) *drill {
 func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine int) *drill {
 	config.Cores, config.Options = 2, folder.Options{
 		Inventory: placement.SyntheticInventory(lines), Collectors: placement.SyntheticCollectors(collectors),
-		PerLine: perLine, Window: window, Key: &placement.Key{1},
+		PerLine: perLine, Window: window, Key: &placement.Key{1}, Scatter: true,
 	}
 	config.Earlier = config.Binary != binary
 	d := &drill{T: t, perLine: perLine, Cluster: must.Get(cluster.Create(config))}

@@ -1117,6 +1117,7 @@ components:
         aggregators: {type: array, items: {type: string}, description: "Report to the first three that answer."}
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
         displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines were given later. Report them under no_data, unless they have a clear fault."}
+        nodes: {type: array, items: {type: string}, description: "The devices that the lines are on, each once."}
         ping_limits: {type: array, items: {type: number}, description: "The pings a second that each line's modem answers, or 0 if that is not known. Absent if none is."}
         faulty: {type: array, items: {type: string}, description: The lines that have an active fault.}
         accepted:

@@ -41,7 +41,7 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 				duty.Displaced = append(duty.Displaced, active.Inventory.Name(line))
 			}
 		}
-		duty.Addresses, duty.PingLimits = latest.Addresses(lines), latest.PingLimits(lines)
+		duty.Addresses, duty.PingLimits, duty.Nodes = latest.Addresses(lines), latest.PingLimits(lines), latest.Nodes(lines)
 		duty.Accepted = c.head.Acceptances(lines)
 	}
 	for _, id := range c.head.Owners(max(0, committee)) {

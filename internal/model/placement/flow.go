@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // A network carries whole units along arcs of limited capacity, to node 0.
 type network struct {
 	out  [][]int // by node, the arcs that leave it
@@ -49,14 +51,18 @@ func (n *network) undo() {
 	n.keep()
 }
 
+// unreached marks a node that a search did not get to.
+const unreached = -1
+
 // search returns, for each node that one more unit could get to from some, the arc by which it would come.
 // It stops at the sink.
-func (n *network) search(from int) map[int]int {
-	by := map[int]int{from: -1}
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+func (n *network) search(from int) []int {
+	by := slices.Repeat([]int{unreached}, len(n.out))
+	by[from] = 0
+	for queue := append(make([]int, 0, len(n.out)), from); len(queue) > 0; queue = queue[1:] {
 		for _, a := range n.out[queue[0]] {
 			to := n.arcs[a].to
-			if _, seen := by[to]; seen || !n.free(a) {
+			if by[to] != unreached || !n.free(a) {
 				continue
 			}
 			if by[to], queue = a, append(queue, to); to == sink {
@@ -70,7 +76,7 @@ func (n *network) search(from int) map[int]int {
 // push sends one more unit from a node, and turns others aside to make room if it must.
 func (n *network) push(from int) bool {
 	by := n.search(from)
-	if _, reached := by[sink]; !reached {
+	if by[sink] == unreached {
 		return false
 	}
 	for at := sink; at != from; at = n.arcs[by[at]^1].to {

@@ -2,7 +2,11 @@
 // the committees, the size that keeps them safe, and how they change.
 package placement
 
-import "sync"
+import (
+	"maps"
+	"slices"
+	"sync"
+)
 
 // Level is a tier of the topology.
 type Level int
@@ -114,6 +118,16 @@ func (v *Inventory) Lookup(name string) (uint32, bool) {
 
 // Place returns where an issued line is, or last was.
 func (v *Inventory) Place(id uint32) Place { return v.places[v.placeOf[id]] }
+
+// Nodes returns the names of the nodes that some lines are on, sorted.
+func (v *Inventory) Nodes(ids []uint32) []string {
+	nodes := map[string]bool{}
+	for _, id := range ids {
+		nodes[v.Place(id).Node] = true
+	}
+	delete(nodes, "")
+	return slices.Sorted(maps.Keys(nodes))
+}
 
 // Group returns the line's group at a level, if the inventory names one.
 func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {

@@ -229,7 +229,7 @@ func (l *layout) complaint(r *service) string {
 	var rivals []string
 	reached := l.search(r.node)
 	for _, other := range l.regions {
-		if _, competes := reached[other.node]; competes && other != r {
+		if reached[other.node] != unreached && other != r {
 			rivals = append(rivals, strconv.Quote(other.region))
 		}
 	}

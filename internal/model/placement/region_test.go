@@ -19,12 +19,6 @@ func dealt(v *Inventory, collectors []Collector, k int, key Key) (*Epoch, error)
 	return NewEpoch(v, collectors, must.Get(fdr.DefaultParams(v.Count(), k, DefaultAlpha)), key)
 }
 
-func uneven(lines, collectors, regions, k int) *Epoch {
-	v, fleet, err := SyntheticRegions(lines, collectors, regions)
-	must.Do(err)
-	return must.Get(dealt(v, fleet, k, Key{}))
-}
-
 // carrier lists so many lines for each of the regions r0, r1..., on ports of 8 and nodes of 32.
 func carrier(previous *Inventory, lines ...int) *Inventory {
 	text := []byte("line,region,node,port\n")

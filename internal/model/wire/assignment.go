@@ -28,6 +28,8 @@ type Duty struct {
 	Displaced []string `json:"displaced,omitempty"`
 	// PingLimits has the pings a second that each line's modem answers, or 0 if that is not known. It is left out if none is.
 	PingLimits []float64 `json:"ping_limits,omitempty"`
+	// Nodes names the devices that the lines are on, each once.
+	Nodes []string `json:"nodes,omitempty"`
 	// Aggregators lists every aggregator's address, in order of preference.
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.

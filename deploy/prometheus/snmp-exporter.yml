@@ -1,0 +1,17 @@
+# For the SNMP exporter 0.21, as in Debian 12: the state and errors of each interface, by its name.
+quorvet:
+  version: 2
+  auth: {community: public}
+  walk:
+    - 1.3.6.1.2.1.2.2.1.8
+    - 1.3.6.1.2.1.2.2.1.14
+    - 1.3.6.1.2.1.2.2.1.20
+    - 1.3.6.1.2.1.31.1.1.1.1
+  metrics:
+    - name: ifOperStatus
+      oid: 1.3.6.1.2.1.2.2.1.8
+      type: gauge
+      indexes: &index [{labelname: ifIndex, type: gauge}]
+      lookups: &name [{labels: [ifIndex], labelname: ifName, oid: 1.3.6.1.2.1.31.1.1.1.1, type: DisplayString}]
+    - {name: ifInErrors, oid: 1.3.6.1.2.1.2.2.1.14, type: counter, indexes: *index, lookups: *name}
+    - {name: ifOutErrors, oid: 1.3.6.1.2.1.2.2.1.20, type: counter, indexes: *index, lookups: *name}

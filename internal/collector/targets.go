@@ -1,0 +1,62 @@
+package collector
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// serveTargets tells a poller what to poll: each line, or each node.
+func (r lineTable) serveTargets(w http.ResponseWriter, by string, lineLabels []string) {
+	var groups []targetGroup
+	switch by {
+	case "", "line":
+		groups = r.targets(lineLabels)
+	case "node":
+		groups = r.nodeTargets()
+	default:
+		http.Error(w, "by must be line or node", http.StatusBadRequest)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(groups)
+}
+
+// A targetGroup is one entry of Prometheus's HTTP service discovery.
+type targetGroup struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+// targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
+// It leaves out displaced lines: a poller would take the name for a host, and report the line dead.
+func (r lineTable) targets(lineLabels []string) []targetGroup {
+	groups, addresses := make([]targetGroup, 0, len(r.lines)), r.addresses()
+	for i, line := range r.lines {
+		if r.displaced[line] {
+			continue
+		}
+		group := targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}
+		for part, value := range strings.SplitN(line, "/", len(lineLabels)) {
+			group.Labels[lineLabels[part]] = value
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// nodeTargets gives each node once, for a poller that walks whole devices. It includes those of coming lines, which must warm up.
+func (r lineTable) nodeTargets() []targetGroup {
+	var nodes []string
+	for _, duty := range r.assignment.Duties() {
+		nodes = append(nodes, duty.Nodes...)
+	}
+	slices.Sort(nodes)
+	groups := []targetGroup{}
+	for _, node := range slices.Compact(nodes) {
+		groups = append(groups, targetGroup{Targets: []string{node}, Labels: map[string]string{"node": node}})
+	}
+	return groups
+}
