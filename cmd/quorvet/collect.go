@@ -27,7 +27,7 @@ import (
 type collectorCommand struct {
 	Dir         string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
 	Probe       string        `placeholder:"icmp|tcp" help:"Ping the lines, or connect to them, at the inventory's addresses."`
-	ProbeEvery  time.Duration `default:"1s" help:"The time between the probes of one line."`
+	ProbeEvery  time.Duration `placeholder:"TIME" help:"Probe each line this often, whatever its other collectors do. By default they share about one probe a second."`
 	Listen      string        `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
 	Config      string        `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
 	LineLabel   []string      `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
@@ -79,11 +79,11 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if c.Probe != "" {
-		prober, err := running.Prober(probe.Config{Method: probe.Method(c.Probe), Every: c.ProbeEvery})
+		probing, err := running.Prober(probe.Method(c.Probe), c.ProbeEvery)
 		if err != nil {
 			return errors.Join(err, listener.Close())
 		}
-		group.Go(func() error { prober.Run(ctx); return nil })
+		group.Go(func() error { probing(ctx); return nil })
 	}
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })

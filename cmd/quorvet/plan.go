@@ -13,6 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -196,8 +197,8 @@ func describeExposure(x placement.Exposure) string {
 }
 
 func describeSizing(size placement.Sizing, compromised share) string {
-	return fmt.Sprintf("Committees: %d of %d collectors, with up to %d lines each. Spare collectors: %d.\nWith %s compromised, the chance that any committee is captured is %s.",
-		size.Committees, size.PerLine, size.Load, size.Spares, percentOf(float64(compromised)), percentOf(size.Capture))
+	return fmt.Sprintf("Committees: %d of %d collectors, with up to %d lines each. Spare collectors: %d.\n%s\nWith %s compromised, the chance that any committee is captured is %s.",
+		size.Committees, size.PerLine, size.Load, size.Spares, probe.Describe(size.PerLine), percentOf(float64(compromised)), percentOf(size.Capture))
 }
 
 func percentOf(fraction float64) string { return fmt.Sprintf("%.3g%%", 100*fraction) }

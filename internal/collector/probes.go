@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -16,28 +20,114 @@ import (
 // askOthersAfter is how long a check of the network waits for a bare majority of the aggregators.
 const askOthersAfter = 200 * time.Millisecond
 
-// Prober returns a prober of the collector's lines, for the caller to run.
-func (c *Collector) Prober(config probe.Config) (*probe.Prober, error) {
-	config.Logger = c.logger
-	return probe.New(config, &probeHost{Collector: c, dial: new(net.Dialer).DialContext})
+// Prober returns a function that probes the collector's lines until its ctx ends. every is as in [probe.Config].
+func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(ctx context.Context), _ error) {
+	host := &probeHost{Collector: c, dial: new(net.Dialer).DialContext}
+	host.limits.load(c)
+	prober, err := probe.New(probe.Config{Method: method, Every: every, Probing: detect.ProbingOf(c.config.Test), Host: host, Logger: c.logger})
+	return func(ctx context.Context) {
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		saving.Go(func() { host.limits.keep(ctx, c) })
+		prober.Run(ctx)
+	}, err
 }
 
 // A probeHost is a [probe.Host].
 type probeHost struct {
 	*Collector
-	told *wire.Assignment
-	dial func(ctx context.Context, network, address string) (net.Conn, error)
+	told    lineTable
+	series  map[string]*probeSeries // by line
+	samples []feed.Sample
+	limits  pingLimits
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// answered holds the aggregators that answered the last check.
 	answered []string
 }
 
-func (h *probeHost) Targets() (lines, addresses []string, changed bool) {
+type probeSeries struct{ success, duration feed.Series }
+
+func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 	r := h.currentLineTable()
-	if r.assignment == h.told {
-		return nil, nil, false
+	if r.assignment == h.told.assignment {
+		return nil, false
 	}
-	h.told = r.assignment
-	return r.lines, r.addresses(), true
+	h.told, h.series = r, make(map[string]*probeSeries, len(r.lines))
+	h.limits.keepOnly(r.index)
+	h.mu.Lock()
+	maps.DeleteFunc(h.reasons.slowed, func(line string, _ wire.Reason) bool { _, stays := r.index[line]; return !stays })
+	h.mu.Unlock()
+	targets = make([]probe.Target, len(r.lines))
+	for line, address := range r.addresses() {
+		name := r.lines[line]
+		targets[line] = probe.Target{Line: name, Address: address, Coming: r.coming(line), Learnt: h.limits.of(name)}
+		h.series[name] = &probeSeries{feed.Series{Line: name, Metric: probe.SuccessMetric}, feed.Series{Line: name, Metric: probe.DurationMetric}}
+	}
+	for _, duty := range r.assignment.Duties() {
+		seat := h.uplink.Seat(duty.Epoch)
+		for position, name := range duty.Lines {
+			t := &targets[r.index[name]]
+			if t.Seats == 0 {
+				t.Seat, t.Seats = seat.Seat, seat.Seats
+			}
+			if t.Limit = 0; position < len(duty.PingLimits) {
+				t.Limit = duty.PingLimits[position]
+			}
+		}
+	}
+	return targets, true
+}
+
+func (h *probeHost) Now() time.Time { return h.now() }
+
+func (h *probeHost) Learn(line string, learnt probe.Learnt) { h.limits.learn(line, learnt) }
+
+func (h *probeHost) Take(results []probe.Result) {
+	h.samples = h.samples[:0]
+	h.mu.Lock()
+	for _, r := range results {
+		h.detector.NotePace(r.Line, r.Time, r.Pace)
+		series := h.series[r.Line]
+		success := feed.Sample{Series: &series.success, Time: r.Time, Value: 1}
+		if delete(h.reasons.slowed, r.Line); r.Lost {
+			success.Value = 0
+			h.reasons.noteSlowed(r)
+		}
+		if h.samples = append(h.samples, success); r.Delay > 0 {
+			h.samples = append(h.samples, feed.Sample{Series: &series.duration, Time: r.Time, Value: r.Delay.Seconds()})
+		}
+	}
+	h.mu.Unlock()
+	h.Collector.Take(h.samples, false, new(feed.Receipt)) // Their times are the cluster's already.
+}
+
+func (h *probeHost) Tip(line string) {
+	if position, has := h.told.index[line]; has && !h.told.coming(position) {
+		h.uplink.Tip(h.told.assignment.Epoch, uint32(position))
+	}
+}
+
+func (h *probeHost) Tips() (tips []probe.Tip) {
+	for _, heard := range h.uplink.Tips() {
+		for _, tip := range heard.Tips {
+			if a := h.told.assignment; a != nil && heard.Epoch == a.Epoch && int(tip.Position) < len(a.Lines) {
+				tips = append(tips, probe.Tip{Line: a.Lines[tip.Position], Seat: int(tip.Seat)})
+			}
+		}
+	}
+	return tips
+}
+
+func (h *probeHost) Faulty() (lines []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	news := h.news()
+	for line, name := range h.lineTable.lines {
+		if news.faulty.Has(uint32(line)) {
+			lines = append(lines, name)
+		}
+	}
+	return lines
 }
 
 func (h *probeHost) Well(lines iter.Seq[string]) (well int) {

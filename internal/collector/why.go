@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -15,6 +16,17 @@ const reasonBytes = 512
 type reasons struct {
 	mu     sync.Mutex
 	recent wire.RecentReasons
+	// slowed has the silent lines whose modems' limits made them slow to find. The collector's lock guards it.
+	slowed map[string]wire.Reason
+}
+
+func (r *reasons) noteSlowed(lost probe.Result) {
+	if r.slowed == nil {
+		r.slowed = map[string]wire.Reason{}
+	}
+	if lost.Limit > 0 {
+		r.slowed[lost.Line] = wire.Reason{Metric: "ping_limit", Value: lost.Limit, Expected: lost.Wanted}
+	}
 }
 
 func (r *reasons) find(window int64, line string) []wire.Reason {
@@ -38,6 +50,9 @@ func (c *Collector) keepReasons() {
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
 			metric := strings.ToValidUTF8(l.Metric[:min(len(l.Metric), wire.MaxMetricName)], "")
 			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
+		}
+		if slowed, is := c.reasons.slowed[r.lineTable.lines[v.line]]; is && len(levels) < wire.MaxReasons {
+			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: slowed})
 		}
 	}
 	c.reasons.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/support/must"
+	"github.com/quorvet/quorvet/lab/probing/committee"
 )
 
 type crash struct {
@@ -75,26 +76,37 @@ func (c *crash) Run(r *rig) error {
 }
 
 func (r *rig) readLines(lines int, from, to int64) []string {
-	ctx := context.Background()
-	operator := must.Get(client.New(must.Get(cluster.Access(filepath.Join(r.work, "fleet"), identity.Operator))))
+	operator := r.operator()
 	rows := make([]string, lines)
 	for number := from; number < to; number++ {
-		w := must.Get(operator.Await(ctx, number, time.Minute))
-		var blind struct {
-			All   bool
-			Lines []string
-		}
-		must.Do(json.Unmarshal(must.Get(operator.Raw(ctx, fmt.Sprint("/v1/windows/", number, "/blind"))), &blind))
-		for line := range rows {
-			switch name := fmt.Sprint("L", line); {
-			case slices.ContainsFunc(w.Alerts, func(a client.Alert) bool { return a.Line == name }):
-				rows[line] += "A"
-			case blind.All || slices.Contains(blind.Lines, name):
-				rows[line] += "?"
-			default:
-				rows[line] += "."
-			}
+		for line, verdict := range readWindow(operator, number, lines) {
+			rows[line] += map[committee.Verdict]string{committee.Alert: "A", committee.Blind: "?", committee.Healthy: "."}[verdict]
 		}
 	}
 	return rows
+}
+
+func (r *rig) operator() *client.Client {
+	return must.Get(client.New(must.Get(cluster.Access(filepath.Join(r.work, "fleet"), identity.Operator))))
+}
+
+// readWindow waits for a window, and returns its verdicts on the first so many lines.
+func readWindow(operator *client.Client, number int64, lines int) []committee.Verdict {
+	ctx := context.Background()
+	w := must.Get(operator.Await(ctx, number, time.Minute))
+	var blind struct {
+		All   bool
+		Lines []string
+	}
+	must.Do(json.Unmarshal(must.Get(operator.Raw(ctx, fmt.Sprint("/v1/windows/", number, "/blind"))), &blind))
+	verdicts := make([]committee.Verdict, lines)
+	for line := range verdicts {
+		switch name := fmt.Sprint("L", line); {
+		case slices.ContainsFunc(w.Alerts, func(a client.Alert) bool { return a.Line == name }):
+			verdicts[line] = committee.Alert
+		case blind.All || slices.Contains(blind.Lines, name):
+			verdicts[line] = committee.Blind
+		}
+	}
+	return verdicts
 }

@@ -1,6 +1,8 @@
-// Command probing runs real collectors against targets in a network namespace,
-// with their own probes or behind Prometheus and the blackbox exporter.
+// Command probing runs real collectors against targets in a network namespace, with their own probes or behind
+// Prometheus and the blackbox exporter. It also runs their probers and tests on a made-up access network, in simulated time.
 //
+//	go run ./lab/probing simulate
+//	go run ./lab/probing live
 //	go run ./lab/probing onset probes dead
 //	go run ./lab/probing cost icmp
 //	go run ./lab/probing crash
@@ -23,17 +25,24 @@ import (
 const workVariable = "QUORVET_PROBING_WORK"
 
 type options struct {
-	Onset   onset  `cmd:"" help:"Time faults from their onset to Alertmanager."`
-	Cost    cost   `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
-	Crash   crash  `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
-	Floor   floor  `cmd:"" hidden:""`
-	Program string `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
-	Keep    bool   `help:"Keep the folder with the logs."`
+	Simulate simulate `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
+	Tails    tails    `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
+	Live     live     `cmd:"" help:"Run real collectors on that network, through a TUN device."`
+	Onset    onset    `cmd:"" help:"Time faults from their onset to Alertmanager."`
+	Cost     cost     `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
+	Crash    crash    `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
+	Floor    floor    `cmd:"" hidden:""`
+	Program  string   `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
+	Keep     bool     `help:"Keep the folder with the logs."`
 }
 
 func main() {
 	var o options
 	parsed := kong.Parse(&o, kong.Name("probing"))
+	if parsed.Command() == "simulate" || parsed.Command() == "tails" {
+		parsed.FatalIfErrorf(parsed.Run())
+		return
+	}
 	if work := os.Getenv(workVariable); work != "" {
 		parsed.FatalIfErrorf(parsed.Run(&rig{work: work, program: cmp.Or(o.Program, filepath.Join(work, "quorvet"))}))
 		return

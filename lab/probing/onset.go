@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -19,7 +20,7 @@ type onset struct {
 	Fault     string        `arg:"" enum:"dead,loss,flapping" help:"dead, loss (of 30%) or flapping (down for 15 s in every 30)."`
 	Lines     int           `default:"64"`
 	Lossy     bool          `help:"The last of the nine lines is not timed: it loses 30% of its probes from halfway through the healthy time."`
-	Every     time.Duration `default:"1s" help:"The time between probes of a line."`
+	Every     time.Duration `help:"A fixed time between each collector's probes of a line. By default, the budget, or 1s with prometheus."`
 	Config    string        `type:"existingfile" placeholder:"FILE" help:"The collectors' config."`
 	Lag       time.Duration `default:"0s" help:"The cluster's lag. With prometheus and 2s or more, quorvet detect must give the same p-values."`
 	Healthy   time.Duration `default:"5m" help:"How long all lines are well at first."`
@@ -62,7 +63,7 @@ func (o *onset) Run(r *rig) error {
 			r.collector(i, "--config", o.Config, "--probe", "icmp", "--probe-every", o.Every.String())
 		} else {
 			r.collector(i, "--config", o.Config)
-			r.poller(i, o.Every, map[int]string{0: alerting}[i])
+			r.poller(i, cmp.Or(o.Every, time.Second), map[int]string{0: alerting}[i])
 		}
 	}
 	r.nft("table ip faults { chain input { type filter hook input priority 0; }; }")

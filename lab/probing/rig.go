@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/must"
+	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
 // The namespace "lines" answers for all of 10.1.0.0/16, but for what its chain of faults drops.
@@ -40,7 +41,7 @@ type rig struct{ work, program string }
 
 func local(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
-func address(line int) string { return fmt.Sprintf("10.1.%d.%d", line/250, 1+line%250) }
+func address(line int) string { return access.Address(line).String() }
 
 func (r *rig) output(name string, args ...string) []byte {
 	var log strings.Builder
@@ -74,12 +75,17 @@ func (r *rig) cluster(lines, size int, lag time.Duration, port string) {
 	for line := range lines {
 		fmt.Fprintf(&inventory, "L%d,%s%s\n", line, address(line), port)
 	}
+	r.found(inventory.String(), size, size, lag)
+}
+
+// found makes a cluster with one committee of so many seats, and starts its aggregators.
+func (r *rig) found(inventory string, seats, size int, lag time.Duration) {
 	var aggregators []string
 	for i := range size {
 		aggregators = append(aggregators, local(aggregatorPort+i))
 	}
-	r.output(r.program, "init", "fleet", "--lines", r.write("lines.csv", inventory.String()), "--lag", lag.String(),
-		"--collectors", fmt.Sprint(size), "--per-line", fmt.Sprint(size), "--aggregators", strings.Join(aggregators, ","))
+	r.output(r.program, "init", "fleet", "--lines", r.write("lines.csv", inventory), "--lag", lag.String(),
+		"--collectors", fmt.Sprint(seats), "--per-line", fmt.Sprint(seats), "--aggregators", strings.Join(aggregators, ","))
 	for i := range size {
 		r.start(fmt.Sprint("aggregator", i), r.program, "aggregator", fmt.Sprint("fleet/aggregators/", i), "--alertmanager", "http://"+alertmanager)
 	}
@@ -87,7 +93,7 @@ func (r *rig) cluster(lines, size int, lag time.Duration, port string) {
 
 func (r *rig) collector(i int, flags ...string) int {
 	pid := r.start(fmt.Sprint("collector", i), r.program,
-		append([]string{"collector", fmt.Sprint("fleet/collectors/collector-", i), "--listen", local(collectorPort + i)}, flags...)...)
+		append([]string{"collector", must.Get(filepath.Glob(filepath.Join(r.work, "fleet/collectors/*")))[i], "--listen", local(collectorPort + i)}, flags...)...)
 	for patience := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		if response, err := http.Get("http://" + local(collectorPort+i) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return pid

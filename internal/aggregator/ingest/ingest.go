@@ -56,6 +56,7 @@ type Server struct {
 	assignments assignments
 	statuses    statuses
 	directory   directory
+	tips        tipRelay
 	largest     atomic.Pointer[largestReport]
 	// budget is listener.Compute.
 	budget func(request context.Context, price time.Duration, work func()) error

@@ -33,6 +33,7 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindFetch:        {},
 	wire.KindPing:         {},
 	wire.KindSparePing:    {},
+	wire.KindTip:          {},
 	wire.KindHandover:     {serve: (*link).handOver, cost: questionCost},
 	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost},
 }

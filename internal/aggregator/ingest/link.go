@@ -36,6 +36,8 @@ type link struct {
 	sending sync.Mutex
 	asked   questions
 	whys    whys
+	// tipping says that a frame of tips is being written.
+	tipping atomic.Bool
 }
 
 // idler is a connection that needs no goroutine while it waits. See the listener's frames.
@@ -129,7 +131,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindPulled {
+	if kind != wire.KindWhy && kind != wire.KindPulled && kind != wire.KindTip {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	switch kind {
@@ -159,6 +161,8 @@ func (l *link) serveFrame() error {
 		if acknowledge = false; l.whys.answer() {
 			price = 0 // Questions must not slow a collector's reports.
 		}
+	case wire.KindTip:
+		acknowledge, price, err = false, 1, l.takeTips(c, body)
 	case wire.KindSparePing:
 	case wire.KindPing:
 		l.Reports.Hear(c.id)
@@ -176,6 +180,7 @@ func (l *link) serveFrame() error {
 		l.seen(c)
 		var frame []byte
 		if frame, err = l.assignments.frame(c); err == nil {
+			l.send(c.seatFrames())
 			l.send(frame)
 		}
 	}

@@ -108,21 +108,29 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 		if after == near {
 			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
 		}
-		c.Lull.follow(c, bad, w)
-		c.follow(bad)
-		if c.Run > 0 {
-			c.Outage = min(c.Outage+float32(math.Log(bad/w.null[after])), mostEvidence)
-		}
-		c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
-		if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
-			outage, loss = max(outage, c.Outage), max(loss, c.Steady, c.Bursty)
-		} else if clean > 2*heldGaps*c.Gap+2 {
-			c.Steady, c.Bursty = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence)
-		}
+		silence, partial := c.weigh(bad, w, w.null[after])
+		outage, loss = max(outage, silence), max(loss, partial)
 	}
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
 	chances := float64(len(badness)) + inTrain.null[bursting]/(1-inTrain.null[bursting])
 	return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
+}
+
+// weigh takes one sample, of which silence is the chance in a healthy burst. It returns the evidence that then stands.
+func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
+	after := c.state()
+	c.Lull.follow(c, bad, w)
+	c.follow(bad)
+	if c.Run > 0 {
+		c.Outage = min(c.Outage+float32(math.Log(bad/silence)), mostEvidence)
+	}
+	c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
+	if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
+		return c.Outage, max(c.Steady, c.Bursty)
+	} else if clean > 2*heldGaps*c.Gap+2 {
+		c.Steady, c.Bursty = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence)
+	}
+	return 0, 0
 }
 
 // follow keeps track of the bursts and the gaps between them.

@@ -14,7 +14,7 @@
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
 //     loosens that law where healthy lines are noisier, and never tightens it.
-//     lull.go says when a line that had partial loss is healthy again.
+//     paced.go takes the law of the collector's own probes from the prober. lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
@@ -65,6 +65,8 @@ type Detector struct {
 	generation    int32       // grows whenever a stream's series may have changed; never 0
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
+
+	paces map[string]paces // by line: see NotePace
 
 	verdicts verdicts
 	forecast forecast
@@ -181,6 +183,7 @@ func (d *Detector) conclude(window int64, due ...*batch) {
 		d.buffer.recycle(b)
 	}
 	d.countPlaces()
+	d.expirePaces(window)
 	v, end := &d.verdicts, (window+1)*d.buffer.length
 	v.resize(len(d.lines))
 	for line := range d.lines {
@@ -212,6 +215,7 @@ func (d *Detector) test(m *metric, b *batch, samples []sample, dead []bool) {
 	at, turns := d.moment(b), m.turns()
 	for slot, group := range d.scratch.bySlot(samples, len(m.series)) {
 		at.teaches, at.dead = (int64(slot)+b.window/turnLength)%turns == 0, dead[m.bindings[slot].Line]
+		at.paces = d.paces[d.lines[m.bindings[slot].Line]]
 		m.series[slot].step(m, group, at, &d.scratch)
 	}
 	m.advance()

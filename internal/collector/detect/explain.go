@@ -108,6 +108,10 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return "it has never worked", 6 - 4*int(oneIf(o.sibling))
 	case current && s.unreadable():
 		return "it restarts too often to give a rate", 6
+	case current && s.unheard(m, end):
+		return "it has stopped answering, and the fault is not yet clear", 5
+	case current && s.Paced && s.Withheld && m.role == success:
+		return "it has lost some probes: either it was just repaired, or its modem limits pings and somebody else may be using them up", 5
 	case current && (s.Withheld || s.unwatched):
 		return "it may be faulty, and it is too early to say", 5
 	case current && (m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0):

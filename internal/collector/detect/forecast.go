@@ -91,6 +91,7 @@ func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample, wante
 		if len(samples) > 0 && int(samples[0].slot) == slot {
 			var group []sample
 			group, samples = firstSeries(samples)
+			at.paces = d.paces[d.lines[m.bindings[slot].Line]]
 			trial.step(m, group, at, &d.scratch)
 		}
 		f.add(ref{int32(id), int32(slot)}, m, &trial, at.start+at.length)

@@ -75,11 +75,13 @@ func TestLimitAModerateRiseWaitsToOutlastASpell(t *testing.T) {
 }
 
 // A healthy line may lose three probes in a row once in a million polls.
-func TestKnownIssueAShortOutageAtSlowPollsIsMissed(t *testing.T) {
+func TestLimitAShortOutageAtSlowPollsIsMissed(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(300, every(60, constant(1)))
 	healthy := b.healthyOf(18, every(60, with(constant(0), constant(1))))
-	knownbug.Shows(t, healthy == 18, "%d of the 18 windows of an outage are healthy", healthy)
+	if healthy != 18 {
+		t.Errorf("%d of the 18 windows of an outage are healthy", healthy)
+	}
 }
 
 // The baseline has followed such a step before it is certain.
@@ -112,13 +114,15 @@ func TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem(t *testing.T) {
 	knownbug.Shows(t, healthy > 0, "%d of 1,000 windows are healthy at 14%% loss", healthy)
 }
 
-func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
+func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(20, polled(constant(1)))
 	b.alertsOf(600, polled(with(b.losing(0.2), constant(1))))
 	alerts := b.alertsOf(100, polled(constant(1)))
 	b.sighted(20, polled(constant(1)))
-	knownbug.Shows(t, alerts > 2, "%d windows alert after the repair", alerts)
+	if alerts <= 2 || alerts > 50 {
+		t.Errorf("%d windows alert after the repair", alerts)
+	}
 }
 
 // It has too few lines to learn from within the time for which a dead line may wait.

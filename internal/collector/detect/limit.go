@@ -40,7 +40,8 @@ const (
 
 // testLimit counts the samples past the limit, the first of which follows before. It returns 0 for a probe
 // or link that has never worked. It explains the verdict if its p-value is under the baseline's.
-func (s *series) testLimit(m *metric, before float64, values []float64, t trains, baseline float64, buffers *scratch) float64 {
+// counted gives the p-value of the last samples, from how bad each was.
+func (s *series) testLimit(m *metric, before float64, values []float64, baseline float64, buffers *scratch, counted func(badness []float64, total float64) float64) float64 {
 	badness, total, sum, weight := buffers.badness[:0], 0.0, 0.0, 0.0
 	if s.Counts[limit].idle() {
 		s.Episode = episode{}
@@ -74,6 +75,23 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 		s.Reach = reached
 	}
 	c := &s.Counts[limit]
+	p := counted(badness, total)
+	// The evidence of partial loss is that of many windows, and this one may have none.
+	if e := &s.Episode; e.Weight > 0 && (weight == 0 || m.role == success && c.Outage < faultEvidence/2) {
+		sum, weight = e.Mean, 1
+	}
+	if p < baseline && weight > 0 {
+		s.Value, s.Expected = sum/weight, m.working()
+		if m.role == noRole {
+			s.Expected = *m.config.Limit
+		}
+	}
+	return p
+}
+
+// countPolls is the count's test of samples whose spacing it must infer.
+func (s *series) countPolls(m *metric, badness []float64, total float64, t trains) float64 {
+	c := &s.Counts[limit]
 	bursts := c.History.Fresh.Past[1]
 	p := c.testTrains(badness, total, t.follows, func(inTrain bool) law {
 		if inTrain {
@@ -86,16 +104,6 @@ func (s *series) testLimit(m *metric, before float64, values []float64, t trains
 	}
 	if c.History.Fresh.Past[1] > bursts {
 		s.BurstEnd = s.Reader.LastTime - int64(c.Clean)*int64(s.Reader.Interval)
-	}
-	// The evidence of partial loss is that of many windows, and this one may have none.
-	if e := &s.Episode; e.Weight > 0 && (weight == 0 || m.role == success && c.Outage < faultEvidence/2) {
-		sum, weight = e.Mean, 1
-	}
-	if p < baseline && weight > 0 {
-		s.Value, s.Expected = sum/weight, m.working()
-		if m.role == noRole {
-			s.Expected = *m.config.Limit
-		}
 	}
 	return p
 }

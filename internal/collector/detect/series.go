@@ -33,6 +33,8 @@ type moment struct {
 	teaches bool
 	// dead says that the line is: see deadLines. It only stops learning, so a forecast leaves it out.
 	dead bool
+	// paces are those of the line's own probes.
+	paces paces
 }
 
 func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }
@@ -67,6 +69,10 @@ type series struct {
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
+
+	// Paced says that its samples are of the collector's own probes: see paced.go. HeardUntil is when its last answer no longer shows that the line is up.
+	Paced      bool
+	HeardUntil int64
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
@@ -107,8 +113,14 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
+	var trains trains
+	pace := at.paceOf(m, samples[len(samples)-1])
+	if s.Paced = pace.Every > 0; s.Paced {
+		s.notePace(pace, at)
+	} else {
+		trains = buffers.findTrains(m, r, previous, samples, at)
+	}
 	s.unplaced = s.unplaced || s.silence(elapsed, at)
-	trains := buffers.findTrains(m, r, previous, samples, at)
 	if len(values) == 0 && read.open && !lapsed && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
 		return // Its verdict stands until the span ends.
 	}
@@ -137,16 +149,26 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
+	unsure := false
 	if m.limited() {
-		if limited := s.testLimit(m, before, values, trains, cmp.Or(p, 1), buffers); limited > 0 {
+		counted := func(badness []float64, total float64) (p float64) {
+			if !s.Paced || m.role != success {
+				p = s.countPolls(m, badness, total, trains)
+				unsure = s.excusedUnsurely(m)
+			} else {
+				p, unsure = s.testProbes(m, badness, samples, at)
+			}
+			return p
+		}
+		if limited := s.testLimit(m, before, values, cmp.Or(p, 1), buffers, counted); limited > 0 {
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
 	}
-	if s.Withheld = p <= suspectAt && s.tooEarly(m); s.Withheld {
+	if s.Withheld = p <= suspectAt && (!s.Paced && s.tooEarly(m) || pace.Young && m.role == noRole && tests > 0); s.Withheld {
 		tests = 0
 	}
 	doubtful = doubtful || s.Counts[limit].Lull.Doubt
-	s.Withheld = s.Withheld || doubtful || s.excusedUnsurely(m)
+	s.Withheld = s.Withheld || doubtful || unsure
 	if tests > 0 {
 		s.P = float32(max(p*float64(tests), leastChance))
 	}

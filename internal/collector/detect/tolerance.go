@@ -76,7 +76,7 @@ func (m *metric) decibels(level float64) float64 {
 // passing returns the largest rise that a healthy series may make for a spell, as it does during a download or while a motor runs.
 func (m *metric) passing(s *series) float64 {
 	switch {
-	case m.config.Tolerance.Stated:
+	case m.config.Tolerance.Stated, s.Paced: // The prober has left out the spells.
 	case m.quantity == delay:
 		return s.Baseline.Level
 	case m.quantity < impulses || s.Baseline.Rate.steady(m):

@@ -12,6 +12,8 @@ type verdict struct {
 	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
 	// has never worked, has only failed since a gap, is withheld, contradicts its guess, is missed, or comes only from a stream that is not tested.
 	unknown bool
+	// silent says that the collector's probes have had no answer for too long. A p-value short of a clear fault could then let a dead line pass for healthy.
+	silent bool
 	// A line is dark if it has never had light, and flat if a signal has only been 0. Either may be an unused input.
 	// That is so if the line answers or, for a flat one, if it has another signal.
 	dark, flat, answers, signal bool
@@ -78,6 +80,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 			to.flat, to.signal = to.flat || flat, to.signal || !flat
 		}
 		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld || s.contradicted(m) != ""
+		to.silent = to.silent || s.unheard(m, end)
 		first := s.Reach == justReached && !s.Told
 		to.waking, to.stirring = to.waking || first && !o.sibling, to.stirring || first
 		to.awake = to.awake || !first && o.sibling && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
@@ -118,7 +121,7 @@ func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
 	of.waking = of.waking || of.stirring && !of.awake
 	lifeless := !of.answers && (of.dark || of.flat && !of.signal) || of.unused && !of.awake
-	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || (of.unknown || lifeless || of.unproven()) && v.p[line] > alertAt {
+	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || of.silent && v.p[line] > certain || (of.unknown || lifeless || of.unproven()) && v.p[line] > alertAt {
 		v.p[line] = math.NaN()
 	}
 }

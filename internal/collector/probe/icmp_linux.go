@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"time"
 
 	"golang.org/x/net/icmp"
@@ -26,6 +27,9 @@ const (
 	bufferBytes = 4 << 20
 	// mostSockets hold over 100,000 echoes, even with the usual cap of 208 KiB each.
 	mostSockets = 256
+	// A firewall knows a session of pings by its socket's identifier, and may keep one on a dead path for as long as it is used.
+	// So a socket sends for only sessionLength.
+	sessionLength = 30 * time.Second
 )
 
 // A pinger sends ICMP echoes.
@@ -45,7 +49,9 @@ type family struct {
 	reply   byte // its type
 	sockets []echoSocket
 	inUse   int
-	err     error // why it has none
+	opened  time.Time    // when the first of those was
+	retired []echoSocket // whose answers may still come
+	err     error        // why it has none
 }
 
 type echoSocket struct {
@@ -61,10 +67,13 @@ func openPinger() (*pinger, error) {
 		{domain: unix.AF_INET6, request: ipv6.ICMPTypeEchoRequest, reply: byte(ipv6.ICMPTypeEchoReply)},
 	}}
 	for i := range p.families {
-		p.families[i].err = p.families[i].grow()
+		p.families[i].err, p.families[i].opened = p.families[i].grow(), time.Now()
 	}
 	if err := p.families[0].err; err != nil && p.families[1].err != nil {
-		return nil, fmt.Errorf("cannot ping: %w (put this user's group in the sysctl net.ipv4.ping_group_range, or give the program CAP_NET_RAW)", err)
+		if errors.Is(err, os.ErrPermission) {
+			err = fmt.Errorf("%w (put this user's group in the sysctl net.ipv4.ping_group_range, or give the program CAP_NET_RAW)", err)
+		}
+		return nil, fmt.Errorf("cannot ping: %w", err)
 	}
 	return p, nil
 }
@@ -82,21 +91,51 @@ func (f *family) grow() error {
 	return nil
 }
 
+// renew begins a new session once the last is old, and closes its sockets once their answers have come.
+func (f *family) renew() {
+	age := time.Since(f.opened)
+	if age > 2*timeout {
+		closeAll(f.retired)
+		f.retired = nil
+	}
+	if age > sessionLength && f.err == nil {
+		if f.opened = time.Now(); f.grow() == nil {
+			last := len(f.sockets) - 1
+			f.retired, f.sockets, f.inUse = f.sockets[:last], []echoSocket{f.sockets[last]}, 0
+		}
+	}
+}
+
+func closeAll(sockets []echoSocket) {
+	for _, s := range sockets {
+		_ = unix.Close(s.fd)
+	}
+}
+
 // open prefers a socket that needs no privilege.
 func (s *echoSocket) open(family int, request icmp.Type) (err error) {
 	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|socketFlags, request.Protocol()); err != nil {
 		if s.fd, err = unix.Socket(family, unix.SOCK_RAW|socketFlags, request.Protocol()); err != nil {
 			return err
 		}
-		s.raw, err = true, keepOnly(s.fd, family, uint32(s.token>>32))
+		s.raw, err = true, errors.Join(keepOnly(s.fd, family, uint32(s.token>>32)), tellErrors(s.fd, family))
 	}
 	data := append(make([]byte, invertedAt-tokenAt), bytes.Repeat([]byte{0xff}, echoSize-invertedAt)...)
 	packet, badPacket := (&icmp.Message{Type: request, Body: &icmp.Echo{ID: int(uint16(s.token)), Data: data}}).Marshal(nil)
 	s.request = packet
 	return errors.Join(err, badPacket,
-		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
+		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes))
+}
+
+// tellErrors has a raw socket report an echo that this machine's own queue drops, which would otherwise pass for a line's loss.
+// The socket then also queues the errors that routers send, and fails its next call after each.
+func tellErrors(fd, family int) error {
+	if family == unix.AF_INET6 {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
+	}
+	return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_RECVERR, 1)
 }
 
 // keepOnly filters a raw socket, which would otherwise fill with all the host's ICMP.
@@ -115,27 +154,27 @@ func keepOnly(fd, family int, token uint32) error {
 	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }
 
-func (p *pinger) send(number uint64, to netip.AddrPort) (sent time.Time, err error) {
+func (p *pinger) Send(number uint64, to netip.AddrPort) (err error) {
 	f := &p.families[0]
 	if to.Addr().Is6() {
 		f = &p.families[1]
 	}
 	if f.err != nil {
-		return time.Now(), f.err
+		return f.err
 	}
 	for range f.sockets {
-		if sent, err = f.sockets[f.inUse].send(number, to.Addr()); !f.sockets[f.inUse].full(err) {
-			return sent, err
+		if err = f.sockets[f.inUse].send(number, to.Addr()); !f.sockets[f.inUse].full(err) {
+			return err
 		}
 		f.inUse = (f.inUse + 1) % len(f.sockets)
 	}
 	if len(f.sockets) == mostSockets || f.grow() != nil {
-		return sent, err
+		return err
 	}
 	return f.sockets[f.inUse].send(number, to.Addr())
 }
 
-func (s *echoSocket) send(number uint64, to netip.Addr) (time.Time, error) {
+func (s *echoSocket) send(number uint64, to netip.Addr) error {
 	sent := time.Now()
 	binary.BigEndian.PutUint16(s.request[sequenceAt:], uint16(number))
 	binary.BigEndian.PutUint64(s.request[tokenAt:], s.token)
@@ -144,7 +183,11 @@ func (s *echoSocket) send(number uint64, to netip.Addr) (time.Time, error) {
 	for i, b := range s.request[sequenceAt:invertedAt] {
 		s.request[invertedAt+i] = ^b
 	}
-	return sent, sendTo(s.fd, s.request, to)
+	err := sendTo(s.fd, s.request, to)
+	for try := 0; err != nil && s.raw && try < 3 && !errors.Is(err, unix.ENOBUFS); try++ { // It may be a router's word on another echo.
+		err = sendTo(s.fd, s.request, to)
+	}
+	return err
 }
 
 // full reports whether a send failed for want of room in the socket. ENOBUFS may also mean that the neighbour table is full.
@@ -157,28 +200,38 @@ func (s *echoSocket) full(err error) bool {
 	return 2*held > room
 }
 
-func (p *pinger) collect(visit func(answer)) {
-	for _, f := range p.families {
-		for _, s := range f.sockets {
-			p.inbox.drain(s.fd, func(packet []byte, came time.Time) {
-				if s.raw && f.domain == unix.AF_INET { // It has its IP header.
-					packet = packet[min(len(packet), 4*int(packet[0]&0xf)):]
-				}
-				if len(packet) == echoSize && packet[0] == f.reply && binary.BigEndian.Uint64(packet[tokenAt:]) == s.token {
-					sent := time.Unix(0, int64(binary.BigEndian.Uint64(packet[timeAt:])))
-					visit(answer{number: binary.BigEndian.Uint64(packet[numberAt:]), took: came.Sub(sent)})
-				}
-			})
+func (p *pinger) Collect(visit func(Answer)) {
+	for i := range p.families {
+		f := &p.families[i]
+		for _, sockets := range [...][]echoSocket{f.retired, f.sockets} {
+			for _, s := range sockets {
+				p.collectFrom(f, s, visit)
+			}
 		}
+		f.renew()
 	}
 }
 
-func (*pinger) forget(uint64) {}
-
-func (p *pinger) close() {
-	for _, f := range p.families {
-		for _, s := range f.sockets {
-			_ = unix.Close(s.fd)
+func (p *pinger) collectFrom(f *family, s echoSocket, visit func(Answer)) {
+	if s.raw { // Errors would fill its buffer.
+		p.inbox.drain(s.fd, unix.MSG_ERRQUEUE, func([]byte, netip.Addr, time.Time) {})
+	}
+	p.inbox.drain(s.fd, 0, func(packet []byte, from netip.Addr, came time.Time) {
+		if s.raw && f.domain == unix.AF_INET { // It has its IP header.
+			packet = packet[min(len(packet), 4*int(packet[0]&0xf)):]
 		}
+		if len(packet) == echoSize && packet[0] == f.reply && binary.BigEndian.Uint64(packet[tokenAt:]) == s.token {
+			sent := time.Unix(0, int64(binary.BigEndian.Uint64(packet[timeAt:])))
+			visit(Answer{Number: binary.BigEndian.Uint64(packet[numberAt:]), From: from, Took: came.Sub(sent)})
+		}
+	})
+}
+
+func (*pinger) Forget(uint64) {}
+
+func (p *pinger) Close() {
+	for _, f := range p.families {
+		closeAll(f.sockets)
+		closeAll(f.retired)
 	}
 }

@@ -4,7 +4,6 @@ package probe
 
 import (
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -89,8 +88,8 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 	var host recorder
 	host.aim("10.1.0.1:80", "10.1.0.2:80", "10.1.0.3:80", "10.1.0.1:81", "[fd01::1]:80", "[fd01::2]:80", "[fd01::3]:80", "[fd01::1]:81")
 	host.watch(0)
-	p := must.Get(New(Config{method, 20 * time.Millisecond, slog.Default()}, &host))
-	if ping, ok := p.transport.(*pinger); ok && ping.families[0].sockets[0].raw != raw {
+	p := must.Get(New(host.config(method, 20*time.Millisecond)))
+	if ping, ok := p.Transport.(*pinger); ok && ping.families[0].sockets[0].raw != raw {
 		t.Errorf("raw is %v", !raw)
 	}
 	run(t, p)
@@ -117,7 +116,7 @@ func probeRealTargets(t *testing.T, method Method, raw bool) {
 		{"ip link set near down", 0},
 	} {
 		shell(t, step.script)
-		time.Sleep(2 * time.Second)
+		time.Sleep(timeout + time.Second)
 		if got := host.watch(time.Second); len(got.lost) != step.lost || len(got.answered) > 0 {
 			t.Errorf("after %q: lost %v, answered %v", step.script, got.lost, got.answered)
 		}
@@ -134,28 +133,76 @@ func runInside(t *testing.T) {
 }
 
 func TestDeadNeighboursKeepNoProbeFromBeingSent(t *testing.T) {
-	for name, setUp := range map[string]string{"raw": "", "unprivileged": "echo 0 0 >/proc/sys/net/ipv4/ping_group_range"} {
+	inBothKindsOfSocket(t, "ip route add 10.2.0.0/24 dev near", func(t *testing.T, p *pinger) {
+		must.Do(unix.SetsockoptInt(p.families[0].sockets[0].fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 4096))
+		const dead = 200
+		for i := range uint64(dead) {
+			if err := p.Send(i, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 2, 0, byte(1 + i%4)}), 0)); err != nil {
+				t.Fatalf("probe %d: %v", i, err)
+			}
+		}
+		must.Do(p.Send(dead, healthy))
+		awaitAnswer(t, p, dead)
+	})
+}
+
+// inBothKindsOfSocket runs a test in namespaces of its own, with a raw socket and with one that needs no privilege.
+func inBothKindsOfSocket(t *testing.T, setUp string, test func(t *testing.T, p *pinger)) {
+	for name, allow := range map[string]string{"raw": "", "unprivileged": "echo 0 0 >/proc/sys/net/ipv4/ping_group_range"} {
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv(role) == "" {
 				runInside(t)
 				return
 			}
-			shell(t, topology+"ip route add 10.2.0.0/24 dev near\n"+setUp)
+			shell(t, topology+setUp+"\n"+allow)
 			p := must.Get(openPinger())
-			defer p.close()
-			must.Do(unix.SetsockoptInt(p.families[0].sockets[0].fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 4096))
-			const dead = 200
-			for i := range uint64(dead) {
-				if _, err := p.send(i, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 2, 0, byte(1 + i%4)}), 0)); err != nil {
-					t.Fatalf("probe %d: %v", i, err)
-				}
-			}
-			must.Get(p.send(dead, netip.MustParseAddrPort("10.1.0.1:0")))
-			for answered, deadline := false, time.Now().Add(time.Minute); !answered; time.Sleep(10 * time.Millisecond) {
-				if p.collect(func(a answer) { answered = answered || a.number == dead }); time.Now().After(deadline) {
-					t.Fatal("the healthy line's answer never came")
-				}
-			}
+			defer p.Close()
+			test(t, p)
 		})
 	}
+}
+
+var healthy = netip.MustParseAddrPort("10.1.0.1:0")
+
+func awaitAnswer(t *testing.T, p *pinger, number uint64) {
+	t.Helper()
+	for answered, deadline := false, time.Now().Add(time.Minute); !answered; time.Sleep(10 * time.Millisecond) {
+		if p.Collect(func(a Answer) { answered = answered || a.Number == number && a.From == healthy.Addr() }); time.Now().After(deadline) {
+			t.Fatal("the healthy line's answer never came")
+		}
+	}
+}
+
+func TestAnEchoThatTheMachinesOwnQueueDropsIsNotSent(t *testing.T) {
+	inBothKindsOfSocket(t, "", func(t *testing.T, p *pinger) {
+		must.Do(p.Send(0, healthy))
+		awaitAnswer(t, p, 0)
+		shell(t, "tc qdisc add dev near root pfifo limit 0")
+		if err := p.Send(1, healthy); err == nil {
+			t.Error("its loss would count against the line")
+		}
+	})
+}
+
+func TestARoutersErrorAboutOneLineFailsNoProbeOfAnother(t *testing.T) {
+	inBothKindsOfSocket(t, "ip netns exec lines nft insert rule inet faults input ip daddr 10.1.0.2 reject with icmp type host-unreachable", func(t *testing.T, p *pinger) {
+		for i := range uint64(20) {
+			must.Do(p.Send(2*i, netip.MustParseAddrPort("10.1.0.2:0")))
+			must.Do(p.Send(2*i+1, healthy))
+			awaitAnswer(t, p, 2*i+1)
+		}
+	})
+}
+
+func TestASessionThatAFirewallKeepsDeadIsLeft(t *testing.T) {
+	const firewall = `ip netns exec lines nft 'add set inet faults dead { typeof icmp id; flags dynamic; }
+		add rule inet faults input icmp id @dead drop; add rule inet faults input icmp type echo-request add @dead { icmp id }'`
+	inBothKindsOfSocket(t, firewall, func(t *testing.T, p *pinger) {
+		for i := range uint64(3) { // Each session has only one answer, which may come after it has ended.
+			must.Do(p.Send(i, healthy))
+			p.families[0].opened = time.Now().Add(-sessionLength)
+			p.families[0].renew()
+			awaitAnswer(t, p, i)
+		}
+	})
 }

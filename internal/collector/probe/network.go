@@ -3,125 +3,132 @@ package probe
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"sort"
 	"syscall"
 	"time"
 )
 
-// checkPatience bounds a check of the collector's own network.
-const checkPatience = 900 * time.Millisecond
+// A check of the collector's own network begins after checkAfter of silence, and takes at most checkPatience. It ends before a probe's time is up.
+const checkAfter, checkPatience = time.Second, 900 * time.Millisecond
 
 // watchEvery spaces out the looks at its link while nothing answers.
 const watchEvery = 100 * time.Millisecond
 
 // A collector that hears no line has lost its path once others have seen nine tenths of them well for outvotedFor, and for
-// outvotedProbes of its probes. Most of a committee holds an honest member, which would have found a real outage by then.
+// outvotedProbes of its probes at a fixed rate. Most of a committee holds an honest member, which would have found a real outage by then.
 const outvotedFor, outvotedProbes = 2 * time.Minute, 20
 
 // network is what a prober knows of the collector's own network.
 type network struct {
-	worked         time.Time // when it was last seen to
-	since          time.Time // Probes that were sent before this say nothing about their lines.
+	worked         time.Duration // when it was last seen to
+	since          time.Duration // Probes that were sent before this say nothing about their lines.
 	down           bool
 	answered       netip.AddrPort // the last address that answered
-	heard, watched time.Time      // when an answer last came, and the link was last looked at
-	outvoted       time.Time      // since when no line has answered while the cluster saw them well, or zero
+	heard, watched time.Duration  // when an answer last came, and the link was last looked at
+	outvoted       time.Duration  // since when no line has answered while the cluster saw them well, or never
 	pathLost       bool           // that has lasted, so its losses say nothing until a line answers
 	check          chan bool      // gives the result of a check that is under way
 }
 
-func (p *Prober) networkWorked(now time.Time) {
-	if p.network.down {
-		p.Logger.Info("the collector's own network works again")
-		p.network.down, p.network.since = false, now
-	}
-	p.network.worked = now
+// networkAnswered takes an answer from a line.
+func (p *Prober) networkAnswered(from netip.AddrPort) {
+	p.networkWorked()
+	n := &p.network
+	n.outvoted, n.pathLost, n.answered, n.heard = never, false, from, p.now
 }
 
-func (p *Prober) networkFailed(now time.Time) {
+func (p *Prober) networkWorked() {
+	if p.network.down {
+		p.Logger.Info("the collector's own network works again")
+		p.network.down, p.network.since = false, p.now
+	}
+	p.network.worked = p.now
+}
+
+func (p *Prober) networkFailed() {
 	if !p.network.down {
 		p.Logger.Warn("no line answers, and the collector's own network is down: its lines have no data")
 	}
-	p.network.down, p.network.since = true, now
+	p.network.down, p.network.since = true, p.now
 }
 
 // linkOf returns an address on the link that a probe needed. If it had no route, that route may be the only one that is gone.
-func (p *Prober) linkOf(f flight) netip.AddrPort {
+func (p *Prober) linkOf(f *flight) netip.AddrPort {
 	if f.unrouted && p.network.answered.IsValid() {
 		return p.network.answered
 	}
-	return f.target.address
+	return f.line.address
 }
 
 // watchLink looks at the link again before a probe is called lost on the word of a check alone.
 // The kernel may take a second to say that a link is down, so the check may have missed that.
-func (p *Prober) watchLink(f flight, now time.Time) {
+func (p *Prober) watchLink(f *flight) {
 	n := &p.network
-	if f.sent.Before(n.since) || n.heard.After(f.sent) || now.Sub(n.watched) < watchEvery {
+	if f.sent < n.since || n.heard > f.sent || p.now-n.watched < watchEvery {
 		return
 	}
-	if n.watched = now; !p.transport.linked(p.linkOf(f)) {
-		p.networkFailed(now)
+	if n.watched = p.now; !p.Transport.Linked(p.linkOf(f)) {
+		p.networkFailed()
 	}
 }
 
 // unrouted reports whether a probe failed for want of a route. A blackhole or prohibit route gives an error that has other causes too.
 func (p *Prober) unrouted(to netip.AddrPort, err error) bool {
 	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) ||
-		(errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES)) && !p.transport.linked(to)
+		(errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES)) && !p.Transport.Linked(to)
 }
 
-// check starts to find out whether the network works, when nothing has answered since a probe.
-func (p *Prober) check(ctx context.Context, f flight) {
-	if p.network.check != nil {
+// check starts to find out whether the network works, when nothing has answered for checkAfter since a probe.
+func (p *Prober) check(ctx context.Context) {
+	known := max(p.network.worked, p.network.since)
+	i := sort.Search(len(p.flights), func(i int) bool { return p.flights[i].sent >= known })
+	if p.network.check != nil || i == len(p.flights) || p.now-p.flights[i].sent < checkAfter {
 		return
 	}
-	address, result := p.linkOf(f), make(chan bool, 1)
+	address, result := p.linkOf(&p.flights[i]), make(chan bool, 1)
 	p.network.check = result
-	go func() {
+	p.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, checkPatience)
 		defer cancel()
-		result <- p.transport.linked(address) && p.host.Reachable(ctx)
-	}()
+		result <- p.Transport.Linked(address) && p.Host.Reachable(ctx)
+	})
 }
 
-func (p *Prober) hearCheck(now time.Time) {
+func (p *Prober) hearCheck() {
 	select {
 	case works := <-p.network.check:
-		if p.network.check = nil; works && !p.lostItsPath(now) {
-			p.networkWorked(now)
+		if p.network.check = nil; works && !p.lostItsPath() {
+			p.networkWorked()
 			return
 		}
-		p.networkFailed(now)
+		p.networkFailed()
 	default:
 	}
 }
 
 // lostItsPath is asked while no line answers, and the rest of the network does.
-func (p *Prober) lostItsPath(now time.Time) bool {
+func (p *Prober) lostItsPath() bool {
 	n := &p.network
-	lines := func(yield func(string) bool) {
-		for i := 0; i < len(p.targets) && yield(p.targets[i].success.Line); i++ {
-		}
-	}
 	switch {
 	case n.pathLost:
-	case 10*p.host.Well(lines) <= 9*len(p.targets):
-		n.outvoted = time.Time{}
-	case n.outvoted.IsZero():
-		n.outvoted = now
-	case now.Sub(n.outvoted) >= max(outvotedFor, outvotedProbes*p.Every):
+	case 10*p.Host.Well(maps.Keys(p.lines)) <= 9*len(p.lines):
+		n.outvoted = never
+	case n.outvoted == never:
+		n.outvoted = p.now
+	case p.now-n.outvoted >= max(outvotedFor, outvotedProbes*p.Every):
 		n.pathLost, n.down = true, true
 		p.Logger.Warn("no line answers here, but other collectors see them well: its lines have no data until its path to them is mended")
 	}
 	return n.pathLost
 }
 
-// interfaces gives a transport its linked method.
+// interfaces gives a transport its Linked method.
 type interfaces struct{}
 
-func (interfaces) linked(to netip.AddrPort) bool {
+func (interfaces) Linked(to netip.AddrPort) bool {
 	// Dialling UDP picks a route, and sends nothing.
 	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to.Addr(), 1)))
 	if err != nil {

@@ -4,4 +4,4 @@ package probe
 
 import "errors"
 
-func open(Method) (transport, error) { return nil, errors.New("a collector can probe only on Linux") }
+func open(Method) (Transport, error) { return nil, errors.New("a collector can probe only on Linux") }

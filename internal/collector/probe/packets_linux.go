@@ -36,29 +36,35 @@ type inbox struct {
 		vector  unix.Iovec
 		control struct {
 			unix.Cmsghdr
-			seconds, nanoseconds int64
+			unix.Timespec
 		}
-		packet [60 + echoSize]byte // with room for an IP header
+		from   unix.RawSockaddrInet6 // It has room for either kind.
+		packet [60 + echoSize]byte   // with room for an IP header
 	}
 }
 
-// drain visits the packets that wait at a socket, with the kernel's time of each.
-func (in *inbox) drain(fd int, visit func(packet []byte, came time.Time)) {
+// drain visits the packets that wait at a socket, with the sender and the kernel's time of each.
+func (in *inbox) drain(fd, flags int, visit func(packet []byte, from netip.Addr, came time.Time)) {
 	for {
 		for i := range in.slots {
 			h, s := &in.headers[i], &in.slots[i]
-			s.vector.Base, s.control.seconds = &s.packet[0], 0
+			s.vector.Base, s.control.Sec = &s.packet[0], 0
+			h.Name, h.Namelen = (*byte)(unsafe.Pointer(&s.from)), unix.SizeofSockaddrInet6
 			s.vector.SetLen(len(s.packet))
 			h.Iov, h.Iovlen, h.Control = &s.vector, 1, (*byte)(unsafe.Pointer(&s.control))
 			h.SetControllen(int(unsafe.Sizeof(s.control)))
 		}
-		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&in.headers)), uintptr(len(in.headers)), 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&in.headers)), uintptr(len(in.headers)), uintptr(flags), 0, 0)
 		if errno != 0 {
 			return
 		}
 		for i := range count {
 			s := &in.slots[i]
-			visit(s.packet[:in.headers[i].size], time.Unix(s.control.seconds, s.control.nanoseconds))
+			from := netip.AddrFrom16(s.from.Addr)
+			if s.from.Family == unix.AF_INET {
+				from = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&s.from)).Addr)
+			}
+			visit(s.packet[:in.headers[i].size], from, time.Unix(s.control.Unix()))
 		}
 		if int(count) < len(in.headers) {
 			return

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A recorder is a Host that counts what it is given.
@@ -25,6 +27,10 @@ type recorder struct {
 	changed, cutOff  bool
 	well             int // lines, by the cluster
 	got              counts
+	seats            int
+	limit            float64
+	coming           bool
+	tips             []Tip
 }
 
 // counts are by line.
@@ -33,26 +39,44 @@ type counts struct {
 	took           map[string][]float64
 }
 
-func (r *recorder) Targets() (lines, addresses []string, changed bool) {
+func (r *recorder) Targets() (targets []Target, changed bool) {
 	r.Lock()
 	defer r.Unlock()
-	changed, r.changed = r.changed, false
-	return r.lines, r.addresses, changed
+	if changed, r.changed = r.changed, false; !changed {
+		return nil, false
+	}
+	for i, line := range r.lines {
+		targets = append(targets, Target{Line: line, Address: r.addresses[i], Seats: r.seats, Limit: r.limit, Coming: r.coming})
+	}
+	return targets, true
 }
 
-func (r *recorder) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
+func (r *recorder) Take(results []Result) {
 	r.Lock()
 	defer r.Unlock()
-	for _, s := range samples {
-		switch {
-		case s.Metric == DurationMetric:
-			r.got.took[s.Line] = append(r.got.took[s.Line], s.Value)
-		case s.Value == 1:
-			r.got.answered[s.Line]++
-		default:
-			r.got.lost[s.Line]++
+	for _, result := range results {
+		if result.Lost {
+			r.got.lost[result.Line]++
+			continue
+		}
+		if r.got.answered[result.Line]++; result.Delay > 0 {
+			r.got.took[result.Line] = append(r.got.took[result.Line], result.Delay.Seconds())
 		}
 	}
+}
+
+func (*recorder) Now() time.Time       { return time.Now() }
+func (*recorder) Learn(string, Learnt) {}
+func (*recorder) Tip(string)           {}
+func (*recorder) Faulty() []string     { return nil }
+
+func (r *recorder) Tips() (tips []Tip) {
+	r.change(func() { tips, r.tips = r.tips, nil })
+	return tips
+}
+
+func (r *recorder) config(method Method, every time.Duration) Config {
+	return Config{Method: method, Every: every, Probing: detect.ProbingOf(detect.Config{}), Host: r, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func (r *recorder) Reachable(context.Context) bool {
@@ -100,54 +124,65 @@ type world struct {
 	noRoute  bool
 	refuse   func(netip.AddrPort) error // if set, why a probe cannot be sent
 	delay    time.Duration
+	from     netip.Addr    // if set, who answers in place of the lines
 	pause    time.Duration // of the next collect
 	sent     []time.Time
 	to       map[netip.AddrPort]int
-	underWay map[uint64]time.Time
+	underWay map[uint64]coming
+}
+
+type coming struct {
+	at   time.Time
+	from netip.Addr
 }
 
 const roundTrip = 30 * time.Millisecond
 
 func newWorld(t *testing.T, lines int) *world { return newWorldAt(t, lines, time.Second, roundTrip) }
 
-func newWorldAt(t *testing.T, lines int, every, delay time.Duration) *world {
-	w := &world{delay: delay, dead: func(netip.AddrPort) bool { return false }, to: map[netip.AddrPort]int{}, underWay: map[uint64]time.Time{}}
+func newWorldAt(t *testing.T, lines int, every, delay time.Duration, setUp ...func(*world)) *world {
+	w := &world{delay: delay, dead: func(netip.AddrPort) bool { return false }, to: map[netip.AddrPort]int{}, underWay: map[uint64]coming{}}
 	var addresses []string
 	for i := range lines {
 		addresses = append(addresses, fmt.Sprintf("10.0.%d.%d", i/250, 1+i%250))
 	}
+	for _, do := range setUp {
+		do(w)
+	}
 	w.aim(addresses...)
 	w.watch(0)
-	run(t, newProber(Config{ICMP, every, slog.New(slog.DiscardHandler)}, w, w))
+	config := w.config(ICMP, every)
+	config.Transport = w
+	run(t, must.Get(New(config)))
 	time.Sleep(3*time.Second + time.Millisecond)
 	return w
 }
 
-func (w *world) send(number uint64, to netip.AddrPort) (time.Time, error) {
+func (w *world) Send(number uint64, to netip.AddrPort) error {
 	w.Lock()
 	defer w.Unlock()
 	if w.noRoute {
-		return time.Time{}, errors.New("no route")
+		return errors.New("no route")
 	}
 	if w.refuse != nil && w.refuse(to) != nil {
-		return time.Now(), w.refuse(to)
+		return w.refuse(to)
 	}
 	w.sent = append(w.sent, time.Now())
 	if w.to[to]++; !w.cutOff && !w.dead(to) {
-		w.underWay[number] = time.Now().Add(w.delay)
+		w.underWay[number] = coming{time.Now().Add(w.delay), cmp.Or(w.from, to.Addr())}
 	}
-	return time.Now(), nil
+	return nil
 }
 
-func (w *world) collect(visit func(answer)) {
+func (w *world) Collect(visit func(Answer)) {
 	var pause time.Duration
 	w.change(func() {
 		if pause, w.pause = w.pause, 0; pause > 0 {
 			clear(w.underWay)
 		}
 		for number, due := range w.underWay {
-			if !due.After(time.Now()) {
-				visit(answer{number: number, took: w.delay})
+			if !due.at.After(time.Now()) {
+				visit(Answer{Number: number, From: due.from, Took: w.delay})
 				delete(w.underWay, number)
 			}
 		}
@@ -155,10 +190,10 @@ func (w *world) collect(visit func(answer)) {
 	time.Sleep(pause)
 }
 
-func (*world) forget(uint64) {}
-func (*world) close()        {}
+func (*world) Forget(uint64) {}
+func (*world) Close()        {}
 
-func (w *world) linked(to netip.AddrPort) bool {
+func (w *world) Linked(to netip.AddrPort) bool {
 	w.Lock()
 	defer w.Unlock()
 	return w.refuse == nil || w.refuse(to) == nil
@@ -175,7 +210,7 @@ func TestProbesAreEvenAndWithinTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1000)
 		w.change(func() { w.dead = func(to netip.AddrPort) bool { return to.Addr().String() == "10.0.0.7" } })
-		time.Sleep(time.Second)
+		time.Sleep(timeout)
 		got := w.watch(10 * time.Second)
 		if !maps.Equal(got.lost, map[string]int{"10.0.0.7": 10}) || sum(got.answered) != 9990 || got.took["10.0.0.8"][9] != roundTrip.Seconds() {
 			t.Errorf("lost %v and %d answered", got.lost, sum(got.answered))
@@ -254,8 +289,8 @@ func TestALineWithNoRouteLosesItsProbes(t *testing.T) {
 	}
 }
 
-func TestAProbeHasASecondHoweverOftenTheyAreSent(t *testing.T) {
-	for delay, lost := range map[time.Duration]int{600 * time.Millisecond: 0, 1200 * time.Millisecond: 3} {
+func TestAProbeHasTwoSecondsHoweverOftenTheyAreSent(t *testing.T) {
+	for delay, lost := range map[time.Duration]int{600 * time.Millisecond: 0, 1600 * time.Millisecond: 0, 2200 * time.Millisecond: 3} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorldAt(t, 3, 500*time.Millisecond, delay)
 			if got := w.watch(10 * time.Second); len(got.lost) != lost || len(got.answered) != 3-lost {
@@ -283,6 +318,18 @@ func TestACollectorThatIsOutvotedOnAllItsLinesStopsBlamingThem(t *testing.T) {
 		w.change(func() { w.well = 18 })
 		if got := w.watch(10 * time.Minute); sum(got.lost) < 20*590 {
 			t.Errorf("in an outage of all its lines, %d probes are lost", sum(got.lost))
+		}
+	})
+}
+
+// The break is beyond the collector's own link, and leaves its way to the aggregators whole.
+func TestLimitACollectorThatLosesOnlyItsPathToItsLinesBlamesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 20)
+		w.change(func() { w.dead = func(netip.AddrPort) bool { return true } })
+		got := w.watch(10 * time.Second)
+		if len(got.lost) != 20 {
+			t.Errorf("%d of 20 lines lose their probes", len(got.lost))
 		}
 	})
 }

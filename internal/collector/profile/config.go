@@ -24,6 +24,8 @@ type Config struct {
 	Replicas []string `yaml:"replicas"`
 	// AcceptAfter is how long a change alerts before it becomes the baseline. Zero is for ever.
 	AcceptAfter time.Duration `yaml:"accept_after"`
+	// PingLimit is how many pings a second the modems answer, where the inventory does not say. Zero has the collector find out.
+	PingLimit float64 `yaml:"ping_limit"`
 }
 
 const configVersion = 1
@@ -49,6 +51,9 @@ func (c Config) check() error {
 	}
 	if c.AcceptAfter < 0 {
 		return errors.New("accept_after is negative")
+	}
+	if !(c.PingLimit == 0 || c.PingLimit >= 0.01 && c.PingLimit <= 1e9) {
+		return fmt.Errorf("ping_limit is %g: use the pings a second that the modems answer, from 0.01 up", c.PingLimit)
 	}
 	for name, metric := range c.Metrics {
 		_, badPattern := path.Match(name, "")

@@ -16,7 +16,7 @@ const restoreAfter = 2 * wire.PingInterval
 
 // receive handles one frame. An error ends the link.
 func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []byte) error {
-	if kind != wire.KindRequest && kind != wire.KindPull && kind != wire.KindRefusal { // An aggregator that is cut off from the others sends these too.
+	if kind != wire.KindRequest && kind != wire.KindPull && kind != wire.KindRefusal && kind != wire.KindTips { // An aggregator that is cut off from the others sends these too.
 		u.received.Add(1)
 	}
 	switch kind {
@@ -36,6 +36,10 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		return u.onHandover(l, body)
 	case wire.KindWhy:
 		return u.onWhy(l, body)
+	case wire.KindTips:
+		return u.tipping.onTips(body)
+	case wire.KindSeat:
+		return u.onSeat(body)
 	case wire.KindRequest:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()

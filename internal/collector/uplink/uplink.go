@@ -51,6 +51,7 @@ type Config struct {
 type Uplink struct {
 	config     Config
 	clock      clock
+	tipping    tipping
 	assignment atomic.Pointer[wire.Assignment]
 	refused    atomic.Uint64
 	received   atomic.Uint64 // frames other than requests and refusals, on all links

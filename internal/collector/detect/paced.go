@@ -1,0 +1,208 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// The collector's own probes are not evenly spaced: they come seldom while a line is well, and fast after a loss.
+// So the prober tells the test about each one, and the test infers nothing from their spacing, or from other lines.
+
+const (
+	// paceSlack is how late the sample of a probe may be before its line has no verdict.
+	paceSlack = 1500 * time.Millisecond
+	// A line that has fallen silent keeps its verdict for mostUnheard from its last answer, or until its next turn if that is later.
+	// Most faults are clear by then, and none has lasted 30 s.
+	mostUnheard = 26*time.Second + paceSlack
+	// defaultSwell is how long a healthy line's queue may stay full.
+	defaultSwell = 90 * time.Second
+
+	// Real bursts of loss are often longer than the stated law says, and a whole committee sees the same ones.
+	// So lost probes give no weak p-values: silence counts once it is a clear fault, and partial loss from partialAt.
+	silenceAt = certain / 2
+	partialAt = 1e-8
+	// Partial loss adds up the evidence of many bursts, and with it any error in their length. So it allows for longer ones.
+	slowerBursts = 2
+	// A prober may slow down at enoughEvidence, which is a clear fault in any window.
+	enoughEvidence = 34
+)
+
+// A Pace is what the prober knows of one probe.
+type Pace struct {
+	// Every is the longest time until the line's next probe.
+	Every time.Duration
+	// Since is the time since the last sign that a burst of loss was going on, if that had a say in when the probe was sent.
+	// It is 0 for a probe whose loss says nothing.
+	Since time.Duration
+	// Limited says that the modem answers few pings, or is not yet known to answer many. Anybody who pings it
+	// can then cause loss. So only silence is a fault, and only as far as it outlasts the share Lately lost.
+	Limited bool
+	Lately  float64
+	// Unchecked says that the prober has yet to make sure that the modem answers no pings at all. Its silence is no fault until then.
+	Unchecked bool
+	// Afresh says that the modem has turned out to answer fewer pings than it was sent, so its earlier losses say nothing.
+	Afresh bool
+	// Young says that its delay is the least of too few probes to rule out a full queue.
+	Young bool
+}
+
+// Probing is what the config says of the collector's own probes.
+type Probing struct {
+	// Allowed and Burst are the stated law of lost probes.
+	Allowed float64
+	Burst   time.Duration
+	// Swell is how long a healthy line's delay may stay raised.
+	Swell time.Duration
+	// PingLimit is how many pings a second a modem answers, unless the inventory says. It is 0 if that must be learnt.
+	PingLimit float64
+}
+
+// ProbingOf returns a config's settings for the collector's own probes.
+func ProbingOf(c Config) Probing {
+	success, duration := c.Of(probeSuccess, 0), c.Of(probeDuration, 0)
+	return Probing{
+		Allowed: cmp.Or(float64(success.Allowed), defaultAllowed), Burst: cmp.Or(success.Burst, defaultBurst),
+		Swell: cmp.Or(duration.Burst, defaultSwell), PingLimit: c.PingLimit,
+	}
+}
+
+// paces holds those of one line's samples that wait to be tested, oldest first.
+type paces []notedPace
+
+type notedPace struct {
+	time int64 // as a moment gives it
+	Pace
+}
+
+// NotePace tells of the probe whose samples have this time.
+func (d *Detector) NotePace(line string, t time.Time, p Pace) {
+	if d.paces == nil {
+		d.paces = map[string]paces{}
+	}
+	noted := notedPace{t.UnixNano() >> d.buffer.shift << d.buffer.shift, p}
+	at, _ := d.paces[line].find(noted.time)
+	d.paces[line] = slices.Insert(d.paces[line], at, noted)
+}
+
+func (p paces) find(time int64) (at int, found bool) {
+	return slices.BinarySearchFunc(p, time, func(n notedPace, t int64) int { return cmp.Compare(n.time, t) })
+}
+
+// expirePaces drops those that a window's close has used.
+func (d *Detector) expirePaces(window int64) {
+	end := (window + 1) * d.buffer.length >> d.buffer.shift << d.buffer.shift
+	for line, noted := range d.paces {
+		if noted = slices.DeleteFunc(noted, func(n notedPace) bool { return n.time < end }); len(noted) == 0 {
+			delete(d.paces, line)
+		} else {
+			d.paces[line] = noted
+		}
+	}
+}
+
+// paceOf returns a sample's pace, or the zero Pace if it is not of the collector's own probes.
+func (at moment) paceOf(m *metric, s sample) Pace {
+	if len(at.paces) == 0 || m.name != probeSuccess && m.name != probeDuration {
+		return Pace{}
+	}
+	i, found := at.paces.find(at.timeOf(s))
+	if !found {
+		return Pace{}
+	}
+	return at.paces[i].Pace
+}
+
+// notePace takes the place of a learnt polling interval. The verdict stands only until the next probe is overdue.
+func (s *series) notePace(p Pace, at moment) {
+	r := &s.Reader
+	r.Interval, r.Spacing, r.Unconfirmed, r.opening = float32(p.Every), 0, false, 0
+	s.Until = max(at.start+at.length, r.LastTime+int64(p.Every+paceSlack))
+}
+
+// unheard reports whether a line's probes have gone unanswered for too long to call it healthy in a window with this end.
+func (s *series) unheard(m *metric, end int64) bool {
+	return s.Paced && m.role == success && s.Counts[limit].Run > 0 && end > s.HeardUntil
+}
+
+// testProbes is the count's test of a window of the collector's own probes. Those at the end of samples were so bad.
+func (s *series) testProbes(m *metric, badness []float64, samples []sample, at moment) (p float64, doubtful bool) {
+	var outage, loss float32
+	var pace Pace
+	c := &s.Counts[limit]
+	for i, one := range samples[len(samples)-len(badness):] {
+		pace = at.paceOf(m, one)
+		silence, partial := c.weighProbe(badness[i], pace, m.allowed(), m.burst())
+		if outage, loss = max(outage, silence), max(loss, partial); badness[i] == 0 {
+			s.HeardUntil = at.timeOf(one) + int64(max(mostUnheard, pace.Every+paceSlack))
+		}
+	}
+	// Most of the risk goes to a silence that still lasts, which needs no allowance for the samples at which it might have ended.
+	chances := float64(len(badness))
+	silent := min(1.5*math.Exp(-float64(c.Outage)), 12*chances*math.Exp(-float64(outage)))
+	partial := 8 * chances * math.Exp(-float64(loss))
+	if min(silent, partial) <= partialAt {
+		c.Lull.alert()
+	}
+	p = 1
+	if silent <= silenceAt {
+		p = silent
+	}
+	if partial <= partialAt && !pace.Limited {
+		p = min(p, partial)
+	}
+	return p, partial <= partialAt
+}
+
+// weighProbe takes one probe, and returns the evidence that then stands for silence and for partial loss.
+func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Duration) (outage, loss float32) {
+	if p.Afresh {
+		*c = count{History: c.History}
+	}
+	if bad == 0 && c.idle() {
+		return 0, 0
+	}
+	bursts := float64(p.Since) / float64(burst)
+	silence, partial := min(allowed+math.Exp(-bursts), 0.999), min(allowed+math.Exp(-bursts/slowerBursts), 0.999)
+	w := wagerOn(law{partial, partial, partial})
+	if p.Limited {
+		silence = max(silence, p.Lately)
+	}
+	if p.Unchecked {
+		silence = min(max(silence, math.Exp(float64(c.Outage)-faultEvidence+1)), 1)
+	}
+	return c.weigh(bad, &w, silence)
+}
+
+// Losses is the test's count of one line's lost probes, kept probe by probe, so that a prober knows where to look.
+type Losses struct {
+	count
+	standing float32
+}
+
+// Add takes a probe.
+func (l *Losses) Add(lost bool, p Pace, law Probing) {
+	outage, loss := l.weighProbe(oneIf(lost), p, law.Allowed, law.Burst)
+	if l.standing = max(outage, loss); l.standing >= faultEvidence {
+		l.Lull.alert()
+	}
+	if p.Limited && lost && outage < enoughEvidence && l.Run > 1 { // It may be dead, which only a longer silence can show.
+		l.standing = outage
+	}
+}
+
+// Evidence returns the logarithm of the odds against a healthy line.
+func (l *Losses) Evidence() float64 { return float64(l.standing) }
+
+// Silent returns how many of the latest probes were lost in a row.
+func (l *Losses) Silent() int { return int(l.Run) }
+
+// Suspect reports whether the evidence of partial loss is at least half of what one lost probe gives.
+func (l *Losses) Suspect() bool { return l.Steady > 1.5 }
+
+// Found reports whether more losses would add nothing to the line's verdict.
+func (l *Losses) Found() bool { return l.standing >= enoughEvidence }
+
+// Unsettled reports whether the line has had a fault, and needs more answers to show its repair.
+func (l *Losses) Unsettled() bool { return l.standing >= faultEvidence || l.Lull.Doubt }

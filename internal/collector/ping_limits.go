@@ -1,0 +1,79 @@
+package collector
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	pingLimitsFile    = "ping_limits.json"
+	pingLimitsVersion = 1
+	savePingLimits    = time.Minute
+)
+
+// pingLimits keeps what the prober has measured of the modems, so that a restart needs no new trains.
+type pingLimits struct {
+	mu      sync.Mutex
+	file    savedPingLimits
+	unsaved bool
+}
+
+type savedPingLimits struct {
+	Version int                     `json:"version"`
+	Lines   map[string]probe.Learnt `json:"lines"`
+}
+
+// load starts afresh if the file is damaged, since all of it can be measured again.
+func (p *pingLimits) load(c *Collector) {
+	if err := c.disk.readJSON(pingLimitsFile, pingLimitsVersion, &p.file); err != nil || p.file.Lines == nil {
+		if p.file.Lines = map[string]probe.Learnt{}; err != nil {
+			c.logger.Warn("the modems' limits are measured again, since their file cannot be read", "file", c.disk.path(pingLimitsFile))
+		}
+	}
+	p.file.Version = pingLimitsVersion
+}
+
+func (p *pingLimits) of(line string) probe.Learnt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.file.Lines[line]
+}
+
+func (p *pingLimits) learn(line string, learnt probe.Learnt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.file.Lines[line], p.unsaved = learnt, true
+}
+
+// keepOnly forgets the lines that have left.
+func (p *pingLimits) keepOnly(lines map[string]int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.file.Lines, func(line string, _ probe.Learnt) bool { _, stays := lines[line]; return !stays })
+}
+
+// keep saves now and then, and once more when ctx ends.
+func (p *pingLimits) keep(ctx context.Context, c *Collector) {
+	for ended := false; !ended; {
+		ended = clock.Sleep(ctx, savePingLimits) != nil
+		var text []byte
+		p.mu.Lock()
+		if p.unsaved {
+			text, _ = json.Marshal(p.file) // Its numbers are finite.
+		}
+		p.unsaved = false
+		p.mu.Unlock()
+		if text == nil {
+			continue
+		}
+		if err := c.disk.write(pingLimitsFile, text); err != nil {
+			c.logger.Error("cannot save the modems' limits", "error", err)
+		}
+	}
+}

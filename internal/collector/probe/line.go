@@ -1,0 +1,199 @@
+package probe
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+)
+
+const (
+	// A loss, or a tip, brings so many fast probes.
+	afterLoss, afterTip = 4, 3
+	// A member earns one fast probe a turn for looking at a line that is not known to be faulty, and may save mostCredit.
+	// So a line that is always a little lossy gets at most twice the probes of a healthy one.
+	mostCredit = 150
+	// A probe of a dead line is given up after deadPatience. That is before TCP would repeat it, and so double the line's probes.
+	deadPatience = 900 * time.Millisecond
+	// latelyMemory is about how many probes make up a line's recent share of losses.
+	latelyMemory = 16
+	// A fault that is found after more than troubledShare of them were lost is no plain outage.
+	troubledShare = 0.1
+)
+
+// A line is one member's view of a line, and decides when to probe it. It is probed in each of its turns, and between them:
+//
+//   - while it is silent, until the fault is found;
+//   - after each answer, while a fault is found or its repair is unsettled;
+//   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
+//
+// Probes between turns are at least the budget's pace apart.
+type line struct {
+	Target
+	address netip.AddrPort
+	hash    uint64
+	budget
+	modem modem
+
+	wake  time.Duration // when it next needs attention
+	index int           // in the queue, or -1 once it is no longer a target
+
+	turnAt, fastAt time.Duration // its next turn, and its next probe before that or never
+	sent, heard    time.Duration // when the latest probe left, and the latest that was answered
+	number         uint64        // of the latest probe
+	overdueAt      time.Duration // of the latest probe, or never once that is known
+	delay          time.Duration // of the latest answer
+	overdue        int           // probes in a row
+
+	left     int // fast probes that a loss or a tip has asked for
+	credit   int
+	watching bool // it has lost probes in several bursts, and the evidence has not faded
+	faulty   bool // by the cluster's word
+
+	tips      tips
+	losses    detect.Losses
+	lostAt    time.Duration // when the latest judged probe left, if it was lost, or else longAgo
+	unexcused int           // of the losses in a row, those that count
+	share     float64       // of its recent probes, those lost
+	lately    float64       // that share when the present silence began
+	floor     floor
+	troubled  bool // partial loss has been found, and the repair is not yet settled
+}
+
+func newLine(name string) *line {
+	return &line{
+		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
+		fastAt: never, overdueAt: never, sent: longAgo, heard: longAgo, lostAt: longAgo,
+		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never},
+	}
+}
+
+// fraction turns a hash into a number from 0 up to 1.
+func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
+
+// phase is how far through a period this member probes the line. Members are spread evenly, and lines at random.
+func (l *line) phase() float64 {
+	phase := fraction(l.hash) + float64(l.Seat)/float64(l.Seats)
+	return phase - float64(int(phase))
+}
+
+// answering reports whether the latest probe has been answered.
+func (l *line) answering() bool { return l.heard >= l.sent }
+
+// urgency says whether the line needs a probe before its turn, and whether that costs credit.
+func (l *line) urgency() (urgent, costs bool) {
+	silent := !l.answering() && (l.overdue > 0 || l.losses.Silent() > 0)
+	switch {
+	case l.step() == l.turn:
+		return false, false
+	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
+		return true, false
+	case l.losses.Found():
+		return l.left > 0, false
+	}
+	return l.credit > 0 && (l.left > 0 || l.watching || l.floor.rising() || l.faulty && l.answering()), true
+}
+
+// book sets the next probe before the line's turn, if it needs one.
+func (l *line) book(c clock) {
+	if urgent, _ := l.urgency(); !urgent {
+		l.fastAt = never
+	} else if l.fastAt == never {
+		l.bookFast(max(c.now, l.sent+l.step()/2))
+	}
+	l.wake = min(l.turnAt, l.fastAt, l.overdueAt, l.modem.trainAt)
+}
+
+// step is the time between its fast probes. A modem that has ignored a whole train has no limit to keep to.
+func (l *line) step() time.Duration {
+	if l.modem.ignoring() || l.eager && l.losses.Silent() > 0 && !l.answering() {
+		return min(l.pace, fastest)
+	}
+	return l.pace
+}
+
+// bookFast books the first fast probe from some time on. They are counted back from the turn, so the members' interleave.
+func (l *line) bookFast(from time.Duration) {
+	if l.fastAt = l.turnAt - (l.turnAt-from)/l.step()*l.step(); l.fastAt >= l.turnAt {
+		l.fastAt = never
+	}
+}
+
+// patience is after how long a probe is overdue. That says where to look, and is no evidence.
+func (l *line) patience() time.Duration {
+	if l.dead() {
+		return deadPatience
+	}
+	return min(l.delay*3/2+50*time.Millisecond, timeout)
+}
+
+// dead reports whether the line is silent, its fault is found, and it would answer within deadPatience if it were repaired.
+func (l *line) dead() bool {
+	return l.losses.Found() && l.unexcused > afterLoss && l.heard < l.lostAt && 2*l.delay < deadPatience
+}
+
+// noteSent takes a probe that has left.
+func (l *line) noteSent(now time.Duration) {
+	l.sent, l.overdueAt, l.left = now, now+l.patience(), max(l.left-1, 0)
+}
+
+// noteAnswer takes an answer as it comes, which is before its probe is judged.
+func (l *line) noteAnswer(sent, took time.Duration) {
+	l.modem.noteAnswer()
+	if l.heard, l.delay, l.overdue = max(l.heard, sent), took, 0; l.answering() {
+		l.overdueAt = never
+	}
+}
+
+// judge takes a probe whose time is up, and returns what the test must know of it, and whether the others should look too.
+func (l *line) judge(f *flight, law detect.Probing, checks bool) (_ detect.Pace, tell bool) {
+	lost := !f.answered
+	// A tip may have been timed to a harmless burst, so it counts as a loss just before the probe that it moved.
+	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: checks && !l.modem.deaf}
+	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
+		pace.Since = 0
+	}
+	begins, repaired := lost && l.losses.Silent() == 0, !lost && l.losses.Found() && l.unexcused > afterLoss
+	again := begins && !f.excused && l.losses.Suspect()
+	if begins {
+		l.lately = l.share
+	}
+	pace.Lately = l.lately
+	l.losses.Add(lost, pace, law)
+	l.remember(f)
+
+	tell = repaired || again && l.watching && !l.losses.Found()
+	l.watching = (l.watching || again) && l.losses.Suspect()
+	l.troubled = l.losses.Unsettled() && (l.troubled || l.lately > troubledShare)
+	// After a tip the whole committee loses a probe to the same burst, which is no reason for all to go on.
+	if begins && !f.excused && f.tipAt == longAgo && !l.losses.Unsettled() {
+		l.left = max(l.left, afterLoss)
+	}
+	return pace, tell
+}
+
+// remember takes a probe into the line's recent losses.
+func (l *line) remember(f *flight) {
+	if l.share *= 1 - 1.0/latelyMemory; f.answered {
+		l.lostAt, l.unexcused = longAgo, 0
+		return
+	}
+	if l.lostAt, l.share = f.sent, l.share+1.0/latelyMemory; !f.excused {
+		l.unexcused++
+	}
+}
+
+// A queue is a heap of lines, by when they wake.
+type queue []*line
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].wake < q[j].wake }
+func (q *queue) Push(any)          { panic("a queue is built whole") }
+func (q *queue) Pop() any          { panic("a queue is built whole") }
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}

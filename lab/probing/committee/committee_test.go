@@ -1,0 +1,184 @@
+package committee
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/lab/probing/access"
+)
+
+// trained is when every one of 21 members has had its trains.
+const trained = 25 * time.Minute
+
+func score(config Config, from, until time.Duration) (*Score, *Committee) {
+	run, s := New(config), &Score{Lines: config.Lines, From: from}
+	for run.Now < until {
+		verdicts := run.Next()
+		s.Add(run.Now, 0, verdicts)
+	}
+	return s, run
+}
+
+func TestAHealthyNetworkGetsAProbeASecondAndNoAlert(t *testing.T) {
+	t.Parallel()
+	lines := access.New(600, access.Usual, 101)
+	Plant(lines, 101, 0.03, trained/2, time.Minute, 24*time.Hour, Dead)
+	s, _ := score(Config{Lines: lines, Seats: 21, Seed: 101}, trained, trained+time.Hour)
+	if load, dead := s.Load(Well), s.Load(s.LongDead); load.Mean() > 1 || load.Quantile(0.99) > 2 || dead.Quantile(1) > 1 || len(dead) < 20 {
+		t.Errorf("a healthy line gets %.2f probes a second, or %.2f at p99, and %d dead ones up to %.2f", load.Mean(), load.Quantile(0.99), len(dead), dead.Quantile(1))
+	}
+	if s.False > 0 || 100*s.Blind > s.Healthy {
+		t.Errorf("%d false alerts, and %d of %d healthy lines blind", s.False, s.Blind, s.Healthy)
+	}
+}
+
+func TestNoModemsLimitRaisesAnAlertEvenWhileItIsMeasured(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{1, 2, 3, 5, 21, 31} {
+		lines := access.New(120, access.Mix{Queued: 1.0 / 3}, 102)
+		modems := append([]access.Modem{{Rate: 1, Burst: 1}, {Rate: 2, Burst: 5}, {Rate: 20, Burst: 20}}, access.Modems...)
+		for i := range lines {
+			lines[i].Modem = modems[i%len(modems)]
+		}
+		if s, _ := score(Config{Lines: lines, Seats: seats, Seed: 102}, 0, time.Hour); s.False > 0 || 20*s.Blind > s.Healthy {
+			t.Errorf("%d seats: %d false alerts on %v, and %d of %d blind", seats, s.False, s.FalseLines, s.Blind, s.Healthy)
+		}
+	}
+}
+
+func TestFaultsAreFoundAmongNoisyLinesAndEndWithTheirRepair(t *testing.T) {
+	t.Parallel()
+	for seats, from := range map[int]time.Duration{3: 5 * time.Minute, 21: trained} {
+		lines := access.New(500, access.Usual, 103)
+		Plant(lines, 103, 0.08, from, 5*time.Minute, 8*time.Minute, Dead, Flapping, Lossy, Slow)
+		s, _ := score(Config{Lines: lines, Seats: seats, Seed: 103}, from, from+20*time.Minute)
+		for kind, most := range map[Kind][2]float64{Dead: {20, 30}, Flapping: {20, 60}, Lossy: {75, 150}, Slow: {120, 150}} {
+			if found := s.Found(kind, 0); !(found.Quantile(0.5) <= most[0] && found.Quantile(1) <= most[1]) {
+				t.Errorf("%d seats, %s: found after %.0f s", seats, kind, found)
+			}
+		}
+		for _, limit := range []float64{1, 5, 10} {
+			if found := s.Found(Dead, limit); math.IsInf(found.Quantile(1), 1) {
+				t.Errorf("%d seats: dead lines with a limit of %g are found after %.0f s", seats, limit, found)
+			}
+		}
+		if s.FDP() > 0.01 {
+			t.Errorf("%d seats: the mean FDP is %.3f", seats, s.FDP())
+		}
+	}
+}
+
+func TestNoWindowCallsALineHealthy30SecondsAfterItDied(t *testing.T) {
+	t.Parallel()
+	for _, c := range []Config{{}, {NoTips: true}, {NoTips: true, Liars: Liars{Hide: true}}, {Liars: Liars{Hide: true, Tip: true}}} {
+		c.Lines, c.Seats, c.Seed = access.New(300, access.Mix{Limited: 0.4, Queued: 1.0 / 3}, 104), 21, 104
+		Plant(c.Lines, 104, 0.7, time.Minute, trained, time.Hour, Dead) // Some die before their modems are known.
+		s, _ := score(c, 0, trained+10*time.Minute)
+		if found := s.Found(Dead, 0); s.AllClear > 0 || math.IsInf(found.Quantile(1), 1) || len(found) < 100 {
+			t.Errorf("%+v, no tips %v: %d windows call a dead line healthy, and the last of %d is found after %.0f s", c.Liars, c.NoTips, s.AllClear, len(found), found.Quantile(1))
+		}
+	}
+}
+
+func TestLiarsTipsAddUnderHalfToTheLoadAndRaiseNoAlert(t *testing.T) {
+	t.Parallel()
+	load := func(liars Liars) float64 {
+		lines := access.New(200, access.Mix{Limited: 0.5, Queued: 1.0 / 3}, 105)
+		s, _ := score(Config{Lines: lines, Seats: 21, Seed: 105, Liars: liars}, trained, trained+time.Hour)
+		if s.False > 0 {
+			t.Errorf("%+v: %d false alerts", liars, s.False)
+		}
+		return s.Load(func(l *access.Line) bool { return l.Modem.Rate == 0 }).Mean()
+	}
+	honest := load(Liars{})
+	for _, timed := range []bool{false, true} {
+		if lied := load(Liars{Tip: true, Timed: timed, Frame: true, From: trained}); lied > 1.5*honest || lied < 1.1*honest {
+			t.Errorf("timed %v: liars bring the load from %.2f to %.2f", timed, honest, lied)
+		}
+	}
+}
+
+func TestALiarThatPingsALimitedModemRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, modem := range access.Modems[1:] {
+		lines := access.New(40, access.Mix{}, 106)
+		for i := range lines {
+			lines[i].Modem = modem
+		}
+		s, _ := score(Config{Lines: lines, Seats: 21, Seed: 106, Liars: Liars{Tip: true, Ping: 4 * modem.Rate, From: trained}}, trained, trained+30*time.Minute)
+		if s.False > 0 || 2*s.Blind < s.Healthy {
+			t.Errorf("%+v: %d false alerts, and %d of %d blind", modem, s.False, s.Blind, s.Healthy)
+		}
+	}
+}
+
+func TestAStormKeepsTheRateBoundedAndBlindsNoOtherLine(t *testing.T) {
+	t.Parallel()
+	const onset = 2 * time.Minute
+	lines := access.New(3500, access.Mix{Queued: 1.0 / 3}, 107)
+	Plant(lines, 107, 0.9, onset, time.Millisecond, 2*time.Minute, Dead)
+	s, run := score(Config{Lines: lines, Seats: 21, Seed: 107, StateLimits: true}, onset, onset+3*time.Minute)
+	if rate := float64(run.Busiest) / Window.Seconds(); rate > 2200 || 100*s.Blind > s.Healthy || s.AllClear > 0 || s.Found(Dead, 0).Quantile(1) > 60 {
+		t.Errorf("%.0f probes a second, %d of %d other lines blind, %d dead ones healthy, the last found after %.0f s", rate, s.Blind, s.Healthy, s.AllClear, s.Found(Dead, 0).Quantile(1))
+	}
+}
+
+func TestAStatedLimitIsNeverPassed(t *testing.T) {
+	t.Parallel()
+	lines := access.New(90, access.Mix{}, 108)
+	for i := range lines {
+		lines[i].Modem = access.Modem{Rate: []float64{0.5, 2, 10}[i%3], Burst: 2}
+	}
+	Plant(lines, 108, 0.4, time.Minute, time.Minute, 10*time.Minute, Dead, Lossy)
+	run := New(Config{Lines: lines, Seats: 21, Seed: 108, StateLimits: true, Liars: Liars{Tip: true}})
+	for run.Now < 15*time.Minute {
+		run.Next()
+		for i := range lines {
+			if l := &lines[i]; float64(l.Pings) > l.Modem.Rate*Window.Seconds()+2 {
+				t.Fatalf("at %v a modem with a limit of %g got %d probes in a window", run.Now, l.Modem.Rate, l.Pings)
+			}
+			lines[i].Pings = 0
+		}
+	}
+}
+
+func TestTipsThatLiarsTimeToBurstsGiveNoMoreEvidenceThanChance(t *testing.T) {
+	t.Parallel()
+	told, trusting := &Tails{}, &Tails{Trusting: true}
+	score(Config{
+		Lines: access.New(600, access.Mix{Stated: true}, 109), Seats: 21, Seed: 109, StateLimits: true, Liars: Liars{Tip: true, Timed: true},
+		OnProbe: func(seat int, r probe.Result) { told.Add(seat, r); trusting.Add(seat, r) },
+	}, 0, 30*time.Minute)
+	// The three kinds of fault that are looked for each have this chance.
+	for power := 2; power <= 5; power++ {
+		if most := 3 * float64(told.Probes) / math.Pow10(power); float64(told.Past[power]) > most {
+			t.Errorf("%d probes gave odds of 1e%d, where chance gives %.0f", told.Past[power], power, most)
+		}
+	}
+	if 2*trusting.Past[2] < 3*told.Past[2] {
+		t.Errorf("the liars' timing has no effect: %v, and %v if it is ignored", told.Past, trusting.Past)
+	}
+}
+
+func TestLimitAModemThatIsSwappedForAStricterOneAlertsUntilItsNextTrains(t *testing.T) {
+	t.Parallel()
+	lines := access.New(60, access.Mix{Queued: 1.0 / 3}, 110)
+	Plant(lines, 110, 1, trained, time.Millisecond, time.Minute, Dead)
+	run, alerts := New(Config{Lines: lines, Seats: 21, Seed: 110}), map[time.Duration]int{}
+	for run.Now < trained+3*time.Hour {
+		for i := 0; i < len(lines) && run.Now == trained; i++ {
+			lines[i].Modem = access.Modems[i%len(access.Modems)]
+		}
+		for _, verdict := range run.Next() {
+			if verdict == Alert && run.Now > trained+Grace {
+				alerts[(run.Now-trained)/time.Hour]++
+			}
+		}
+	}
+	if alerts[0] == 0 || 100*(alerts[1]+alerts[2]) > len(lines)*int(2*time.Hour/Window) {
+		t.Errorf("alerts in each hour after the swap: %v", alerts)
+	}
+	t.Log(alerts)
+}

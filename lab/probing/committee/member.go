@@ -1,0 +1,128 @@
+package committee
+
+import (
+	"context"
+	"iter"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/lab/probing/access"
+)
+
+// A member is one collector: its prober's host and transport, and its test.
+type member struct {
+	c    *Committee
+	seat int
+	skew time.Duration
+	lies bool
+
+	prober            *probe.Prober
+	detector          *detect.Detector
+	success, duration detect.MetricID
+
+	aimed   bool
+	answers []comingAnswer
+	tips    []sentTip
+	sent    int // probes in this window
+}
+
+type comingAnswer struct {
+	probe.Answer
+	at time.Duration
+}
+
+func (m *member) report() *fdr.Report {
+	c, report := m.c, new(fdr.Report)
+	if m.lies && c.Liars.Hide {
+		return report
+	}
+	values := m.detector.Close(epoch.Add(c.Now).UnixNano()/int64(Window) - 1)
+	for line, value := range values {
+		if m.lies && c.Liars.Frame {
+			value = 0
+		}
+		if math.IsNaN(value) {
+			report.NoData = append(report.NoData, uint32(line))
+		} else if value < 1 {
+			p, _ := fdr.ParseP(value)
+			report.Lines, report.P = append(report.Lines, uint32(line)), append(report.P, p)
+		}
+	}
+	return report
+}
+
+func (m *member) Targets() (targets []probe.Target, changed bool) {
+	if m.aimed {
+		return nil, false
+	}
+	for line, name := range m.c.names {
+		target := probe.Target{Line: name, Address: access.Address(line).String(), Seat: m.seat, Seats: m.c.Seats}
+		if m.c.StateLimits {
+			target.Limit = m.c.Lines[line].StatedLimit()
+		}
+		targets = append(targets, target)
+	}
+	m.aimed = true
+	return targets, true
+}
+
+func (m *member) Now() time.Time { return epoch.Add(m.c.Now + m.skew) }
+
+func (m *member) Take(results []probe.Result) {
+	for _, r := range results {
+		line, success := m.c.index[r.Line], 1.0
+		if r.Lost {
+			success = 0
+		}
+		m.detector.NotePace(r.Line, r.Time, r.Pace)
+		if m.detector.Observe(line, m.success, r.Time, success); r.Delay > 0 {
+			m.detector.Observe(line, m.duration, r.Time, r.Delay.Seconds())
+		}
+		if m.c.OnProbe != nil && !m.lies {
+			m.c.OnProbe(m.seat, r)
+		}
+	}
+}
+
+func (m *member) Tip(line string) {
+	if !m.lies {
+		m.c.tip(m.seat, m.c.index[line])
+	}
+}
+
+func (m *member) Tips() (tips []probe.Tip) {
+	for ; len(m.tips) > 0 && m.tips[0].at <= m.c.Now; m.tips = m.tips[1:] {
+		tips = append(tips, m.tips[0].Tip)
+	}
+	return tips
+}
+
+func (m *member) Send(number uint64, to netip.AddrPort) error {
+	m.sent++
+	if delay, answered := m.c.Lines[access.LineAt(to.Addr())].Ping(m.c.Now); answered {
+		m.answers = append(m.answers, comingAnswer{probe.Answer{Number: number, From: to.Addr(), Took: delay}, m.c.Now + delay})
+	}
+	return nil
+}
+
+func (m *member) Collect(visit func(probe.Answer)) {
+	m.answers = slices.DeleteFunc(m.answers, func(a comingAnswer) bool {
+		if a.at <= m.c.Now {
+			visit(a.Answer)
+		}
+		return a.at <= m.c.Now
+	})
+}
+
+func (m *member) Faulty() []string             { return m.c.faulty }
+func (*member) Learn(string, probe.Learnt)     {}
+func (*member) Reachable(context.Context) bool { return true }
+func (*member) Well(iter.Seq[string]) int      { return 0 }
+func (*member) Forget(uint64)                  {}
+func (*member) Linked(netip.AddrPort) bool     { return true }
+func (*member) Close()                         {}
