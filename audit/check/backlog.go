@@ -12,8 +12,8 @@ import (
 const (
 	// deferring is how long a working cluster may take to commit a window that is past its deadline.
 	deferring = 5 * time.Second
-	// lingering is how long a list may stay open while nothing fails and nothing comes: a minute, and some time for its turns.
-	lingering = time.Minute + 2*cutoff
+	// lingering is how long a list may stay open while nothing fails: a minute for the fleet to return, and one for silent committees.
+	lingering = 2 * time.Minute
 )
 
 // unranked reports whether a window was deferred with no set.
@@ -71,9 +71,12 @@ func (c *checker) checkBacklog(w *window) {
 	if from := w.committed.Add(-deferring - c.slack); from > due && quiet(from.Add(-cutoff), w.committed) {
 		c.fail(NotHeld, w.Number, "it was past its deadline while nothing failed, and was committed only at %v", w.committed)
 	}
-	// A JSON reporter that lacks a window may be behind with it, until the lists before have ended.
+	// A list that lacks a report for good may wait until the horizon.
+	if w.late != nil && !w.late.Complete {
+		due = due.Add(c.horizon())
+	}
 	open := c.sighting(w.Number, lateStage).absent
-	if from := open.Add(-2 * lingering); from > due && quiet(from, open) {
+	if from := open.Add(-lingering); from > due && quiet(from, open) {
 		c.fail(NotHeld, w.Number, "nothing failed, and its late list was still open at %v", open)
 	}
 }

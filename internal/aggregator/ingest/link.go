@@ -146,11 +146,14 @@ func (l *link) serveFrame() error {
 			price = 0
 		}
 	case wire.KindPulled:
-		if acknowledge = false; l.pullAnswered() {
+		window := l.pullAnswered()
+		if acknowledge = false; window != 0 {
 			price = 0
 		}
 		if len(body) > 0 {
 			err = l.take(c, kind, body)
+		} else {
+			l.Reports.TakeNone(c.id, window)
 		}
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)

@@ -14,9 +14,9 @@ type pulls struct {
 	mu sync.Mutex
 	// understood says that the collector has sent wire.AnswersPulls.
 	understood bool
-	// waiting has yet to be asked for, and asked says that an answer is due.
+	// waiting has yet to be asked for, and asked is the one for which an answer is due, or 0.
 	waiting []int64
-	asked   bool
+	asked   int64
 }
 
 // pull asks for the report on a window that is past its deadline, even if the link has carried it before.
@@ -45,21 +45,21 @@ func (l *link) pull(window int64) {
 // askNext needs l.pulls.mu.
 func (l *link) askNext() {
 	p := &l.pulls
-	for !p.asked && len(p.waiting) > 0 {
+	for p.asked == 0 && len(p.waiting) > 0 {
 		window := p.waiting[0]
 		if p.waiting = p.waiting[1:]; !l.Head().LateFinal(window) {
-			p.asked = true
+			p.asked = window
 			go l.send(wire.WindowFrame(wire.KindPull, window))
 		}
 	}
 }
 
-// pullAnswered asks for the next window, and reports whether an answer was due.
-func (l *link) pullAnswered() (due bool) {
+// pullAnswered asks for the next window, and returns the one for which an answer was due, or 0.
+func (l *link) pullAnswered() (due int64) {
 	p := &l.pulls
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	due, p.asked = p.asked, false
+	due, p.asked = p.asked, 0
 	l.askNext()
 	return due
 }

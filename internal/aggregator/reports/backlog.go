@@ -42,6 +42,31 @@ func (s *Store) Rest(key Key, needed func(committee int) bool) {
 	}
 }
 
+// TakeNone notes a collector's word that it has no report on a window which was pulled.
+func (s *Store) TakeNone(collector uint32, window int64) {
+	active := s.head().EpochFor(window)
+	committee, seat, seated := active.Seat(collector)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[Key{window, active.Number}]; w != nil && seated {
+		w.slots[committee].none |= 1 << seat
+	}
+}
+
+// None returns the seats of which that has been said.
+func (s *Store) None(key Key) (none []Pick) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.windows[key]; w != nil {
+		for committee, slot := range w.slots {
+			if slot.none != 0 {
+				none = append(none, Pick{committee, slot.none})
+			}
+		}
+	}
+	return none
+}
+
 // SetAnswersPulls notes whether a collector sends its newest report first, and leaves the backlog to be pulled.
 func (s *Store) SetAnswersPulls(collector uint32, answers bool) {
 	s.mu.Lock()

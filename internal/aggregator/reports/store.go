@@ -74,7 +74,9 @@ type window struct {
 type slot struct {
 	// copies are those of the seats that have come only as second copies.
 	seats, copies uint64
-	findings      []wire.Findings
+	// none are the seats whose collectors have said that they have no report.
+	none     uint64
+	findings []wire.Findings
 	// spent says that the leader has pulled what it needs of them.
 	spent bool
 }

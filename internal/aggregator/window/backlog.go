@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// backlogPatience is how long a missed window's list waits for a committee that sends nothing new.
+	// backlogPatience is how long a missed window's list waits for a committee that is silent, or has said that it has no more.
 	backlogPatience = time.Minute
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
 	linesPerBatch, windowsPerBatch = 500_000, 16
@@ -28,12 +28,12 @@ type backlog struct {
 	grewAt  time.Time
 	// openAt is the last time that a missed window's list was open.
 	openAt time.Time
-	// news has when each committee last brought a new report on a missed window.
-	news map[int]time.Time
+	// news has when each committee last brought a new report on a missed window, and alive when most of it last reported on a live one.
+	news, alive map[int]time.Time
 }
 
 func (b *backlog) restart(since time.Time) {
-	*b = backlog{since: since, grewAt: since, openAt: b.openAt, news: map[int]time.Time{}}
+	*b = backlog{since: since, grewAt: since, openAt: b.openAt, news: map[int]time.Time{}, alive: map[int]time.Time{}}
 }
 
 func (b *backlog) noteTurnout(t *tally, now time.Time) {
@@ -41,6 +41,9 @@ func (b *backlog) noteTurnout(t *tally, now time.Time) {
 	for i := range t.committees {
 		c := &t.committees[i]
 		seats, reported = seats+count(c.counted), reported+count(c.known|c.merged)
+		if t.phase <= gathered && c.merged != 0 {
+			b.alive[i] = now
+		}
 	}
 	if share := float64(reported) / float64(max(1, seats)); share >= b.turnout+0.01 {
 		b.turnout, b.grewAt = share, now
@@ -76,12 +79,21 @@ func (b *backlog) misses(t *tally, m moment) bool {
 }
 
 // endsAt returns from when a turn that leaves something lacking is a missed window's last.
+//
+// While a committee lives, a line in doubt waits for any of its seats that may have the report, and so until the horizon. A window
+// that was only delayed does not. Its list would delay later windows in turn, and collectors that send oldest first would never catch up.
 func (b *backlog) endsAt(t *tally) time.Time {
 	ends := b.returnedAt()
 	for i := range t.committees {
-		if len(t.committees[i].doubts) > 0 {
-			ends = later(ends, later(later(b.since, t.missedAt), b.news[i]).Add(backlogPatience))
+		c := &t.committees[i]
+		if len(c.doubts) == 0 {
+			continue
 		}
+		hope := later(later(b.since, t.missedAt), b.news[i])
+		if !t.delayed && c.counted&^(c.known|c.merged|c.none) != 0 {
+			hope = later(hope, b.alive[i])
+		}
+		ends = later(ends, hope.Add(backlogPatience))
 	}
 	return ends
 }

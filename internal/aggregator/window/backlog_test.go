@@ -329,7 +329,7 @@ func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 		}
 		r.window = first
 		got, outage := r.result(), resumed.Sub(r.closed())
-		if got.took-outage > wire.Cutoff+time.Second || got.final-outage > 5*time.Minute+wire.Cutoff {
+		if got.took-outage > wire.Cutoff+time.Second || got.final > time.Duration(r.schedule.Horizon()+3)*r.schedule.Window {
 			t.Errorf("the set came %v after the outage, and the list %v", got.took-outage, got.final-outage)
 		}
 	})

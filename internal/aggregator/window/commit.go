@@ -149,7 +149,7 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 	for window := range liveLists(head) {
 		t := all.windows[keyOf(head, window)]
 		if t.phase == missing {
-			commands = append(commands, &state.Miss{Window: window})
+			commands = append(commands, &state.Miss{Window: window, Delayed: t.delayed})
 			continue
 		}
 		done, found := t.phase == finished, len(t.late)

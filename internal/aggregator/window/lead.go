@@ -110,7 +110,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 			all.broadcast(head, note{Request: r})
 		}
 		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
-			t.phase = missing
+			t.phase, t.delayed = missing, !m.interrupted()
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
 	}
@@ -165,7 +165,7 @@ func (all *tallies) inherit(head *state.Head, t *tally) error {
 		t.reign = all.reign
 	}
 	if missed {
-		if t.phase = resting; t.missedAt.IsZero() {
+		if t.phase, t.delayed = resting, entry.Delayed; t.missedAt.IsZero() {
 			t.missedAt = all.Clock.Now()
 		}
 	}

@@ -148,3 +148,35 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 		}
 	})
 }
+
+// A line of a missed window hangs on one collector. The rest of its committee goes on reporting.
+func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		comes, saysNone bool
+		final           time.Duration
+	}{
+		"it comes":    {comes: true, final: 10 * time.Minute},
+		"it never":    {final: 14 * time.Minute},
+		"it has none": {saysNone: true, final: backlogPatience},
+	} {
+		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+			first, outage, collector := r.window, time.Since(r.closed()), r.activeEpoch.Committees[0].Members[0]
+			if scene.comes {
+				r.send(0, 0, outage+10*time.Minute, strong(7))
+			} else if scene.saysNone {
+				time.AfterFunc(time.Second, func() { r.nodes[r.owners(0)[0]].Reports.TakeNone(collector, first) })
+			}
+			for ; r.window < first+100; r.window++ {
+				for i := 1; i < seats*committees; i++ {
+					r.send(i/seats, i%seats, 0, map[bool]fdr.Report{true: strong(7), false: normal}[r.window == first && i < need])
+				}
+			}
+			r.window = first
+			got := r.result()
+			if took := got.final - outage; took < scene.final || took > scene.final+3*wire.Cutoff || len(got.found()) == 1 != scene.comes || got.late.Complete != scene.comes {
+				t.Errorf("%s: %v", name, got)
+			}
+		})
+	}
+}

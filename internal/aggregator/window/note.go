@@ -42,6 +42,8 @@ type delivery struct {
 	Answers time.Time
 	// Behind comes with an answer. It has the seats whose collectors send oldest first, and have yet to reach this window.
 	Behind []reports.Pick
+	// None comes with the answer to a pull. It has the seats whose collectors have said that they have no report.
+	None []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
 	Over bool
 	// Deserted says that none of the holder's own committees had reported by the last cutoff, nor has yet.

@@ -113,13 +113,13 @@ func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
 		if p.answered {
 			continue
 		}
-		reachable, behind := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch)
-		for _, pick := range behind {
+		reachable, behind, none := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch), all.Reports.None(key)
+		for _, pick := range slices.Concat(behind, none) {
 			reachable[pick.Committee] &^= pick.Seats
 		}
 		todo := p.step(now, all.Reports.Held(key, p.activeEpoch), reachable)
 		all.ask(key, p.activeEpoch, todo.ask)
-		all.deliver(head, p.leader, &delivery{Key: key, Behind: behind}, todo, func(pick reports.Pick) (packedView, error) {
+		all.deliver(head, p.leader, &delivery{Key: key, Behind: behind, None: none}, todo, func(pick reports.Pick) (packedView, error) {
 			counted := p.wants[slices.IndexFunc(p.wants, func(w want) bool { return w.Committee == pick.Committee })].Counted
 			return mergeBatch(p.activeEpoch, all.Reports.Fetch(key, pick), counted)
 		})

@@ -129,8 +129,8 @@ type committee struct {
 	alerted int
 	best    uint64
 	weak    []candidate
-	// noted are the seats that have counted as news.
-	noted uint64
+	// noted are the seats that have counted as news, and none those that have said that they have no report.
+	noted, none uint64
 	// split says that holders together had more than any view in the last turn. fetched has what they have sent on in this one.
 	split   bool
 	fetched reports.Batch
@@ -193,6 +193,9 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		a.behind = d.Behind
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
+	for _, pick := range d.None {
+		t.committees[pick.Committee].none |= pick.Seats
+	}
 	for _, packed := range d.Views {
 		if err := t.takeView(packed); err != nil {
 			return err

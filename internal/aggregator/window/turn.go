@@ -19,6 +19,8 @@ type turns struct {
 	// unranked says that the window has no set. weak then counts its committees' weak candidates.
 	unranked bool
 	weak     int
+	// delayed says that it closed after the outage.
+	delayed bool
 	// lean says that some of those were dropped, and must be pulled again before it is ranked.
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.

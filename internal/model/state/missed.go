@@ -15,6 +15,8 @@ type MissedWindow struct {
 	Window int64 `json:"window"`
 	// Unranked says that it was deferred without a set, so its list may be ranked once.
 	Unranked bool `json:"unranked,omitempty"`
+	// Delayed says that it closed after the outage, and that only the backlog held up its reports.
+	Delayed bool `json:"delayed,omitempty"`
 }
 
 // FindMissed returns a window's entry in Missed, if it has one.
@@ -64,7 +66,8 @@ func (d *Defer) apply(c *change) ([]byte, error) {
 
 // Miss marks a window that has a set, and an open list, as missed.
 type Miss struct {
-	Window int64 `json:"window"`
+	Window  int64 `json:"window"`
+	Delayed bool  `json:"delayed,omitempty"`
 }
 
 // Kind implements Command.
@@ -76,7 +79,7 @@ func (m *Miss) apply(c *change) ([]byte, error) {
 		return refuse("window %d has no open late list", m.Window)
 	}
 	if at, found := h.searchMissed(m.Window); !found {
-		h.Missed = slices.Insert(slices.Clone(h.Missed), at, MissedWindow{Window: m.Window})
+		h.Missed = slices.Insert(slices.Clone(h.Missed), at, MissedWindow{Window: m.Window, Delayed: m.Delayed})
 	}
 	h.advanceFinal()
 	return nil, c.save(keyChain, h.Chain)
