@@ -13,6 +13,11 @@ import (
 // It is not a share of the heap, which is mostly names and links that never become garbage.
 type headroom struct{ fixed, perLine int }
 
+func (h headroom) bytes(lines int) int { return h.fixed + h.perLine*lines }
+
+// operatorsLimit is GOMEMLIMIT.
+var operatorsLimit = debug.SetMemoryLimit(-1)
+
 var (
 	// resting lets about two calm windows pass between collections.
 	resting = headroom{16 << 20, 5}
@@ -20,6 +25,8 @@ var (
 	pulling = headroom{32 << 20, 15}
 	// working is enough for a storm.
 	working = headroom{32 << 20, 80}
+	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take outside the runtime.
+	allowed = headroom{280 << 20, 120}
 )
 
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
@@ -69,7 +76,17 @@ func (s *Server) allowGarbage(closing bool) {
 	case closing:
 		room = working
 	}
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	runtimemetrics.Read(live)
-	debug.SetGCPercent(1 + 100*(room.fixed+room.perLine*head.Current.Inventory.Len())/max(1<<24, int(live[0].Value.Uint64())))
+	heap := []runtimemetrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	runtimemetrics.Read(heap)
+	read := func(i int) int { return int(heap[i].Value.Uint64()) }
+	lines, live, overhead := head.Current.Inventory.Len(), read(0), read(1)-read(2)-read(3)-read(4)
+	debug.SetGCPercent(1 + 100*room.bytes(lines)/max(1<<24, live))
+	limit := operatorsLimit
+	if room == pulling { // The runtime is slow to give back free memory, unless it is near a limit.
+		limit = min(limit, int64(max(allowed.bytes(lines), overhead+live+live/16+resting.bytes(lines))))
+	}
+	debug.SetMemoryLimit(limit)
 }

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
@@ -55,6 +56,13 @@ func (s *Server) alertedBefore(window int64) lineset.Bitmap {
 
 // review scores a window's reports for suspects. Windows come in order, once they take no more.
 func (s *Server) review(ctx context.Context, key reports.Key) {
+	// Just after an outage, collectors report to whichever aggregator took them, and the backlog needs the memory.
+	head := s.store.Head()
+	if slices.ContainsFunc(head.Missed, func(m state.MissedWindow) bool {
+		return m.Unranked && time.Duration(key.Window-m.Window)*head.Schedule.Window < 2*time.Minute
+	}) {
+		return
+	}
 	s.fetchStrayReports(ctx, key)
 	err := s.reports.Review(key, func(active *state.ActiveEpoch, committee int, reports []*fdr.Report) {
 		s.scorers.Observe(key.Window, active.Epoch, committee, reports, active.Merger)

@@ -13,7 +13,7 @@ import (
 // of it. An aggregator holds the few windows that the leader is pulling, and of the rest what fits its budget.
 
 // backlogBytes is that budget.
-const backlogBytes = 64 << 20
+const backlogBytes = 32 << 20
 
 // quota returns a collector's share of the budget: an equal part among those that have this aggregator as their first owner.
 func quota(head *state.Head, active *state.ActiveEpoch, committee int) int {

@@ -12,7 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// Every collector sends 40 windows of a storm unasked, which is over twice the budget. Then each window has its turn.
+// Every collector sends 40 windows of a storm unasked, which is five times the budget. Then each window has its turn.
 func TestABacklogStaysWithinItsBudget(t *testing.T) {
 	t.Parallel()
 	const first, windows, collectors = 1000, 40, 630

@@ -110,7 +110,11 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
 		t := all.tally(head, keyOf(head, missed.Window))
-		if t.phase == pulling && t.reign == all.reign {
+		if t.head = head; t.phase < resting { // An older head would keep its active faults in memory.
+			due = append(due, t)
+			continue
+		}
+		if t.phase == pulling {
 			if r := t.stepTurn(at(missed.Window), &all.backlog, members, voters); r != nil {
 				all.broadcast(head, note{Request: r})
 			}
@@ -120,7 +124,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		}
 		weak, uncommitted = weak+t.weak, uncommitted+len(t.late)
 		switch {
-		case t.phase < resting || t.reign != all.reign, t.phase == resting && !t.dueAt.After(m.now):
+		case t.phase == resting && !t.dueAt.After(m.now):
 			due = append(due, t)
 		case t.phase == pulling:
 			busy = true
@@ -159,7 +163,7 @@ func (all *tallies) beginTurns(head *state.Head, due []*tally, at func(window in
 		if room -= t.neededLines(); room < 0 && i > 0 {
 			return
 		}
-		all.broadcast(head, note{Request: t.beginTurn(head, at(t.key.Window), &all.backlog)})
+		all.broadcast(head, note{Request: t.beginTurn(at(t.key.Window), &all.backlog)})
 	}
 }
 
@@ -172,7 +176,7 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 	proposed, lines := map[*tally]int{}, 0
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
-		if lines >= linesAtOnce || t.reign != all.reign || t.phase != ended && (t.phase != resting || len(t.late) == 0) {
+		if lines >= linesAtOnce || t.phase != ended && (t.phase != resting || len(t.late) == 0) {
 			continue
 		}
 		command, err := all.missedCommand(t)

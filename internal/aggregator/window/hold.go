@@ -19,6 +19,9 @@ const holderTick = 4 * time.Millisecond
 // viewsAtOnce is how many views go in one note, so that a storm's first are sent while the rest are merged.
 const viewsAtOnce = 32
 
+// batchesAtOnce is how many committees' reports go in one note. Each connection keeps a buffer as large as its largest note.
+const batchesAtOnce = 4
+
 // holders drives this aggregator's holder of each unfinished window. One goroutine owns it.
 type holders struct {
 	*Node
@@ -203,6 +206,10 @@ func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, tod
 	}
 	last.Held, last.Views, last.Answers = todo.held, all.mergeAll(last.Key, todo.merge, merge), todo.answers
 	for _, pick := range todo.fetch {
+		if len(last.Reports) == batchesAtOnce {
+			all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Reports: last.Reports, Deserted: last.Deserted}})
+			last.Reports = nil
+		}
 		last.Reports = append(last.Reports, all.Reports.Fetch(last.Key, pick))
 	}
 	all.send(head, leader, note{Delivery: last})

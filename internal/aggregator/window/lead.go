@@ -42,12 +42,14 @@ func (n *Node) lead(ctx context.Context) {
 		for range len(n.deliveries) {
 			all.take(<-n.deliveries)
 		}
-		for key := range all.windows {
-			if !unfinished(head, key) {
+		leading := all.leadership != nil && all.leadership.Err() == nil
+		for key, t := range all.windows {
+			// A missed window's tally lasts one reign. Another leader may have done its work since.
+			if !unfinished(head, key) || t.phase >= resting && (!leading || t.reign != all.reign) {
 				delete(all.windows, key)
 			}
 		}
-		if timer.Stop(); all.leadership != nil && all.leadership.Err() == nil {
+		if timer.Stop(); leading {
 			timer.Reset(all.step(head))
 		}
 		select {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -179,4 +180,25 @@ func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The leader is elected again while the first window's late alerts, which fill a batch, are on their way to the log.
+func TestAStormsBacklogOutlastsAnElectionOfTheSameLeader(t *testing.T) {
+	t.Parallel()
+	scenarioOf(t, 1000+linesPerBatch/committees, tenSeconds, 45*time.Second, func(t *testing.T, r *rig) {
+		var storm fdr.Report
+		for position := range uint32(linesPerBatch/committees + 100) {
+			storm.Lines, storm.P = append(storm.Lines, position), append(storm.P, fdr.Strong)
+		}
+		r.prompt(0, storm)
+		must.Get(r.Await(t.Context(), func(h *state.Head) bool { return len(h.Missed) > 0 }))
+		r.trip.Store(uint64(never))
+		time.Sleep(5 * time.Second)
+		r.trip.Store(uint64(2 * hop))
+		r.elect(1)
+		time.Sleep(wire.Cutoff)
+		if found := len(must.Get(r.Late(r.window)).Alerts); found != committees*len(storm.Lines) {
+			t.Errorf("%d late alerts", found)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -64,16 +63,16 @@ func (t *tally) behind(least int) bool {
 	return false
 }
 
-func (t *tally) beginTurn(head *state.Head, m moment, b *backlog) *request {
+func (t *tally) beginTurn(m moment, b *backlog) *request {
 	t.phase, t.byOwners = pulling, !t.turnAt.After(b.grewAt)
-	t.head, t.turnAt, t.calledAt = head, m.now, m.now
+	t.turnAt, t.calledAt = m.now, m.now
 	for _, a := range t.holders {
 		clear(a.held)
 	}
 	room := linesPerFetch
 	for i := range t.committees {
 		c := &t.committees[i]
-		if counted := countedSeats(head, t.activeEpoch, i); counted != c.counted { // A quarantine has come or gone.
+		if counted := countedSeats(t.head, t.activeEpoch, i); counted != c.counted { // A quarantine has come or gone.
 			t.forget(i)
 			if c.counted, c.known = counted, c.known&counted; counted == 0 {
 				c.doubts = nil
