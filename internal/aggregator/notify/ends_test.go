@@ -284,3 +284,37 @@ func TestLimitARestartJustAfterAnEndPagesOnceMore(t *testing.T) {
 		m.expectOpen(t, warning)
 	})
 }
+
+func TestAnAlertmanagerThatWasCutOffAsAPageBeganIsNoWitness(t *testing.T) {
+	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+		a, b := c.managers["a"], c.managers["b"]
+		b.with(func() { b.open, b.status = a.open, http.StatusBadGateway })
+		c.Play(1, port...)
+		a.answer(http.StatusBadGateway)
+		a.crash()
+		c.Must(t, acknowledgement(1))
+		synctest.Wait()
+		b.answer(0)
+		c.Play(12, port...)
+		b.expectOpen(t, warning)
+	})
+}
+
+func TestAWitnessThatHasEndedAPageCannotEndItsRepeat(t *testing.T) {
+	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+		a, b := c.managers["a"], c.managers["b"]
+		b.with(func() { b.open, b.status = a.open, http.StatusBadGateway })
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(2, port...)
+		a.answer(http.StatusBadGateway)
+		c.Play(2, port...)
+		b.answer(0)
+		c.Play(1, port...)
+		b.expectOpen(t, critical, warning)
+		b.answer(http.StatusBadGateway)
+		a.answer(0)
+		c.Play(12, port...)
+		a.expectOpen(t, warning)
+	})
+}

@@ -52,10 +52,10 @@ const flush = 10 * time.Second
 // manager stands in for one Alertmanager and its receivers. Like a real one, it tells
 // them of an alert unless it remembers having done so, and of an end only if it does.
 type manager struct {
-	mu       sync.Mutex
-	status   int  // 0 takes alerts, and -1 never answers
-	postOnly bool // as behind a proxy that allows nothing else
-	limit    int  // on the alerts of one name, or 0
+	mu       *sync.Mutex // shared by those of one network, which may share receivers
+	status   int         // 0 takes alerts, and -1 never answers
+	postOnly bool        // as behind a proxy that allows nothing else
+	limit    int         // on the alerts of one name, or 0
 	delay    time.Duration
 	behind   time.Duration // its clock's error; the times that it holds are by its own
 
@@ -71,8 +71,8 @@ type manager struct {
 	pages []string          // every alert that they were told is firing
 }
 
-func newManager() *manager {
-	return &manager{run: rand.Text(), alerts: map[string]alert{}, told: map[string]bool{}, saved: map[string]bool{}, open: map[string]string{}}
+func newManager(mu *sync.Mutex) *manager {
+	return &manager{mu: mu, run: rand.Text(), alerts: map[string]alert{}, told: map[string]bool{}, saved: map[string]bool{}, open: map[string]string{}}
 }
 
 func (m *manager) now() time.Time { return time.Now().Add(-m.behind) }
@@ -252,13 +252,13 @@ func (m *manager) expectOpen(t *testing.T, want ...string) {
 
 // newNotifier returns a notifier for a cluster, and the managers that it sends to.
 func newNotifier(t *testing.T, c *incidentstest.Cluster, hosts ...string) (*notify.Notifier, network) {
-	managers := network{}
+	managers, mu := network{}, new(sync.Mutex)
 	n := &notify.Notifier{
 		Cluster: "test", Schedule: incidentstest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause, Commit: c.Runner.Commit,
 		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
 	}
 	for i, host := range hosts {
-		managers[host] = newManager()
+		managers[host] = newManager(mu)
 		if err := n.Targets[i].UnmarshalText([]byte("http://" + host + "/")); err != nil {
 			t.Fatal(err)
 		}

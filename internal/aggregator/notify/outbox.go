@@ -62,15 +62,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 }
 
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
-	l := noticeLabels(p.cluster, s.ID, n)
-	for _, r := range p.reports {
-		switch witness := slices.Contains(n.Witnesses, r.run); {
-		case n.State == state.NoticeEnding && witness && r.outlived[l]:
-			n.State, n.Witnesses = state.NoticeEnded, nil
-		case n.State != state.NoticeEnded && !witness && r.notified[l]:
-			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
-		}
-	}
+	n = p.witness(noticeLabels(p.cluster, s.ID, n), n)
 	// An acknowledgement that came and went between two looks calls for a new page too.
 	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
 	switch {
@@ -85,6 +77,28 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 		n.State = state.NoticeFiring
 	}
 	return n
+}
+
+// witness takes in what the runs of Alertmanager have had of a notice.
+func (p *planner) witness(l labels, n state.Notice) state.Notice {
+	first := n.State == state.NoticeFiring && len(n.Witnesses) == 0 // No other run has paged, so these have nothing to make up for.
+	for _, r := range p.reports {
+		switch witness := slices.Contains(n.Witnesses, r.run); {
+		case n.State == state.NoticeEnding && witness && r.outlived[l]:
+			n.State, n.Witnesses = state.NoticeEnded, nil
+		case n.State != state.NoticeEnded && !witness && (r.notified[l] || first && r.taken[l]):
+			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
+		}
+	}
+	if n.State == state.NoticeEnding && len(p.reports) > 0 && !witnessed(n.Witnesses, p.reports) {
+		n.Witnesses = nil // It is to fire again. One that returns may have ended it already, and could not end it twice.
+	}
+	return n
+}
+
+// witnessed reports whether any of some witnesses is running.
+func witnessed(witnesses []string, running []report) bool {
+	return slices.ContainsFunc(running, func(r report) bool { return slices.Contains(witnesses, r.run) })
 }
 
 // until returns the time of a notice's end, which is never before its start.
@@ -116,10 +130,5 @@ func (p *planner) begin(s *standing, severity incident.Severity, earlier []state
 			n.Name += fmt.Sprint("_", s.ID) // Alertmanager's limit is for each name.
 		}
 	}
-	for _, r := range p.reports { // Nobody has been told of it, so these have no page to make up for.
-		n.Witnesses = append(n.Witnesses, r.run)
-	}
-	slices.Sort(n.Witnesses)
-	n.Witnesses = slices.Compact(n.Witnesses)
 	return n
 }

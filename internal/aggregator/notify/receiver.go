@@ -41,6 +41,7 @@ type entry struct {
 // report is what a receiver knows of the present run of its Alertmanager.
 type report struct {
 	run      string
+	taken    map[labels]bool // firing
 	notified map[labels]bool // fired for notifyTime
 	outlived map[labels]bool // ended for settleTime
 	dropped  map[labels]bool // taken, and then not listed
@@ -50,7 +51,7 @@ func (r *report) equal(other *report) bool {
 	if r == nil || other == nil {
 		return r == other
 	}
-	return r.run == other.run && maps.Equal(r.notified, other.notified) && maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped)
+	return r.run == other.run && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) && maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped)
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
@@ -158,6 +159,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 
 	now := &report{run: run, dropped: map[labels]bool{}}
 	var toNotify, toSettle time.Duration
+	now.taken, _ = older(r.fired, 0)
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = older(r.ended, settleTime)
 	if listErr == nil && err == nil && run != r.unnamed {
@@ -203,15 +205,15 @@ func (r *receiver) firing(alerts []alert) []alert {
 	return alerts
 }
 
-// endings returns the alerts that are over. Those that have no witness running fire again, and the rest end.
+// endings returns the alerts that are over. Those that have no witness fire again, and the rest end.
 // An end is sent once to each run, since it keeps its group alive, and the group's next page would wait for its turn.
 func (r *receiver) endings(b *bulletin) (again, ends []alert) {
-	running := r.reports()
+	running := append(r.reports(), report{run: r.run})
 	for _, e := range b.entries {
-		witnessed := slices.Contains(e.witnesses, r.run) || slices.ContainsFunc(running, func(other report) bool { return slices.Contains(e.witnesses, other.run) })
 		switch _, sent := r.ended[e.Labels]; {
-		case e.state == state.NoticeEnding && !witnessed:
+		case e.state == state.NoticeEnding && len(e.witnesses) == 0:
 			again = append(again, e.alert)
+		case e.state == state.NoticeEnding && !witnessed(e.witnesses, running): // The leader is about to strike them out.
 		case !sent && !e.EndsAt.IsZero():
 			ends = append(ends, e.alert)
 		}
