@@ -39,9 +39,10 @@ An upgrade from 0.4.0 with a ticket, a page and an acknowledged page rang nobody
 
 - "Read nothing back" did not hold. Alertmanager's start is the only sign of a quick restart. Its list of alerts is the only way to end one that a restore has lost, to see a page dropped at its limit, and to renew alerts safely with no leader.
   Its config and its silences are no longer read, apart from lifting the release's once.
-- I expected less code. The package had 1,632 lines, and has 1,689 with the log's command. What went is the model of Alertmanager's insides.
+- I expected less code. The package had 1,632 lines, and has about 1,700 with the log's command. What went is the model of Alertmanager's insides.
 - The first version took every reachable Alertmanager for a witness when a notice began, and kept a witness that went away. With two that do not gossip, each could leave a page open:
   `TestAnAlertmanagerThatWasCutOffAsAPageBeganIsNoWitness`, `TestAWitnessThatHasEndedAPageCannotEndItsRepeat`. I found both by reading. 3,000 random histories showed neither.
+- The fix for that delayed the end by 15 s when an acknowledgement overtook a slow Alertmanager's answer. So the first runs that take a new alert are its witnesses at once.
 - I first allowed three firing pages in the last story. It has three or four, since the forgotten first page fires again beside the second.
 
 **Costs.** The pager shows "resolved" at an acknowledgement. A critical incident also opens a ticket, and an acknowledged ticket is still repeated.

@@ -195,7 +195,9 @@ func TestStatusAndVouchEndALongOutage(t *testing.T) {
 		}
 		must.Do(c.Operator(0).Vouch(t.Context(), c.Aggregators[0].Address))
 		c.Await("the cluster to be whole", c.Whole)
-		c.Await("its event", func() bool { return slices.Contains(actsOf(t, c), "changed by operator: vouched for the surviving disks") })
+		c.Await("its event", func() bool {
+			return slices.Contains(actsOf(t, c), "changed by operator: vouched for the surviving disks")
+		})
 	})
 }
 

@@ -112,3 +112,17 @@ func TestALateAcknowledgementOfAWarningDoesNotSilenceItsEscalation(t *testing.T)
 		m.expect(t, []string{critical}, critical)
 	})
 }
+
+func TestAnAcknowledgementThatOvertakesAlertmanagersAnswerEndsThePagePromptly(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(1)
+		m.with(func() { m.delay = time.Second })
+		c.Play(1, port...)
+		for m.find(critical).Labels == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.Must(t, acknowledgement(1))
+		time.Sleep(5 * time.Second)
+		m.expect(t, nil, critical)
+	})
+}

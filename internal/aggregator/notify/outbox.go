@@ -81,7 +81,7 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 
 // witness takes in what the runs of Alertmanager have had of a notice.
 func (p *planner) witness(l labels, n state.Notice) state.Notice {
-	first := n.State == state.NoticeFiring && len(n.Witnesses) == 0 // No other run has paged, so these have nothing to make up for.
+	first := len(n.Witnesses) == 0 && !n.Orphaned // No other run has paged, so these have nothing to make up for.
 	for _, r := range p.reports {
 		switch witness := slices.Contains(n.Witnesses, r.run); {
 		case n.State == state.NoticeEnding && witness && r.outlived[l]:
@@ -90,8 +90,8 @@ func (p *planner) witness(l labels, n state.Notice) state.Notice {
 			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
 		}
 	}
-	if n.State == state.NoticeEnding && len(p.reports) > 0 && !witnessed(n.Witnesses, p.reports) {
-		n.Witnesses = nil // It is to fire again. One that returns may have ended it already, and could not end it twice.
+	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !witnessed(n.Witnesses, p.reports) {
+		n.Witnesses, n.Orphaned = nil, true // It is to fire again. One that returns may have ended it already, and could not end it twice.
 	}
 	return n
 }

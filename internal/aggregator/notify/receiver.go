@@ -41,7 +41,7 @@ type entry struct {
 // report is what a receiver knows of the present run of its Alertmanager.
 type report struct {
 	run      string
-	taken    map[labels]bool // firing
+	taken    map[labels]bool // just sent, and not yet ending then
 	notified map[labels]bool // fired for notifyTime
 	outlived map[labels]bool // ended for settleTime
 	dropped  map[labels]bool // taken, and then not listed
@@ -138,6 +138,12 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 		r.publish(&report{run: run})
 		return retry / 10, err // The alerts may have gone to the run before.
 	}
+	early := report{run: run}
+	if last := r.report.Load(); last != nil {
+		early = *last
+	}
+	early.taken = labelsOf(live)
+	r.publish(&early) // At once, so that an acknowledgement that follows the page closely finds a witness.
 	if !r.migrated {
 		lifted, failure := r.liftFormerSilences(ctx)
 		if r.note(ctx, "lifting an older release's silences", failure); lifted {
@@ -149,6 +155,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	shown, listErr := r.shown(ctx)
 	r.note(ctx, "listing alerts", listErr)
 	strays := r.strays(shown)
+	b = r.latest.Load() // It may have newer ends.
 	again, ends := r.endings(b)
 	if failure := r.send(ctx, slices.Concat(again, ends, strays)); failure != nil && !invalid(failure) {
 		return 0, failure
@@ -157,9 +164,8 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	}
 	r.remember(b, slices.Concat(live, again), ends)
 
-	now := &report{run: run, dropped: map[labels]bool{}}
+	now := &report{run: run, taken: early.taken}
 	var toNotify, toSettle time.Duration
-	now.taken, _ = older(r.fired, 0)
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = older(r.ended, settleTime)
 	if listErr == nil && err == nil && run != r.unnamed {
@@ -243,6 +249,14 @@ func (b *bulletin) states() map[labels]state.NoticeState {
 		states[e.Labels] = e.state
 	}
 	return states
+}
+
+func labelsOf(alerts []alert) map[labels]bool {
+	set := make(map[labels]bool, len(alerts))
+	for _, a := range alerts {
+		set[a.Labels] = true
+	}
+	return set
 }
 
 // older returns the alerts whose times are of some age, and how soon the next will be.

@@ -49,10 +49,7 @@ func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 
 // dropped returns the alerts that Alertmanager has just taken, and does not list. It does that at its limit for their name.
 func (r *receiver) dropped(ctx context.Context, sent []alert, shown []shownAlert) map[labels]bool {
-	dropped := map[labels]bool{}
-	for _, a := range sent {
-		dropped[a.Labels] = true
-	}
+	dropped := labelsOf(sent)
 	for _, a := range shown {
 		delete(dropped, a.Labels)
 	}
