@@ -224,6 +224,8 @@ func (c *Client) Revoke(ctx context.Context, revocation Revocation) error {
 type Renewal struct {
 	// Certificates are their new ones, each in PEM. A request takes at most MaxRenewals.
 	Certificates []string `json:"certificates"`
+	// DryRun only checks that it would not be refused.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // MaxRenewals is how many nodes one Renewal may have. They all connect again at once.

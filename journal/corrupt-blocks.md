@@ -29,6 +29,13 @@ The salvage stays, with a third of its code gone. A replica that gave up its dis
 A cluster of 50,000 lines had a backup of 409,606 bytes. It is now 78,657, and `gzip -1` made the old one 84,670.
 Transfers to peers use Zstandard's fastest setting, since a replica is waiting.
 
+It costs one core's time. These are from `BenchmarkYear`, whose 927 MiB are random bytes, run alternately on four cores:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| A backup | 1.6, 1.6 and 1.7 s | 11.9, 16.6 and 10.6 s |
+| Filling an empty replica | 5.4, 4.4 and 5.7 s | 6.0, 5.9 and 6.5 s |
+
 ## Wrong guesses
 
 - We took a failed read to be cheap. Pebble answers a wrong checksum by flipping each bit of the first 40 KiB in turn, and summing the block again. By its code, that is about a minute for a block of 4 MB. Blocks are now checked before Pebble sees them.

@@ -18,7 +18,9 @@ The entry only grows, so the log, `renewed.json` and the peers merge by taking t
 The request carries the new certificates, and not times, so no mistake can leave a node without a valid one.
 
 A collector does not dial again when its files change, so the cluster cannot see whether it has them. `--finish` therefore checks only the aggregators.
-It ends 64 nodes at a time, since each needs a full handshake afterwards. That pace was reasoned, and not tried at full size.
+It ends 64 nodes at a time, since each needs a full handshake afterwards. The aggregators come last, a window apart.
+With 3,000 collectors, 200,000 lines and windows of 5 s, on a machine with a load of over 100, that took 35 s. No window took over 0.52 s.
+Three windows had up to 30,573 degraded lines, and two had one blind line. It was run once, and not at full size.
 
 ## Who hears of it
 
@@ -37,7 +39,8 @@ One case is left, as a known issue: a caller that has an old `ca.pem`, and that 
 ## Wrong guesses
 
 - Closing a collector's link was not enough. It resumed with a ticket that held the old certificate, and would have been refused for up to a week. Such a ticket now leads to a full handshake.
-- Finishing the aggregators' renewal cuts the connection that carries its answer. The command sends it again.
+- At first the aggregators came first, and all at once. That ended every link together: in the same trial, a window took 3.2 s and had 1,274 blind lines.
+- Finishing an aggregator's renewal cuts the connection that carries its answer. The command sends it again.
 
 ## Feeds
 

@@ -116,7 +116,7 @@ func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members
 		return err
 	}
 	var dirs []string
-	for _, member := range members { // They go first. If one has not got its files, the collectors have hardly got theirs.
+	for _, member := range members {
 		dirs = append(dirs, folder.AggregatorDir(c.Dir, member.Index))
 	}
 	for _, name := range c.Collector {
@@ -137,7 +137,7 @@ func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members
 			renewed[members[i].Index] = identity.Issued(cert)
 		}
 	}
-	if err := finishInBatches(ctx, cluster, certificates); err != nil {
+	if err := finishInTurn(ctx, cluster, certificates[:len(members)], certificates[len(members):], min(home.Schedule.Window, 10*time.Second)); err != nil {
 		return err
 	}
 	fmt.Printf("Ended the older certificates of %d nodes. One that lacks its new key.pem and cert.pem is refused until it has them.\n", len(dirs))
@@ -154,19 +154,32 @@ func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members
 // batchPause spreads the new handshakes of 12,000 collectors over a minute.
 const batchPause = 300 * time.Millisecond
 
-func finishInBatches(ctx context.Context, cluster *client.Client, certificates []string) error {
-	for batch := range slices.Chunk(certificates, client.MaxRenewals) {
-		// Aggregators drop the connections that they made with old certificates, which may carry the answer.
+// finishInTurn ends few links at a time. The aggregators come last, when the collectors' new links already have their new certificates.
+func finishInTurn(ctx context.Context, cluster *client.Client, aggregators, collectors []string, window time.Duration) error {
+	for _, certificate := range aggregators { // If one has not got its files, the collectors have hardly got theirs.
+		if err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: []string{certificate}, DryRun: true}); err != nil {
+			return err
+		}
+	}
+	if err := finishInBatches(ctx, cluster, collectors, client.MaxRenewals, batchPause); err != nil {
+		return err
+	}
+	return finishInBatches(ctx, cluster, aggregators, 1, window)
+}
+
+func finishInBatches(ctx context.Context, cluster *client.Client, certificates []string, size int, pause time.Duration) error {
+	for batch := range slices.Chunk(certificates, size) {
+		// An aggregator drops the connections that it made with its old certificate, and one may carry the answer.
 		for attempt := 1; ; attempt++ {
-			err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: batch})
-			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code < http.StatusInternalServerError || err != nil && attempt == 5 {
+			if err := clock.Sleep(ctx, pause); err != nil {
 				return err
 			}
-			if stopped := clock.Sleep(ctx, time.Duration(attempt)*batchPause); stopped != nil {
-				return stopped
-			}
+			err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: batch})
 			if err == nil {
 				break
+			}
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code < http.StatusInternalServerError || attempt == 5 {
+				return err
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -103,9 +104,9 @@ func (s *Server) isEnded(who identity.Identity, issued int64) bool {
 }
 
 // FinishRenewals implements api.Admin. The certificates prove that no node is left without a valid one.
-func (a *administration) FinishRenewals(ctx context.Context, certificates []string, mark state.Mark) error {
+func (a *administration) FinishRenewals(ctx context.Context, request client.Renewal, mark state.Mark) error {
 	s, finish := a.server, &state.FinishRenewals{Renewals: state.Renewals{}, Mark: mark}
-	for i, text := range certificates {
+	for i, text := range request.Certificates {
 		who, issued, err := s.Folder.Credentials.Inspect([]byte(text))
 		if err != nil {
 			return state.Refusal(fmt.Sprintf("certificate %d, of %v: %v", i+1, who, err))
@@ -117,7 +118,7 @@ func (a *administration) FinishRenewals(ctx context.Context, certificates []stri
 	for _, m := range s.raftLog.Status().Members {
 		asking.Go(func() error { return s.checkRenewed(ctx, m, finish.Renewals) })
 	}
-	if err := asking.Wait(); err != nil {
+	if err := asking.Wait(); err != nil || request.DryRun {
 		return err
 	}
 	if _, err := s.Submit(ctx, finish); err != nil {

@@ -30,7 +30,7 @@ type Admin interface {
 	Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error)
 	Progress(ctx context.Context) (client.ChangeProgress, error)
 	ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error
-	FinishRenewals(ctx context.Context, certificates []string, mark state.Mark) error
+	FinishRenewals(ctx context.Context, request client.Renewal, mark state.Mark) error
 	Backup(ctx context.Context, w io.Writer) error
 }
 
@@ -161,7 +161,7 @@ func (s *server) finishRenewals(c *call) (any, error) {
 	c.describe(fmt.Sprintf("ended the old certificates of %d nodes", len(request.Certificates)), nil, "")
 	ctx, cancel := context.WithTimeout(c.Context(), 2*submitTimeout)
 	defer cancel()
-	return struct{}{}, outcome(s.Admin.FinishRenewals(ctx, request.Certificates, s.mark(c, "")))
+	return struct{}{}, outcome(s.Admin.FinishRenewals(ctx, request, s.mark(c, "")))
 }
 
 // mayRevoke refuses a collector that is unknown, or that a committee cannot do without.

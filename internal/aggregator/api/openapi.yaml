@@ -1290,6 +1290,7 @@ components:
       required: [certificates]
       properties:
         certificates: {type: array, minItems: 1, maxItems: 64, items: {type: string, description: "A node's cert.pem."}}
+        dry_run: {type: boolean}
     Membership:
       type: object
       required: [action, index]
