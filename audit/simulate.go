@@ -79,10 +79,12 @@ var simulatedTraps = map[string]struct {
 	simulateCommand
 	rule check.Rule
 }{
-	"no-undecided":   {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.BlindNamed},
-	"no-late-alerts": {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.NotHidden},
-	"waits-for-all":  {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
-	"unguarded":      {simulateCommand{Hours: 2, Acts: []string{"ambush"}, Work: "settings"}, check.NotUndone},
+	"no-undecided":      {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.BlindNamed},
+	"no-late-alerts":    {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.NotHidden},
+	"waits-for-all":     {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
+	"waits-for-backlog": {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHeld},
+	"no-backlog":        {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHidden},
+	"unguarded":         {simulateCommand{Hours: 2, Acts: []string{"ambush"}, Work: "settings"}, check.NotUndone},
 }
 
 // huntSimulated fails unless the checker catches every mutant that has a trap in simulated time.

@@ -68,6 +68,10 @@ var Mutants = map[string][]Patch{
 			if t.phase == gathering && c.merged != c.counted && m.now.Sub(m.start) < wire.Cutoff { return nil }
 		}
 		t.steppedAt = m.now`}},
+	// Overdue windows wait for half a minute after an outage.
+	"waits-for-backlog": {{"internal/aggregator/window/commit.go", "through >= next && next > gone", "through >= next && next > gone && now.Sub(all.backlog.since) > 3*wire.Cutoff"}},
+	// A missed window's list ends without its reports.
+	"no-backlog": {{"internal/aggregator/window/turn.go", "t.phase, t.byOwners = pulling,", "t.phase, t.byOwners = ended,"}},
 	// An operator's command is applied, whatever has overtaken it.
 	"unguarded": {{"internal/model/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }
