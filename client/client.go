@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type Client struct {
 	preferred atomic.Int32
 	// quickest indexes the one that was first with the last set: as a rule, the leader.
 	quickest atomic.Int32
+	// uncertainNotes has, by noteAttempt, how many notes with its text the incident had before.
+	uncertainNotes sync.Map
 }
 
 // New checks the configuration. It does not contact the cluster.

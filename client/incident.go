@@ -27,6 +27,9 @@ type Incident struct {
 	Lines      int `json:"lines"`
 	BlindLines int `json:"blind_lines"`
 	PeakLines  int `json:"peak_lines"`
+	// TotalLines is all the lines of its place. Where names the nodes or ports within it that have most of those affected.
+	TotalLines int    `json:"total_lines,omitempty"`
+	Where      string `json:"where,omitempty"`
 	// Window is the one that opened it, or brought it back after it was resolved. Opened is that window's end.
 	Window     int64     `json:"window"`
 	Opened     time.Time `json:"opened"`
@@ -79,7 +82,23 @@ type Note struct {
 type IncidentLine struct {
 	Line string `json:"line"`
 	// Affected is false once the line has recovered.
-	Affected bool `json:"affected"`
+	Affected bool  `json:"affected"`
+	Place    Place `json:"place"`
+}
+
+// IncidentPlace is the part of an incident that lies in one region, node or port.
+type IncidentPlace struct {
+	// Level is wider than was asked for if these lines have no place of that level.
+	Level string `json:"level"`
+	Place Place  `json:"place"`
+	// Lines are affected now, and EverLines have been at some time. The place has TotalLines.
+	Lines      int `json:"lines"`
+	EverLines  int `json:"ever_lines"`
+	TotalLines int `json:"total_lines"`
+	// Window is the first in which one of the lines that are affected joined or, if none is, one of the others.
+	// Onset is its end. Both are zero if that is no longer known.
+	Window int64     `json:"window,omitempty"`
+	Onset  time.Time `json:"onset,omitzero"`
 }
 
 // IncidentQuery selects incidents. A field that is left out selects all.
@@ -87,7 +106,7 @@ type IncidentQuery struct {
 	// States may include "live", which stands for open and recovering.
 	States         []string
 	Kind, Severity string
-	// Search is an id, a line's name, or part of a title, place or note.
+	// Search is an id, or part of a title, metric, note or operator's name, or of the name, place or address of a line.
 	Search string
 	// Line selects those that have ever affected it.
 	Line string
@@ -135,6 +154,16 @@ func (c *Client) AffectedLines(ctx context.Context, id uint64) iter.Seq2[Inciden
 	return list[IncidentLine](ctx, c, incidentPath(id, "/lines"), url.Values{"affected": {"true"}})
 }
 
+// IncidentPlaces yields where an incident's lines are, with the most affected first. by is "region", "node" or
+// "port". If it is empty, an incident that is wider than a node is given by node, and any other by port.
+func (c *Client) IncidentPlaces(ctx context.Context, id uint64, by string) iter.Seq2[IncidentPlace, error] {
+	query := url.Values{}
+	if by != "" {
+		query.Set("by", by)
+	}
+	return list[IncidentPlace](ctx, c, incidentPath(id, "/places"), query)
+}
+
 // IncidentEvents yields an incident's history, newest first.
 func (c *Client) IncidentEvents(ctx context.Context, id uint64) iter.Seq2[Event, error] {
 	return list[Event](ctx, c, incidentPath(id, "/events"), nil)
@@ -146,12 +175,7 @@ func (c *Client) IncidentEvidence(ctx context.Context, id uint64) iter.Seq2[Evid
 }
 
 // Acknowledge takes an incident, in the operator's name. The first acknowledgement
-// stands, until the incident escalates, widens, comes back after it was resolved, or outlasts a silence.
+// stands, until the incident escalates, widens, spreads, comes back after it was resolved, or outlasts a silence.
 func (c *Client) Acknowledge(ctx context.Context, id uint64) (Incident, error) {
 	return post[Incident](ctx, c, incidentPath(id, "/acknowledge"), struct{}{})
-}
-
-// AddNote adds an operator's remark to an incident.
-func (c *Client) AddNote(ctx context.Context, id uint64, text string) (Incident, error) {
-	return post[Incident](ctx, c, incidentPath(id, "/notes"), map[string]string{"text": text})
 }

@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-// Spell is a run of windows in which a line was alerting, or was blind.
+// Spell is a run of windows in which a line was not seen to be healthy.
 type Spell struct {
-	// State is "alert" or "blind".
+	// State is "alert", "blind", "unwatched" if the cluster or its inventory did not have the line,
+	// or "unknown" if the windows have expired or are yet to come.
 	State   string    `json:"state"`
 	From    int64     `json:"from_window"`
 	Through int64     `json:"through_window"`

@@ -16,7 +16,7 @@ type incidentsCommand struct {
 	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
 	Kind     string       `default:"" enum:",fault,blind,outage" placeholder:"KIND" help:"Only fault, blind or outage incidents."`
 	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
-	Search   string       `placeholder:"TEXT" help:"An id, a line's name, or part of a title, place or note."`
+	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place or address of a line."`
 	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`
 	Period   periodFlags  `embed:""`
 	Worst    bool         `help:"List the worst first, and not the newest."`
@@ -48,6 +48,7 @@ type incidentCommand struct {
 	Cluster  clusterFlags `embed:""`
 	Lines    bool         `xor:"part" help:"List the lines that it has affected."`
 	Affected bool         `xor:"part" help:"List only the lines that it affects now."`
+	By       string       `xor:"part" placeholder:"LEVEL" help:"Count its lines by region, node or port, with each one's onset."`
 	Events   bool         `xor:"part" help:"List its history."`
 	Evidence bool         `xor:"part" help:"List what the collectors said as it opened. Only an operator's token shows their names."`
 	Output   formatFlags  `embed:""`
@@ -57,6 +58,7 @@ func (incidentCommand) Help() string {
 	return `Examples:
 
 	quorvet incident 42 fleet
+	quorvet incident 42 fleet --by node
 	quorvet incident 42 fleet --evidence`
 }
 
@@ -70,6 +72,8 @@ func (c incidentCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return display.IncidentLines.Print(os.Stdout, format, cluster.IncidentLines(ctx, c.ID))
 	case c.Affected:
 		return display.IncidentLines.Print(os.Stdout, format, cluster.AffectedLines(ctx, c.ID))
+	case c.By != "":
+		return display.IncidentPlaces.Print(os.Stdout, format, cluster.IncidentPlaces(ctx, c.ID, c.By))
 	case c.Events:
 		return display.Events.Print(os.Stdout, format, cluster.IncidentEvents(ctx, c.ID))
 	case c.Evidence:

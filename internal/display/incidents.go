@@ -55,7 +55,9 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
 	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
 	field("place", i.Place.String())
-	field("lines", fmt.Sprintf("%d now, %d of them blind; %d at most", i.Lines, i.BlindLines, i.PeakLines))
+	field("worst", i.Where)
+	field("lines", fmt.Sprintf("%d now, %d of them blind; %d at most", i.Lines, i.BlindLines, i.PeakLines)+
+		onlyIf(i.TotalLines > 1, "; its place has "+number(i.TotalLines)))
 	field("opened", fmt.Sprintf("%s, by window %d", when(i.Opened), i.Window))
 	field("ended", when(i.Ended))
 	if stamp := i.Acknowledged; stamp != nil {
@@ -70,9 +72,20 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 
 // IncidentLines is the table of an incident's lines.
 var IncidentLines = Table[client.IncidentLine]{
-	Columns: []string{"line", "affected"},
-	Row:     func(l client.IncidentLine) []string { return []string{l.Line, strconv.FormatBool(l.Affected)} },
-	Empty:   "No lines.",
+	Columns: []string{"line", "affected", "region", "node", "port"},
+	Row: func(l client.IncidentLine) []string {
+		return []string{l.Line, strconv.FormatBool(l.Affected), l.Place.Region, l.Place.Node, l.Place.Port}
+	},
+	Empty: "No lines.",
+}
+
+// IncidentPlaces is the table of where an incident's lines are.
+var IncidentPlaces = Table[client.IncidentPlace]{
+	Columns: []string{"region", "node", "port", "lines", "ever_lines", "total_lines", "onset"},
+	Row: func(p client.IncidentPlace) []string {
+		return []string{p.Place.Region, p.Place.Node, p.Place.Port, number(p.Lines), number(p.EverLines), number(p.TotalLines), when(p.Onset)}
+	},
+	Empty: "No lines.",
 }
 
 // Events is the table of events.

@@ -32,6 +32,7 @@ type carrierCommand struct {
 	Nightly float64 `default:"0.1" help:"Share that are off at night too."`
 	Mute    float64 `default:"0.1" help:"Share of lines that never answer."`
 	Lossy   float64 `default:"0.05" help:"Share that always lose 2 to 10% of their probes."`
+	Design  string  `default:"shipped" enum:"shipped,former" help:"The tracker."`
 	Verbose bool    `help:"List the pages."`
 }
 
@@ -118,7 +119,7 @@ func (p *prober) probe(rule *fdr.Rule, window int64, samples int, loss func(uint
 }
 
 func (c *carrierCommand) Run(f *fleet) error {
-	d := carrierDay{carrierCommand: c, story: newStory(f.Seed, f.Lines, c.Windows, c.Causes), paging: map[incident.ID]bool{}}
+	d := carrierDay{carrierCommand: c, story: newStory(f.Seed, f.Lines, c.Windows, c.Causes), pager: pager{}}
 	d.harm, d.paged = make([]float64, f.Lines), make([]bool, len(d.story.causes))
 	random := rand.New(rand.NewPCG(f.Seed, 0))
 	for range f.Lines {
@@ -133,7 +134,7 @@ func (c *carrierCommand) Run(f *fleet) error {
 		}
 		probers = append(probers, p)
 	}
-	tracker := incident.NewTracker(incident.DefaultPolicy(), wire.Schedule{Window: windowLength})
+	tracker := designs[slices.IndexFunc(designs, func(d design) bool { return d.name == c.Design })].start()
 	for window := range int64(c.Windows) {
 		d.plant(window)
 		var group errgroup.Group
@@ -179,7 +180,7 @@ type carrierDay struct {
 	subscribers []subscriber
 	harm        []float64 // the loss that causes give each line in this window
 
-	paging                    map[incident.ID]bool
+	pager                     pager
 	paged                     []bool // by cause
 	opened, pages, stray      int
 	standing, caused, found   float64 // line-windows
@@ -223,14 +224,13 @@ func (d *carrierDay) count(change incident.Change, window int64) {
 	if slices.Contains(change.Events, incident.EventOpened) {
 		d.opened++
 	}
-	was := d.paging[i.ID]
-	if d.paging[i.ID] = i.Paging(); was || !i.Paging() {
+	if !d.pager.pages(change) {
 		return
 	}
 	d.pages++
 	explained := false
 	for n, c := range d.story.causes {
-		lines := slices.DeleteFunc(slices.Clone(change.Joined), func(line uint32) bool { return !c.holds(line) })
+		lines := slices.DeleteFunc(change.Gained().IDs(), func(line uint32) bool { return !c.holds(line) })
 		if c.Lines > 1 && c.active(window) && len(lines) > 0 && i.Scope.Level != incident.LevelNetwork {
 			d.paged[n], explained = true, true
 		}
@@ -239,7 +239,7 @@ func (d *carrierDay) count(change incident.Change, window int64) {
 		d.stray++
 	}
 	if d.Verbose {
-		fmt.Printf("window %d: %v, %d lines joined, explained: %v\n", window, i.Scope, len(change.Joined), explained)
+		fmt.Printf("window %d: %v, %d lines joined, explained: %v\n", window, i.Scope, change.Gained().Len(), explained)
 	}
 }
 

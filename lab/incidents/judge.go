@@ -18,15 +18,20 @@ import (
 type judges []*judge
 
 func newJudges(s *story, epoch *placement.Epoch, compare bool, lag int64) (all judges) {
+	enter := func(name string, t tracker) {
+		all = append(all, &judge{
+			name: name, story: s, epoch: epoch, lag: lag, troubled: map[incident.ID]int{}, outcomes: make([]outcome, len(s.causes)),
+			pager: pager{}, tracker: t,
+		})
+	}
 	add := func(name string, vary func(*incident.Policy)) {
 		policy := incident.DefaultPolicy()
 		vary(&policy)
-		all = append(all, &judge{
-			name: name, story: s, epoch: epoch, lag: lag, troubled: map[incident.ID]int{}, outcomes: make([]outcome, len(s.causes)),
-			paging: map[incident.ID]bool{}, tracker: incident.NewTracker(policy, wire.Schedule{Window: 10 * time.Second}),
-		})
+		enter(name, incident.NewTracker(policy, schedule))
 	}
-	add("shipped", func(*incident.Policy) {})
+	for _, d := range designs {
+		enter(d.name, d.start())
+	}
 	if !compare {
 		return all
 	}
@@ -35,8 +40,6 @@ func newJudges(s *story, epoch *placement.Epoch, compare bool, lag int64) (all j
 	}
 	add("2 with pauses", func(p *incident.Policy) { p.Recur, p.FalsePerDay = 2, 1000 })
 	add("3 of 6, or with pauses", func(p *incident.Policy) { p.Persist = 3 })
-	add("short memory", func(p *incident.Policy) { p.Habits = false })
-	add("fitful apart", func(p *incident.Policy) { p.GatherFitful = false })
 	return all
 }
 
@@ -59,12 +62,12 @@ type judge struct {
 	name    string
 	story   *story
 	epoch   *placement.Epoch
-	tracker *incident.Tracker
+	tracker tracker
 	lag     int64 // windows by which a poll may trail the truth
 
 	outcomes []outcome // by cause
 
-	paging   map[incident.ID]bool
+	pager    pager
 	troubled map[incident.ID]int // how many of the lines that joined were truly in trouble
 
 	opened, untrue, chronic, pages, untruePages int
@@ -118,7 +121,7 @@ func (j *judge) follow(c cause, o *outcome, record *wire.Record, changes []incid
 		id := change.Incident.ID
 		if change.Incident.State == incident.Merged {
 			o.incidents = slices.DeleteFunc(o.incidents, func(other incident.ID) bool { return other == id })
-		} else if !slices.Contains(o.incidents, id) && slices.ContainsFunc(change.Joined, func(line uint32) bool { return j.own(c, line) }) {
+		} else if !slices.Contains(o.incidents, id) && slices.ContainsFunc(change.Gained().IDs(), func(line uint32) bool { return j.own(c, line) }) {
 			o.incidents = append(o.incidents, id)
 			if o.found == 0 {
 				o.found, o.gathered = record.Window, change.Incident.Scope.Level == incident.LevelNetwork
@@ -133,7 +136,7 @@ func (j *judge) count(change incident.Change, window int64) {
 	i := change.Incident
 	j.events += len(change.Events)
 	caused, broken := 0, 0
-	for _, line := range change.Joined {
+	for _, line := range change.Gained().IDs() {
 		if slices.ContainsFunc(j.story.causes, func(c cause) bool { return j.shows(c, window) && c.holds(line) }) {
 			caused++
 		} else if _, is := j.story.broken.Find(line); is && i.Kind == incident.Fault {
@@ -149,8 +152,7 @@ func (j *judge) count(change incident.Change, window int64) {
 			j.untrue++
 		}
 	}
-	paged := j.paging[i.ID]
-	if j.paging[i.ID] = i.Paging(); i.Paging() && !paged {
+	if j.pager.pages(change) {
 		j.pages++
 		if 2*j.troubled[i.ID] < incident.DefaultPolicy().PageLines {
 			j.untruePages++

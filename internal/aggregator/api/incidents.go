@@ -3,8 +3,6 @@ package api
 import (
 	"errors"
 	"net/http"
-	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -73,7 +71,7 @@ func publicIncident(i incident.Incident) client.Incident {
 	return client.Incident{
 		ID: uint64(i.ID), Title: i.Headline(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
 		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
-		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak,
+		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak, TotalLines: i.Size, Where: i.Where(),
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
 		Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),
 		Acknowledged: (*client.Stamp)(i.Acknowledged), SilencedBy: i.SilencedBy,
@@ -111,13 +109,44 @@ func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
 	if c.flag("affected") {
 		ever = now
 	}
-	from := sort.Search(len(ever), func(i int) bool { return int64(ever[i]) > after })
-	ids := page(ever[from:], limit, func(last uint32) int64 { return int64(last) })
+	var next []uint32
+	for line := range ever.All() {
+		if int64(line) > after {
+			if next = append(next, line); len(next) > limit {
+				break
+			}
+		}
+	}
+	ids := page(next, limit, func(last uint32) int64 { return int64(last) })
 	lines := s.Store.Head().Current.Inventory
 	return client.Page[client.IncidentLine]{Next: ids.Next, Items: convert(ids.Items, func(id uint32) client.IncidentLine {
-		_, affected := slices.BinarySearch(now, id)
-		return client.IncidentLine{Line: lines.Name(id), Affected: affected}
+		return client.IncidentLine{Line: lines.Name(id), Affected: now.Has(id), Place: placeOf(lines, id)}
 	})}, c.invalid
+}
+
+func (s *server) incidentPlaces(c *call, i *incident.Incident) (any, error) {
+	level := choice(c, "by", c.query.Get("by"), incident.LevelRegion, incident.LevelNode, incident.LevelPort)
+	if level == "" {
+		if level = incident.LevelPort; i.Scope.Level == incident.LevelRegion || i.Scope.Level == incident.LevelNetwork {
+			level = incident.LevelNode
+		}
+	}
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	return readingHistory(c.Context(), s, func() (any, error) {
+		rows, err := s.Store.IncidentPlaces(i, level)
+		if err != nil {
+			return nil, err
+		}
+		return pageAt(c, rows, func(r incident.Row) client.IncidentPlace {
+			place := client.IncidentPlace{Level: string(r.Level), Place: client.Place(r.Place), Lines: r.Now, EverLines: r.Ever, TotalLines: r.Size}
+			if r.Onset != 0 {
+				place.Window, place.Onset = r.Onset, s.Store.Head().Schedule.End(r.Onset).UTC()
+			}
+			return place
+		})
+	})
 }
 
 func (s *server) incidentEvents(c *call, i *incident.Incident) (any, error) {

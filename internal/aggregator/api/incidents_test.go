@@ -58,7 +58,9 @@ func TestALargeIncidentsLinesArePaged(t *testing.T) {
 	lines := all(t, c.Client(identity.Reader).IncidentLines(t.Context(), 1))
 	same(t, "count", len(lines), 2880)
 	for i, line := range lines {
-		same(t, "line", line, client.IncidentLine{Line: fmt.Sprint("line-", i), Affected: true})
+		same(t, "line", line, client.IncidentLine{Line: fmt.Sprint("line-", i), Affected: true, Place: client.Place{
+			Region: "region-0", Node: fmt.Sprint("node-", i/960), Port: fmt.Sprint("port-", i%960/48), Line: fmt.Sprint("line-", i),
+		}})
 	}
 
 	for range 6 {

@@ -82,24 +82,55 @@ func (s *server) lineHistory(c *call) (any, error) {
 			history.From, history.Next = resume, fmt.Sprint(resume)
 			return false
 		})
+		if history.Next == "" && from > 0 {
+			history.Items = addUnrecorded(history.Items, head, from, to)
+		}
 		return history, err
 	})
 }
 
 // extendSpells adds the next older window to a list of spells.
 func extendSpells(spells []client.Spell, seen state.Sighting, schedule wire.Schedule) []client.Spell {
-	if !seen.Alert && !seen.Blind {
+	if !seen.Alert && !seen.Blind && !seen.Unwatched {
 		return spells
 	}
 	spell := client.Spell{State: "blind", Undecided: seen.Undecided, Through: seen.Window, End: schedule.End(seen.Window)}
+	if seen.Unwatched {
+		spell.State = "unwatched"
+	}
 	if seen.Alert { // An undecided line can only have alerted late.
 		spell.State, spell.Late, spell.Undecided = "alert", seen.Undecided, false
 	}
-	if n := len(spells); n == 0 || !spell.Precedes(spells[n-1]) {
-		spells = append(spells, spell)
+	spell.From, spell.Start, spell.PeakE = seen.Window, schedule.Start(seen.Window), seen.E.Value()
+	return addSpell(spells, spell)
+}
+
+func addSpell(spells []client.Spell, older client.Spell) []client.Spell {
+	n := len(spells)
+	if n == 0 || !older.Precedes(spells[n-1]) {
+		return append(spells, older)
 	}
-	last := &spells[len(spells)-1]
-	last.From, last.Start, last.PeakE = seen.Window, schedule.Start(seen.Window), max(last.PeakE, seen.E.Value())
+	last := &spells[n-1]
+	last.From, last.Start, last.PeakE = older.From, older.Start, max(last.PeakE, older.PeakE)
+	return spells
+}
+
+// addUnrecorded adds the parts of the windows [from, to) of which there is no record, so that they do not read as healthy.
+// The windows that are just being decided are left out, unless nothing earlier was asked for.
+func addUnrecorded(spells []client.Spell, head *state.Head, from, to int64) []client.Spell {
+	add := func(state string, first, end int64) {
+		if first, end = max(first, from), min(end, to); first < end {
+			spells = addSpell(spells, client.Spell{State: state, From: first, Through: end - 1, Start: head.Schedule.Start(first), End: head.Schedule.End(end - 1)})
+		}
+	}
+	if from > head.Last {
+		if to == maxNumber { // No end was given.
+			to = from + 1
+		}
+		add("unknown", from, to)
+	}
+	add("unknown", head.First, head.Oldest)
+	add("unwatched", 0, head.First)
 	return spells
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
@@ -160,7 +161,45 @@ func TestALineIsNotBlindWhileItIsOutOfTheInventory(t *testing.T) {
 	change("line\nline-1\n")
 	dark()
 	spells := all(t, c.Client(identity.Reader).Spells(t.Context(), "new", client.Period{}))
-	if len(spells) != 1 || spells[0].From != watched || spells[0].Through != watched+2 {
+	same(t, "states", statesOf(spells), "unwatched blind unwatched")
+	if len(spells) == 3 && (spells[1].From != watched || spells[1].Through != watched+2) {
 		t.Errorf("it was blind in %+v, want only from window %d to %d", spells, watched, watched+2)
 	}
+}
+
+func statesOf(spells []client.Spell) string {
+	var states []string
+	for _, spell := range spells {
+		states = append(states, spell.State)
+	}
+	return strings.Join(states, " ")
+}
+
+func TestATimeWithoutARecordOfALineDoesNotReadAsHealthy(t *testing.T) {
+	c := start(t, apitest.Options{Replicas: 1})
+	begun, reader := c.Head().Schedule.Start(first), c.Client(identity.Reader)
+	states := func(line string, from, to time.Duration) string {
+		return statesOf(all(t, reader.Spells(t.Context(), line, client.Period{From: begun.Add(from), To: begun.Add(to)})))
+	}
+	for range 5 {
+		c.Decide(nil, nil)
+	}
+	c.Commit(statetest.ChangeLines(c.Head(), "line\nline-1\nnew\n")...)
+	for range 10 {
+		c.Decide(nil, nil)
+	}
+	for range 2 { // The second time, the epochs are known.
+		same(t, "before the cluster", states("line-1", -48*time.Hour, -24*time.Hour), "unwatched")
+		same(t, "since it began", states("line-1", 0, time.Hour), "")
+		same(t, "before the line was added", states("new", 0, 30*time.Second), "unwatched")
+		same(t, "before both", states("new", -time.Hour, time.Hour), "unwatched")
+		same(t, "after it was retired", states("line-2", 100*time.Second, time.Hour), "unwatched")
+		same(t, "tomorrow", states("line-1", 24*time.Hour, 48*time.Hour), "unknown")
+	}
+	c.Commit(&state.Retain{Windows: 3})
+	for range 3 {
+		c.Track()
+		c.Decide(nil, nil)
+	}
+	same(t, "expired", states("line-1", -time.Hour, time.Hour), "unknown unwatched")
 }

@@ -222,7 +222,7 @@ paths:
         - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
         - {name: kind, in: query, schema: {type: string, enum: [fault, blind, outage]}, description: "What opened it."}
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
-        - {name: search, in: query, schema: {type: string}, description: "An id, a line's name, or part of a title, place or note."}
+        - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place or address of a line that it has affected."}
         - {name: line, in: query, schema: {type: string}, description: "A line that it has ever affected."}
         - {name: order, in: query, schema: {type: string, enum: [newest, worst]}, description: "With worst: open ones first, then critical ones, then by the lines affected now."}
         - {$ref: '#/components/parameters/from'}
@@ -263,6 +263,22 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/IncidentLinePage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/incidents/{id}/places:
+    get:
+      operationId: incidentPlaces
+      tags: [reader]
+      summary: Its lines, counted by region, node or port, with the most affected first.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+        - {name: by, in: query, description: "By default node, or port if one node holds the incident.", schema: {type: string, enum: [region, node, port]}}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/IncidentPlacePage'}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/incidents/{id}/events:
     get:
@@ -399,7 +415,7 @@ paths:
     get:
       operationId: history
       tags: [reader]
-      summary: When a line was alerting or blind, newest first. A page may be empty and still have `next`.
+      summary: When a line was alerting, blind or not watched, newest first. A page may be empty and still have `next`.
       parameters:
         - {$ref: '#/components/parameters/line'}
         - {$ref: '#/components/parameters/from'}
@@ -857,6 +873,8 @@ components:
         lines: {type: integer, format: int64, description: "Affected now."}
         blind_lines: {type: integer, format: int64, description: "Those of lines that have no verdict."}
         peak_lines: {type: integer, format: int64}
+        total_lines: {type: integer, format: int64, description: "All the lines of its place."}
+        where: {type: string, description: "The nodes or ports within its place that have most of its lines, for people."}
         window: {type: integer, format: int64, description: "The window that opened it."}
         opened: {type: string, format: date-time, description: "When it opened, or came back after it was resolved."}
         updated: {type: string, format: date-time}
@@ -879,10 +897,28 @@ components:
         next: {type: string}
     IncidentLine:
       type: object
-      required: [line, affected]
+      required: [line, affected, place]
       properties:
         line: {type: string}
         affected: {type: boolean}
+        place: {$ref: '#/components/schemas/Place'}
+    IncidentPlace:
+      type: object
+      required: [level, place, lines, ever_lines, total_lines]
+      properties:
+        level: {type: string, enum: [port, node, region, network], description: "Wider than was asked for if these lines have no place of that level."}
+        place: {$ref: '#/components/schemas/Place'}
+        lines: {type: integer, format: int64, description: "Affected now."}
+        ever_lines: {type: integer, format: int64, description: "Affected at some time."}
+        total_lines: {type: integer, format: int64, description: "All the lines of the place."}
+        window: {type: integer, format: int64, description: "The first in which one of the lines that are affected joined or, if none is, one of the others. Absent if that is no longer known."}
+        onset: {type: string, format: date-time, description: "That window's end."}
+    IncidentPlacePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/IncidentPlace'}}
+        next: {type: string}
     IncidentLinePage:
       type: object
       required: [items]
@@ -894,7 +930,7 @@ components:
       required: [seq, type, at, text]
       properties:
         seq: {type: integer, format: int64, description: "From 1, the same on every replica. Only a restore skips numbers."}
-        type: {type: string, enum: [opened, grew, escalated, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
+        type: {type: string, enum: [opened, grew, escalated, spread, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
         at: {type: string, format: date-time}
         window: {type: integer, format: int64}
         incident: {type: integer, format: int64}
@@ -966,7 +1002,7 @@ components:
       type: object
       required: [state, from_window, through_window, start, end]
       properties:
-        state: {type: string, enum: [alert, blind]}
+        state: {type: string, enum: [alert, blind, unwatched, unknown], description: "unwatched: the cluster or its inventory did not have the line. unknown: the windows have expired, or are yet to come."}
         late: {type: boolean, description: "Its alerts were late alerts."}
         undecided: {type: boolean, description: "It was blind as an undecided line."}
         from_window: {type: integer, format: int64}

@@ -14,7 +14,6 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -109,7 +108,7 @@ func TestATimeThatJSONCannotHoldIsRefused(t *testing.T) {
 	same(t, "an answer that cannot be encoded", answer.Code, http.StatusInternalServerError)
 }
 
-func TestKnownIssueANoteThatIsSentAgainAfterAnotherIsDoubled(t *testing.T) {
+func TestANoteThatIsSentAgainAfterAnotherIsAddedOnce(t *testing.T) {
 	c := withIncidents(t)
 	operator := c.Client(identity.Operator).Pin(c.Replicas[0].Address)
 	c.Replicas[0].Set(apitest.Forgetful)
@@ -119,5 +118,6 @@ func TestKnownIssueANoteThatIsSentAgainAfterAnotherIsDoubled(t *testing.T) {
 	}
 	c.Replicas[0].Set(apitest.Healthy)
 	notes := must.Get(operator.AddNote(t.Context(), 1, "ticket")).Notes
-	knownbug.Shows(t, len(notes) != 2, "two notes became %d", len(notes))
+	same(t, "notes", len(notes), 2)
+	same(t, "notes, once it is said anew", len(must.Get(operator.AddNote(t.Context(), 1, "ticket")).Notes), 3)
 }

@@ -64,6 +64,7 @@ func (s *server) routes() []route {
 		{get, "/v1/incidents", readers, fresh, s.incidents},
 		{get, "/v1/incidents/{id}", readers, fresh, s.onIncident(showIncident)},
 		{get, "/v1/incidents/{id}/lines", readers, fresh, s.onIncident(s.incidentLines)},
+		{get, "/v1/incidents/{id}/places", readers, fresh, s.onIncident(s.incidentPlaces)},
 		{get, "/v1/incidents/{id}/events", readers, fresh, s.onIncident(s.incidentEvents)},
 		{get, "/v1/incidents/{id}/evidence", readers, fresh, s.onIncident(s.incidentEvidence)},
 		{post, "/v1/incidents/{id}/acknowledge", responders, fresh, s.onIncident(s.acknowledge)},

@@ -43,10 +43,7 @@ func TestARelapseShowsItsOwnStartAndEvidence(t *testing.T) {
 
 func TestFaultyAndBlindLinesAreShownApart(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
-	for range 5 {
-		c.Decide(nil, nil)
-	}
-	c.Decide(apitest.Lines(0, 12), nil)
+	c.Decide(apitest.Lines(0, 48), nil)
 	for range 3 {
 		c.Decide(apitest.Lines(0, 12), apitest.Lines(12, 48))
 	}

@@ -54,10 +54,10 @@ func TestTheWorstIncidentIsFirstAndShowsWhatIsLeftAndWhere(t *testing.T) {
 	c.Track()
 	b := newBrowser(t)
 	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
-	b.until(`document.querySelector("tbody tr")?.innerText.includes("180 of 200 lines faulty in node region-0/node-0")`)
+	b.until(`document.querySelector("tbody tr")?.innerText.includes("180 lines faulty in node region-0/node-0, down from 200")`)
 	b.both("worst")
 	b.phone()
-	b.sees("180 of 200 lines", "region-0 / node-93 / port-15")
+	b.sees("down from 200", "region-0 / node-93 / port-15")
 	b.picture("worst-phone")
 }
 
@@ -108,9 +108,9 @@ func TestADoubleClickActsOnce(t *testing.T) {
 
 	b.phone()
 	b.visit("incident?id=1")
-	b.fill("text", "half a note")
 	b.clickTwice("Acknowledge")
 	b.sees("acknowledged", "History")
+	b.fill("text", "half a note")
 	b.picture("acknowledged-phone")
 	b.activate("Silence…")
 	b.sees("Reason")

@@ -18,14 +18,16 @@ interface Reason { metric?: string; value?: number; expected?: number; why?: str
 
 interface Incident extends Reason {
   id: number; title: string; kind: string; state: string; severity: string; place: Place;
+  where?: string; total_lines?: number; level: string;
   lines: number; blind_lines: number; peak_lines: number; window: number; opened: string; ended?: string;
   flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
 }
 
-interface IncidentLine { line: string; affected: boolean }
+interface IncidentLine { line: string; affected: boolean; place: Place }
+interface IncidentPlace { place: Place; lines: number; ever_lines: number; total_lines: number; window?: number; onset?: string }
 interface IncidentEvent { seq: number; type: string; at: string; incident?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
-interface Spell { state: "alert" | "blind"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
+interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface Testimony { collector?: string; verdict: string; p?: number }
 interface Evidence extends Reason { line: string; window: number; testimonies: Testimony[] }

@@ -41,6 +41,11 @@ func BenchmarkCost(b *testing.B) {
 	dark := slices.Compact(slices.Sorted(slices.Values(append(some(0.15), off...))))
 	ordinary := func() *state.Decide { return m.decide(broken, off, some(0.00001)...) }
 	allBlind := func() *state.Decide { return m.decide(nil, all) }
+	var flapping []uint32
+	for n := range 20 * placement.LinesPerPort {
+		flapping = append(flapping, all[n/placement.LinesPerPort*(lines/20/placement.LinesPerPort*placement.LinesPerPort)+n%placement.LinesPerPort])
+	}
+	flapping = slices.Compact(slices.Sorted(slices.Values(append(flapping, broken...))))
 	fmt.Println("windows                   mean    worst  to apply  garbage     held | takeover  garbage")
 	for b.Loop() {
 		m.phase("all blind from the start", 20, allBlind)
@@ -52,6 +57,11 @@ func BenchmarkCost(b *testing.B) {
 		m.phase("ordinary, after that", 40, ordinary)
 		m.phase("storm", 4, func() *state.Decide { return m.decide(all, off) })
 		m.phase("ordinary, after that", 40, ordinary)
+		m.phase("twenty ports are down", 35, func() *state.Decide { return m.decide(flapping, off) })
+		m.phase("they recover", 8, ordinary)
+		m.phase("they flap", 2, func() *state.Decide { return m.decide(flapping, off) })
+		m.phase("they recover", 8, ordinary)
+		m.phase("storm, over those", 2, func() *state.Decide { return m.decide(all, off) })
 	}
 }
 

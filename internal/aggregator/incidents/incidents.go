@@ -25,8 +25,8 @@ const (
 	// bound their number, and the work that they took.
 	checkpoint = 30
 	mostWork   = 200 * time.Millisecond
-	// fewLines is the most that can be gone through for a late alert while a window is gathered.
-	fewLines = 100_000
+	// fewAlerts is the most late alerts that are tracked while a window is gathered.
+	fewAlerts = 100_000
 )
 
 // Runner does the work, for one term of leadership at a time.
@@ -86,7 +86,7 @@ type pass struct {
 	lateSeq   uint64           // the last late news whose changes are committed
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
-	abandoned int              // the last windows taken that were so
+	abandoned int              // the last windows taken that were missed
 	damaged   bool             // it has waited in vain for a sound voter to take over
 }
 
@@ -114,11 +114,6 @@ func (p *pass) follow(ctx context.Context) error {
 	}
 }
 
-// abandoned reports whether a window says only that the cluster was out.
-func abandoned(w wire.Summary) bool {
-	return w.Status == wire.Deferred && w.AllBlind && w.AlertLines == 0
-}
-
 // skipLost returns a window, or the last of those that a restore lost with it. An old backup leaves very many.
 func (p *pass) skipLost(window int64) int64 {
 	for _, lost := range p.Store.Head().Lost {
@@ -130,16 +125,16 @@ func (p *pass) skipLost(window int64) int64 {
 }
 
 // skipAbandoned returns the next window to take, from one on. Once the Tracker remembers
-// nothing but abandoned windows, more change nothing, and a long outage leaves very many.
+// nothing but missed windows, more change nothing, and a long outage leaves very many.
 func (p *pass) skipAbandoned(window int64) (int64, error) {
 	if p.abandoned < incident.Memory {
 		return window, nil
 	}
 	err := p.Store.Summaries(window, math.MaxInt64, false, func(summary wire.Summary) bool {
-		if abandoned(summary) {
+		if incident.Missed(summary) {
 			window = summary.Window
 		}
-		return abandoned(summary)
+		return incident.Missed(summary)
 	})
 	return window, err
 }
@@ -174,14 +169,17 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 			return err
 		}
 	}
-	p.tracker.Restore(tracking.Next, tracking.Saved)
-	return p.withoutDamaged(ctx, p.remember(ctx, head.Current.Inventory))
+	p.tracker.Restore(tracking.Next, tracking.Saved, tracking.Usual, head.Current.Inventory)
+	return nil
 }
 
 func (p *pass) recall(window int64) error {
 	w, err := p.read(window)
 	if w.Record == nil || err != nil {
 		return err
+	}
+	if p.count(w); p.abandoned > 0 {
+		return p.tracker.Recall(w, nil, p.epoch)
 	}
 	late, err := p.Store.Late(window)
 	if gone(err) {
@@ -190,46 +188,6 @@ func (p *pass) recall(window int64) error {
 		return err
 	}
 	return p.tracker.Recall(w, late.Alerts, p.epoch)
-}
-
-// remember gives the Tracker its long memory, with each window in its own inventory.
-func (p *pass) remember(ctx context.Context, current *placement.Inventory) error {
-	var firsts []wire.Summary // of each epoch
-	end := p.committed + 1
-	err := p.Store.Summaries(p.committed-incident.LongMemory, end, false, func(summary wire.Summary) bool {
-		if len(firsts) == 0 || firsts[len(firsts)-1].Epoch != summary.Epoch {
-			firsts = append(firsts, summary)
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	for i, first := range firsts {
-		epoch, err := p.Store.Epoch(first.Epoch)
-		if err = cmp.Or(err, p.yield(ctx)); err != nil {
-			return err
-		}
-		// Ids are never reused, so no line has come or gone since an inventory of the same sizes.
-		lines := epoch.Inventory.Count()
-		if i == len(firsts)-1 || lines == current.Count() && epoch.Inventory.Len() == current.Len() {
-			return p.rememberWindows(ctx, first.Window, end, lines)
-		}
-		if err := p.rememberWindows(ctx, first.Window, firsts[i+1].Window, lines); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// rememberWindows takes the windows in [from, to), whose inventory has so many lines.
-func (p *pass) rememberWindows(ctx context.Context, from, to int64, lines int) error {
-	ordinary := func(alerts int) bool { return incident.Ordinary(alerts, lines) }
-	err := p.Store.AlertedLines(from, to, ordinary, func(window int64, alerts []uint32) bool {
-		p.tracker.Remember(window, alerts, lines)
-		return ctx.Err() == nil
-	})
-	return cmp.Or(err, ctx.Err())
 }
 
 // memory lists the windows that the Tracker must recall, newest first.
@@ -254,6 +212,10 @@ func (p *pass) read(window int64) (w incident.Window, err error) {
 	if w.Record, err = p.Store.Record(window); err == nil {
 		w.Undecided, err = p.Store.OnlyUndecided(window)
 	}
+	if err == nil {
+		w.Silences, err = p.Store.Silences()
+		w.Silences = incident.InForce(w.Silences, p.schedule.End(window))
+	}
 	switch {
 	case gone(err):
 		return incident.Window{}, nil
@@ -273,9 +235,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked
-	if p.abandoned++; !abandoned(w.Summary) {
-		p.abandoned = 0
-	}
+	p.count(w)
 	if err != nil || len(changes) == 0 && !p.checkpointDue(window) {
 		return err
 	}
@@ -284,6 +244,13 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	p.Logger.Debug("incidents changed", "window", window, "alerts", len(w.Alerts), "read", read, "tracked", tracked, "committed", time.Since(began))
 	return nil
+}
+
+// count notes whether the Tracker's newest window was missed.
+func (p *pass) count(w incident.Window) {
+	if p.abandoned++; !incident.Missed(w.Summary) {
+		p.abandoned = 0
+	}
 }
 
 // checkpointDue reports whether to commit though nothing has changed. No window expires until then.
@@ -299,7 +266,7 @@ func (p *pass) checkpointDue(window int64) bool {
 func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Change) error {
 	window := max(p.committed, p.tracker.Last())
 	command := state.NewTrack(p.committed, window, changes)
-	command.AfterLate, command.Late = p.lateSeq, lateSeq
+	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}

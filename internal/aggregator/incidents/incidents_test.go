@@ -92,7 +92,7 @@ func TestARestartForgetsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
 		stop := c.Lead()
-		c.Play(2, port[:20]...)
+		c.Play(2, port[:40]...)
 		stamp := incident.Stamp{By: "ada", At: time.Now()}
 		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: stamp}, &state.AddNote{Incident: 1, Note: incident.Note{Stamp: stamp, Text: "on it"}})
 		stop()
@@ -140,7 +140,7 @@ func TestANewLeaderKnowsWhichLinesComeAndGo(t *testing.T) {
 			c.Play(100, broken[1:]...)
 			c.Play(1, broken...)
 		}
-		c.Play(700, broken[1:]...)
+		c.Play(100, broken[1:]...)
 		before := must.Get(c.Tracking()).Next
 		stop()
 		c.Lead()
@@ -240,4 +240,27 @@ func TestAHistoryShowsJustTheNewsThatWouldEndAnAcknowledgement(t *testing.T) {
 	if ended < 4 {
 		t.Errorf("only %d acknowledgements ended", ended)
 	}
+}
+
+func TestANewLeaderKnowsTheUsualRateOfScatteredFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, modems := incidentstest.New(t), rand.New(rand.NewPCG(1, 1)).Perm(9600)
+		evening := func(from, to int) {
+			for window := from; window < to; window++ { // Four go off in each window, for 20 windows.
+				var off []uint32
+				for _, line := range modems[4*max(0, window-20) : 4*window] {
+					off = append(off, uint32(line))
+				}
+				c.Play(1, slices.Sorted(slices.Values(off))...)
+			}
+		}
+		stop := c.Lead()
+		evening(0, 400)
+		stop()
+		c.Lead()
+		evening(400, 450)
+		if current := must.Get(c.Current(time.Now())); slices.ContainsFunc(current, func(i incident.Incident) bool { return i.Paging() }) {
+			t.Errorf("%+v", current)
+		}
+	})
 }

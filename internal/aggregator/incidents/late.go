@@ -15,8 +15,10 @@ import (
 func (p *pass) followLate(ctx context.Context, until int64) error {
 	for {
 		head, changed := p.Store.Watch()
-		if err := p.stepLate(ctx, head); err != nil || head.Last >= until {
+		if stepped, err := p.stepLate(ctx, head); err != nil || head.Last >= until {
 			return err
+		} else if stepped { // A backlog is read a piece at a time.
+			continue
 		}
 		select {
 		case <-changed:
@@ -26,32 +28,50 @@ func (p *pass) followLate(ctx context.Context, until int64) error {
 	}
 }
 
-// stepLate tracks the late alerts of the windows that the Tracker has taken.
-func (p *pass) stepLate(ctx context.Context, head *state.Head) (err error) {
+// stepLate tracks some late alerts of the windows that the Tracker has taken, and reports whether there were any.
+func (p *pass) stepLate(ctx context.Context, head *state.Head) (stepped bool, err error) {
 	if len(p.late) == 0 && head.LateSeq > p.lateSeq {
 		if p.late, err = p.Store.LateAfter(p.lateSeq); err != nil {
 			if p.late = nil; p.withoutDamaged(ctx, err) != nil {
-				return err
+				return false, err
 			}
-			return p.commit(ctx, head.LateSeq, nil)
+			return false, p.commit(ctx, head.LateSeq, nil)
 		}
 	}
 	var changes []incident.Change
 	seq := p.lateSeq
-	for len(p.late) > 0 && p.late[0].Window <= p.tracker.Last() {
+	for len(p.late) > 0 && p.ready(p.late[0].Window) {
 		news := p.nextLate()
-		p.abandoned = 0
-		if p.tracker.Followed()+len(news.Alerts) > fewLines {
-			if err := p.yield(ctx); err != nil {
-				return err
-			}
+		missed, err := p.missed(news.Window)
+		if len(news.Alerts) > fewAlerts {
+			err = cmp.Or(err, p.yield(ctx))
 		}
-		changes, seq = append(changes, p.tracker.Late(news.Window, news.Alerts)...), news.Seq
+		if err = p.withoutDamaged(ctx, err); err != nil {
+			return false, err
+		}
+		changes, seq = append(changes, p.tracker.Late(news.Window, missed, news.Alerts)...), news.Seq
 	}
 	if seq == p.lateSeq {
-		return nil
+		return false, nil
 	}
-	return p.commit(ctx, seq, changes)
+	return true, p.commit(ctx, seq, changes)
+}
+
+// ready reports whether a window's late alerts can be tracked. After an outage they wait for
+// the first live window, which shows the faults that go on, unless that is long in coming.
+func (p *pass) ready(window int64) bool {
+	age := p.tracker.Last() - window
+	return age >= 0 && (p.abandoned == 0 || age >= incident.Memory)
+}
+
+// missed reports whether the cluster missed a window. One that has expired is too old to matter.
+func (p *pass) missed(window int64) (missed bool, err error) {
+	missed = true
+	err = p.Store.Summaries(window, window+1, false, func(summary wire.Summary) bool {
+		missed = incident.Missed(summary)
+		return false
+	})
+	return missed, err
 }
 
 // nextLate takes the first news, joined with those of its window that follow it.

@@ -3,6 +3,8 @@ package incidents_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,4 +99,41 @@ func TestAWindowIsNotTrackedByALeaderThatMissedALateAlertsChanges(t *testing.T) 
 			t.Errorf("it was answered with %v", err)
 		}
 	})
+}
+
+// Twenty windows are missed. One port's fault ends meanwhile, and another's goes on.
+func TestAfterAnOutageOnlyTheFaultsThatGoOnPage(t *testing.T) {
+	lasting := incidentstest.Lines(960, 48, 1)
+	for _, order := range []string{"live first", "backlog first", "a new leader in between"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			stop := c.Lead()
+			c.Play(3)
+			first := c.Head().Last + 1
+			time.Sleep(time.Until(incidentstest.Schedule.Close(first + 21)))
+			c.Must(t, &state.Defer{Through: first + 19, NowMS: time.Now().UnixMilli()})
+			if order == "live first" {
+				c.Play(1, lasting...)
+			}
+			c.Late(first+19, lasting...)
+			if order == "a new leader in between" {
+				stop()
+				c.Lead()
+			}
+			c.Late(first+3, slices.Concat(port, lasting)...)
+			c.Play(3, lasting...)
+			c.Late(c.Decide(lasting, nil, []uint32{5000}), 5000) // The old lists are still open.
+			var got []string
+			for _, i := range must.Get(c.Current(time.Time{}))[1:] {
+				got = append(got, fmt.Sprint(i.Severity, " ", i.State, ": ", i.Headline()))
+			}
+			if want := []string{
+				"critical open: 48 lines faulty in port region-0/node-1/port-0",
+				"warning resolved: 48 lines faulty in port region-0/node-0/port-1, found afterwards",
+				"warning open: 1 line faulty: line-5000",
+			}; !slices.Equal(got, want) {
+				t.Errorf("%s: the incidents are %q", order, got)
+			}
+		})
+	}
 }

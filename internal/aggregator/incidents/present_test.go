@@ -136,7 +136,7 @@ func TestANewLeaderKnowsWhichLinesWereOnlyBlind(t *testing.T) {
 		stop()
 		c.Lead()
 		c.Play(2, port...)
-		if all := must.Get(c.Current(time.Time{})); len(all) != 2 || all[0].Lines != 20 || all[1].Lines != 28 || !all[1].Paging() {
+		if all := must.Get(c.Current(time.Time{})); all[0].Lines != 48 || !all[0].Paging() || all[0].Repages != 1 {
 			t.Errorf("%+v", all)
 		}
 	})

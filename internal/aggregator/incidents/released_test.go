@@ -28,7 +28,7 @@ func show(store *state.Store) shown {
 	for _, i := range s.Incidents {
 		members, ever, err := store.IncidentLines(i.ID)
 		must.Do(err)
-		s.Members, s.Ever = append(s.Members, members), append(s.Ever, ever)
+		s.Members, s.Ever = append(s.Members, members.IDs()), append(s.Ever, ever.IDs())
 	}
 	return s
 }

@@ -83,20 +83,23 @@ func TestAnAcknowledgementThatWasNotEndedSilencesNoNews(t *testing.T) {
 
 func TestAnAcknowledgementSilencesNoNews(t *testing.T) {
 	for name, news := range map[string]func(*incidentstest.Cluster){
-		"it widens":  func(c *incidentstest.Cluster) { c.Play(1, incidentstest.Lines(0, 960, 1)...) },
-		"it reopens": func(c *incidentstest.Cluster) { c.Play(30); c.Play(1, port...) },
+		"it widens":          func(c *incidentstest.Cluster) { c.Play(1, incidentstest.Lines(0, 960, 1)...) },
+		"it reopens":         func(c *incidentstest.Cluster) { c.Play(30); c.Play(1, port...) },
+		"a tenth line joins": func(c *incidentstest.Cluster) { c.Play(1, port[:22]...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			delivering(t, func(t *testing.T, c *site, m *manager) {
 				c.Play(1, port[:12]...)
 				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
-				c.Play(1, port...) // More lines in the same place, and a relapse, are no news.
-				c.Play(10)
-				c.Play(1, port...)
+				c.Play(1, port[:21]...)  // Nine more lines, and a relapse, are no news.
+				if name != "it widens" { // After a relapse, the node would have an incident of its own.
+					c.Play(10)
+					c.Play(1, port[:21]...)
+				}
 				m.expect(t, nil, critical)
 				news(c.Cluster)
 				m.expect(t, []string{secondPage}, critical, secondPage)
-				c.Play(2, port...)
+				c.Play(2, port[:22]...)
 				m.expect(t, []string{secondPage}, critical, secondPage)
 			})
 		})

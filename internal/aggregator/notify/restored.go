@@ -50,7 +50,7 @@ func (n *Notifier) unconfirmed(incidents []incident.Incident) map[incident.ID]bo
 	newest, unread := n.Store.Record(head.Latest)
 	for _, i := range open {
 		members, _, err := n.Store.IncidentLines(i.ID)
-		found[i.ID] = unread == nil && err == nil && !shows(newest, i.Kind, members)
+		found[i.ID] = unread == nil && err == nil && !shows(newest, i.Kind, members.IDs())
 	}
 	return found
 }

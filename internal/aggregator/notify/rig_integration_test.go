@@ -37,6 +37,8 @@ type realManager struct {
 
 	mu   sync.Mutex
 	told []string // such as "firing QuorvetFault critical 1", each time that it is in a notification
+	// summaries has the node and the summary of each page that was sent as firing.
+	summaries []string
 }
 
 func (m *realManager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -53,6 +55,9 @@ func (m *realManager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer m.mu.Unlock()
 	for _, a := range body.Alerts {
 		m.told = append(m.told, a.Status+" "+a.name())
+		if a.Status == "firing" && a.Labels["severity"] == "critical" {
+			m.summaries = append(m.summaries, a.Labels["node"]+": "+a.Annotations["summary"])
+		}
 	}
 }
 

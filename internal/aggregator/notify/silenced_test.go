@@ -60,8 +60,8 @@ func TestSilencesCoverAnIncidentTogether(t *testing.T) {
 		if i := must.Get(c.Incident(1, time.Now())); i.Scope.Level != incident.LevelNode || i.SilencedBy == 0 {
 			t.Errorf("%+v", i)
 		}
-		c.Play(1, incidentstest.Lines(0, 120, 1)...) // This makes no event.
-		m.expect(t, []string{critical}, critical)
+		c.Play(1, incidentstest.Lines(0, 120, 1)...) // These are not silenced, and so no part of it.
+		m.expect(t, []string{"QuorvetFault critical 2"}, "QuorvetFault critical 2")
 	})
 }
 
@@ -109,7 +109,7 @@ func TestLinesPageIfAndOnlyIfTheyAreNotAllSilenced(t *testing.T) {
 			c.Play(180, down...)
 			for _, i := range must.Get(c.Current(time.Now())) {
 				members, _, _ := c.IncidentLines(i.ID)
-				if i.Paging() && !slices.ContainsFunc(members, func(line uint32) bool { return slices.Contains(others, line) }) && i.Acknowledged != nil {
+				if i.Paging() && !slices.ContainsFunc(members.IDs(), func(line uint32) bool { return slices.Contains(others, line) }) && i.Acknowledged != nil {
 					t.Errorf("seed %d: %q has outlasted its silences, and is still acknowledged", seed, i.Title())
 				}
 			}
@@ -134,13 +134,13 @@ func TestASilenceGoesByThePresentInventory(t *testing.T) {
 	})
 }
 
-func TestAnIncidentThatShrinksIntoAnOlderSilenceEndsAtARestartedAlertmanager(t *testing.T) {
+func TestAFaultBesideSilencedWorkEndsAtARestartedAlertmanager(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Must(t, silence(time.Hour, incident.Place{Node: "node-0", Port: "port-1"}))
 		c.Play(3, incidentstest.Lines(0, 96, 1)...)
 		m.expect(t, []string{critical}, critical)
 		m.answer(http.StatusServiceUnavailable)
-		c.Play(8, port...)
+		c.Play(19, port...)
 		m.restart()
 		m.answer(0)
 		c.Play(4, port...)

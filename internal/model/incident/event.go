@@ -12,6 +12,7 @@ const (
 	EventOpened         EventType = "opened"
 	EventGrew           EventType = "grew" // markedly more lines, or a wider scope
 	EventEscalated      EventType = "escalated"
+	EventSpread         EventType = "spread" // so many new lines have joined since its page that it pages again
 	EventRecovering     EventType = "recovering"
 	EventRelapsed       EventType = "relapsed"
 	EventFlapping       EventType = "flapping"
@@ -57,7 +58,7 @@ func Renewed(history []Event) (renewed bool) {
 		switch event.Type {
 		case EventAcknowledged:
 			renewed = false
-		case EventEscalated:
+		case EventEscalated, EventSpread:
 			renewed = true
 		case EventResolved:
 			resolved = true

@@ -1,26 +1,34 @@
 package incident
 
-// cluster is a set of newly troubled lines that belong in one incident.
+import (
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// cluster is some loose lines that belong in one incident.
 type cluster struct {
-	site  site
-	kind  Kind
-	lines []*trace   // never empty
-	seeds []*tracked // young incidents that are part of the same trouble
+	site      site
+	scattered bool   // they share nothing but their moment
+	parts     []part // never empty
+	lines     int    // those of the parts and the seeds
+	seeds     []*tracked
+	last      int // the source of the last part, from 1
 }
 
-func lone(line *trace, kind Kind) *cluster {
-	return &cluster{site: site{tierLine, line.line}, kind: kind, lines: []*trace{line}}
-}
+func (c *cluster) first() uint32 { return c.parts[0].Lines.First() }
 
 // heap sums up the trouble within one site.
 type heap struct {
-	lines   int  // fresh lines and those of young incidents
-	pieces  int  // the incidents that they would make if the site were not taken whole
-	largest int  // the lines of the largest piece
-	wholes  int  // the sure sites just below that were taken whole
-	sure    bool // some piece would open an incident by itself
+	lines   int    // loose lines and those of seeds
+	loose   int    // the former
+	pieces  int    // the incidents that they would make if the site were not taken whole
+	paging  int    // the pieces that would page
+	thin    int    // the lines of the other pieces
+	largest [2]int // the lines of the largest piece, and of the largest that would not page
+	sure    bool   // some piece would open an incident by itself
 
-	fresh   int     // the lines that are in no incident yet
+	// These are of the lines that are not sure.
 	e       float64 // the sum of their e-values in this window
 	alerts  int     // their recent alerts
 	windows past    // the windows in which any of them alerted lately
@@ -29,10 +37,12 @@ type heap struct {
 
 func (h *heap) add(part heap) {
 	h.lines += part.lines
+	h.loose += part.loose
 	h.pieces += part.pieces
-	h.largest = max(h.largest, part.largest)
+	h.paging += part.paging
+	h.thin += part.thin
+	h.largest = [2]int{max(h.largest[0], part.largest[0]), max(h.largest[1], part.largest[1])}
 	h.sure = h.sure || part.sure
-	h.fresh += part.fresh
 	h.e += part.e
 	h.alerts += part.alerts
 	h.windows |= part.windows
@@ -43,81 +53,100 @@ func (h *heap) add(part heap) {
 type branch struct {
 	heap
 	site    site
+	size    int
 	parent  *branch
+	wholes  int     // the sites of the tier just below that were taken whole
 	whole   bool    // its pieces are one incident
 	top     *branch // the widest whole branch at or above it
 	cluster *cluster
 }
 
-// grouping finds the widest sites whose trouble has one cause, from the ports
-// upward, for the fresh lines of one kind in one window.
+// grouping finds the widest sites whose trouble has one cause, from the ports upward, for some loose lines of one kind.
 type grouping struct {
-	topology
+	*Tracker
 	persistence
-	kind     Kind
-	decisive float64
+	kind Kind
+	// sure gives the lines that would open an incident by themselves.
+	sure lineset.Mask
+	// leftover says that the lines are all of one incident, which is being taken apart.
+	leftover bool
+	// background is the share of all lines that are loose, but in no port that is.
+	background float64
 
+	had      map[*tracked]*tally        // where the lines of incidents have been, as far as that was needed
 	branches [tierNetwork + 1][]*branch // by id, with gaps
 	tiers    [tierNetwork + 1][]*branch
 }
 
-// clusters returns the clusters that deserve an incident, ordered by their
-// first line, and the lines that are in none.
-func (g *grouping) clusters(fresh []*trace, seeds []*tracked) (clusters []*cluster, rest []*trace) {
-	for _, t := range fresh {
-		g.addLine(&g.holding(t.line).heap, t)
+// clusters returns the clusters that deserve an incident, and the lines that are in none.
+// seeds are incidents that have just paged. Each counts as a piece, so that it can grow or widen.
+func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster, rest []part) {
+	for _, p := range parts {
+		g.count(p.Lines)
 	}
+	g.measureBackground()
 	for _, seed := range seeds {
-		g.plant(seed)
+		b := g.branch(seed.site, seed.cohorts[0].Lines.First())
+		b.whole, b.sure, b.lines = true, true, b.lines+seed.Lines
 	}
 	g.climb()
 
-	if all := g.tiers[tierNetwork][0]; all.whole && all.sure { // A storm needs no sorting out.
-		return []*cluster{{site: network, kind: g.kind, lines: fresh, seeds: seeds}}, nil
-	}
-	for _, t := range fresh {
-		switch top := g.holding(t.line).top; {
-		case top != nil && top.sure:
+	for source, p := range parts {
+		var others lineset.Set
+		for line := range p.Lines.All() {
+			top := g.holder(line).top
+			if top == nil || !top.sure || !g.draws(top, p.from) {
+				others.Push(line)
+				continue
+			}
 			if top.cluster == nil {
-				top.cluster = &cluster{site: top.site, kind: g.kind, lines: make([]*trace, 0, top.fresh)}
+				top.cluster = &cluster{site: top.site, lines: top.lines}
 				clusters = append(clusters, top.cluster)
 			}
-			top.cluster.lines = append(top.cluster.lines, t)
-		case g.sure(t):
-			clusters = append(clusters, lone(t, g.kind))
-		default:
-			rest = append(rest, t)
+			c := top.cluster
+			if c.last != source+1 {
+				c.last, c.parts = source+1, append(c.parts, p.with(nil))
+			}
+			c.parts[len(c.parts)-1].Lines.Push(line)
+		}
+		if len(others) > 0 {
+			rest = append(rest, p.with(others))
 		}
 	}
 	for _, seed := range seeds {
-		if top := g.home(seed).top; top != nil && top.cluster != nil {
-			top.cluster.seeds = append(top.cluster.seeds, seed)
+		if c := g.branches[seed.site.tier][seed.site.id].top.cluster; c != nil {
+			c.seeds = append(c.seeds, seed)
 		}
 	}
 	return clusters, rest
 }
 
-// addLine is heap.add for one fresh line. A storm calls it for every line.
-func (g *grouping) addLine(h *heap, t *trace) {
-	h.lines, h.pieces, h.fresh, h.largest = h.lines+1, h.pieces+1, h.fresh+1, max(h.largest, 1)
-	if g.kind == Fault {
-		windows := t.alerts.last(lately)
-		h.e += float64(t.strength().Value())
-		h.alerts += t.alerts.last(recent).count()
-		h.windows, h.most = h.windows|windows, max(h.most, windows.count())
-		h.sure = h.sure || g.sure(t)
+// draws reports whether a site takes lines from an incident. It takes those of a wider one only in order to page.
+func (g *grouping) draws(b *branch, from *tracked) bool {
+	return g.leftover || from == nil || from.Scattered || from.site.tier <= b.site.tier || b.lines >= g.PageLines
+}
+
+// count adds some lines to the branches just above them.
+func (g *grouping) count(lines lineset.Set) {
+	sure := lines.In(g.sure)
+	add := func(line uint32) *branch {
+		b := g.holder(line)
+		b.lines, b.loose, b.pieces, b.thin, b.largest = b.lines+1, b.loose+1, b.pieces+1, b.thin+1, [2]int{1, 1}
+		return b
+	}
+	for line := range sure.All() {
+		add(line).sure = true
+	}
+	for line := range lines.Without(sure).All() {
+		b, alerts := add(line), g.history.alerts.past(line)
+		b.e += float64(g.history.strength(line).Value())
+		b.alerts += alerts.last(recent).count()
+		b.windows, b.most = b.windows|alerts.last(lately), max(b.most, alerts.last(lately).count())
 	}
 }
 
-// sure reports whether a line would open an incident by itself.
-func (g *grouping) sure(t *trace) bool {
-	return g.kind == Fault && (float64(t.strength().Value()) >= g.decisive || g.keepsAlerting(t.alerts))
-}
-
-// holding returns the branch just above a line.
-func (g *grouping) holding(line uint32) *branch {
-	return g.branch(g.above(site{tierLine, line}, line), line)
-}
+// holder returns the branch just above a line.
+func (g *grouping) holder(line uint32) *branch { return g.branch(g.topology.holding(line), line) }
 
 func (g *grouping) branch(s site, line uint32) *branch {
 	if short := int(s.id) + 1 - len(g.branches[s.tier]); short > 0 {
@@ -125,32 +154,27 @@ func (g *grouping) branch(s site, line uint32) *branch {
 	}
 	b := g.branches[s.tier][s.id]
 	if b == nil {
-		b = &branch{site: s}
+		b = &branch{site: s, size: g.topology.size(s)}
 		if s != network {
-			b.parent = g.branch(g.above(s, line), line)
+			b.parent = g.branch(g.topology.above(s, line), line)
 		}
 		g.branches[s.tier][s.id], g.tiers[s.tier] = b, append(g.tiers[s.tier], b)
 	}
 	return b
 }
 
-// home returns the narrowest branch that holds an incident.
-func (g *grouping) home(seed *tracked) *branch {
-	if s := seed.Scope.site(); s.tier != tierLine {
-		return g.branch(s, seed.ever[0])
+func (g *grouping) measureBackground() {
+	for _, branches := range g.tiers {
+		for _, b := range branches {
+			if !b.dense() {
+				g.background += float64(b.lines) / float64(g.topology.Count())
+			}
+		}
 	}
-	return g.holding(seed.Scope.ID)
 }
 
-// plant counts a young incident as a piece, so that it can widen.
-func (g *grouping) plant(seed *tracked) {
-	b := g.home(seed)
-	// Modems are switched off all the time, so blindness must be sure by itself.
-	b.add(heap{lines: seed.Lines, pieces: 1, largest: seed.Lines, sure: g.kind == Fault && b.site.tier == tierPort})
-	if b.site == seed.Scope.site() && notable(seed.Lines, g.size(b.site)) {
-		b.whole = true
-	}
-}
+// dense reports whether so much of a site is in trouble that chance is no explanation.
+func (b *branch) dense() bool { return b.lines >= 3 && dominant(b.lines, b.size) }
 
 // climb decides which branches are whole, and then finds each one's top.
 func (g *grouping) climb() {
@@ -159,9 +183,14 @@ func (g *grouping) climb() {
 			g.judge(b)
 		}
 	}
+	for t := tierRegion; t > tierLine && !g.leftover; t-- {
+		for _, b := range g.tiers[t] {
+			g.findRelapse(b)
+		}
+	}
 	for t := tierNetwork; t > tierLine; t-- {
 		for _, b := range g.tiers[t] {
-			if b.parent != nil && b.parent.top != nil {
+			if b.parent != nil && b.parent.top != nil && (b.parent.top.sure || !b.sure) {
 				b.top = b.parent.top
 			} else if b.whole {
 				b.top = b
@@ -171,43 +200,57 @@ func (g *grouping) climb() {
 }
 
 func (g *grouping) judge(b *branch) {
-	size, planted := g.size(b.site), b.whole
-	if b.whole = b.whole || oneCause(b, size); b.whole {
-		b.sure = b.sure || g.convincing(b.heap, size)
-		b.pieces, b.largest = 1, b.lines
+	if b.whole = b.whole || g.oneCause(b); b.whole {
+		b.sure = b.sure || g.convincing(b)
 	}
-	if b.parent != nil {
-		b.parent.add(b.heap)
-		if b.whole && (b.sure || planted) {
+	if b.whole && b.sure {
+		b.pieces, b.paging, b.thin, b.largest = 1, 0, b.lines, [2]int{b.lines, b.lines}
+		if b.lines >= g.PageLines {
+			b.paging, b.thin, b.largest[1] = 1, 0, 0
+		}
+		if b.parent != nil && b.parent.site.tier == b.site.tier+1 {
 			b.parent.wholes++
 		}
 	}
-}
-
-// convincing reports whether lines that are not sure one by one are sure together.
-func (g *grouping) convincing(h heap, size int) bool {
-	if g.kind == Blind {
-		return dominant(h.fresh, size)
+	if b.parent != nil {
+		b.parent.add(b.heap)
 	}
-	// One line's alerts count once, or a weak line would make a fault of its neighbours' noise.
-	return h.e >= g.decisive || g.steady(h.windows) && h.alerts >= 3*g.Persist ||
-		g.recurs(h.windows, h.windows.count()-h.most+1, size, h.alerts)
 }
 
 // oneCause reports whether the trouble in a site is too much to be coincidence.
 // The largest piece does not count, or one stray line would widen a cut.
-func oneCause(b *branch, size int) bool {
-	wholes, pieces := 3, 3
-	switch b.site.tier {
-	case tierNode:
-		wholes = 2
-	case tierNetwork:
-		pieces = 10
+func (g *grouping) oneCause(b *branch) bool {
+	if b.site.tier <= tierNode {
+		spread := b.pieces >= 3 || b.pieces == 2 && 2*b.lines >= b.size
+		return b.wholes >= 2 || spread && notable(b.lines-b.largest[0], b.size) && g.standsOut(b)
 	}
-	if 2*b.lines >= size {
-		pieces = 2
+	// A region is large enough for unrelated faults, so those that page by themselves are no sign of a thin spread.
+	thin := b.pieces-b.paging >= 3
+	if b.site == network {
+		thin = b.pieces-b.paging >= crowd
 	}
-	return b.wholes >= wholes || b.pieces >= pieces && notable(b.lines-b.largest, size)
+	return b.wholes >= 3 || b.paging >= crowd || b.pieces >= 2 && 10*b.lines >= 9*b.size || thin && notable(b.thin-2*b.largest[1], b.size)
+}
+
+// standsOut reports whether the trouble elsewhere, such as modems that are switched off in the evening,
+// would seldom give any site of this size so many lines. It uses Chernoff's bound for a Poisson count.
+func (g *grouping) standsOut(b *branch) bool {
+	lines, sites := float64(b.lines), float64(g.topology.Count())/float64(b.size)
+	expected := g.background*float64(b.size) - lines/sites
+	return b.dense() || expected <= 0 || lines > expected && sites*math.Exp(lines-expected+lines*math.Log(expected/lines)) < 0.01
+}
+
+// convincing reports whether lines that are not sure one by one are sure together.
+func (g *grouping) convincing(b *branch) bool {
+	if g.leftover {
+		return dominant(b.loose, b.size) && b.loose >= g.PageLines
+	}
+	if g.kind == Blind {
+		return dominant(b.loose, b.size)
+	}
+	// One line's alerts count once, or a weak line would make a fault of its neighbours' noise.
+	return b.e >= g.decisive || g.steady(b.windows) && b.alerts >= 3*g.Persist ||
+		g.recurs(b.windows, b.windows.count()-b.most+1, b.size, b.alerts)
 }
 
 // notable and dominant report whether so many lines are 5% and 25% of a site.

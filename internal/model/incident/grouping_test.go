@@ -105,8 +105,8 @@ func TestAStormIsSummarisedAndHidesNothing(t *testing.T) {
 		t.Error("the summary does not list every scattered line")
 	}
 	s.play(1, seen{clear: slices.Concat(scattered, span(0, port), span(20*node+port, 20), span(3*node, 1))})
-	if len(s.saved) != 4 {
-		t.Errorf("later faults made %d incidents, want 2", len(s.saved)-2)
+	if cut := s.holder(20*node + port); cut.ID != 3 || !cut.Paging() || s.holder(3*node).ID != 2 {
+		t.Errorf("later faults made the incidents %q", s.titles())
 	}
 }
 
@@ -115,7 +115,7 @@ func TestTheTailOfAnOldIncidentSwallowsNoNewFault(t *testing.T) {
 	s.play(5, seen{clear: span(0, node)})
 	s.play(60, seen{clear: span(0, 1)})
 	s.play(1, seen{clear: append(span(port, port), 0)})
-	s.expect("fault open critical node region-0/node-0 1", "fault open critical port region-0/node-0/port-1 48")
+	s.expect("fault resolved critical node region-0/node-0 0", "fault open warning line line-0 1", "fault open critical port region-0/node-0/port-1 48")
 }
 
 func TestACutThatStopsTheSamplesPages(t *testing.T) {
@@ -176,10 +176,24 @@ func TestAllCollectorsDownIsOneIncident(t *testing.T) {
 	s.expect("blind open critical region region-0 9600")
 }
 
-func TestACutThatAlertsAndSilencesIsOneIncident(t *testing.T) {
+func TestACutThatAlertsAndSilencesPagesOnce(t *testing.T) {
+	for _, lines := range [][2]int{{20, 28}, {4, 44}} {
+		s := newScene(t, 10*node)
+		if s.play(60, seen{clear: span(0, lines[0]), blind: span(lines[0], lines[1])}); s.pages() != 1 {
+			t.Errorf("%v: %q", lines, s.titles())
+		}
+	}
+	s := newSmallPortsOf(t, 12, 4)
+	if s.play(5, seen{clear: span(0, 6), blind: span(6, 6)}); s.pages() != 1 {
+		t.Errorf("a small port: %q", s.titles())
+	}
+}
+
+func TestBlindnessThatOutlastsItsFaultPages(t *testing.T) {
 	s := newScene(t, 10*node)
-	s.play(5, seen{clear: span(0, 20), blind: span(20, 28)})
-	s.expect("fault open critical port region-0/node-0/port-0 48")
+	s.play(60, seen{clear: span(0, 20), blind: span(20, 28)})
+	s.play(20, seen{blind: span(20, 28)})
+	s.expect("fault resolved critical port region-0/node-0/port-0 0", "blind open critical port region-0/node-0/port-0 28")
 }
 
 // BenchmarkStorm times the first window of a storm on every line, and the next.

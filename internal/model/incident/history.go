@@ -1,187 +1,149 @@
 package incident
 
 import (
-	"math/bits"
-	"slices"
-
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// history is the recent past of all lines. Apart from the owners, it is a
-// function of the last records alone, so a new leader rebuilds it by reading them.
+// history is the recent past of all lines. It is a function of the last records alone, so a new leader
+// rebuilds it by reading them. Most of its methods are a [lineset.Mask], and judge 64 lines at once.
 type history struct {
-	traces    []trace // ascending by line
-	blind     planes  // counts published windows only
-	undecided planes  // likewise; empty until a line is undecided
-	deferred  past
-	windows   [Memory]int64 // the window of each bit of a past; a restore leaves a gap
-	issued    int           // the line ids that existed at the last published window
+	alerts   planes
+	deferred past
+	clear    lineset.Bitmap // the lines whose alert in the newest window is decisive
 
-	recalled     planes // the alerts, from recall until restore
-	dark, wanted lineset.Bitmap
+	// These count published windows only. A deferred one says nothing about lines, since it is the cluster that could not see.
+	blind     planes
+	undecided [recent]lineset.Set
+	issued    [Memory]int    // the line ids that existed, newest first
+	unseen    lineset.Bitmap // the lines that were blind or undecided in a recent window
+	never     lineset.Bitmap // the lines that were blind in all of Memory
+
+	// The alerts that are being placed, and their lines.
+	latest    []wire.Alert
+	alerting  lineset.Bitmap
+	positions lineset.Positions
 }
 
 // add shifts one window in, for an inventory of so many line ids.
-func (h *history) add(w Window, ids int) {
-	issued := h.issued
-	published := h.see(w, ids)
-	h.want(w.Alerts)
-	if published {
-		h.blind.addStreaks(h.wanted, shortestDark, longestDark+1)
-	}
-	h.age(published, issued)
-	h.admitWanted()
-	h.mark(w.Alerts, 0)
-}
-
-// mark notes alerts of so many windows ago, whose lines have traces. It reports whether any is in no incident.
-func (h *history) mark(alerts []wire.Alert, age int64) (unplaced bool) {
-	at := 0
-	for _, alert := range alerts {
-		for h.traces[at].line < alert.Line {
-			at++
-		}
-		h.traces[at].alerts |= 1 << age
-		h.traces[at].setStrength(alert.E)
-		unplaced = unplaced || h.traces[at].owner() == 0
-	}
-	return unplaced
-}
-
-// recall is add for a window before restore. It makes no traces, so a storm's are made only once.
-func (h *history) recall(w Window, late []wire.Alert, ids int) {
-	h.see(w, ids)
-	h.want(w.Alerts, late)
-	h.recalled.push(h.wanted)
-}
-
-// restore makes the traces of the recalled alerts, and of the members of each seat.
-func (h *history) restore(members map[seat][]uint32) {
-	for _, lines := range members {
-		if len(lines) > 0 {
-			h.cover(int(lines[len(lines)-1]) + 1)
-		}
-		h.wanted.Add(lines...)
-	}
-	h.recalled.addMarked(h.wanted)
-	h.admitWanted()
-	for i := range h.traces {
-		h.traces[i].alerts = h.recalled.past(h.traces[i].line)
-	}
-	h.recalled = planes{}
-	positions := h.wanted.Positions()
-	for owner, lines := range members {
-		for _, line := range lines {
-			h.traces[positions.Of(line)].setOwner(owner)
-		}
-	}
-}
-
-// cover makes room for so many line ids.
-func (h *history) cover(ids int) {
-	if ids > 64*len(h.wanted) {
-		wanted := lineset.NewBitmap(ids)
-		copy(wanted, h.wanted)
-		h.dark, h.wanted = lineset.NewBitmap(ids), wanted
-	}
-}
-
-// see notes whether a window was published, and if so its blind lines. A deferred
-// window says nothing about those, since it is the cluster that could not see.
-func (h *history) see(w Window, ids int) (published bool) {
-	h.cover(ids)
-	copy(h.windows[1:], h.windows[:])
-	h.windows[0] = w.Window
+func (h *history) add(w Window, ids int, decisive float64) {
+	h.clear = reset(h.clear, ids)
+	h.read(w.Alerts, ids)
+	h.markClear(decisive)
+	h.alerts.push(h.alerting)
 	if h.deferred <<= 1; w.Status != wire.Published {
 		h.deferred |= 1
-		return false
+		return
 	}
-	clear(h.dark)
-	if h.dark.Add(w.Undecided...); len(w.Undecided) > 0 {
-		h.undecided.push(h.dark)
-	} else {
-		h.undecided.push(nil)
-	}
-	h.dark.Add(w.Blind...)
+
+	dark, undecided := reset(h.unseen, ids), lineset.SetOf(w.Undecided...)
+	dark.Add(w.Blind...)
 	for first := 0; w.AllBlind && first < ids; first += 64 {
-		h.dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
+		dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
 	}
-	for _, line := range w.Undecided {
-		h.dark[line/64] &^= 1 << (line % 64)
+	dark.Exclude(undecided)
+	h.blind.push(dark)
+	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
+	copy(h.issued[1:], h.issued[:])
+	copy(h.undecided[1:], h.undecided[:])
+	h.issued[0], h.undecided[0], h.unseen = ids, undecided, dark
+	for at := range h.unseen {
+		h.unseen[at] = h.blind.any(at, recent)
 	}
-	h.blind.push(h.dark)
-	h.blind.backfill(h.dark, h.issued) // Those have never been seen.
-	h.issued = ids
-	return true
+	for _, lines := range h.undecided {
+		h.unseen.Include(lines)
+	}
+	h.never = h.blind.always(h.never)
 }
 
-// want starts the set of lines that need a trace.
-func (h *history) want(lists ...[]wire.Alert) {
-	clear(h.wanted)
-	for _, alerts := range lists {
-		for _, alert := range alerts {
-			h.wanted.Add(alert.Line)
+// addLate marks alerts of so many windows ago.
+func (h *history) addLate(alerts []wire.Alert, age, ids int) {
+	h.read(alerts, ids)
+	for _, alert := range alerts {
+		h.alerts.mark(alert.Line, age)
+	}
+}
+
+// read makes some alerts the latest.
+func (h *history) read(alerts []wire.Alert, ids int) {
+	h.alerting = reset(h.alerting, ids)
+	for _, alert := range alerts {
+		h.alerting.Add(alert.Line)
+	}
+	h.latest, h.positions = alerts, h.alerting.Positions()
+}
+
+// markClear adds the decisive ones of the latest alerts to clear.
+func (h *history) markClear(decisive float64) {
+	for _, alert := range h.latest {
+		if float64(alert.E.Value()) >= decisive {
+			h.clear.Add(alert.Line)
 		}
 	}
 }
 
-// age makes room for a window in every trace, and drops those left empty. The
-// lines that keep one are no longer wanted. Those from the id issued on are new.
-func (h *history) age(published bool, issued int) {
-	kept := 0
-	for _, t := range h.traces {
-		word, bit := t.line/64, t.line%64
-		t.alerts <<= 1
-		t.setStrength(0)
-		if t.alerts == 0 && t.owner() == 0 && h.wanted[word]>>bit&1 == 0 {
-			continue
-		}
-		if int(t.line) >= issued {
-			t.blind = h.blind.past(t.line)
-		} else if published {
-			t.blind = t.blind<<1 | past(h.dark[word]>>bit&1)
-		}
-		h.wanted[word] &^= 1 << bit
-		h.traces[kept] = t
-		kept++
+// reset returns an empty bitmap for so many ids, in the memory of another if that has room.
+func reset(b lineset.Bitmap, ids int) lineset.Bitmap {
+	if 64*len(b) < ids {
+		return lineset.NewBitmap(ids)
 	}
-	if h.traces = h.traces[:kept]; cap(h.traces) > 1024+4*kept {
-		h.traces = slices.Clone(h.traces) // Give a storm's memory back.
-	}
+	clear(b)
+	return b
 }
 
-// admitWanted makes a trace for each wanted line. It merges from the back, in
-// place, since a storm's traces are large.
-func (h *history) admitWanted() {
-	old, missing := len(h.traces), 0
-	for _, word := range h.wanted {
-		missing += bits.OnesCount64(word)
+// strength is that of the line's alert among the latest, or 0.
+func (h *history) strength(line uint32) wire.Strength {
+	if !h.alerting.Has(line) {
+		return 0
 	}
-	if room := old + missing; room > cap(h.traces) {
-		h.traces = append(make([]trace, 0, min(room+room/8, 64*len(h.wanted))), h.traces...)
+	return h.latest[h.positions.Of(line)].E
+}
+
+// alerted gives the lines with a recent alert.
+func (h *history) alerted(at int) uint64 { return h.alerts.any(at, recent) }
+
+// dark gives the lines that have no verdict.
+func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) }
+
+// quiet gives the lines that have a verdict, and no alert within Memory.
+func (h *history) quiet(at int) uint64 { return ^(h.dark(at) | h.alerts.any(at, Memory)) }
+
+// calm gives the lines that have been seen, and quiet, in the recent windows.
+// A window in which a line was blind or undecided, or the cluster late, is not recovery.
+func (h *history) calm(at int) uint64 {
+	if h.deferred.last(recent) != 0 {
+		return 0
 	}
-	h.traces = h.traces[:old+missing]
-	to := len(h.traces)
-	for i, word := range slices.Backward(h.wanted) {
-		for word != 0 {
-			bit := bits.Len64(word) - 1
-			line := uint32(64*i + bit)
-			word &^= 1 << bit
-			for ; old > 0 && h.traces[old-1].line > line; old, to = old-1, to-1 {
-				h.traces[to-1] = h.traces[old-1]
+	return ^(h.alerted(at) | h.unseen.Word(at))
+}
+
+// steady gives the lines that do not come and go, or have stopped doing so.
+func (h *history) steady(at int) uint64 { return ^(h.alerts.fitful(at) & h.alerts.any(at, restless)) }
+
+// mending gives the lines that looked well or were undecided in the newest window. One that comes and goes needs a longer pause.
+func (h *history) mending(at int) uint64 {
+	return ^(h.alerts.word(at, 0) | h.dark(at) | h.alerts.fitful(at)&h.alerted(at))
+}
+
+// A line is newly blind after so many windows without a verdict. One window is a blip.
+const shortestDark, longestDark = 2, young
+
+// lost gives the lines that had verdicts, and have had none for between so many windows.
+// A modem that is always off has no verdicts to lose.
+func (h *history) lost(shortest, longest int) lineset.Mask {
+	return func(at int) (lines uint64) {
+		still := ^h.never.Word(at)
+		for dark := 1; dark <= longest && still != 0; dark++ {
+			if still &= h.blind.word(at, dark-1); dark >= shortest {
+				lines |= still &^ (h.blind.word(at, dark) | h.blind.word(at, dark+1))
 			}
-			to--
-			h.traces[to] = trace{line: line, blind: h.blind.past(line)}
 		}
+		return lines
 	}
 }
 
-// well reports whether the line has been seen, and quiet, for long enough.
-// A window in which it was blind or undecided, or the cluster late, is not recovery.
-func (h *history) well(t *trace) bool {
-	if (t.alerts|t.blind|h.deferred).last(recent) != 0 || h.undecided.past(t.line).last(recent) != 0 {
-		return false
-	}
-	return !t.alerts.fitful() || t.alerts.last(restless) == 0
+// unmeasured returns the lines that have been in the inventory for all of Memory, and never had a verdict in it.
+func (h *history) unmeasured(among lineset.Mask) lineset.Set {
+	ids := h.issued[Memory-1]
+	return lineset.Select(ids, func(at int) uint64 { return among(at) & h.never.Word(at) & (^uint64(0) >> max(0, 64*at+64-ids)) })
 }

@@ -57,9 +57,21 @@ type Incident struct {
 	Peak     int      `json:"peak_lines"`       // the most affected at once
 	Sample   []Line   `json:"sample,omitempty"` // its strongest lines when it last opened; their evidence is kept
 
-	// A fault also takes in the lines of its place that go blind.
+	// Size is the lines that its place has in all, and Worst the places within it that have most of its lines.
+	Size  int     `json:"place_lines,omitempty"`
+	Worst []Share `json:"worst,omitempty"`
+	// Scattered says that its lines share no cause that the topology shows. It takes no part of its place for granted.
+	Scattered bool `json:"scattered,omitempty"`
+	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
+	Past bool `json:"past,omitempty"`
+
+	// Settles is the last window whose new faults its page stands for.
+	// News counts the lines that it has gained since, and never had before.
+	Settles int64 `json:"settles_window,omitempty"`
+	News    int   `json:"new_lines,omitempty"`
+
 	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
-	PeakOthers int `json:"peak_others,omitempty"` // a fault's Peak, less the most lines that were faulty at once
+	PeakOthers int `json:"peak_others,omitempty"` // up to 0.4.0: those of a fault's Peak that had joined it without data
 
 	Window    int64     `json:"window"`                    // the window that opened it, or brought it back once it was resolved
 	Opened    time.Time `json:"opened"`                    // that window's end
@@ -87,9 +99,11 @@ type Handling struct {
 
 	// Muted is set once silences keep it from the pager, and until it pages again.
 	Muted Mute `json:"muted,omitzero"`
-	// Repages counts the times that it had to page again at the same severity, because an acknowledgement ended. Repaged is the last.
+	// Repages counts the times that it had to page again at the same severity, because it spread or an acknowledgement ended. Repaged is the last.
 	Repages int       `json:"repages,omitempty"`
 	Repaged time.Time `json:"repaged,omitzero"`
+	// Unseen counts the lines that it has gained since it was acknowledged, and never had before.
+	Unseen int `json:"unseen_lines,omitempty"`
 }
 
 // Repage ends an acknowledgement for news that leaves the severity as it is.
@@ -120,14 +134,31 @@ type Note struct {
 // Paging reports whether the incident is one to wake someone for.
 func (i *Incident) Paging() bool { return i.State.Live() && i.Severity == Critical }
 
+// CanReopen reports whether a resolved incident would come back under its id.
+func (i *Incident) CanReopen(now time.Time, window time.Duration) bool {
+	return i.State == Resolved && now.Sub(i.Ended) <= Reopen*window
+}
+
 // WorstFirst orders incidents by their state, their severity and their size. Of equal ones the newer is first.
 func WorstFirst(a, b Incident) int {
 	states := []State{Open, Recovering, Resolved, Merged}
 	return cmp.Or(
 		cmp.Compare(slices.Index(states, a.State), slices.Index(states, b.State)),
-		cmp.Compare(a.Severity, b.Severity), // "critical" sorts before "warning".
+		cmp.Compare(a.urgency(), b.urgency()),
 		cmp.Compare(b.size(), a.size()), cmp.Compare(b.Peak, a.Peak), cmp.Compare(b.ID, a.ID),
 	)
+}
+
+// urgency puts critical incidents before warnings. After both come open faults
+// of which little is left, and none of that alerting: those are about to be taken apart.
+func (i *Incident) urgency() int {
+	switch {
+	case i.State == Open && i.Kind == Fault && i.Faulty() == 0 && !dominant(i.Lines, i.Peak):
+		return 2
+	case i.Severity == Warning:
+		return 1
+	}
+	return 0
 }
 
 // size is the lines affected now. An outage of the cluster affects them all.

@@ -31,7 +31,7 @@ func TestBeingUndecidedEndsNothing(t *testing.T) {
 }
 
 func TestALateAlertOpensAnIncidentOfItsOwnWindow(t *testing.T) {
-	for _, age := range []int{0, 1, 50} {
+	for _, age := range []int{0, 1, 5} {
 		s := newScene(t, 10*node)
 		s.play(1, seen{undecided: span(0, port)})
 		window := s.window
@@ -57,4 +57,37 @@ func TestALateAlertCountsOnce(t *testing.T) {
 	if s.commits != 3 || s.saved[0].Flapping || s.times(1, incident.EventOpened)+s.times(1, incident.EventEscalated) != 2 {
 		t.Errorf("%d commits, with the events %v", s.commits, s.events[1])
 	}
+}
+
+func TestAFaultThatEndedInAnOutageIsRecordedAndDoesNotPage(t *testing.T) {
+	s := newScene(t, 10*node)
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(1, seen{clear: span(node, port)})
+	for _, window := range []int64{first + 5, first + 2, first + 19, first + 9} { // Lists come in any order, and in pieces.
+		for piece := range 2 {
+			lines := every(2, node+piece, port/2)
+			if window < first+19 {
+				lines = append(every(2, piece, port/2), lines...)
+			}
+			s.commit(s.tracker.Late(window, true, s.clearAlerts(lines)))
+		}
+	}
+	s.play(20, seen{clear: span(node, port)})
+	s.expect("outage resolved critical network 0", "fault open critical port region-0/node-1/port-0 48", "fault resolved warning port region-0/node-0/port-0 0")
+	if past := s.saved[2]; past.Peak != port || !past.Opened.Equal(schedule.End(first+2)) || !past.Ended.Equal(schedule.End(first+9)) {
+		t.Errorf("%+v", past.Incident)
+	}
+	if s.play(1, seen{clear: span(0, port)}); !s.holder(0).Paging() {
+		t.Errorf("its return gives %q", s.titles())
+	}
+}
+
+func TestAVeryLateAlertOfALineThatHasBeenWellSinceDoesNotPage(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(1, seen{undecided: span(0, port)})
+	window := s.window
+	s.play(50, seen{})
+	s.late(window, span(0, port))
+	s.expect("fault resolved warning port region-0/node-0/port-0 0")
 }

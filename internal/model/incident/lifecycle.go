@@ -2,139 +2,81 @@ package incident
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// seat is an incident's place in Tracker.seats, which is free again once it is forgotten.
-type seat uint32
-
-// tracked is an incident, and what the present window has done to it so far.
-type tracked struct {
-	Incident
-	seat seat
-	ever []uint32 // ascending; it misses the lines that joined in this window, unless it is new
-	// onlyBlind is Saved.OnlyBlind, which this window adds unseen to and takes seen from.
-	onlyBlind, unseen, seen []uint32
-
-	isNew        bool
-	moved        bool // its scope has changed
-	mustPage     bool // it has taken lines that would page by themselves
-	uneven       bool // its lines that are failing again are not spread over it
-	joined, left []uint32
-	released     []uint32 // these left to be grouped again, and may have come back
-	events       []EventType
-	heir         *tracked // takes over its lines, if it was merged
-	count        struct{ lines, blind, quiet, fitful int }
+// releaseWell lets go of the lines that are well or retired, and of blind lines that have alerted, which may be faults.
+func (t *Tracker) releaseWell() {
+	for _, c := range t.cases {
+		for _, p := range c.parts(math.MinInt64, t.history.calm) {
+			t.move(nil, p.with(p.Lines.In(t.history.steady)))
+		}
+		if t.rewired {
+			t.move(nil, c.parts(math.MinInt64, func(at int) uint64 { return ^t.active.Word(at) })...)
+		}
+	}
+	t.releaseSeen()
 }
 
-func (c *tracked) note(event EventType) {
-	if !slices.Contains(c.events, event) {
-		c.events = append(c.events, event)
+func (t *Tracker) releaseSeen() {
+	for _, c := range t.cases {
+		if c.Kind == Blind {
+			t.move(nil, c.parts(math.MinInt64, t.history.alerting.Word)...)
+		}
 	}
 }
 
-// had reports whether a line was ever part of the incident.
-func (c *tracked) had(line uint32) bool {
-	_, found := slices.BinarySearch(c.ever, line)
-	return found
-}
-
-// hadOnlyBlind reports whether a line was part of the incident, which has not paged for a fault of that line.
-func (c *tracked) hadOnlyBlind(line uint32) bool {
-	_, found := slices.BinarySearch(c.onlyBlind, line)
-	return found
-}
-
-// hadAs reports whether the incident has stood for a kind of trouble on a line.
-func (c *tracked) hadAs(kind Kind, line uint32) bool {
-	return c.had(line) && (kind != Fault || !c.hadOnlyBlind(line))
-}
-
-// noteBlindness notes whether a line of a fault joins without an alert, or has its first while the fault's page is fresh.
-func (t *Tracker) noteBlindness(c *tracked, line *trace) {
-	switch {
-	case line.alerts == 0 && !c.had(line.line):
-		c.unseen = append(c.unseen, line.line)
-	case line.alerts != 0 && c.hadOnlyBlind(line.line) && (c.Severity != Critical || t.justPaged(c) && !t.justFlapped(c)):
-		c.seen = append(c.seen, line.line)
-	}
-}
-
-func (c *tracked) take(lines []*trace) {
-	c.joined = slices.Grow(c.joined, len(lines))
-	for _, trace := range lines {
-		trace.setOwner(c.seat)
-		c.joined = append(c.joined, trace.line)
-	}
-	c.Lines += len(lines)
-	if len(c.ever) == 0 {
-		c.ever = []uint32{lines[0].line}
-	}
-}
-
-// reopen opens again an incident that had looked well, for some lines unless it is an outage.
-func (t *Tracker) reopen(c *tracked, cause *cluster) {
+// reopen opens again an incident that had looked well.
+func (t *Tracker) reopen(c *tracked) {
 	if c.State == Open {
 		return
 	}
-	if c.State == Resolved {
+	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
 	}
-	if c.Relapsed = t.source; cause != nil {
-		c.Sample = t.sample(cause)
-	}
-	c.LongestGap = max(c.LongestGap, t.window-c.Since)
+	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
 	c.Flaps++
 	c.note(EventRelapsed)
 }
 
-// recount lets go of the lines that are well, and counts the others.
-func (t *Tracker) recount() {
-	for i := range t.history.traces {
-		trace := &t.history.traces[i]
-		owner := t.seats[trace.owner()]
-		if owner == nil {
+// changes brings every incident up to date, and returns what has changed.
+func (t *Tracker) changes() (changes []Change) {
+	for _, c := range t.cases {
+		if !c.State.Live() && c.before == nil {
 			continue
 		}
-		if t.history.well(trace) || !t.topology.Active(trace.line) {
-			owner.left = append(owner.left, trace.line)
-			trace.setOwner(0)
-			continue
+		if change, changed := t.finish(c); changed {
+			changes = append(changes, change)
 		}
-		if owner.heir != nil {
-			owner.left = append(owner.left, trace.line)
-			for owner.heir != nil {
-				owner = owner.heir
-			}
-			owner.joined = append(owner.joined, trace.line)
-			trace.setOwner(owner.seat)
-		}
-		if owner.Kind == Fault {
-			t.noteBlindness(owner, trace)
-		}
-		owner.count.lines++
-		owner.count.blind += int(trace.blind & 1)
-		if owner.Kind == Fault && trace.alerts == 0 && trace.blind&1 == 0 {
-			owner.count.quiet++
-		}
-		if trace.alerts.fitful() || owner.Kind == Blind && trace.blind.fitful() {
-			owner.count.fitful++
-		}
+		c.pending = pending{}
 	}
+	return changes
 }
 
-// finish brings an incident up to date after the recount, and returns its change.
+// finish brings an incident up to date once its lines have been placed, and returns its change.
 func (t *Tracker) finish(c *tracked) (Change, bool) {
-	if !c.State.Live() && c.heir == nil {
-		return Change{}, false
+	was, change := c.Incident, c.difference()
+	gained := change.Gained()
+	news := gained.Without(c.ever)
+	c.ever = c.ever.Union(news)
+	c.Blind, c.Quiet = c.count(t.history.dark), 0
+	if c.Kind == Fault {
+		for _, p := range c.parts(math.MinInt64, func(at int) uint64 { return ^t.history.alerts.word(at, 0) }) {
+			c.Quiet += p.Lines.CountIn(t.history.quiet)
+		}
 	}
-	recounted := c.Blind != c.count.blind || c.Quiet != c.count.quiet
-	c.Lines, c.Blind, c.Quiet = c.count.lines, c.count.blind, c.count.quiet
-	if c.heir == nil {
+	if c.isNew || c.back {
+		c.Sample = t.sample(gained)
+	}
+	if c.State != Merged {
 		t.recordPeak(c)
+		t.page(c, news.Len())
 		t.advanceRecovery(c)
 	}
 	if c.isNew {
@@ -142,44 +84,89 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		c.events = slices.DeleteFunc(c.events, func(e EventType) bool { return e != EventMerged })
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
-	slices.Sort(c.joined)
-	slices.Sort(c.released)
-	if c.isNew {
-		c.ever = nil
+	regrouped := c.moved || len(gained)+len(change.Left) > 0
+	if !regrouped && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles {
+		return Change{}, false
 	}
-	c.ever, c.left = union(c.ever, c.joined), union(c.left, without(c.released, c.joined))
-
-	change := Change{Joined: c.joined, Left: c.left, Events: c.events}
-	if len(c.unseen)+len(c.seen) > 0 {
-		c.onlyBlind = without(union(c.onlyBlind, c.unseen), c.seen)
-		change.OnlyBlind = new(c.onlyBlind)
+	if c.Updated, c.Size = t.now, t.topology.size(c.site); c.Lines > 0 && (regrouped || c.Worst == nil) {
+		c.Worst = t.topology.worst(c.site, LinesOf(c.cohorts))
 	}
-	changed := recounted || change.OnlyBlind != nil || c.moved || len(c.joined)+len(c.left)+len(c.events) > 0
-	if changed {
-		c.Updated = t.now
-		change.Incident = c.Incident
-	}
-	*c = tracked{Incident: c.Incident, seat: c.seat, ever: c.ever, onlyBlind: c.onlyBlind}
-	return change, changed
+	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
+	return change, true
 }
 
-// recordPeak records a new peak, and what follows from it.
+// recordPeak records a new peak, and whether the incident flaps.
 func (t *Tracker) recordPeak(c *tracked) {
 	if bits.Len(uint(c.Lines)) > bits.Len(uint(c.Peak)) {
 		c.note(EventGrew) // Once for each doubling.
 	}
-	faulty := max(c.Peak-c.PeakOthers, c.Faulty())
-	if c.Peak = max(c.Peak, c.Lines); c.Kind == Fault {
-		c.PeakOthers = c.Peak - faulty
+	c.Peak = max(c.Peak, c.Lines)
+	marks := &t.history.alerts
+	if c.Kind == Blind {
+		marks = &t.history.blind
 	}
-	if c.Severity != Critical && (c.Peak >= t.policy.PageLines && !t.trickle(c) || c.Kind == Outage) {
-		c.Severity, c.Escalated = Critical, t.now
-		c.note(EventEscalated)
-	}
-	if !c.Flapping && (c.Flaps >= 2 || 2*c.count.fitful > c.Lines) {
+	if !c.Flapping && (c.Flaps >= 2 || t.window%recent == 0 && 2*c.count(marks.fitful) > c.Lines) { // That count is slow, and no news.
 		c.Flapping = true
 		c.note(EventFlapping)
 	}
+}
+
+// page decides whether an incident that has gained so many lines for the first time pages, or pages again.
+// A page stands for whatever fails in its place for young windows, since that is how long one fault may take to show.
+func (t *Tracker) page(c *tracked, news int) {
+	if c.Severity == Critical && t.window > c.Settles && !c.widened && !c.pages {
+		if c.News += news; c.News >= t.policy.PageLines {
+			c.note(EventSpread)
+		}
+	}
+	if c.Severity == Critical && c.Scattered && t.window-c.Since >= young && news >= (side{Tracker: t, kind: c.Kind}).tooMany(c.site) {
+		c.note(EventSpread) // A surge within one that has not ended.
+	}
+	escalates := c.Severity != Critical && (c.Kind == Outage || t.pagesBySize(c))
+	if escalates {
+		c.Severity, c.Escalated = Critical, t.now
+		c.note(EventEscalated)
+	}
+	switch {
+	case c.Severity != Critical:
+	case escalates || c.pages || c.widened || slices.Contains(c.events, EventSpread):
+		c.Settles, c.News = t.window+young-1, 0
+	case c.Lines == 0 || t.spent(c):
+		c.Settles = min(c.Settles, t.window-1)
+	case c.whole && c.Scattered: // It lasts as long as the rate stays high.
+		c.Settles = max(c.Settles, t.window+recent)
+	case c.whole: // Its own lines are back. The page that it has already sent stands for those.
+		c.Settles = max(c.Settles, t.window)
+	}
+}
+
+// pagesBySize reports whether an incident has enough lines to page. One cut can make some lines of a place alert, and
+// leave others without data. The two incidents then count together, and the blind one waits while the fault pages for both.
+func (t *Tracker) pagesBySize(c *tracked) bool {
+	other := t.find(c.site, func(o *tracked) bool {
+		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+	})
+	switch {
+	case c.Scattered:
+		return c.whole && c.Lines >= t.policy.PageLines
+	case other == nil || c.Lines == 0:
+	case c.Kind == Fault && other.Severity != Critical && other.Lines < t.policy.PageLines:
+		return c.Lines+other.count(t.history.dark) >= t.policy.PageLines
+	case c.Kind == Blind && other.Severity == Critical && c.Window <= other.Settles:
+		return false
+	}
+	return c.Lines >= t.policy.PageLines
+}
+
+// unseenLimit returns how many new lines end an acknowledgement. A region always has some modems going off.
+func (t *Tracker) unseenLimit(c *tracked) int {
+	switch {
+	case c.Severity != Critical:
+		return 0
+	case c.Scattered:
+		return max(t.policy.PageLines, c.ever.Len()/2)
+	}
+	return max(t.policy.PageLines, c.Size/200)
 }
 
 // advanceRecovery moves an incident without lines toward Resolved. One that has relapsed
@@ -196,4 +183,21 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 		c.State, c.Ended = Resolved, t.now
 		c.note(EventResolved)
 	}
+}
+
+// sample picks the strongest of some lines among the latest alerts.
+func (t *Tracker) sample(lines lineset.Set) (best []Line) {
+	for line := range lines.All() {
+		e, at := float64(t.history.strength(line).Value()), len(best)
+		for at > 0 && best[at-1].E < e {
+			at--
+		}
+		if at < sampleLines {
+			best = slices.Insert(best, at, Line{ID: line, Name: t.topology.Name(line), E: e})[:min(len(best)+1, sampleLines)]
+		}
+	}
+	if len(best) > 0 && best[0].E > 0 { // The others have no evidence in this window.
+		best = slices.DeleteFunc(best, func(l Line) bool { return l.E == 0 })
+	}
+	return best
 }

@@ -1,6 +1,7 @@
 package incident_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,11 +33,12 @@ func TestNoDataIsNotRecovery(t *testing.T) {
 			s := newScene(t, 10*node)
 			s.play(3, seen{clear: span(0, port)})
 			s.play(1000, dark)
-			if got := s.saved[0].State; got != incident.Open {
-				t.Fatalf("it is %s", got)
+			holder := s.holder(0)
+			if holder.State != incident.Open || holder.Kind != incident.Fault || holder.Paging() == (name == "one blind") {
+				t.Fatalf("its line is in %+v", holder.Incident)
 			}
 			s.play(20, seen{})
-			if got := s.saved[0].State; got != incident.Resolved {
+			if got := s.saved[holder.ID-1].State; got != incident.Resolved {
 				t.Fatalf("once seen to be well, it is %s", got)
 			}
 		})
@@ -78,12 +79,29 @@ func TestAFaultThatBeganUnseenGetsItsOwnIncident(t *testing.T) {
 	}
 }
 
-// The tracker cannot tell them from modems that were switched off meanwhile.
-func TestKnownIssueALargeIncidentEndsWithItsLastFewLinesBlind(t *testing.T) {
-	s := newScene(t, 10*node)
-	s.play(10, seen{clear: span(0, node)})
-	s.play(40, seen{blind: every(port, 0, 10)})
-	knownbug.Shows(t, len(s.saved) == 1 && !s.saved[0].State.Live(), "the incidents are %q", s.titles())
+func TestALargeIncidentEndsWithItsLastFewLinesBlindAndEachKeepsAWarning(t *testing.T) {
+	for _, c := range []struct{ down, left []uint32 }{
+		{span(0, node), every(port, 0, 10)}, {span(0, 38), span(7, 1)}, {span(0, 38), span(7, 9)}, {span(0, 12), span(7, 3)},
+	} {
+		s := newScene(t, 10*node)
+		s.play(10, seen{clear: c.down})
+		if s.play(40, seen{blind: c.left}); s.saved[0].State.Live() || s.pages() != 1 {
+			t.Errorf("%d of %d lines are left, and the incidents are %q", len(c.left), len(c.down), s.titles())
+		}
+		for _, line := range c.left {
+			if holder := s.holder(line); holder.Kind != incident.Fault {
+				t.Errorf("line %d is in %q", line, holder.Title())
+			}
+		}
+	}
+}
+
+func TestAnIncidentWithOnlyAFewBlindLinesLeftRanksBelowAFault(t *testing.T) {
+	left := incident.Incident{ID: 2, Kind: incident.Fault, State: incident.Open, Severity: incident.Critical, Lines: 1, Blind: 1, Peak: 38}
+	fault := incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: incident.Warning, Lines: 9, Peak: 9}
+	if incident.WorstFirst(fault, left) >= 0 {
+		t.Errorf("%q comes first", left.Headline())
+	}
 }
 
 func TestAnOutageIsOneIncidentAndHidesNoCut(t *testing.T) {
@@ -111,25 +129,29 @@ func TestARetiredLineLeavesItsIncident(t *testing.T) {
 
 // A Tracker rebuilt before any window must decide as one that never stopped.
 func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := newScene(t, 6*node)
-		s.tracker = incident.NewTracker(incident.DefaultPolicy(), schedule)
+		s, policy := newScene(t, 6*node), incident.DefaultPolicy()
+		policy.PageLines = []int{10, 10, 10, 10, 1, 100}[seed%6]
+		s.tracker = incident.NewTracker(policy, schedule)
 		var records []incident.Window
 		late := map[int64][]wire.Alert{}
 		var troubles []trouble
 		for range 700 {
-			troubles = stir(random, troubles)
+			if troubles = stir(random, troubles); seed%2 == 1 && random.IntN(30) == 0 {
+				s.silences = silenceOf(incident.Place{Node: fmt.Sprint("node-", random.IntN(7)), Port: []string{"", "port-3"}[random.IntN(2)]})
+			}
 			record := s.record(observe(random, troubles))
-			rebuilt, err := s.rebuild(records, late).Step(record, s.epoch)
+			rebuilt, err := s.rebuild(policy, records, late).Step(record, s.epoch)
 			if want := s.step(record); err != nil || !reflect.DeepEqual(rebuilt, want) {
 				t.Fatalf("seed %d, window %d: %v\n%+v, want\n%+v", seed, record.Window, err, rebuilt, want)
 			}
 			records = append(records, record)
+			s.expectEachClearFaultInOneIncident(record)
 			if before := records[max(0, len(records)-1-random.IntN(2))]; len(before.Undecided) > 0 && late[before.Window] == nil {
 				lines := before.Undecided[:1+random.IntN(len(before.Undecided))]
-				rebuilt := s.rebuild(records, late).Late(before.Window, s.clearAlerts(lines))
-				if want := s.late(before.Window, lines); !reflect.DeepEqual(rebuilt, want) {
+				rebuilt := s.rebuild(policy, records, late).Late(before.Window, incident.Missed(before.Summary), s.clearAlerts(lines))
+				if want := s.commit(s.tracker.Late(before.Window, incident.Missed(before.Summary), s.clearAlerts(lines))); !reflect.DeepEqual(rebuilt, want) {
 					t.Fatalf("seed %d, late in window %d:\n%+v, want\n%+v", seed, before.Window, rebuilt, want)
 				}
 				late[before.Window] = s.clearAlerts(lines)
@@ -141,29 +163,42 @@ func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
 	}
 }
 
-func (s *scene) rebuild(records []incident.Window, late map[int64][]wire.Alert) *incident.Tracker {
+func (s *scene) expectEachClearFaultInOneIncident(w incident.Window) {
+	s.t.Helper()
+	holders := map[uint32]*saved{}
+	for n, i := range s.saved {
+		for _, line := range i.Members {
+			if holders[line] != nil || i.State != incident.Open {
+				s.t.Fatalf("window %d: line %d is in %+v, and in %+v", w.Window, line, i.Incident, holders[line])
+			}
+			holders[line] = &s.saved[n]
+		}
+	}
+	for _, alert := range w.Alerts {
+		if holder := holders[alert.Line]; alert.E == s.clear && (holder == nil || holder.Kind != incident.Fault) {
+			s.t.Fatalf("window %d: the clear fault on line %d is in %+v", w.Window, alert.Line, holder)
+		}
+	}
+}
+
+func (s *scene) rebuild(policy incident.Policy, records []incident.Window, late map[int64][]wire.Alert) *incident.Tracker {
 	from, published := len(records), 0
 	for ; from > 0 && published < incident.Memory; from-- {
 		if records[from-1].Status == wire.Published {
 			published++
 		}
 	}
-	tracker := incident.NewTracker(incident.DefaultPolicy(), schedule)
+	tracker := incident.NewTracker(policy, schedule)
 	for _, record := range records[from:] {
 		must.Do(tracker.Recall(record, late[record.Window], s.epoch))
 	}
-	for _, record := range records[max(0, len(records)-incident.LongMemory-1):] {
-		var alerts []uint32
-		for _, alert := range record.Alerts {
-			alerts = append(alerts, alert.Line)
-		}
-		if lines := s.epoch.Inventory.Count(); incident.Ordinary(len(alerts), lines) {
-			tracker.Remember(record.Window, alerts, lines)
+	var current []incident.Saved
+	for _, i := range s.saved {
+		if i.State.Live() || i.CanReopen(schedule.End(s.tracker.Last()), schedule.Window) {
+			current = append(current, incident.Saved{Incident: i.Incident, Members: slices.Clone(i.cohorts), Ever: i.ever})
 		}
 	}
-	tracker.Restore(incident.ID(len(s.saved)+1), slices.DeleteFunc(slices.Clone(s.saved), func(i incident.Saved) bool {
-		return !i.State.Live() && !i.CanReopen(schedule.End(records[len(records)-1].Window), schedule.Window)
-	}))
+	tracker.Restore(incident.ID(len(s.saved)+1), current, new(s.tracker.Usual()), s.epoch.Inventory)
 	return tracker
 }
 

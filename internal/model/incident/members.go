@@ -1,44 +1,131 @@
 package incident
 
-import "github.com/quorvet/quorvet/internal/model/lineset"
+import (
+	"cmp"
+	"maps"
+	"slices"
 
-// Apply updates a saved incident. Its Handling is kept.
-func (s *Saved) Apply(change Change) {
-	change.Incident.Handling = s.Handling
-	s.Incident = change.Incident
-	s.Members = without(union(s.Members, change.Joined), change.Left)
-	s.Ever = union(s.Ever, change.Joined)
-	if change.OnlyBlind != nil {
-		s.OnlyBlind = *change.OnlyBlind
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// tracked is an incident with its lines. Lines always counts the cohorts, and no cohort is empty.
+type tracked struct {
+	Incident
+	site    site
+	cohorts []Cohort    // oldest first
+	ever    lineset.Set // it misses the lines that joined in this window
+	// silenced says that its lines are. An incident without lines takes silenced ones or others.
+	silenced bool
+	pending
+}
+
+// pending is what the present window has done to an incident so far.
+type pending struct {
+	isNew   bool
+	back    bool                  // it has been reopened
+	pages   bool                  // it was resolved, and is live again
+	widened bool                  // its page stands for a wider place from now on
+	moved   bool                  // its scope has changed
+	whole   bool                  // its place was found to have one cause
+	before  map[int64]lineset.Set // the cohorts that changed, as they were
+	events  []EventType
+}
+
+func (c *tracked) note(event EventType) {
+	if !slices.Contains(c.events, event) {
+		c.events = append(c.events, event)
 	}
 }
 
-// union returns the lines of two ascending sets. It changes neither, and may return either.
-func union(a, b []uint32) []uint32 {
-	if len(a) == 0 {
-		return b
-	}
-	if len(b) == 0 {
-		return a
-	}
-	out := make([]uint32, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		least := min(a[0], b[0])
-		out = append(out, least)
-		if a[0] == least {
-			a = a[1:]
-		}
-		if b[0] == least {
-			b = b[1:]
-		}
-	}
-	return append(append(out, a...), b...)
+// part is some lines of one incident, or of none, with one onset.
+type part struct {
+	from *tracked
+	Cohort
 }
 
-// without returns the lines of one ascending set that are not in another. It may return the first.
-func without(a, b []uint32) []uint32 {
-	if len(b) == 0 {
-		return a
+func (p part) with(lines lineset.Set) part { return part{p.from, Cohort{p.Onset, lines}} }
+
+// parts returns those of an incident's lines that a mask has, and whose onset is after a window.
+func (c *tracked) parts(after int64, mask lineset.Mask) (parts []part) {
+	for _, cohort := range c.cohorts {
+		if cohort.Onset <= after {
+			continue
+		}
+		if lines := cohort.Lines.In(mask); len(lines) > 0 {
+			parts = append(parts, part{c, Cohort{cohort.Onset, lines}})
+		}
 	}
-	return lineset.Without(a, b)
+	return parts
+}
+
+func all(int) uint64 { return ^uint64(0) }
+
+// count returns how many of its lines a mask has.
+func (c *tracked) count(mask lineset.Mask) (n int) {
+	for _, cohort := range c.cohorts {
+		n += cohort.Lines.CountIn(mask)
+	}
+	return n
+}
+
+// move gives some lines to an incident, or to none.
+func (t *Tracker) move(to *tracked, parts ...part) {
+	for _, p := range parts {
+		if p.from == to || len(p.Lines) == 0 {
+			continue
+		}
+		if p.from != nil {
+			p.from.edit(p.Onset, func(lines lineset.Set) lineset.Set { return lines.Without(p.Lines) })
+		}
+		if to == nil {
+			t.held.Exclude(p.Lines)
+			continue
+		}
+		t.reopen(to)
+		t.held.Include(p.Lines)
+		to.silenced = t.silenced.Has(p.Lines.First())
+		to.edit(p.Onset, p.Lines.Union)
+	}
+}
+
+// edit changes the lines of one cohort.
+func (c *tracked) edit(onset int64, change func(lineset.Set) lineset.Set) {
+	at, found := slices.BinarySearchFunc(c.cohorts, onset, func(c Cohort, onset int64) int { return cmp.Compare(c.Onset, onset) })
+	if !found {
+		c.cohorts = slices.Insert(c.cohorts, at, Cohort{Onset: onset})
+	}
+	was := c.cohorts[at].Lines
+	if c.before == nil {
+		c.before = map[int64]lineset.Set{}
+	}
+	if _, edited := c.before[onset]; !edited {
+		c.before[onset] = was
+	}
+	c.cohorts[at].Lines = change(was)
+	if c.Lines += c.cohorts[at].Lines.Len() - was.Len(); len(c.cohorts[at].Lines) == 0 {
+		c.cohorts = slices.Delete(c.cohorts, at, at+1)
+	}
+}
+
+// difference returns what the present window has done to the incident's lines.
+func (c *tracked) difference() (change Change) {
+	var left []Cohort
+	cohorts := c.cohorts
+	for _, onset := range slices.Sorted(maps.Keys(c.before)) {
+		for len(cohorts) > 0 && cohorts[0].Onset < onset {
+			cohorts = cohorts[1:]
+		}
+		var now lineset.Set
+		if len(cohorts) > 0 && cohorts[0].Onset == onset {
+			now = cohorts[0].Lines
+		} else if c.gathers() {
+			change.Forget = append(change.Forget, onset)
+		}
+		if joined := now.Without(c.before[onset]); len(joined) > 0 {
+			change.Joined = append(change.Joined, Cohort{onset, joined})
+		}
+		left = append(left, Cohort{onset, c.before[onset].Without(now)})
+	}
+	change.Left = LinesOf(left).Without(change.Gained())
+	return change
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -69,40 +68,40 @@ func TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore(t *testing.T) {
 			s, lines := newSmallCarrier(t), slices.Clone(storm)
 			s.play(150, seen{clear: lines})
 			s.play(8, seen{})
-			before := len(s.saved)
+			before := s.pages()
 			if seed > 0 { // The lines are polled in any order.
 				rand.New(rand.NewPCG(seed, 1)).Shuffle(len(lines), reflect.Swapper(lines))
 			}
-			if s.pagesFor(lines, 30, func() seen { return seen{} }) || len(s.saved) != before || s.saved[0].Lines != len(lines) {
+			if s.pagesFor(lines, 30, func() seen { return seen{} }) || s.pages() != before || s.saved[0].Lines != len(lines) {
 				t.Errorf("%s, seed %d: the incidents are %q", name, seed, s.titles())
 			}
 		}
 	}
 }
 
-// Its first lines are just like a few scattered faults, which are an incident of their own.
-func TestKnownIssueAResolvedWideOutageThatReturnsOnSlowPollsGetsANewNumber(t *testing.T) {
+func TestAResolvedWideOutageThatReturnsOnSlowPollsKeepsItsNumber(t *testing.T) {
 	for name, storm := range storms {
 		s, lines := newSmallCarrier(t), slices.Clone(storm)
 		s.play(150, seen{clear: lines})
 		s.play(30, seen{})
 		rand.New(rand.NewPCG(1, 2)).Shuffle(len(lines), reflect.Swapper(lines))
-		if !s.pagesFor(lines, 30, func() seen { return seen{} }) || s.holder(0).Lines != len(lines) {
+		if !s.pagesFor(lines, 30, func() seen { return seen{} }) || s.holder(0).Lines != len(lines) || s.holder(0).ID != 1 {
 			t.Errorf("%s: the incidents are %q", name, s.titles())
 		}
-		knownbug.Shows(t, s.holder(0).ID != 1, "%s: the incidents are %q", name, s.titles())
 	}
 }
 
 // Its first node is just like a new outage of that node, which must page.
-func TestKnownIssueAWideRelapseThatIsPolledNodeByNodePagesAgain(t *testing.T) {
+func TestLimitAWideRelapseThatIsPolledNodeByNodePagesAgainAndKeepsItsNumber(t *testing.T) {
 	s := newSmallCarrier(t)
 	s.play(150, seen{clear: span(0, smallRegion)})
 	s.play(8, seen{})
 	for nodes := range 5 {
 		s.play(6, seen{clear: span(0, (nodes+1)*node)})
 	}
-	knownbug.Shows(t, s.holder(0).ID != 1, "the incidents are %q", s.titles())
+	if s.holder(0).ID != 1 || s.holder(0).Lines != smallRegion || s.pages() != 4 { // The first page, two nodes', and the region's again.
+		t.Errorf("%d pages, and the incidents are %q", s.pages(), s.titles())
+	}
 }
 
 func TestTenSlowlyPolledLinesPageWithinAnOldOutage(t *testing.T) {
@@ -167,7 +166,7 @@ func TestAWeakPortPagesBesideASummary(t *testing.T) {
 	}
 }
 
-func TestANewOutageNeverMergesIntoAFlap(t *testing.T) {
+func TestANewOutageNeverMergesIntoAFlapWithoutAPage(t *testing.T) {
 	for _, stragglers := range []int{1, port} {
 		s, old, dead := newSmallCarrier(t), span(0, node/2), span(node-port, port)
 		s.play(150, seen{clear: old})
@@ -175,7 +174,9 @@ func TestANewOutageNeverMergesIntoAFlap(t *testing.T) {
 		s.play(3, seen{clear: old[stragglers:]})
 		s.play(2, seen{clear: slices.Concat(old[stragglers:], dead)})
 		s.play(5, seen{clear: slices.Concat(old, dead)})
-		s.expect("fault open critical node region-0/node-0 480", "fault open critical port region-0/node-0/port-19 48")
+		if holder := s.holder(dead[0]); holder.ID == 1 && holder.pages < 2 || !holder.Paging() {
+			t.Errorf("%d lines came late, and the incidents are %q", stragglers, s.titles())
+		}
 	}
 }
 
@@ -187,7 +188,6 @@ func TestAnOutageAmongTheBlindLinesOfAFaultPages(t *testing.T) {
 				s.play(3, cut)
 				cut.blind = span(port, node-port)
 				s.play(70, cut)
-				s.expect("fault open critical node region-0/node-0 960")
 				if cut.blind = nil; repaired {
 					cut.clear = nil
 				}
@@ -211,9 +211,11 @@ func TestAnOutageWithBlindLinesPagesNoMoreAfterAGapInItsSamples(t *testing.T) {
 		s.play(3+late, cut)
 		cut = seen{clear: span(0, 5*port), blind: span(5*port, node-5*port)}
 		s.play(100, cut)
+		before := s.pages()
 		s.play(40, seen{blind: span(0, node)})
-		s.play(10, cut)
-		s.expect("fault open critical node region-0/node-0 960")
+		if s.play(10, cut); s.pages() != before {
+			t.Errorf("%d windows late: %q", late, s.titles())
+		}
 	}
 }
 

@@ -1,141 +1,178 @@
 package incident
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
 
-// place gives an incident to the troubled lines that have none and deserve one.
-// Lines that were just released count as troubled, however old their trouble.
-func (t *Tracker) place(kind Kind, released []uint32) {
-	var fresh []*trace
-	strays, next := 0, released
-	for i := range t.history.traces {
-		trace := &t.history.traces[i]
-		freed := len(next) > 0 && next[0] == trace.line
-		if freed {
-			next = next[1:]
-		}
-		if trace.owner() == 0 && (freed || trace.troubled(kind)) && t.topology.Active(trace.line) {
-			if len(fresh) == 1024 { // A storm: grow once.
-				fresh = slices.Grow(fresh, len(t.history.traces)-i)
-			}
-			fresh = append(fresh, trace)
-			strays += trace.alerts.last(recent).count()
-		}
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// side is the lines that are grouped together: those with one kind of trouble, and either the silenced ones or the others.
+type side struct {
+	*Tracker
+	kind     Kind
+	silenced bool
+}
+
+// sides calls do for the lines that are not silenced, and then for any that are.
+func (t *Tracker) sides(kind Kind, do func(side)) {
+	if do(side{t, kind, false}); t.silenced != nil {
+		do(side{t, kind, true})
 	}
-	if kind == Fault {
-		t.checkReturns(fresh)
-		fresh = t.revive(fresh)
+}
+
+// has gives the side's lines that are in no incident.
+func (s side) has(at int) uint64 {
+	if s.silenced {
+		return s.free(at) & s.Tracker.silenced.Word(at)
 	}
-	if fresh = t.rejoin(kind, fresh); len(fresh) == 0 {
+	return s.free(at) &^ s.Tracker.silenced.Word(at)
+}
+
+// admits reports whether an incident can take the side's lines.
+func (s side) admits(c *tracked) bool {
+	return c.Kind == s.kind && c.State != Merged && !c.Past && (c.Lines == 0 || c.silenced == s.silenced)
+}
+
+// place gives an incident to the loose lines that deserve one.
+func (t *Tracker) place(kind Kind) { t.sides(kind, side.place) }
+
+func (s side) place() {
+	showing, fresh := lineset.Mask(s.history.alerted), lineset.Mask(s.history.alerted)
+	if s.kind == Blind {
+		showing, fresh = s.history.dark, s.history.lost(shortestDark, longestDark)
+	}
+	troubled := lineset.Select(s.topology.Len(), func(at int) uint64 { return s.has(at) & fresh(at) })
+	if len(troubled) == 0 {
 		return
 	}
-	g := t.grouping(kind, strays)
-	clusters, rest := g.clusters(fresh, t.seeds(kind))
-	if kind == Blind {
-		clusters = append(clusters, t.scatteredBlind(slices.DeleteFunc(rest, t.joinCut), released)...)
-	}
-	homeless := slices.DeleteFunc(clusters, t.house)
-	for _, c := range t.summarise(homeless) {
-		t.openOn(c)
-	}
-	if kind == Fault && t.policy.GatherFitful {
-		t.gather(slices.DeleteFunc(rest, func(trace *trace) bool { return !g.comesAndGoes(trace.alerts) }))
-	}
-	if t.regroup {
-		t.regroup = false
-		t.place(kind, nil)
-	}
-}
+	g := s.grouping(troubled)
+	troubled = s.takeBack(troubled, g.sure)
 
-func (t *Tracker) grouping(kind Kind, strays int) *grouping {
-	return &grouping{topology: t.topology, kind: kind, decisive: t.decisive, persistence: persistence{
-		Policy: t.policy, lines: t.topology.Count(), strays: strays, budget: t.policy.coincidences(t.schedule.Window),
-	}}
-}
-
-// clear reports whether a line's newest alert is enough for an incident.
-func (t *Tracker) clear(line *trace) bool { return float64(line.strength().Value()) >= t.decisive }
-
-func (t *Tracker) openOn(c *cluster) *tracked {
-	opened := t.open(c.kind, t.topology.scope(c.site, c.lines[0].line))
-	opened.Sample = t.sample(c)
-	opened.take(c.lines)
-	return opened
-}
-
-func (t *Tracker) young(c *tracked) bool { return c.State == Open && t.window-c.Since < young }
-
-// growing reports whether an incident is young, and is not being taken apart.
-func (t *Tracker) growing(c *tracked) bool {
-	return t.young(c) && len(c.released) == 0 && !t.mostlyOver(c)
-}
-
-// seeds returns the incidents that new trouble of a kind can widen or merge. One that has only flapped pages for no new lines.
-func (t *Tracker) seeds(kind Kind) (seeds []*tracked) {
-	for _, c := range t.cases {
-		if t.growing(c) && !t.justFlapped(c) && (c.Kind == Fault || c.Kind == kind) {
-			seeds = append(seeds, c)
-		}
-	}
-	return seeds
-}
-
-// rejoin gives each incident that has just flapped, or is coming back, its own lines back, and returns the others.
-func (t *Tracker) rejoin(kind Kind, fresh []*trace) []*trace {
-	for _, c := range t.cases {
-		if t.growing(c) && (t.justFlapped(c) || t.comingBack(c)) && (c.Kind == Fault || c.Kind == kind) {
-			c.take(slices.DeleteFunc(slices.Clone(fresh), func(line *trace) bool { return !c.hadAs(kind, line.line) }))
-			fresh = slices.DeleteFunc(fresh, func(line *trace) bool { return line.owner() != 0 })
-		}
-	}
-	return fresh
-}
-
-// joinCut adds a line to the cut that has blinded its neighbours, if there is
-// one. Lines that are polled seldom lose their verdicts one by one.
-func (t *Tracker) joinCut(line *trace) bool {
-	c := lone(line, Blind)
-	host := t.continued(c)
-	cut := host != nil && host.Kind == Blind && host.State == Open && dominant(host.Lines, t.topology.size(host.Scope.site())) &&
-		(host.Scope.Level == LevelPort || t.justPaged(host) || host.had(line.line))
-	if cut {
-		host.take(c.lines)
-	}
-	return cut
-}
-
-// scatteredBlind finds lines that went blind together but share no cable, as
-// those of a dark committee do. They must far outnumber the modems that people
-// switch off in a window.
-func (t *Tracker) scatteredBlind(lines []*trace, released []uint32) []*cluster {
-	stillDark := t.darkCommittees(released)
-	lines = slices.DeleteFunc(lines, func(trace *trace) bool {
-		dark := trace.blind.streak()
-		return dark != 3 && dark != 4 && !stillDark.Has(trace.line)
-	})
-	if len(lines) < max(20, t.topology.Count()/2000) {
-		return nil
-	}
-	return []*cluster{{site: network, kind: Blind, lines: lines}}
-}
-
-// sample picks the strongest of a cluster's lines in this window.
-func (t *Tracker) sample(c *cluster) []Line {
-	var best []*trace
-	for _, trace := range c.lines {
-		if c.kind == Fault && trace.strength() == 0 {
+	parts := []part{{nil, Cohort{s.window, troubled}}}
+	var seeds []*tracked
+	for _, c := range s.cases {
+		if c.Lines == 0 || !s.admits(c) {
 			continue
 		}
-		at := len(best)
-		for at > 0 && best[at-1].strength() < trace.strength() {
-			at--
+		after := s.window - young
+		if !c.Scattered && c.Severity == Critical && c.site.tier > tierLine {
+			if after = max(after, c.Settles); s.window <= c.Settles && !s.spent(c) {
+				seeds = append(seeds, c)
+			}
 		}
-		if at < sampleLines {
-			best = slices.Insert(best, at, trace)[:min(len(best)+1, sampleLines)]
+		parts = append(parts, c.parts(after, showing)...)
+	}
+	clusters, rest := g.clusters(parts, seeds)
+	for _, c := range clusters {
+		s.house(c)
+	}
+	s.scatter(rest, g)
+}
+
+// grouping prepares for some lines that are in no incident. A line is sure once it has had one for a fault.
+func (s side) grouping(troubled lineset.Set) *grouping {
+	g := &grouping{Tracker: s.Tracker, kind: s.kind, had: map[*tracked]*tally{}, sure: func(int) uint64 { return 0 }, persistence: persistence{
+		Policy: s.policy, lines: s.topology.Count(), budget: s.policy.coincidences(s.schedule.Window),
+	}}
+	if s.kind == Fault {
+		weak := troubled.In(func(at int) uint64 { return ^s.history.clear.Word(at) })
+		for line := range weak.All() {
+			g.strays += s.history.alerts.past(line).last(recent).count()
+		}
+		unsure := weak.Where(func(line uint32) bool { return !g.keepsAlerting(s.history.alerts.past(line)) })
+		g.sure = func(at int) uint64 { return ^unsure.Word(at) & s.history.alerted(at) }
+	}
+	return g
+}
+
+// takeBack returns lines to the incidents that had them and are not over, the narrowest first. It returns the other lines.
+// They stay loose there, so a place within that fails again still pages.
+func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
+	hosts := slices.DeleteFunc(slices.Clone(s.cases), func(c *tracked) bool {
+		waiting := c.State == Recovering && c.Kind == Fault && c.site.tier <= tierPort
+		return !s.admits(c) || c.Scattered || !waiting && (c.State != Open || s.spent(c))
+	})
+	slices.SortStableFunc(hosts, func(a, b *tracked) int { return cmp.Compare(a.site.tier, b.site.tier) })
+	ready := lineset.NewBitmap(64 * len(s.held))
+	if s.kind == Fault {
+		ready.Include(troubled.In(sure))
+	} else {
+		ready.Include(troubled)
+	}
+	for _, c := range hosts {
+		lines := c.ever.In(ready.Word)
+		ready.Exclude(lines)
+		s.move(c, part{nil, Cohort{s.window, lines}})
+	}
+	return troubled.In(s.free)
+}
+
+// house gives a cluster to the incident of its place, and merges the incidents that it takes whole into that one.
+func (s side) house(c *cluster) {
+	pieces := s.pieces(c)
+	host := s.host(c, pieces)
+	switch {
+	case host == nil:
+		host = s.open(s.kind, s.topology.scope(c.site, c.first()))
+	case host.site != c.site:
+		// A page that named one node does not stand for a region, nor does one that people have had time to read.
+		read := s.window-(host.Settles-young) > recent
+		if host.Severity == Critical && !host.Scattered && (read || host.site.tier <= tierNode && c.site.tier > tierNode) {
+			host.note(EventSpread)
+		}
+		host.widened = true
+		s.relocate(host, c.site, c.first())
+	}
+	stale := host.Paging() && s.window > host.Settles && !host.widened
+	host.whole, host.Scattered = true, c.scattered
+	s.move(host, c.parts...)
+	for _, piece := range pieces {
+		if piece == host {
+			continue
+		}
+		if s.move(host, piece.parts(math.MinInt64, all)...); stale && piece.Severity == Critical {
+			host.note(EventSpread) // The piece's page ends, and the host's may have been acknowledged long ago.
+		}
+		piece.State, piece.MergedInto, piece.Ended = Merged, host.ID, s.now
+		piece.note(EventMerged)
+	}
+}
+
+// pieces returns the incidents that are wholly part of a cluster, oldest first.
+func (s side) pieces(c *cluster) []*tracked {
+	pieces, taken := slices.Clone(c.seeds), map[*tracked]int{}
+	for _, p := range c.parts {
+		if p.from == nil || p.from.gathers() || !p.from.Scattered && p.from.site.tier > c.site.tier {
+			continue
+		}
+		if taken[p.from] += p.Lines.Len(); taken[p.from] == p.from.Lines {
+			pieces = append(pieces, p.from)
 		}
 	}
-	sample := make([]Line, len(best))
-	for i, trace := range best {
-		sample[i] = Line{ID: trace.line, Name: t.topology.Name(trace.line), E: float64(trace.strength().Value())}
+	slices.SortFunc(pieces, func(a, b *tracked) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.Compact(pieces)
+}
+
+// host returns the incident that a cluster continues, or nil. That is its place's, unless only one of its
+// pieces has paged, which then survives so that nobody is paged again. A few lines bring back no page.
+func (s side) host(c *cluster, pieces []*tracked) *tracked {
+	here := func(severity Severity, live bool) *tracked {
+		return s.find(c.site, func(h *tracked) bool {
+			over := h.Scattered && h.State == Open && s.window > h.Settles // What follows a surge is another.
+			return s.admits(h) && h.Scattered == c.scattered && !h.gathers() && !over && h.Severity == severity && h.State.Live() == live
+		})
 	}
-	return sample
+	piece := func(severity Severity) *tracked {
+		if at := slices.IndexFunc(pieces, func(p *tracked) bool { return p.Severity == severity }); at >= 0 {
+			return pieces[at]
+		}
+		return nil
+	}
+	var resolved *tracked
+	if c.lines >= s.policy.PageLines {
+		resolved = here(Critical, false)
+	}
+	return cmp.Or(here(Critical, true), resolved, piece(Critical), here(Warning, true), here(Warning, false), piece(Warning))
 }

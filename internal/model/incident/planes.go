@@ -1,12 +1,15 @@
 package incident
 
-import "github.com/quorvet/quorvet/internal/model/lineset"
+import (
+	"math/bits"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
 
 // planes holds a past for every line, turned so that one word covers 64 lines in
 // one window. A window costs about the same however many lines it marks.
 type planes struct {
-	blocks [][Memory]uint64 // by line/64; each is a ring
-	newest int              // the ring's index of the newest window
+	windows [Memory]lineset.Bitmap // newest first, and all of one length
 
 	// The last answer of past, and the lines of its block that share it.
 	known struct {
@@ -19,39 +22,43 @@ type planes struct {
 // push adds a window in which the lines of a set are marked.
 func (p *planes) push(marked lineset.Bitmap) {
 	p.grow(len(marked))
-	p.newest = (p.newest + Memory - 1) % Memory
-	for i := range p.blocks {
-		var word uint64
-		if i < len(marked) {
-			word = marked[i]
-		}
-		p.blocks[i][p.newest] = word
-	}
+	oldest := p.windows[Memory-1]
+	copy(p.windows[1:], p.windows[:])
+	clear(oldest[copy(oldest, marked):])
+	p.windows[0] = oldest
+}
+
+// mark marks a line in the window of so many ago.
+func (p *planes) mark(line uint32, age int) {
+	p.known.lines = 0
+	p.windows[age].Add(line)
 }
 
 // backfill marks, in every window, those of a set's lines whose id is at least first.
 func (p *planes) backfill(marked lineset.Bitmap, first int) {
 	for i, skipped := first/64, first%64; i < len(marked); i, skipped = i+1, 0 {
 		for window := range Memory {
-			p.blocks[i][window] |= marked[i] >> skipped << skipped
+			p.windows[window][i] |= marked[i] >> skipped << skipped
 		}
 	}
 }
 
 func (p *planes) grow(blocks int) {
 	p.known.lines = 0
-	if blocks > len(p.blocks) {
-		p.blocks = append(make([][Memory]uint64, 0, blocks), p.blocks...)[:blocks]
+	for age, window := range p.windows {
+		if blocks > len(window) {
+			p.windows[age] = append(make(lineset.Bitmap, 0, blocks), window...)[:blocks]
+		}
 	}
 }
 
 // word returns a block's marks of so many windows ago.
-func (p *planes) word(block, age int) uint64 { return p.blocks[block][uint(p.newest+age)%Memory] }
+func (p *planes) word(block, age int) uint64 { return p.windows[age][block] }
 
 // past returns a line's marks. It is quickest for lines in order, most of which are alike.
 func (p *planes) past(line uint32) past {
 	block, bit, k := line/64, line%64, &p.known
-	if int(block) >= len(p.blocks) {
+	if int(block) >= len(p.windows[0]) {
 		return 0
 	}
 	if k.block != block || k.lines>>bit&1 == 0 {
@@ -67,25 +74,41 @@ func (p *planes) past(line uint32) past {
 	return k.past
 }
 
-// addMarked adds to a set the lines that have any mark.
-func (p *planes) addMarked(set lineset.Bitmap) {
-	for i := range p.blocks {
-		for _, word := range &p.blocks[i] {
-			set[i] |= word
-		}
+// any returns a block's lines that are marked in some of the last windows.
+func (p *planes) any(block, windows int) (lines uint64) {
+	for age := range windows {
+		lines |= p.word(block, age)
 	}
+	return lines
 }
 
-// addStreaks adds to a set the lines marked in at least the last shortest windows, and fewer than longest.
-func (p *planes) addStreaks(set lineset.Bitmap, shortest, longest int) {
-	for i := range p.blocks {
-		var enough uint64
-		still := ^uint64(0)
-		for age := 0; age < longest && still != 0; age++ {
-			if still &= p.word(i, age); age == shortest-1 {
-				enough = still
-			}
+// always returns the lines that are marked in every window, in the memory of an earlier answer.
+func (p *planes) always(lines lineset.Bitmap) lineset.Bitmap {
+	lines = append(lines[:0], p.windows[0]...)
+	for _, window := range p.windows[1:] {
+		for at, word := range window[:len(lines)] {
+			lines[at] &= word
 		}
-		set[i] |= enough &^ still
 	}
+	return lines
 }
+
+// fitful returns a block's lines whose marks have come and gone four times.
+func (p *planes) fitful(block int) uint64 {
+	var before, once, twice, thrice, often uint64
+	for age := range Memory {
+		word := p.word(block, age)
+		began := word &^ before
+		before, once, twice, thrice, often = word, once|began, twice|once&began, thrice|twice&began, often|thrice&began
+	}
+	return often
+}
+
+// past holds one bit for each of the last Memory windows; bit 0 is the newest.
+type past uint32
+
+func (p past) last(windows int) past { return p & (1<<windows - 1) }
+func (p past) count() int            { return bits.OnesCount32(uint32(p)) }
+
+// runs counts the stretches of set bits.
+func (p past) runs() int { return (p &^ (p >> 1)).count() }

@@ -19,7 +19,7 @@ func TestPlanesAgreeWithAPastForEachLine(t *testing.T) {
 			for _, line := range rapid.SliceOfN(rapid.IntRange(0, most), 0, 9).Draw(t, "changes") {
 				dark[line] = !dark[line]
 			}
-			marked, streaks := lineset.NewBitmap(ids), lineset.NewBitmap(ids)
+			marked := lineset.NewBitmap(ids)
 			for line := range ids {
 				if want[line] <<= 1; dark[line] {
 					marked.Add(uint32(line))
@@ -30,10 +30,9 @@ func TestPlanesAgreeWithAPastForEachLine(t *testing.T) {
 			}
 			p.push(marked)
 			p.backfill(marked, issued)
-			p.addStreaks(streaks, 2, 5)
 			issued = ids
 			for line, marks := range want {
-				if got := p.past(uint32(line)); got != marks || streaks.Has(uint32(line)) != (marks.streak() >= 2 && marks.streak() < 5) {
+				if got := p.past(uint32(line)); got != marks || line < ids && (p.fitful(line/64)>>(line%64)&1 != 0) != (marks.runs() >= 4) {
 					t.Fatalf("line %d has %032b, want %032b", line, got, marks)
 				}
 			}

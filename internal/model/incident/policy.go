@@ -18,16 +18,11 @@ type Policy struct {
 	Persist int
 	// Recur is the fewest alerts that open an incident when they come with pauses.
 	Recur int
-	// GatherFitful adds a lone line that comes and goes to the summary of
-	// scattered faults, if there is one. Otherwise it gets its own incident.
-	GatherFitful bool
-	// Habits judges that over LongMemory. Otherwise only Memory counts.
-	Habits bool
 }
 
 // DefaultPolicy returns the policy that docs/incidents.md measures.
 func DefaultPolicy() Policy {
-	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3, GatherFitful: true, Habits: true}
+	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3}
 }
 
 // Durations, in windows.
@@ -35,27 +30,22 @@ const (
 	// Memory is how many published windows a Tracker must recall before it
 	// decides as one that saw them all.
 	Memory = 32
-	// LongMemory is for how many windows it must remember the alerts besides.
-	LongMemory = 1080
 	// Reopen is how long after resolving an incident can come back under its id.
 	Reopen = 360
 
 	recent       = 6   // for judging persistence; also how long a line must look well
 	lately       = 8   // for judging alerts that come with pauses
 	restless     = 24  // how long a line that comes and goes must look well
-	young        = 30  // how long a new incident can be joined with its neighbours
-	onsetTakes   = 100 // from a new fault's first alert to its incident, if polls are 30 apart and one misses it
-	settling     = 360 // how long a new summary takes to meet the lines that are always a little broken
+	young        = 30  // how long one fault may take to show on all its lines: the slowest poll
+	usualSpan    = 360 // over which the usual rate of scattered trouble is taken
 	shortestHold = 12  // from Recovering to Resolved, if it never relapsed
 	longestHold  = 720 // the same, however slowly it flaps
 )
 
 const (
-	stormLines  = 100 // an incident that is wider than a port, and has had so many lines, is a storm
-	sampleLines = 8   // the lines of an incident whose evidence is kept
-	burst       = 50  // more young incidents than this are summarised
-	burstKept   = 10  // the largest of a burst, which stay on their own
-	crowd       = 10  // with so many incidents of single lines, those that come and go are summarised
+	sampleLines = 8  // the lines of an incident whose evidence is kept
+	burst       = 50 // so many young faults of single lines are too many to list
+	crowd       = 10 // so many pages within one place are one; so many incidents of single lines leave no room for weak ones
 )
 
 // decisive returns the e-value that opens an incident at once. The e-values of

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // failPolledAtRandom fails some lines beside the old faults. Each is polled at a moment of its own. It returns the live incidents.
-func (s *scene) failPolledAtRandom(old, lines []uint32, poll int, seed uint64) []incident.Saved {
+func (s *scene) failPolledAtRandom(old, lines []uint32, poll int, seed uint64) []saved {
 	draw, phases := rand.New(rand.NewPCG(seed, 3)), make([][]uint32, poll)
 	for _, line := range lines {
 		phase := draw.IntN(poll)
@@ -25,7 +23,7 @@ func (s *scene) failPolledAtRandom(old, lines []uint32, poll int, seed uint64) [
 		s.play(1, seen{clear: down})
 	}
 	s.play(40, seen{clear: down})
-	return slices.DeleteFunc(slices.Clone(s.saved), func(i incident.Saved) bool { return !i.State.Live() })
+	return slices.DeleteFunc(slices.Clone(s.saved), func(i saved) bool { return !i.State.Live() })
 }
 
 // splitReturns returns the draws in which a storm that returns on slow polls is not one incident.
@@ -45,7 +43,7 @@ const recovering, resolved = 8, 30 // calm windows
 
 func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
 	for _, test := range [][3]int{
-		{recovering, 128, 15}, {recovering, 240, 15}, {recovering, 240, 30}, {recovering, node, 15}, {recovering, node, 30},
+		{recovering, 128, 15}, {recovering, 128, 30}, {recovering, 240, 15}, {recovering, 240, 30}, {recovering, node, 15}, {recovering, node, 30},
 		{resolved, 128, 15}, {resolved, 128, 30}, {resolved, 240, 15}, {resolved, 240, 30}, {resolved, node, 15}, {resolved, node, 30},
 	} {
 		if split := splitReturns(t, test[0], test[1], test[2]); len(split) > 0 {
@@ -54,13 +52,7 @@ func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
 	}
 }
 
-// Four lines a window fall behind a storm's pace by chance. Allowing for that hid new outages.
-func TestKnownIssueTheSmallestStormsRelapseOnTheSlowestPollsCanPageAgain(t *testing.T) {
-	split := splitReturns(t, recovering, 128, 30)
-	knownbug.Shows(t, len(split) > 0, "%q", split)
-}
-
-func TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout(t *testing.T) {
+func TestScatteredFaultsPageAfterAResolvedStorm(t *testing.T) {
 	for _, few := range []int{smallCarrier / 40, smallCarrier / 25} {
 		var pages [2]int
 		for storms := range pages {
@@ -68,13 +60,11 @@ func TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout(t *testing.T) 
 			s.play(10, seen{clear: span(0, storms*smallCarrier)})
 			s.play(80, seen{})
 			s.play(40, seen{clear: every(smallCarrier/few, 0, few)})
-			for _, i := range s.saved {
-				if i.Severity == incident.Critical {
-					pages[storms] += i.Flaps + 1
-				}
+			if pages[storms] = s.pages(); !s.holder(0).Paging() {
+				t.Errorf("%d faults are in %q", few, s.holder(0).Headline())
 			}
 		}
-		if pages[1] != pages[0]+1 {
+		if pages != [2]int{1, 3} { // They pass for the storm's return, and page again once that has stalled.
 			t.Errorf("%d faults page %d times, and %d times after a storm", few, pages[0], pages[1]-1)
 		}
 	}
@@ -89,7 +79,7 @@ func portDiesInARecoveringNode(t *testing.T, down ...int) bool {
 		s.play(1, seen{clear: span(16, count)})
 	}
 	s.play(40, seen{clear: span(16, 16)})
-	return slices.ContainsFunc(s.saved[1:], func(i incident.Saved) bool { return i.Paging() })
+	return slices.ContainsFunc(s.saved[1:], func(i saved) bool { return i.Paging() })
 }
 
 func TestAPortThatDiesInARecoveringNodePages(t *testing.T) {
@@ -134,13 +124,14 @@ func TestASmallPortThatDiesOnSlowPollsDoesNotVanishInItsNodesRelapse(t *testing.
 	}
 }
 
-// The scattered faults alone could bring so many lines of a port back.
-func TestKnownIssuePartOfAPortThatFailsOnSlowPollsCanVanishInItsNodesRelapse(t *testing.T) {
+func TestPartOfAPortThatFailsOnSlowPollsDoesNotVanishInItsNodesRelapse(t *testing.T) {
 	s, scattered := newSmallPortsOf(t, 20, 12), seen{clear: every(5, 21, 43)}
 	s.play(60, seen{clear: span(0, 240)})
 	s.play(8, seen{})
 	s.play(1, scattered)
-	knownbug.Shows(t, !s.pagesFor(span(0, 12), 30, func() seen { return scattered }), "the incidents are %q", s.titles())
+	if !s.pagesFor(span(0, 12), 30, func() seen { return scattered }) {
+		t.Errorf("the incidents are %q", s.titles())
+	}
 }
 
 func TestAPortThatIsLeftOfARelapseDoesNotPage(t *testing.T) {
@@ -156,19 +147,13 @@ func TestAPortThatIsLeftOfARelapseDoesNotPage(t *testing.T) {
 	}
 }
 
-func TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm(t *testing.T) {
+func TestAnOlderStormThatTakesInAnIncidentWhichHasPagedPagesAgain(t *testing.T) {
 	s := newSmallPortsOf(t, 20, 40)
 	s.play(150, seen{clear: span(0, 800)})
 	s.play(8, seen{})
-	scattered := rand.New(rand.NewPCG(1, 1)).Perm(800)
-	for _, count := range []int{16, 32, 48, 73} {
-		var down []uint32
-		for _, line := range scattered[:count] {
-			down = append(down, uint32(line))
-		}
-		s.play(1, seen{clear: down})
-	}
-	if held := s.holder(uint32(scattered[0])); held.ID == 1 || held.Lines != 73 || !held.Paging() {
+	s.play(2, seen{clear: span(0, 20)})
+	s.play(1, seen{clear: span(0, 60)})
+	if held := s.holder(0); held.ID != 1 || held.Lines != 60 || held.pages != 2 || s.saved[1].MergedInto != 1 {
 		t.Errorf("the incidents are %q", s.titles())
 	}
 }
@@ -220,10 +205,4 @@ func TestTinyPortsSeldomMakeARelapsePageAgain(t *testing.T) {
 	if again := unevenRelapses(t, 100); len(again) > 3 {
 		t.Errorf("the draws %v paged again", again)
 	}
-}
-
-// Several lines of a small port can return in one window by chance, just as if that port had died.
-func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testing.T) {
-	again := unevenRelapses(t, 200)
-	knownbug.Shows(t, again != nil, "the draws %v paged again", again)
 }

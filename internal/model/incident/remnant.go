@@ -1,90 +1,115 @@
 package incident
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// What is left of a large incident must not hide other trouble: its page was
-// sent long ago, and says something else. So an incident that is mostly over
-// takes in no new faults, and hands the lines that stay bad to new incidents.
+// What is left of a large incident must neither keep its page open for good, nor hide behind it:
+// that page was sent long ago, and says something else. So the last lines go to incidents of their own.
 
-// mostlyOver reports whether under a quarter is left of a storm.
-func (t *Tracker) mostlyOver(c *tracked) bool {
-	return c.storm() && !dominant(c.Lines, c.Peak) && !t.comingBack(c)
-}
-
-func (c *tracked) storm() bool {
-	return c.Kind == Fault && c.Scope.site().tier > tierPort && c.Peak >= stormLines
-}
-
-// handsOverFaults reports whether an incident's faulty lines should have other
-// incidents. A storm waits until little is left, so that it does not page anew as it shrinks.
-func (t *Tracker) handsOverFaults(c *tracked) bool {
-	return c.Lines > c.Blind && t.mostlyOver(c) && c.Scope.site().tier > tierNode && !notable(c.Lines, c.Peak)
-}
-
-// onlyBlindLeft reports whether nearly all of an incident's lines were seen to
-// recover, and the rest are blind. So many modems are switched off at any time
-// that it could otherwise never resolve.
-func onlyBlindLeft(c *tracked) bool {
-	share := 50
-	if c.Kind == Blind {
-		share = 20
+// spent reports whether little is left of an incident. One that has just come back may still be growing.
+func (t *Tracker) spent(c *tracked) bool {
+	if c.Relapsed != 0 && c.State == Open && t.window-c.Since < young {
+		return false
 	}
-	return c.Lines > 0 && c.Lines == c.Blind && c.Lines*share <= c.Peak
+	return !dominant(c.Lines, c.Peak) || c.Lines < t.policy.PageLines && 2*c.Lines <= c.Peak
 }
 
-// releaseFaulty frees the faulty lines that are to be grouped again.
-func (t *Tracker) releaseFaulty() {
-	t.releaseSeen()
-	t.release(t.handsOverFaults, func(line *trace) bool {
-		return line.blind.last(recent) == 0 && line.alerts&1 != 0 &&
-			(line.alerts.last(recent).count() >= t.policy.Persist || t.clear(line))
-	})
-}
-
-// releaseSeen frees the lines of blind incidents that have just alerted, and reports whether there were any.
-func (t *Tracker) releaseSeen() bool {
-	blind := func(c *tracked) bool { return c.Kind == Blind && c.Lines > 0 }
-	return len(t.release(blind, func(line *trace) bool { return line.strength() != 0 })) > 0
-}
-
-// releaseBlind frees the last blind lines of incidents, and returns them. Those
-// that look like a cut get an incident of their own.
-func (t *Tracker) releaseBlind() []uint32 {
-	return t.release(onlyBlindLeft, func(line *trace) bool { return line.blind&1 != 0 })
-}
-
-// release takes some lines out of some incidents, and returns them in order.
-func (t *Tracker) release(from func(*tracked) bool, which func(*trace) bool) (lines []uint32) {
-	if !slices.ContainsFunc(t.cases, from) {
-		return nil
+// handOverRemnants takes apart the spent incidents that have stopped shrinking.
+func (t *Tracker) handOverRemnants() {
+	for _, c := range slices.Clone(t.cases) {
+		if c.Lines == 0 || c.Kind == Fault && c.Severity != Critical || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
+			continue
+		}
+		if c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young {
+			continue // The other lines of a weak fault may be back with their next poll.
+		}
+		s := side{t, c.Kind, c.silenced}
+		clusters, rest := s.regroup(c.parts(math.MinInt64, all))
+		// While a place within it is down, it stands for that place. A storm does not for long, as it may have hidden that fault.
+		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Peak)
+		if slices.ContainsFunc(clusters, func(left *cluster) bool {
+			return !storm || left.site.tier >= c.site.tier && left.scattered == c.Scattered
+		}) {
+			continue
+		}
+		s.rehouse(c, clusters, rest)
 	}
-	chosen := make([]bool, len(t.seats))
-	for _, c := range t.cases {
-		chosen[c.seat] = from(c)
-	}
-	for i := range t.history.traces {
-		if line := &t.history.traces[i]; chosen[line.owner()] && which(line) {
-			owner := t.seats[line.owner()]
-			owner.released, lines = append(owner.released, line.line), append(lines, line.line)
-			line.setOwner(0)
+}
+
+// separateSilenced takes the silenced lines out of incidents that have others too. Planned work is then no part of a
+// cut's page, nor of its acknowledgement.
+func (t *Tracker) separateSilenced() {
+	t.sortSilenced()
+	for _, c := range slices.Clone(t.cases) {
+		if t.silenced == nil || c.silenced || c.Scattered {
+			continue
+		}
+		if parts := c.parts(math.MinInt64, t.silenced.Word); len(parts) > 0 {
+			s, before := side{t, c.Kind, true}, c.Lines
+			clusters, rest := s.regroup(parts)
+			s.rehouse(c, clusters, rest)
+			c.Peak = max(c.Lines, c.Peak-(before-c.Lines))
 		}
 	}
-	return lines
 }
 
-// darkCommittees returns those of some lines that make up a quarter of their committee's.
-func (t *Tracker) darkCommittees(lines []uint32) lineset.Bitmap {
-	if len(lines) == 0 {
+func (t *Tracker) sortSilenced() {
+	for _, c := range t.cases {
+		c.silenced = t.silenced != nil && c.count(t.silenced.Word) == c.Lines
+	}
+}
+
+// regroup groups some lines of one incident by themselves. Those without data count as faults only where they would page.
+func (s side) regroup(parts []part) (clusters []*cluster, rest []part) {
+	g := s.grouping(nil)
+	g.leftover = true
+	clusters, rest = g.clusters(parts, nil)
+
+	var counted, others []part
+	dark := s.darkCommittees(rest)
+	for _, p := range rest {
+		lines := p.Lines.In(func(at int) uint64 { return g.sure(at) | dark.Word(at) })
+		counted, others = append(counted, p.with(lines)), append(others, p.with(p.Lines.Without(lines)))
+	}
+	surge, rest := s.surge(counted)
+	if surge != nil {
+		clusters = append(clusters, surge)
+	}
+	return clusters, append(rest, others...)
+}
+
+// rehouse moves regrouped lines out of their incident. Scattered lines that are only blind need none.
+func (s side) rehouse(from *tracked, clusters []*cluster, rest []part) {
+	for _, c := range clusters {
+		s.move(nil, c.parts...) // The incident that they leave is no piece of the cluster, and ends by itself.
+		for i := range c.parts {
+			c.parts[i].from = nil
+		}
+		s.house(c)
+	}
+	if s.kind == Fault {
+		s.list(rest, from)
+	} else {
+		s.move(nil, rest...)
+	}
+}
+
+// darkCommittees returns those of some blind lines that make up a quarter of their committee's.
+// Other scattered ones are modems that were switched off while the incident lasted.
+func (s side) darkCommittees(parts []part) lineset.Bitmap {
+	if s.kind != Blind || len(parts) == 0 {
 		return nil
 	}
-	all, dark := lineset.NewBitmap(t.topology.Len()), lineset.NewBitmap(t.topology.Len())
-	all.Add(lines...)
-	for _, committee := range t.epoch.Committees {
-		own := slices.DeleteFunc(slices.Clone(committee.Lines), func(line uint32) bool { return !all.Has(line) })
+	left, dark := lineset.NewBitmap(64*len(s.held)), lineset.NewBitmap(64*len(s.held))
+	for _, p := range parts {
+		left.Include(p.Lines)
+	}
+	for _, committee := range s.epoch.Committees {
+		own := slices.DeleteFunc(slices.Clone(committee.Lines), func(line uint32) bool { return !left.Has(line) })
 		if dominant(len(own), len(committee.Lines)) {
 			dark.Add(own...)
 		}

@@ -3,33 +3,21 @@ package incident
 // rescope follows a change of the inventory. An incident whose lines were moved,
 // or whose place was renamed, takes the narrowest place that now holds them all.
 func (t *Tracker) rescope() {
-	type holding struct {
-		site  site
-		first uint32
-	}
-	holds := make([]*holding, len(t.seats))
-	for i := range t.history.traces {
-		line, owner := t.history.traces[i].line, t.seats[t.history.traces[i].owner()]
-		if owner == nil || owner.Scope.Level == LevelNetwork || !t.topology.Active(line) {
+	for _, c := range t.cases {
+		if c.Lines == 0 || c.site == network {
 			continue
 		}
-		if holds[owner.seat] == nil {
-			holds[owner.seat] = &holding{t.topology.from(owner.Scope.site().tier, line), line}
-		}
-		for h := holds[owner.seat]; t.topology.from(h.site.tier, line) != h.site; {
-			h.site = t.topology.above(h.site, h.first)
-		}
-	}
-	for _, c := range t.cases {
-		if h := holds[c.seat]; h != nil && t.topology.scope(h.site, h.first) != c.Scope {
-			t.move(c, h.site, h.first)
+		lines := LinesOf(c.cohorts)
+		first := lines.First()
+		if to := t.topology.widen(t.topology.from(c.site.tier, first), first, lines); t.topology.scope(to, first) != c.Scope {
+			t.relocate(c, to, first)
 		}
 	}
 }
 
-// move gives an incident the scope of a site, which holds a line.
-func (t *Tracker) move(c *tracked, to site, line uint32) {
-	if to.tier > c.Scope.site().tier {
+// relocate gives an incident the scope of a site, which holds a line.
+func (t *Tracker) relocate(c *tracked, to site, line uint32) {
+	if to.tier > c.site.tier {
 		c.note(EventGrew)
 	}
 	t.unfile(c)

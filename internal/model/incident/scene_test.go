@@ -48,16 +48,47 @@ func every(step, first, count int) (lines []uint32) {
 	return lines
 }
 
+// saved is what a store keeps of an incident, and how often it has paged.
+type saved struct {
+	incident.Incident
+	Members, Ever []uint32
+	cohorts       []incident.Cohort
+	ever          lineset.Set
+	pages         int
+}
+
+func (s *saved) apply(change incident.Change) {
+	if change.Incident.Paging() && (!s.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
+		s.pages++
+	}
+	byOnset := map[int64]lineset.Set{}
+	for _, cohort := range s.cohorts {
+		byOnset[cohort.Onset] = cohort.Lines.Without(change.Gained())
+	}
+	for _, cohort := range change.Joined {
+		byOnset[cohort.Onset] = byOnset[cohort.Onset].Union(cohort.Lines)
+	}
+	s.cohorts = nil
+	for _, onset := range slices.Sorted(maps.Keys(byOnset)) {
+		if lines := byOnset[onset].Without(change.Left); len(lines) > 0 {
+			s.cohorts = append(s.cohorts, incident.Cohort{Onset: onset, Lines: lines})
+		}
+	}
+	s.Incident, s.ever = change.Incident, s.ever.Union(change.Gained())
+	s.Members, s.Ever = incident.LinesOf(s.cohorts).IDs(), s.ever.IDs()
+}
+
 // scene drives a Tracker, and keeps what a store would.
 type scene struct {
-	t       testing.TB
-	epoch   *placement.Epoch
-	tracker *incident.Tracker
-	clear   wire.Strength // the least that a clear fault has
-	window  int64
-	saved   []incident.Saved // by id, from 1
-	events  map[incident.ID][]incident.EventType
-	commits int
+	t        testing.TB
+	epoch    *placement.Epoch
+	tracker  *incident.Tracker
+	clear    wire.Strength // the least that a clear fault has
+	window   int64
+	saved    []saved // by id, from 1
+	silences []incident.Silence
+	events   map[incident.ID][]incident.EventType
+	commits  int
 }
 
 // newScene starts after ten quiet windows.
@@ -95,7 +126,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {
@@ -114,7 +145,7 @@ func (s *scene) step(record incident.Window) []incident.Change {
 
 // late makes some lines clear faults of a window that was already played.
 func (s *scene) late(window int64, lines []uint32) []incident.Change {
-	return s.commit(s.tracker.Late(window, s.clearAlerts(lines)))
+	return s.commit(s.tracker.Late(window, false, s.clearAlerts(lines)))
 }
 
 func (s *scene) clearAlerts(lines []uint32) (alerts []wire.Alert) {
@@ -129,10 +160,10 @@ func (s *scene) commit(changes []incident.Change) []incident.Change {
 	for _, change := range changes {
 		id := change.Incident.ID
 		if int(id) == len(s.saved)+1 {
-			s.saved = append(s.saved, incident.Saved{})
+			s.saved = append(s.saved, saved{})
 		}
 		saved := &s.saved[id-1]
-		saved.Apply(change)
+		saved.apply(change)
 		if len(saved.Members) != saved.Lines {
 			s.t.Fatalf("incident %d says %d lines and lists %d", id, saved.Lines, len(saved.Members))
 		}
@@ -151,6 +182,14 @@ func (s *scene) expect(want ...string) {
 	if !slices.Equal(got, want) {
 		s.t.Fatalf("incidents are\n%q, want\n%q", got, want)
 	}
+}
+
+// pages counts all the pages so far.
+func (s *scene) pages() (n int) {
+	for _, i := range s.saved {
+		n += i.pages
+	}
+	return n
 }
 
 func (s *scene) times(id incident.ID, what incident.EventType) (n int) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
@@ -102,6 +103,19 @@ func (t topology) from(least tier, line uint32) site {
 	return network
 }
 
+// holding returns the narrowest site that a line shares with others.
+func (t topology) holding(line uint32) site { return t.from(tierPort, line) }
+
+// widen returns the narrowest site that holds one, in which the line first lies, and some more lines.
+func (t topology) widen(s site, first uint32, lines lineset.Set) site {
+	for line := range lines.All() {
+		for t.from(s.tier, line) != s {
+			s = t.above(s, first)
+		}
+	}
+	return s
+}
+
 func (t topology) size(s site) int {
 	switch s.tier {
 	case tierLine:
@@ -122,4 +136,14 @@ func (t topology) scope(s site, line uint32) Scope {
 		}
 	}
 	return scope
+}
+
+func (t topology) activeLines() lineset.Bitmap {
+	lines := lineset.NewBitmap(t.Len())
+	for line := range uint32(t.Len()) {
+		if t.Active(line) {
+			lines.Add(line)
+		}
+	}
+	return lines
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
@@ -58,6 +59,42 @@ func InForce(silences []Silence, at time.Time) []Silence {
 	return held
 }
 
+// silencedLines returns the lines that some silences hold, or nil if there are no silences.
+func (t topology) silencedLines(silences []Silence) lineset.Bitmap {
+	if len(silences) == 0 {
+		return nil
+	}
+	lines := lineset.NewBitmap(t.Len())
+	holds := func(line uint32, name string) bool {
+		at := t.Place(line)
+		return slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Holds(Place{at.Region, at.Node, at.Port, name}) })
+	}
+	// Lines with the same narrowest site have the same place.
+	held, last, silenced := map[site]bool{}, site{}, false
+	for line := range uint32(t.Len()) {
+		if s := t.holding(line); s != last {
+			known := false
+			if silenced, known = held[s]; !known {
+				silenced = holds(line, "")
+				held[s] = silenced
+			}
+			last = s
+		}
+		if silenced {
+			lines.Add(line)
+		}
+	}
+	for _, s := range silences {
+		if s.Place.Line == "" {
+			continue
+		}
+		if line, ok := t.Lookup(s.Place.Line); ok && holds(line, s.Place.Line) {
+			lines.Add(line)
+		}
+	}
+	return lines
+}
+
 // Mute says that silences cover an incident. The zero value says that they do not.
 type Mute struct {
 	By    uint64    `json:"by"`    // the last of them to begin
@@ -65,16 +102,22 @@ type Mute struct {
 }
 
 // Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
-func Cover(inForce []Silence, lines []uint32, inventory *placement.Inventory) Mute {
+func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory) Mute {
 	needed := -1
-	for _, line := range lines {
+	var covered *placement.Place // A storm's lines come place by place.
+	for line := range lines.All() {
 		at := inventory.Place(line)
+		if covered != nil && *covered == at {
+			continue
+		}
 		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
 		first := slices.IndexFunc(inForce, func(s Silence) bool { return s.Place.Holds(place) })
 		if first < 0 {
 			return Mute{}
 		}
-		needed = max(needed, first)
+		if needed = max(needed, first); inForce[first].Place.Line == "" {
+			covered = new(at)
+		}
 	}
 	if needed < 0 {
 		return Mute{}

@@ -11,13 +11,13 @@ import (
 )
 
 // holder returns the live incident that has a line now.
-func (s *scene) holder(line uint32) incident.Saved {
+func (s *scene) holder(line uint32) *saved {
 	s.t.Helper()
-	at := slices.IndexFunc(s.saved, func(i incident.Saved) bool { return slices.Contains(i.Members, line) })
+	at := slices.IndexFunc(s.saved, func(i saved) bool { return slices.Contains(i.Members, line) })
 	if at < 0 {
 		s.t.Fatalf("line %d is in no incident", line)
 	}
-	return s.saved[at]
+	return new(s.saved[at])
 }
 
 // A small carrier has three regions of five nodes, and thirty committees.
@@ -94,7 +94,7 @@ func TestACutThatOutlastsALargerIncidentIsNotLetGo(t *testing.T) {
 		large.blind = append(large.blind, span(port, port)...)
 		s.play(40, large)
 		s.play(40, seen{blind: append(every(97, node, 100), span(port, port)...)})
-		if cut := s.holder(port); cut.Title() != "48 lines without data in port region-0/node-0/port-1" || len(s.saved) != 2 || s.saved[0].State.Live() {
+		if cut := s.holder(port); cut.Scope.String() != "port region-0/node-0/port-1" || cut.Blind != port || !cut.Paging() || s.pages() != 2 || s.saved[0].State.Live() {
 			t.Errorf("after a %s: %d incidents, the first %s, and the cut in %q", name, len(s.saved), s.saved[0].State, cut.Title())
 		}
 	}
@@ -143,7 +143,7 @@ func TestModemsGoingOffAmongManyThatAreOffDoNotPageButAStormDoes(t *testing.T) {
 	if s.play(40, seen{clear: dark}); pages() != before {
 		t.Errorf("12 scattered lines a window paged %d times", pages()-before)
 	}
-	if s.play(1, seen{clear: slices.Concat(dark, every(23*8, 2, 500))}); s.holder(2).Severity != incident.Critical || pages() == before {
-		t.Error("500 at once did not page")
+	if s.play(1, seen{clear: slices.Concat(dark, every(23*8, 2, 500))}); s.holder(2+23*8).Severity != incident.Critical || pages() == before {
+		t.Errorf("500 at once did not page: %q", s.titles())
 	}
 }

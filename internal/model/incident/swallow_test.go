@@ -23,7 +23,7 @@ func (s *scene) pagesFor(lines []uint32, poll int, background func() seen) (page
 		before := slices.Clone(s.saved)
 		for _, change := range s.step(s.record(w)) {
 			i := s.saved[change.Incident.ID-1]
-			anew := int(i.ID) > len(before) || !before[i.ID-1].Paging()
+			anew := int(i.ID) > len(before) || i.pages > before[i.ID-1].pages
 			paged = paged || anew && i.Kind == incident.Fault && i.Paging() && slices.ContainsFunc(lines, func(line uint32) bool {
 				_, holds := slices.BinarySearch(i.Members, line)
 				return holds

@@ -2,46 +2,51 @@ package incident
 
 import "fmt"
 
-// Headline describes a live incident as it is now, and any other at its peak.
+// Headline describes an open incident as it is now, and any other at its peak.
 func (i *Incident) Headline() string {
-	if !i.State.Live() {
-		return i.Title()
-	}
+	now, peak, blind := i.Faulty(), i.Peak-i.PeakOthers, i.Blind
 	if i.Kind == Blind {
-		return i.describe(ofPeak(i.Lines, i.Peak), 0)
+		now, blind = i.Lines, 0
 	}
-	return i.describe(ofPeak(i.Faulty(), i.Peak-i.PeakOthers), i.Blind)
+	switch {
+	case !i.State.Live() || i.Kind == Outage:
+		return i.Title()
+	case now < peak && i.Scope.Level != LevelLine:
+		return fmt.Sprintf("%s, down from %d", i.describe(now, blind), peak)
+	}
+	return i.describe(now, blind)
 }
 
 // Title describes the incident at its peak.
-func (i *Incident) Title() string { return i.describe(fmt.Sprint(i.Peak-i.PeakOthers), i.PeakOthers) }
+func (i *Incident) Title() string { return i.describe(i.Peak-i.PeakOthers, i.PeakOthers) }
 
 // Faulty returns how many of a fault's lines have a verdict, and have alerted of late.
 func (i *Incident) Faulty() int { return i.Lines - i.Blind - i.Quiet }
 
-func ofPeak(now, peak int) string {
-	if now < peak {
-		return fmt.Sprintf("%d of %d", now, peak)
-	}
-	return fmt.Sprint(now)
-}
-
 // describe words a title. Renewed reads the level of the scope back from it.
-func (i *Incident) describe(lines string, blind int) string {
-	what := "faulty"
+func (i *Incident) describe(lines, blind int) (title string) {
+	what, noun := "faulty", "lines"
 	if i.Kind == Blind {
 		what = "without data"
+	}
+	if lines == 1 {
+		noun = "line"
+	}
+	if blind > 0 && i.Scope.Level != LevelLine {
+		what += fmt.Sprintf(" and %d without data", blind)
 	}
 	switch {
 	case i.Kind == Outage:
 		return "the cluster is not publishing on time"
 	case i.Scope.Level == LevelLine:
-		return fmt.Sprintf("1 line %s: %s", what, i.Scope.Line)
-	case blind > 0:
-		what += fmt.Sprintf(" and %d without data", blind)
+		title = fmt.Sprintf("1 line %s: %s", what, i.Scope.Line)
+	case i.Scope.Level == LevelNetwork:
+		title = fmt.Sprintf("%d %s %s across the network", lines, noun, what)
+	default:
+		title = fmt.Sprintf("%d %s %s in %s", lines, noun, what, i.Scope)
 	}
-	if i.Scope.Level == LevelNetwork {
-		return fmt.Sprintf("%s lines %s across the network", lines, what)
+	if i.Past {
+		title += ", found afterwards"
 	}
-	return fmt.Sprintf("%s lines %s in %s", lines, what, i.Scope)
+	return title
 }

@@ -17,17 +17,18 @@ func (s *scene) expectHeadline(want string) {
 func TestFaultyAndBlindLinesAreCountedApart(t *testing.T) {
 	const where = " in port region-0/node-0/port-0"
 	s := newScene(t, 10*node)
-	s.play(3, seen{clear: span(0, 12)})
+	s.play(3, seen{clear: span(0, port)})
 	s.play(3, seen{clear: span(0, 12), blind: span(12, 36)})
-	s.expectHeadline("12 lines faulty and 36 without data" + where)
+	s.expectHeadline("12 lines faulty and 36 without data" + where + ", down from 48")
+	s.play(40, seen{clear: span(0, 12), blind: span(12, 36)})
 	for range 8 {
 		s.play(1, seen{clear: span(0, 12)})
-		s.expectHeadline("12 lines faulty" + where)
+		s.expectHeadline("12 lines faulty" + where + ", down from 48")
 	}
 	s.play(6, seen{clear: span(0, 5)})
-	s.expectHeadline("5 of 12 lines faulty" + where)
+	s.expectHeadline("5 lines faulty" + where + ", down from 48")
 	s.play(20, seen{})
-	s.expectHeadline("12 lines faulty and 36 without data" + where)
+	s.expectHeadline("48 lines faulty" + where)
 }
 
 func TestAnIncidentFollowsItsLinesToAnotherPlace(t *testing.T) {

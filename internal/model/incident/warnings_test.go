@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -31,7 +30,7 @@ func TestASmallPortPagesOnceWhateverWarningsItsNodeHas(t *testing.T) {
 					s.play(after, seen{clear: old})
 					dying := slices.DeleteFunc(span(36, 12), func(line uint32) bool { return slices.Contains(old, line) })
 					live := s.failPolledAtRandom(old, dying, poll, seed)
-					if pages := len(slices.DeleteFunc(live, func(i incident.Saved) bool { return !i.Paging() })); pages != 1 {
+					if pages := len(slices.DeleteFunc(live, func(i saved) bool { return !i.Paging() })); pages != 1 {
 						t.Errorf("%d windows after %v, polled every %d, seed %d: %q", after, old, poll, seed, s.titles())
 					}
 				}

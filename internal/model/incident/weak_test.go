@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // alerting plays a window for each character: lines alert weakly at an x, besides the background.
@@ -42,7 +41,7 @@ func TestAmidManyStraysOnlySteadyAlertsCount(t *testing.T) {
 	for n, c := range "......x.x.x.x" {
 		s.alerting(string(c), span(7, 1), seen{weak: every(node/4, node+n, 790)})
 	}
-	if slices.ContainsFunc(s.saved, func(i incident.Saved) bool { return slices.Contains(i.Ever, 7) }) {
+	if slices.ContainsFunc(s.saved, func(i saved) bool { return slices.Contains(i.Ever, 7) }) {
 		t.Error("the line has an incident")
 	}
 }
@@ -67,31 +66,31 @@ func summarised(t *testing.T, off ...uint32) (*scene, seen) {
 func TestALineThatIsAlwaysALittleBrokenStaysInTheSummary(t *testing.T) {
 	s, broken := summarised(t)
 	s.alerting("x........x........x", span(7, 1), broken)
-	s.expect("fault open critical network 501")
-	s.play(400, broken)
+	s.expect("fault open critical network 500", "fault open warning network 1")
+	s.play(300, broken)
 	s.alerting("xxxx", span(7, 1), broken)
-	s.expect("fault open critical network 501")
+	s.expect("fault open critical network 500", "fault open warning network 1")
 
 	s.play(40, broken)
 	broken.clear = append(broken.clear, 7)
 	s.alerting("xx.x", span(2000, 1), broken)
-	s.expect("fault open critical network 500", "fault open warning line line-7 1", "fault open warning line line-2000 1")
+	s.expect("fault open critical network 500", "fault recovering warning network 0", "fault open warning line line-7 1", "fault open warning line line-2000 1")
 }
 
-func TestALineReturnsToWhicheverSummaryHadIt(t *testing.T) {
+func TestALineThatASummaryHadGetsNoIncidentOfItsOwn(t *testing.T) {
 	s, broken := summarised(t)
 	second := every(331, 7, 100)
 	s.alerting("xxxx", second, broken)
 	broken.weak = second[1:]
 	s.play(40, broken)
 	s.alerting("xxxx", second[:1], broken)
-	s.expect("fault open critical network 500", "fault open critical network 100")
+	s.expect("fault open critical network 500", "fault open critical region region-0 99", "fault open warning network 1")
 }
 
-func TestAModemThatWasOffShowsItsOldFaultInTheSummary(t *testing.T) {
+func TestAModemThatWasOffShowsItsOldFaultWithoutAPage(t *testing.T) {
 	s, broken := summarised(t, 7)
 	s.play(1, seen{clear: append(broken.clear, 7)})
-	s.expect("fault open critical network 501")
+	s.expect("fault open critical network 500", "fault open warning line line-7 1")
 }
 
 func TestAModemThatWasOffJoinsTheFaultOfItsPort(t *testing.T) {
@@ -124,8 +123,8 @@ func TestLinesThatComeAndGoKeepNoStormAlive(t *testing.T) {
 }
 
 // The tracker sees only alerts, so it cannot tell these from a weak fault's.
-func TestKnownIssueNoiseThatAPortSharesForFourWindowsPages(t *testing.T) {
+func TestLimitNoiseThatAPortSharesForFourWindowsPages(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.alerting("xxxx", span(0, 12), seen{})
-	knownbug.Shows(t, len(s.saved) > 0 && s.saved[0].Paging(), "the pages are %q", s.titles())
+	s.expect("fault open critical port region-0/node-0/port-0 12")
 }

@@ -80,7 +80,7 @@ func faultIncidentLines(r raftlog.Reader, lines int) (lineset.Bitmap, error) {
 		if err != nil {
 			return nil, err
 		}
-		members.Add(ids...)
+		members.Include(ids)
 	}
 	return members, err
 }

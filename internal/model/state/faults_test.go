@@ -213,10 +213,10 @@ func TestAnEvacuatedCommitteeHandsNothingOver(t *testing.T) {
 	}
 }
 
-// A young fault's node goes dark, so its incident takes in lines that never alerted.
+// A young fault's node goes dark. After an hour, only its incident knows which lines had alerted.
 func TestFaultsAreFoundInAHistoryFromBeforeTheyWereTracked(t *testing.T) {
 	ports, node := incidentstest.Lines(960, 96, 1), incidentstest.Lines(960, 960, 1)
-	for windows, untracked := range map[int][]uint32{100: ports, 359: ports, 400: node} {
+	for windows, untracked := range map[int][]uint32{100: ports, 359: ports, 400: ports} {
 		synctest.Test(t, func(t *testing.T) {
 			c := incidentstest.New(t)
 			c.Lead()

@@ -66,7 +66,7 @@ func (a *Acknowledge) apply(c *change) ([]byte, error) {
 	if err != nil || i.Acknowledged != nil {
 		return nil, err
 	}
-	i.Acknowledged = &a.Stamp
+	i.Acknowledged, i.Unseen = &a.Stamp, 0
 	return nil, c.annotate(i, incident.EventAcknowledged, a.Stamp, "")
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -18,8 +16,7 @@ type IncidentQuery struct {
 	Kind     incident.Kind
 	Severity incident.Severity
 	Place    incident.Place // those wholly within it
-	// Search is an id, the name of any line that an incident has affected, or
-	// part of its title, place, sample or notes, in any case.
+	// Search is the text of an [incident.Search].
 	Search string
 	// Line selects those that have ever affected a line.
 	Line *uint32
@@ -34,15 +31,14 @@ type IncidentQuery struct {
 
 // Incidents returns a page of incidents, newest first, and whether more follow.
 func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool, err error) {
-	var chosen, named []uint32
+	var chosen []uint32
+	var search *incident.Search
 	if active := s.Head().Current; active != nil {
 		if q.Line != nil {
 			chosen = active.Inventory.Namesakes(*q.Line)
 		}
 		if q.Search != "" {
-			if line, ok := active.Inventory.Lookup(q.Search); ok {
-				named = active.Inventory.Namesakes(line)
-			}
+			search = incident.NewSearch(active.Inventory, q.Search)
 		}
 	}
 	index, before := tableIncidents, uint64(math.MaxUint64)
@@ -62,7 +58,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 			if err != nil {
 				return false, err
 			}
-			if ok, err := q.selects(r, i, chosen, named); !ok {
+			if ok, err := q.selects(r, i, chosen, search); !ok {
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
@@ -75,8 +71,8 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 	return page, more, err
 }
 
-// selects applies the query. chosen and named are the ids of the lines that Line and Search name.
-func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen, named []uint32) (bool, error) {
+// selects applies the query. chosen has the ids of the line that Line names.
+func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen []uint32, search *incident.Search) (bool, error) {
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
@@ -86,38 +82,10 @@ func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen, 
 		!i.State.Live() && i.Ended.Before(q.From):
 		return false, nil
 	}
-	if q.Line != nil {
-		if ok, err := affected(r, i, chosen); !ok {
-			return false, err
-		}
-	}
-	if mentioned := mentions(i, q.Search); mentioned || named == nil {
-		return mentioned, nil
-	}
-	return affected(r, i, named)
-}
-
-func affected(r raftlog.Reader, i *incident.Incident, ids []uint32) (bool, error) {
-	if i.Scope.Level == incident.LevelLine {
-		return slices.Contains(ids, i.Scope.ID), nil
+	mentioned := search == nil || search.Mentions(i)
+	if q.Line == nil && mentioned {
+		return true, nil
 	}
 	ever, err := readLines(r, tableEver, i.ID)
-	return slices.ContainsFunc(ids, func(id uint32) bool {
-		_, found := slices.BinarySearch(ever, id)
-		return found
-	}), err
-}
-
-func mentions(i *incident.Incident, search string) bool {
-	if search == "" || strings.TrimPrefix(search, "#") == strconv.FormatUint(uint64(i.ID), 10) {
-		return true
-	}
-	texts := []string{i.Headline(), i.Scope.Place.String()}
-	for _, line := range i.Sample {
-		texts = append(texts, line.Name)
-	}
-	for _, note := range i.Notes {
-		texts = append(texts, note.Text)
-	}
-	return strings.Contains(strings.ToLower(strings.Join(texts, "\n")), strings.ToLower(search))
+	return (q.Line == nil || slices.ContainsFunc(chosen, ever.Has)) && (mentioned || search.Finds(ever)), err
 }

@@ -35,14 +35,6 @@ func (s *Store) Incident(id incident.ID, now time.Time) (*incident.Incident, err
 	})
 }
 
-// IncidentLines returns the lines that an incident affects now, and all that
-// it ever has. Both ascend by id.
-func (s *Store) IncidentLines(id incident.ID) (now, ever []uint32, err error) {
-	saved := incident.Saved{Incident: incident.Incident{ID: id}}
-	err = s.read(func(r raftlog.Reader) error { return readMembers(r, &saved) })
-	return saved.Members, saved.Ever, err
-}
-
 // IncidentEvents returns an incident's history, oldest first.
 func (s *Store) IncidentEvents(id incident.ID) ([]incident.Event, error) {
 	return view(s, func(r raftlog.Reader) ([]incident.Event, error) {
@@ -104,6 +96,7 @@ type Tracking struct {
 	Through int64  // the last window whose changes are committed, or 0
 	LateSeq uint64 // the same, for late alerts
 	Next    incident.ID
+	Usual   *incident.Usual  // nil if no leader of this release has tracked
 	Saved   []incident.Saved // those that are live or can reopen
 }
 
@@ -111,15 +104,15 @@ type Tracking struct {
 func (s *Store) Tracking() (Tracking, error) {
 	schedule := s.Head().Schedule
 	return view(s, func(r raftlog.Reader) (t Tracking, err error) {
-		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next)); err != nil {
+		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next),
+			load(r, keyUsual, &t.Usual)); err != nil {
 			return t, err
 		}
 		t.Next++
 		current, err := readCurrent(r, schedule.End(t.Through-incident.Reopen))
 		for _, i := range current {
-			saved := incident.Saved{Incident: i}
-			err = errors.Join(err, readMembers(r, &saved))
-			t.Saved = append(t.Saved, saved)
+			saved, failed := readSaved(r, &i)
+			t.Saved, err = append(t.Saved, saved), errors.Join(err, failed)
 		}
 		return t, err
 	})

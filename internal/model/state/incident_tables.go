@@ -8,7 +8,6 @@ import (
 	"math"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -17,6 +16,7 @@ const streamEvents raftlog.Stream = 16 // by sequence number
 var (
 	keyTracked       = []byte("incident/tracked")      // the last window whose changes are committed
 	keyTrackedLate   = []byte("incident/tracked-late") // the same, for Head.LateSeq
+	keyUsual         = []byte("incident/usual")        // the tracker's usual rates, as of keyTracked
 	keyIncidentCount = []byte("incident/count")
 	keyEventCount    = []byte("incident/event-count")
 	keySilenceCount  = []byte("incident/silence-count")
@@ -29,7 +29,8 @@ const (
 	tableIncidents table = "incident/i/" // by id
 	tableMembers   table = "incident/m/" // by id: the lines affected now
 	tableEver      table = "incident/a/" // by id: all lines ever affected
-	tableOnlyBlind table = "incident/b/" // by id: those of them that were only blind
+	tableOnlyBlind table = "incident/b/" // by id: written up to 0.4.0, and no longer read
+	tableOnsets    table = "incident/o/" // by id and window: the lines that joined it with that onset
 	tableEvidence  table = "incident/v/" // by id
 	tableFormer    table = "incident/f/" // by id and window: the evidence with which it opened, once it has relapsed
 	tableHistory   table = "incident/h/" // by id and sequence number: its events, which outlive the stream's
@@ -130,32 +131,4 @@ func readIncident(r raftlog.Reader, id incident.ID) (*incident.Incident, error) 
 
 func readSilences(r raftlog.Reader) ([]incident.Silence, error) {
 	return rows[incident.Silence](r, tableSilences, 0, math.MaxUint64)
-}
-
-func readLines(r raftlog.Reader, t table, id incident.ID) ([]uint32, error) {
-	data, err := r.Get(t.key(uint64(id)))
-	switch {
-	case err != nil || len(data) == 0:
-		return nil, err
-	case data[0] != valueVersion:
-		return nil, errIncidentFormat
-	}
-	lines, _, err := lineset.Decode(nil, data[1:], math.MaxInt32)
-	return lines, err
-}
-
-func (c *change) saveLines(t table, id incident.ID, lines []uint32) {
-	c.tx.Set(t.key(uint64(id)), lineset.Append([]byte{valueVersion}, lines))
-}
-
-// readMembers fills in a saved incident's lines.
-func readMembers(r raftlog.Reader, saved *incident.Saved) (err error) {
-	if saved.Members, err = readLines(r, tableMembers, saved.ID); err != nil {
-		return err
-	}
-	if saved.Ever, err = readLines(r, tableEver, saved.ID); err != nil {
-		return err
-	}
-	saved.OnlyBlind, err = readLines(r, tableOnlyBlind, saved.ID)
-	return err
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 // Track commits what a window, or some late alerts, did to the incidents. It is accepted only from
 // a leader that knew of every Track before it, so each change is made once.
 // The windows between After and Window changed nothing. An incident that
-// escalates, widens or reopens loses its acknowledgement. One that relapses
+// escalates, widens, spreads or reopens loses its acknowledgement. One that relapses
 // loses its reason and evidence. One that is merged passes its notes on.
 type Track struct {
 	After  int64 `json:"after"`
@@ -23,11 +22,12 @@ type Track struct {
 	AfterLate uint64          `json:"after_late,omitempty"`
 	Late      uint64          `json:"late,omitempty"`
 	Changes   []trackedChange `json:"changes,omitempty"`
+	Usual     *incident.Usual `json:"usual,omitempty"`
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
-	lines  []byte    // the joined and the left lines of each change
-	// These are set only by retired kinds.
-	keepsAcks, keepsHandling bool
+	lines  []byte    // of each change: the lines that joined, as one set for each onset, and then those that left
+	// These are set only by retired kinds. Without onsets, the lines that joined are one set.
+	keepsAcks, keepsHandling, withoutOnsets bool
 }
 
 // trackedChange carries the title too, so that no build words an event differently.
@@ -35,7 +35,10 @@ type trackedChange struct {
 	Incident incident.Incident    `json:"incident"`
 	Title    string               `json:"title"`
 	Events   []incident.EventType `json:"events,omitempty"`
-	// OnlyBlind is the incident's new set of that name, if it has changed.
+	Onsets   []int64              `json:"onsets,omitempty"`
+	Forget   []int64              `json:"forget,omitempty"`
+	Unseen   int                  `json:"unseen,omitempty"`
+	// OnlyBlind is the new row of tableOnlyBlind. Only retired kinds have one.
 	OnlyBlind []byte `json:"only_blind,omitempty"`
 }
 
@@ -43,18 +46,17 @@ type trackedChange struct {
 func NewTrack(after, window int64, changes []incident.Change) *Track {
 	t := &Track{After: after, Window: window}
 	for _, c := range changes {
-		change := trackedChange{Incident: c.Incident, Title: c.Incident.Title(), Events: c.Events}
-		if c.OnlyBlind != nil {
-			change.OnlyBlind = lineset.Append(nil, *c.OnlyBlind)
+		change := trackedChange{Incident: c.Incident, Title: c.Incident.Title(), Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}
+		for _, cohort := range c.Joined {
+			change.Onsets, t.lines = append(change.Onsets, cohort.Onset), cohort.Lines.Append(t.lines)
 		}
-		t.Changes = append(t.Changes, change)
-		t.lines = lineset.Append(lineset.Append(t.lines, c.Joined), c.Left)
+		t.Changes, t.lines = append(t.Changes, change), c.Left.Append(t.lines)
 	}
 	return t
 }
 
 // Kind implements Command.
-func (*Track) Kind() Kind { return 896 }
+func (*Track) Kind() Kind { return 1624 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
@@ -75,7 +77,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 		return refuse("the incidents of window %d: %v", t.Window, err)
 	}
 	for i, change := range changes {
-		if err := t.track(c, change, t.Changes[i].Title); err != nil {
+		if err := t.track(c, change, &t.Changes[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -95,84 +97,112 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	if t.Late > trackedLate {
 		err = c.save(keyTrackedLate, t.Late)
 	}
+	if t.Usual != nil {
+		err = errors.Join(err, c.save(keyUsual, t.Usual))
+	}
 	return nil, errors.Join(err, c.save(keyTracked, t.Window))
 }
 
 func (t *Track) decode(limit int) (changes []incident.Change, err error) {
 	rest := t.lines
 	for _, c := range t.Changes {
-		change := incident.Change{Incident: c.Incident, Events: c.Events}
-		for _, lines := range []*[]uint32{&change.Joined, &change.Left} {
-			if *lines, rest, err = lineset.Decode(nil, rest, limit); err != nil {
-				return nil, err
-			}
+		change, onsets := incident.Change{Incident: c.Incident, Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}, c.Onsets
+		if t.withoutOnsets {
+			onsets = []int64{t.Window}
 		}
-		if len(c.OnlyBlind) > 0 {
-			change.OnlyBlind = new([]uint32)
-			if *change.OnlyBlind, _, err = lineset.Decode(nil, c.OnlyBlind, limit); err != nil {
+		for _, onset := range onsets {
+			cohort := incident.Cohort{Onset: onset}
+			if cohort.Lines, rest, err = lineset.DecodeSet(rest, limit); err != nil {
 				return nil, err
 			}
+			change.Joined = append(change.Joined, cohort)
+		}
+		if change.Left, rest, err = lineset.DecodeSet(rest, limit); err != nil {
+			return nil, err
 		}
 		changes = append(changes, change)
 	}
 	return changes, nil
 }
 
-func (t *Track) track(c *change, change incident.Change, title string) error {
+func (t *Track) track(c *change, change incident.Change, stored *trackedChange) error {
 	id := change.Incident.ID
-	var saved incident.Saved
-	err := load(c.tx, tableIncidents.key(uint64(id)), &saved.Incident)
-	if err != nil {
+	var i incident.Incident
+	if err := load(c.tx, tableIncidents.key(uint64(id)), &i); err != nil {
 		return err
 	}
-	moved := len(change.Joined)+len(change.Left) > 0
-	if saved.ID == 0 {
-		err = c.save(keyIncidentCount, id)
-	} else if c.tx.Delete(indexKey(&saved.Incident)); len(change.Joined) > 0 {
-		err = readMembers(c.tx, &saved)
-	} else if moved { // The tail of a storm has few members, and millions that once were.
-		saved.Members, err = readLines(c.tx, tableMembers, id)
+	news, err := t.moveLines(c, &change)
+	if len(stored.OnlyBlind) > 0 {
+		c.tx.Set(tableOnlyBlind.key(uint64(id)), append([]byte{valueVersion}, stored.OnlyBlind...))
 	}
-	if err != nil {
-		return err
-	}
-
-	if !t.keepsAcks && saved.ID != 0 && change.Renews(&saved.Incident) {
-		if err := c.noteNews(id); err != nil {
-			return err
-		}
-		if saved.Acknowledged != nil {
-			if !t.keepsHandling && saved.Severity == change.Incident.Severity {
-				saved.Repage(change.Incident.Updated)
-			}
-			saved.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
-		}
+	if i.ID == 0 {
+		err = errors.Join(err, c.save(keyIncidentCount, id))
+	} else {
+		c.tx.Delete(indexKey(&i))
+		err = errors.Join(err, t.renew(c, &i, &change, news))
 	}
 	if !t.keepsHandling && slices.Contains(change.Events, incident.EventRelapsed) {
-		if err := c.forgetCause(&saved.Incident); err != nil {
-			return err
-		}
+		err = errors.Join(err, c.forgetCause(&i))
 	}
-	ever := len(saved.Ever)
-	saved.Apply(change)
-	if moved {
-		c.saveLines(tableMembers, id, saved.Members)
-	}
-	if len(saved.Ever) > ever {
-		c.saveLines(tableEver, id, saved.Ever)
-	}
-	if change.OnlyBlind != nil {
-		c.saveLines(tableOnlyBlind, id, saved.OnlyBlind)
-	}
-	c.tx.Set(indexKey(&saved.Incident), []byte{valueVersion})
+	change.Incident.Handling = i.Handling
+	i = change.Incident
+	c.tx.Set(indexKey(&i), []byte{valueVersion})
 	for _, what := range change.Events {
-		if err := c.appendEvent(incident.Event{
-			Type: what, At: saved.Updated, Window: t.Window, Incident: id, Severity: saved.Severity, Lines: saved.Lines, Text: title,
-		}); err != nil {
-			return err
+		err = errors.Join(err, c.appendEvent(incident.Event{
+			Type: what, At: i.Updated, Window: t.Window, Incident: id, Severity: i.Severity, Lines: i.Lines, Text: stored.Title,
+		}))
+	}
+	return errors.Join(err, c.save(tableIncidents.key(uint64(id)), i))
+}
+
+// renew makes an incident page again if a change, which brings it so many new lines, calls for attention anew.
+func (t *Track) renew(c *change, i *incident.Incident, change *incident.Change, news int) error {
+	acknowledged := i.Acknowledged != nil
+	if acknowledged && change.Unseen > 0 {
+		i.Unseen += news
+	}
+	spread := slices.Contains(change.Events, incident.EventSpread)
+	if !spread && !change.Renews(i) && acknowledged && change.Unseen > 0 && i.Unseen >= change.Unseen {
+		spread, change.Events = true, append(slices.Clip(change.Events), incident.EventSpread)
+	}
+	if t.keepsAcks || !spread && !change.Renews(i) {
+		return nil
+	}
+	if (acknowledged || spread) && !t.keepsHandling && i.Severity == change.Incident.Severity {
+		i.Repage(change.Incident.Updated)
+	}
+	if acknowledged {
+		i.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
+	}
+	return c.noteNews(i.ID)
+}
+
+// moveLines stores a change of an incident's lines. It returns how many the incident has never had before.
+func (t *Track) moveLines(c *change, change *incident.Change) (news int, err error) {
+	id, gained := uint64(change.Incident.ID), change.Gained()
+	edit := func(key []byte, add, remove lineset.Set) (added int) {
+		if len(add)+len(remove) == 0 {
+			return 0
+		}
+		before, failed := readSet(c.tx, key)
+		after := before.Union(add)
+		added, err = after.Len()-before.Len(), errors.Join(err, failed)
+		if added > 0 || len(remove) > 0 {
+			c.tx.Set(key, after.Without(remove).Append([]byte{valueVersion}))
+		}
+		return added
+	}
+	edit(tableMembers.key(id), gained, change.Left)
+	news = edit(tableEver.key(id), gained, nil)
+	for _, cohort := range change.Joined {
+		if !t.withoutOnsets {
+			edit(tableOnsets.key(id, uint64(cohort.Onset)), cohort.Lines, nil)
 		}
 	}
-	return c.save(tableIncidents.key(uint64(id)), saved.Incident)
+	for _, onset := range change.Forget {
+		c.tx.Delete(tableOnsets.key(id, uint64(onset)))
+	}
+	return news, err
 }
 
 // Tracked returns the last window whose changes to the incidents are committed, or 0.
@@ -181,65 +211,4 @@ func (s *Store) Tracked() (int64, error) {
 		err = load(r, keyTracked, &window)
 		return window, err
 	})
-}
-
-// expireBatch bounds the work of one command. The next one goes on from there.
-const expireBatch = 256
-
-func (c *change) expireIncidents(before time.Time) error {
-	expired, err := readIndexed(c.tx, tableEnded, 0, uint64(max(0, before.UnixMilli())), expireBatch)
-	if err != nil {
-		return err
-	}
-	for _, i := range expired {
-		id := uint64(i.ID)
-		events, err := rows[incident.Event](c.tx, tableHistory, id, id+1)
-		if err != nil {
-			return err
-		}
-		for _, event := range events {
-			c.tx.Delete(tableHistory.key(id, event.Seq))
-		}
-		var windows []uint64
-		if err := tableFormer.scan(c.tx, id, id+1, false, func(window uint64, _ []byte) (bool, error) {
-			windows = append(windows, window)
-			return true, nil
-		}); err != nil {
-			return err
-		}
-		for _, window := range windows {
-			c.tx.Delete(tableFormer.key(id, window))
-		}
-		for _, t := range []table{tableIncidents, tableMembers, tableEver, tableOnlyBlind, tableEvidence, tableNews} {
-			c.tx.Delete(t.key(id))
-		}
-		c.tx.Delete(indexKey(&i))
-	}
-	return nil
-}
-
-func expireEvents(tx raftlog.Tx, before time.Time) (err error) {
-	var last uint64
-	scanErr := tx.Items(streamEvents, 0, math.MaxUint64, false, func(seq uint64, value []byte) bool {
-		var event incident.Event
-		if err = decodeRow(value, &event); err != nil || !event.At.Before(before) {
-			return false
-		}
-		last = seq
-		return true
-	})
-	if last > 0 {
-		tx.Trim(streamEvents, last+1)
-	}
-	return errors.Join(scanErr, err)
-}
-
-func (c *change) expireSilences(before time.Time) error {
-	silences, err := readSilences(c.tx)
-	for _, s := range silences {
-		if s.Until.Before(before) {
-			c.tx.Delete(tableSilences.key(s.ID))
-		}
-	}
-	return err
 }

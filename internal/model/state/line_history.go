@@ -14,6 +14,7 @@ import (
 type Sighting struct {
 	Window       int64
 	Alert, Blind bool
+	Unwatched    bool          // The line was not in the inventory.
 	Undecided    bool          // It is then blind too, and any alert is late.
 	E            wire.Strength // of an alert
 }
@@ -32,12 +33,14 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 		for i, id := range ids {
 			finders[i] = lineFinder{reader: r, line: id}
 		}
-		watched := watchedIn(r, head, ids)
+		watched := s.watchedIn(r, head, ids, from)
 		next, more := to-1, true
 		// see visits a window. Where all lines were blind, so was this one if the epoch had it.
 		see := func(sighting Sighting, allBlind bool, epoch uint64) {
-			if err == nil && allBlind {
-				sighting.Blind, err = watched(epoch)
+			if err == nil && !sighting.Alert {
+				var is bool
+				is, err = watched(epoch)
+				sighting.Blind, sighting.Undecided, sighting.Unwatched = is && (allBlind || sighting.Blind), is && sighting.Undecided, !is
 			}
 			more = err == nil && visit(sighting)
 		}
@@ -73,19 +76,32 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 	})
 }
 
-// watchedIn returns a test for whether an epoch has any of some lines. It decodes each epoch once.
-func watchedIn(r raftlog.Reader, head *Head, ids []uint32) func(epoch uint64) (bool, error) {
+// watchedIn returns a test for whether an epoch, from that of a window on, has any of some lines. Decoding an epoch is slow.
+// But a line that is active now has been ever since its id was issued, so it is enough to know how many had been.
+func (s *Store) watchedIn(r raftlog.Reader, head *Head, ids []uint32, from int64) func(epoch uint64) (bool, error) {
 	known := map[uint64]bool{head.Current.Number: slices.ContainsFunc(ids, head.Current.Inventory.Active)}
-	return func(number uint64) (bool, error) {
-		if _, is := known[number]; !is {
-			epoch, err := readEpoch(r, number)
-			if err != nil {
-				return false, err
-			}
-			known[number] = slices.ContainsFunc(ids, epoch.Inventory.Active)
+	lasting := len(ids) == 1 && known[head.Current.Number]
+	watched := func(number uint64) (bool, error) {
+		if is, found := known[number]; found {
+			return is, nil
 		}
+		if issued, found := s.issued.Load(number); found && lasting {
+			return ids[0] < issued.(uint32), nil
+		}
+		epoch, err := readEpoch(r, number)
+		if err != nil {
+			return false, err
+		}
+		s.issued.Store(number, uint32(epoch.Inventory.Len()))
+		known[number] = slices.ContainsFunc(ids, epoch.Inventory.Active)
 		return known[number], nil
 	}
+	if oldest, err := loadRecord(r, from); err == nil && lasting { // Otherwise each epoch is asked, and any fault shows there.
+		if always, err := watched(oldest.Epoch); err == nil && always {
+			return func(uint64) (bool, error) { return true, nil }
+		}
+	}
+	return watched
 }
 
 // lineFinder looks for a line in stored records. It remembers the last base of blind lines that it searched.

@@ -15,6 +15,7 @@ var retiredCommands = []func() Command{
 	func() Command { return new(trackKeepingAcks) },
 	func() Command { return new(trackWithoutLate) },
 	func() Command { return new(trackKeepingHandling) },
+	func() Command { return new(trackWithoutOnsets) },
 	func() Command { return new(addUnlikeNote) },
 	func() Command { return new(addUnlikeSilence) },
 }
@@ -30,13 +31,23 @@ type stageWider struct{ Stage }
 
 func (*stageWider) Kind() Kind { return 320 }
 
+// trackWithoutOnsets is a Track that does not say when its lines' trouble began.
+type trackWithoutOnsets struct{ Track }
+
+func (*trackWithoutOnsets) Kind() Kind { return 896 }
+
+func (t *trackWithoutOnsets) apply(c *change) ([]byte, error) {
+	t.withoutOnsets = true
+	return t.Track.apply(c)
+}
+
 // trackKeepingHandling is a Track that may withdraw an acknowledgement, but changes no reason, evidence or notes.
 type trackKeepingHandling struct{ Track }
 
 func (*trackKeepingHandling) Kind() Kind { return 576 }
 
 func (t *trackKeepingHandling) apply(c *change) ([]byte, error) {
-	t.keepsHandling = true
+	t.keepsHandling, t.withoutOnsets = true, true
 	return t.Track.apply(c)
 }
 
@@ -51,7 +62,7 @@ type trackKeepingAcks struct{ Track }
 func (*trackKeepingAcks) Kind() Kind { return 32 }
 
 func (t *trackKeepingAcks) apply(c *change) ([]byte, error) {
-	t.keepsAcks, t.keepsHandling = true, true
+	t.keepsAcks, t.keepsHandling, t.withoutOnsets = true, true, true
 	return t.Track.apply(c)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -49,6 +50,7 @@ var ErrNoEpoch = errors.New("there is no epoch")
 type Store struct {
 	read      func(func(raftlog.Reader) error) error
 	published atomic.Pointer[publication]
+	issued    sync.Map // by the number of a past epoch that has been read: its line ids
 
 	// Only the log's calls touch these.
 	head     Head

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -27,7 +28,7 @@ type Result struct {
 	Incidents       []incident.Incident `json:"incidents"` // by id, as they stood at the end
 }
 
-// Day is one date in UTC. A page is an incident's becoming critical, or coming
+// Day is one date in UTC. A page is an incident's becoming critical, spreading, or coming
 // back as critical after it was resolved.
 type Day struct {
 	Date      string `json:"date"`
@@ -52,7 +53,7 @@ func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Ch
 			day.Incidents++
 		}
 		known := &r.Incidents[change.Incident.ID-1]
-		if change.Incident.Paging() && !known.Paging() {
+		if change.Incident.Paging() && (!known.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
 			day.Pages++
 			r.Pages++
 		}

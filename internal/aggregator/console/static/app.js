@@ -104,6 +104,7 @@ function route(me) {
 /** @param {string} [reason] */
 function signOut(reason) {
   session.end();
+  if (!reason) sessionStorage.clear(); // Unsent notes are not for the next person.
   sessionStorage.setItem(farewellKey, reason ?? "");
   location.reload();
 }

@@ -6,7 +6,7 @@ import { collectorsFigure } from "./timeline.js";
 import { card, figure, link, pagedList, quiet, table, tag, when } from "./widgets.js";
 
 /** @param {Aggregator} a */
-export const consoleOf = (a) => h("a", { href: `https://${a.address}/` }, a.address);
+export const consoleOf = (a) => h("a", { href: `https://${a.address}/${location.hash}` }, a.address);
 
 /** @param {Aggregator} a */
 const health = (a) => [

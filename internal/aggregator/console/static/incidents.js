@@ -4,7 +4,7 @@ import { get, getAll, post } from "./api.js";
 import { saveCSV } from "./csv.js";
 import { draw, h } from "./dom.js";
 import { between, count, moment, path } from "./format.js";
-import { evidenceStrip, reason } from "./line.js";
+import { evidenceStrip } from "./line.js";
 import { overview } from "./timeline.js";
 import { address, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
@@ -19,8 +19,17 @@ const marks = (i) => [
   Boolean(i.silenced_by) && tag("silenced"),
 ];
 
-/** @param {Incident} i whose title names its place, unless it is one line */
-const placeOfLine = (i) => i.place.line && quiet(path({ ...i.place, line: "" }));
+/** @param {Place} place */
+const above = (place) => path({ ...place, line: "" });
+
+/** @param {Incident} i */
+const placeOf = (i) => i.kind !== "outage" && quiet(i.level === "network" ? "the whole network" : above(i.place));
+
+/** @param {Incident} i */
+const worst = (i) => i.where && h("div", { class: "reason" }, quiet("Worst: ", i.where));
+
+/** @param {Incident} i whose reason is only one line's, which must not pass for another's */
+const strongest = (i) => i.why && h("div", { class: "reason" }, i.level !== "line" && quiet("Strongest line: "), i.why);
 
 /**
  * @param {Incident[]} incidents
@@ -31,10 +40,10 @@ export const incidentTable = (incidents, now, empty) => table(incidents, {
   "Severity": severityTag,
   "Incident:main": (i) => [link("incident", { id: i.id }, [quiet(`#${i.id} `), i.title]), marks(i),
     i.acknowledged && h("span", { class: "narrow" }, tag(`taken by ${i.acknowledged.by}`)),
-    reason(i), h("div", { class: "narrow" }, placeOfLine(i))],
-  "Place:wide": placeOfLine,
+    strongest(i), worst(i), i.place.line && h("div", { class: "narrow" }, placeOf(i))],
+  "Place:wide:name": placeOf,
   "Lines:number:wide": (i) => count(i.lines),
-  "Taken by:wide": (i) => i.acknowledged?.by ?? quiet("–"),
+  "Taken by:wide:name": (i) => i.acknowledged?.by ?? quiet("–"),
   "Opened:wide": (i) => when(i.opened),
   "For:number": (i) => between(i.opened, i.ended ?? now),
 }, empty);
@@ -45,7 +54,14 @@ export const incidentTable = (incidents, now, empty) => table(incidents, {
  */
 export function incidentsView(context) {
   let now = "";
-  const top = overview();
+  const top = overview(), counts = h("p", { class: "counts" });
+  const countLive = async () => {
+    /** @type {Page<Incident>} */
+    const { items, next } = await get("incidents", { state: "open", limit: 1000 });
+    const critical = items.filter((i) => i.severity === "critical"), more = next ? "over " : "";
+    draw(counts, h("strong", {}, `${more}${count(items.length)} open`),
+      `, ${count(critical.length)} of them critical, and ${count(critical.filter((i) => !i.acknowledged && !i.silenced_by).length)} of those not taken`);
+  };
   const list = pagedList(context, "incidents", 50, (/** @type {Incident[]} */ items) => incidentTable(items, now, "No incident matches."));
   const query = () => ({ ...narrow.values(), state: narrow.values().state.replace("all", "") });
   const save = async () => saveCSV("incidents.csv", /** @type {Incident[]} */ (await getAll("incidents", query())), {
@@ -55,7 +71,7 @@ export function incidentsView(context) {
   });
   /** @type {ReturnType<typeof filters>} */
   const narrow = filters(context,
-    searchBox("Search a line, place, note or id"),
+    searchBox("Search a line, place, metric, note or id"),
     select("state", { live: "Live", resolved: "Resolved", all: "All" }),
     select("severity", { "": "Severity", critical: "Critical", warning: "Warning" }),
     select("kind", { "": "Kind", fault: "Faults", blind: "No data", outage: "Cluster outages" }),
@@ -63,10 +79,10 @@ export function incidentsView(context) {
     button("Export CSV", save, { class: "wide" }));
   return {
     title: "Incidents",
-    element: h("div", { class: "list-first" }, top.element, card("", narrow.element, list.element)),
+    element: h("div", { class: "list-first" }, top.element, card("", counts, narrow.element, list.element)),
     async refresh(status) {
       now = status.time;
-      await Promise.all([top.refresh(status), list.refresh(query())]);
+      await Promise.all([top.refresh(status), countLive(), list.refresh(query())]);
     },
   };
 }
@@ -84,17 +100,22 @@ function ownPlace(place) {
  */
 function heading(context, i, now) {
   // It gets one try. A second would carry a position that the page has never shown.
-  const acknowledge = () => post(`incidents/${i.id}/acknowledge`, {}, "", 1).then(context.refresh);
+  const acknowledge = () => {
+    const sent = post(`incidents/${i.id}/acknowledge`, {}, "", 1).then(context.refresh);
+    const note = drafts.get(i.id)?.text; // Whoever has typed one means it to go with this.
+    if (note?.value.trim()) note.form?.requestSubmit();
+    return sent;
+  };
   return [
     h("div", { class: "heading" },
-      h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), reason(i),
+      h("div", {}, h("h1", {}, quiet(`#${i.id} `), i.title), i.place.line && h("p", {}, placeOf(i)), strongest(i), worst(i),
         h("p", {}, severityTag(i), i.state === "open" && tag("open"), marks(i),
           i.merged_into !== undefined && link("incident", { id: i.merged_into }, `part of #${i.merged_into}`))),
       context.me.role !== "reader" && i.state !== "merged" && h("div", { class: "actions" },
         i.acknowledged ? h("button", { disabled: true }, "Taken") : button("Acknowledge", acknowledge, { class: "primary" }),
         i.kind !== "outage" && h("a", { class: "button", href: address("silences", ownPlace(i.place)) }, "Silence…"))),
     h("div", { class: "figures" },
-      figure("Lines affected", count(i.lines), `${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
+      figure("Lines affected", count(i.lines), `${(i.total_lines ?? 0) > 1 ? `of ${count(i.total_lines ?? 0)} in its place; ` : ""}${count(i.peak_lines)} at most, ${count(i.blind_lines)} without data`),
       figure(i.ended ? "Lasted" : "Open for", between(i.opened, i.ended ?? now), link("window", { number: i.window }, `since ${moment(i.opened)}`)),
       figure("Taken by", i.acknowledged?.by ?? "no one", i.acknowledged && moment(i.acknowledged.at)),
       figure("Relapses", count(i.flaps), i.flapping && (i.flaps >= 2 ? "flapping" : "most of its lines come and go"))),
@@ -109,7 +130,7 @@ const eventTable = (events) => table(events, {
 
 /**
  * By incident, the box with its unsent note, and the keys of notes whose outcome is not known, by their text.
- * They outlast a visit to another page.
+ * They outlast a visit to another page, and the text outlasts a reload.
  * @type {Map<number, {text: HTMLInputElement, keys: Map<string, string>}>}
  */
 const drafts = new Map();
@@ -123,14 +144,20 @@ function noteForm(context, id) {
     text: h("input", { name: "text", required: true, maxlength: 4096, placeholder: "Add a note", "aria-label": "Note", autocomplete: "off" }),
     keys: new Map(),
   };
+  const keep = () => sessionStorage.setItem(`quorvet-note-${id}`, text.value);
+  if (!drafts.has(id)) {
+    text.value = sessionStorage.getItem(`quorvet-note-${id}`) ?? "";
+    text.addEventListener("input", keep);
+  }
   drafts.set(id, { text, keys });
   return form("controls", `The note on incident ${id}`, (note) => {
     const key = keys.get(note.text) ?? crypto.randomUUID();
     keys.delete(note.text);
     text.value = "";
-    return () => post(`incidents/${id}/notes`, note, key).then(context.refresh, (error) => {
+    return () => post(`incidents/${id}/notes`, note, key).then(() => (keep(), context.refresh()), (error) => {
       keys.set(note.text, key);
       text.value = `${note.text} ${text.value}`.trim();
+      keep();
       throw error;
     });
   }, text, h("button", {}, "Add"));
@@ -145,9 +172,17 @@ export function incidentView(context) {
   const head = h("div", { class: "stack" });
   const events = pagedList(context, `${base}/events`, 15, eventTable);
   const lines = pagedList(context, `${base}/lines`, 15, (/** @type {IncidentLine[]} */ items) => table(items, {
-    "Line:main": (l) => link("line", { search: l.line }, l.line),
+    "Line:main": (l) => [link("line", { search: l.line }, l.line), h("div", {}, quiet(above(l.place)))],
     "Now": (l) => (l.affected ? tag("affected", "bad") : tag("no longer")),
   }, "There are none."));
+  const places = pagedList(context, `${base}/places`, 10, (/** @type {IncidentPlace[]} */ items) => table(items, {
+    "Place:main": (p) => path(p.place) || quiet("no place"),
+    "Now:number": (p) => count(p.lines),
+    "Ever:number:wide": (p) => count(p.ever_lines),
+    "Of:number": (p) => count(p.total_lines),
+    "Onset": (p) => p.onset && link("window", { number: p.window }, when(p.onset)),
+  }, "It has no lines."));
+  const by = filters(context, select("by", { "": "By node, or by port within a node", region: "By region", node: "By node", port: "By port" }));
   const which = filters(context, select("affected", { "": "All that it has affected", true: "Affected now" }));
   const evidence = pagedList(context, `${base}/evidence`, 15, (/** @type {Evidence[]} */ items) => table(items, {
     "Line": (e) => link("line", { search: e.line, window: e.window }, e.line),
@@ -156,10 +191,10 @@ export function incidentView(context) {
   return {
     title: `Incident ${id}`,
     element: h("div", {}, head, h("div", { class: "columns" },
-      h("div", { class: "stack" }, card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
+      h("div", { class: "stack" }, card("Where", by.element, places.element), card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
       card("Lines", which.element, lines.element))),
     async refresh(status) {
-      const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), evidence.refresh()]);
+      const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), places.refresh(by.values()), evidence.refresh()]);
       draw(head, heading(context, incident, status.time));
     },
   };

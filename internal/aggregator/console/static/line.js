@@ -9,12 +9,13 @@ import { card, filters, link, quiet, searchBox, select, table, tag } from "./wid
 /** @type {Record<string, string>} */
 const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", missing: "no report", quarantined: "quarantined" };
 
-/** @param {WindowLine["state"]} state */
+/** @param {WindowLine["state"] | Spell["state"]} state */
 export const stateTag = (state) =>
-  ({ alert: tag("alerting", "bad"), late: tag("late alert", "bad"), undecided: tag("undecided", "warn"), blind: tag("blind", "blind") })[state];
+  ({ alert: tag("alerting", "bad"), late: tag("late alert", "bad"), undecided: tag("undecided", "warn"), blind: tag("blind", "blind"),
+    unwatched: tag("not watched"), unknown: tag("no record") })[state];
 
 /** @param {Reason} of */
-export const reason = ({ why }) => why && h("div", { class: "reason" }, why);
+const reason = ({ why }) => why && h("div", { class: "reason" }, why);
 
 /**
  * The majority's reason, one square for each collector, and the same in words.
@@ -25,7 +26,8 @@ export function evidenceStrip(evidence) {
   const tally = Object.entries(verdicts)
     .map(([verdict, word]) => ({ word, n: testimonies.filter((t) => t.verdict === verdict).length }))
     .filter(({ n }) => n > 0);
-  return [reason(evidence), h("div", { class: "strip" },
+  const unexplained = !evidence.why && testimonies.filter((t) => t.verdict === "outlier").length > testimonies.length / 2;
+  return [reason(evidence), unexplained && h("div", { class: "reason" }, quiet("No reason is known: its collectors disagree, or no longer have one.")), h("div", { class: "strip" },
     h("span", { "aria-hidden": "true" }, testimonies.map((t) => h("i", { class: t.verdict, title: t.collector }))),
     quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ")))];
 }
@@ -51,6 +53,24 @@ async function evidenceCard(line, window) {
 }
 
 /**
+ * What the line's own collectors said as its latest alert began.
+ * @param {LineHistory} past
+ */
+async function lastAlertCard(past) {
+  const spell = past.items.find((s) => s.state === "alert");
+  if (!spell) return undefined;
+  const title = `Why it alerted at ${moment(spell.start)}`;
+  for (const window of new Set([spell.from_window, spell.through_window])) { // The start of a long one has expired.
+    try {
+      return card(title, evidenceStrip(await get("evidence", { line: past.place.line, window })));
+    } catch (error) {
+      if (!refused(error, 404, 410, 503)) throw error;
+    }
+  }
+  return card(title, h("p", { class: "empty" }, "Its collectors' reports are no longer held."));
+}
+
+/**
  * @param {LineHistory} past
  * @param {Status} status
  * @param {string} period
@@ -60,9 +80,9 @@ function historyCard(past, status, period) {
   const start = moment(past.from_window * status.window_ms);
   return card("History",
     h("div", { class: "band" },
-      svg("svg", { viewBox: "0 0 1000 1", preserveAspectRatio: "none", "aria-hidden": "true" }, past.items.map((s) => {
-        const width = Math.max(3, (1000 * (s.through_window - s.from_window + 1)) / span);
-        return svg("rect", { class: s.state, x: Math.min(1000 - width, (1000 * (s.from_window - past.from_window)) / span), width, height: 1 });
+      svg("svg", { viewBox: "0 0 1000 1", preserveAspectRatio: "none", "aria-hidden": "true" }, past.items.filter((s) => s.through_window >= past.from_window).map((s) => {
+        const width = Math.max(3, (1000 * (s.through_window - Math.max(s.from_window, past.from_window) + 1)) / span);
+        return svg("rect", { class: s.state, x: Math.min(1000 - width, (1000 * Math.max(0, s.from_window - past.from_window)) / span), width, height: 1 });
       })),
       h("div", { class: "axis quiet" }, h("span", {}, start), h("span", {}, moment((past.through_window + 1) * status.window_ms)))),
     table(past.items, {
@@ -98,11 +118,12 @@ export function lineView(context) {
       if (!refused(error, 404)) throw error;
       return notice(sentence(error));
     }
-    const [evidence, incidents] = await Promise.all([
+    const [why, evidence, incidents] = await Promise.all([
+      !context.params.has("window") && lastAlertCard(past),
       evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
     draw(body,
       h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
-      h("div", { class: "columns" }, historyCard(past, status, span), evidence),
+      h("div", { class: "columns" }, historyCard(past, status, span), h("div", { class: "stack" }, why, evidence)),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
   }
   return { title: "Lines", element: h("div", {}, card("", narrow.element), body), refresh };

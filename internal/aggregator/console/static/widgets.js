@@ -46,7 +46,7 @@ export const figure = (name, value, note, tone) =>
   h("div", { class: `figure ${tone || ""}` }, h("span", {}, name), h("strong", {}, value), quiet(note));
 
 /**
- * A column's name may end in ":number", which aligns it, or ":wide", which hides it on a phone.
+ * A column's name may end in ":number", which aligns it, ":wide", which hides it on a phone, or ":name", which lets long text wrap.
  * @template T
  * @param {T[]} items
  * @param {Record<string, (item: T) => Child>} columns
@@ -71,15 +71,19 @@ export function table(items, columns, empty) {
  */
 export function pagedList(context, path, limit, render) {
   const element = h("div");
-  /** @type {string[]} the cursors that led to this page */
-  let trail = [];
-  let asked = "", next = "", drawn = "none";
+  /** @type {{asked: string, trail: string[]}} the query, and the cursors that led to this page. Back and a reload return to it. */
+  let { asked, trail } = history.state?.[path] ?? { asked: "", trail: [] };
+  let next = "", drawn = "none";
   /**
    * @param {string} text
    * @param {boolean} possible
    * @param {() => void} move
    */
-  const turn = (text, possible, move) => h("button", { disabled: !possible, onclick() { move(); context.refresh(); } }, text);
+  const turn = (text, possible, move) => h("button", { disabled: !possible, onclick() {
+    move();
+    history.replaceState({ ...history.state, [path]: { asked, trail } }, "");
+    context.refresh();
+  } }, text);
 
   /** @param {Query} query */
   async function refresh(query = {}) {

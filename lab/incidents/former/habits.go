@@ -1,4 +1,4 @@
-package incident
+package former
 
 import "slices"
 

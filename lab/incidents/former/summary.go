@@ -1,4 +1,4 @@
-package incident
+package former
 
 import (
 	"cmp"
@@ -111,7 +111,7 @@ func (t *Tracker) crowded() bool {
 // trickle reports whether an incident is only the everyday coming and going of scattered lines, as
 // modems are switched off. That is so while it is small, and grows slowly, beside all the faults that stand.
 func (t *Tracker) trickle(c *tracked) bool {
-	if c.Kind != Fault || c.Scope.site() != network || c.mustPage {
+	if c.Kind != Fault || siteOf(c.Scope) != network || c.mustPage {
 		return false
 	}
 	standing := 0

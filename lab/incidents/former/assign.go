@@ -1,4 +1,4 @@
-package incident
+package former
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ func (t *Tracker) house(c *cluster) bool {
 		// one, nor one so much larger that the fault would be let go with its last blind lines.
 		known := slices.ContainsFunc(c.seeds, func(seed *tracked) bool { return seed.Kind == Blind })
 		c.seeds = slices.DeleteFunc(c.seeds, func(seed *tracked) bool {
-			return seed.Kind == Fault && (known || 20*seed.Lines <= len(c.lines) || c.site.tier > tierNode && seed.Scope.site() != c.site)
+			return seed.Kind == Fault && (known || 20*seed.Lines <= len(c.lines) || c.site.tier > tierNode && siteOf(seed.Scope) != c.site)
 		})
 	}
 	var host *tracked
@@ -55,7 +55,7 @@ func (t *Tracker) unite(c *cluster) *tracked {
 			survivor.Lines += seed.Lines
 		}
 	}
-	if survivor.Scope.site() != c.site {
+	if siteOf(survivor.Scope) != c.site {
 		t.move(survivor, c.site, c.lines[0].line)
 	}
 	return survivor
@@ -91,7 +91,7 @@ func (t *Tracker) continued(c *cluster) *tracked {
 
 // continues reports whether a cluster is more of an incident that covers it.
 func (t *Tracker) continues(c *cluster, host *tracked) bool {
-	s := host.Scope.site()
+	s := siteOf(host.Scope)
 	switch {
 	case host.Kind == Blind && c.kind == Fault:
 		return false
@@ -125,7 +125,7 @@ func (t *Tracker) justPaged(c *tracked) bool { return c.State == Open && t.windo
 // spreads reports whether an open incident has so much of its place that more trouble there is part of it.
 // A region, or the network, can have a quarter of its modems off for a night. New faults there are their own.
 func (t *Tracker) spreads(host *tracked, c *cluster) bool {
-	s := host.Scope.site()
+	s := siteOf(host.Scope)
 	size := t.topology.size(s)
 	return dominant(host.Lines, size) &&
 		(s.tier <= tierNode || 2*host.Lines >= size || t.window-t.pagedIn(host) < young || returning(c, host, func(*trace) bool { return true }))
@@ -134,7 +134,7 @@ func (t *Tracker) spreads(host *tracked, c *cluster) bool {
 // straggles reports whether a cluster is a lone line of a port or node that has
 // just failed. Lines that are polled seldom show a brief fault after their neighbours.
 func (t *Tracker) straggles(c *cluster, host *tracked) bool {
-	s, line := host.Scope.site(), c.lines[0]
+	s, line := siteOf(host.Scope), c.lines[0]
 	if t.mostlyOver(host) && t.clear(line) && host.hadAs(Fault, line.line) {
 		return false // It has failed anew, and may be the first of a port.
 	}

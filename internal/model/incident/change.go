@@ -1,0 +1,43 @@
+package incident
+
+import "github.com/quorvet/quorvet/internal/model/lineset"
+
+// Cohort is some lines whose trouble began in the same window.
+type Cohort struct {
+	Onset int64
+	Lines lineset.Set
+}
+
+// Change is what one window did to one incident.
+type Change struct {
+	Incident Incident // as it now stands, without what people added
+	Joined   []Cohort
+	Left     lineset.Set // these leave after the others have joined
+	Events   []EventType
+	// Forget lists onsets that need no longer be kept. An incident that never ends would pile them up.
+	Forget []int64
+	// Unseen is how many new lines end an acknowledgement, or 0 if no number does.
+	Unseen int
+}
+
+// Gained returns all the lines that joined.
+func (c *Change) Gained() lineset.Set { return LinesOf(c.Joined) }
+
+// Renews reports whether the change makes an incident call for attention anew.
+// The log's commands depend on it, so its answers must never change.
+func (c *Change) Renews(before *Incident) bool {
+	after := &c.Incident
+	return after.State.Live() && (before.State == Resolved || before.Severity != after.Severity || before.Scope.Level != after.Scope.Level)
+}
+
+// LinesOf returns the lines of all the cohorts.
+func LinesOf(cohorts []Cohort) lineset.Set {
+	switch half := len(cohorts) / 2; len(cohorts) {
+	case 0:
+		return nil
+	case 1:
+		return cohorts[0].Lines
+	default:
+		return LinesOf(cohorts[:half]).Union(LinesOf(cohorts[half:]))
+	}
+}

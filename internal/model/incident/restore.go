@@ -1,0 +1,71 @@
+package incident
+
+import (
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Saved is an incident as the changes so far have left it.
+type Saved struct {
+	Incident
+	Members []Cohort    // the lines affected now, oldest first
+	Ever    lineset.Set // all that ever were
+}
+
+// Recall reads a window whose changes were already made, and its late alerts.
+// Windows come in order, and Restore follows.
+func (t *Tracker) Recall(w Window, late []wire.Alert, epoch *placement.Epoch) error {
+	err := t.enter(w, epoch)
+	if err == nil && !Missed(w.Summary) {
+		t.history.addLate(late, 0, t.topology.Len())
+		t.history.markClear(t.decisive)
+	}
+	return err
+}
+
+// Restore takes over the incidents that are live or can still reopen, in order of id, in the present
+// inventory. The next to open will be numbered next. usual is nil if an earlier release made the changes.
+func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *placement.Inventory) {
+	t.next = next
+	t.makeRoom(inventory.Len())
+	for _, s := range saved {
+		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever}
+		c.Handling, t.cases = Handling{}, append(t.cases, c)
+		t.file(c)
+		t.held.Include(LinesOf(s.Members))
+		if c.Size == 0 {
+			t.adopt(c, inventory.Count())
+		}
+	}
+	if t.sortSilenced(); usual != nil {
+		t.usual = *usual
+	} else {
+		t.guessUsual()
+	}
+}
+
+// Usual returns what Restore must be given, besides the changes so far.
+func (t *Tracker) Usual() Usual { return t.usual }
+
+// adopt fills in what releases up to 0.4.0 did not store, so that their incidents carry on without a new page.
+func (t *Tracker) adopt(c *tracked, lines int) {
+	c.Scattered = c.Kind != Outage && c.site == network && !notable(c.Peak, lines)
+	if c.Severity == Critical {
+		c.Settles = c.Window + young - 1
+		if c.Escalated.After(c.Opened) {
+			c.Settles = t.schedule.At(c.Escalated) + young - 1
+		}
+	}
+}
+
+// guessUsual takes the scattered trouble that stands for modems that are off for eight hours at a time.
+func (t *Tracker) guessUsual() {
+	const off = 2880
+	for _, c := range t.cases {
+		if c.Kind == Fault && (c.Scattered || c.site.tier == tierLine) {
+			t.usual.Faults += float64(c.Lines) / off
+		}
+	}
+	t.usual.Blind = float64(lineset.Select(64*len(t.held), t.history.dark).CountIn(t.free)) / off
+}

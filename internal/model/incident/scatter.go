@@ -1,0 +1,208 @@
+package incident
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// Usual is how many scattered lines begin to alert, and to go blind, in a window. Most are modems that are switched off.
+type Usual struct {
+	Faults float64 `json:"faults"`
+	Blind  float64 `json:"blind"`
+}
+
+func (u *Usual) fade() { u.Faults, u.Blind = u.Faults-u.Faults/usualSpan, u.Blind-u.Blind/usualSpan }
+
+func (s side) usualRate() *float64 {
+	if s.kind == Blind {
+		return &s.usual.Blind
+	}
+	return &s.usual.Faults
+}
+
+// tooMany returns how many scattered lines of a site are far more than usual, within young windows.
+func (s side) tooMany(at site) int {
+	least := burst
+	if s.kind == Blind {
+		least = max(20, s.topology.size(at)/2000)
+	}
+	return max(least, s.policy.PageLines) + int(4*young**s.usualRate()*s.share(at))
+}
+
+func (s side) share(at site) float64 {
+	return float64(s.topology.size(at)) / float64(s.topology.Count())
+}
+
+// rate counts a site's scattered lines: the young ones, and those of them that have no incident yet.
+type rate struct{ young, new int }
+
+// surges reports whether a site's scattered lines should page. Modems that are switched off alert as faults, and their
+// rate leaps in the evening. So faults must also come at once, or be many beside the scattered ones that stand.
+func (s side) surges(at site, r rate) bool {
+	standing := 0.0
+	for _, c := range s.cases {
+		if c.Kind == Fault && s.kind == Fault && c.site.tier >= tierRegion && !dominant(c.Lines, s.topology.size(c.site)) {
+			standing += float64(c.Lines) * s.share(at)
+		}
+	}
+	return r.young >= s.tooMany(at) && float64(max(6*r.young, 100*r.new)) >= standing
+}
+
+// gathers reports whether an incident is the one that collects the single faults which are too many to list. It never pages.
+func (c *tracked) gathers() bool { return c.Scattered && c.Severity != Critical && !c.whole }
+
+// scatter places the loose lines that belong to no cluster.
+func (s side) scatter(rest []part, g *grouping) {
+	var scattered []part
+	var fitful, newcomers lineset.Set
+	for _, p := range rest {
+		switch {
+		case p.from == nil && s.kind == Fault:
+			newcomers = s.joinPorts(p.Lines.In(g.sure))
+			fitful = p.Lines.Without(p.Lines.In(g.sure)).Where(func(line uint32) bool { return g.comesAndGoes(s.history.alerts.past(line)) })
+			scattered = append(scattered, p.with(newcomers))
+		case p.from == nil:
+			p.Lines = s.joinPorts(p.Lines)
+			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)), append(scattered, p)
+		case p.from.Scattered || p.from.site.tier == tierLine:
+			scattered = append(scattered, p)
+		}
+	}
+	surge, scattered := s.surge(scattered)
+	if surge != nil {
+		s.houseSurge(surge)
+	}
+	if !s.silenced { // One surge should not hide the next, so it counts for little.
+		*s.usualRate() += float64(min(newcomers.Len(), s.tooMany(network))) / usualSpan
+	}
+	if s.kind == Fault {
+		s.list(scattered, nil)
+		if s.singles() >= crowd || slices.ContainsFunc(s.cases, s.summarises) {
+			s.gather(part{nil, Cohort{s.window, fitful}}) // A line that is always a little broken shows so before it is sure.
+		}
+	}
+}
+
+// joinPorts adds lines to the open incidents of their ports, and returns the others.
+func (s side) joinPorts(lines lineset.Set) lineset.Set {
+	return lines.Where(func(line uint32) bool {
+		port := s.topology.holding(line)
+		host := s.find(port, func(c *tracked) bool { return port.tier == tierPort && s.admits(c) && c.Lines > 0 && !s.spent(c) })
+		s.move(host, part{nil, Cohort{s.window, lineset.SetOf(line)}})
+		return host == nil
+	})
+}
+
+// surge finds the scattered lines that are too many for one region, or else for the network. It also returns the others.
+func (s side) surge(parts []part) (surge *cluster, rest []part) {
+	rates, total := map[site]*rate{}, rate{}
+	for _, p := range parts {
+		for line := range p.Lines.All() {
+			region := s.topology.from(tierRegion, line)
+			if rates[region] == nil {
+				rates[region] = new(rate)
+			}
+			if rates[region].young++; p.from == nil {
+				rates[region].new++
+			}
+		}
+	}
+	maps.DeleteFunc(rates, func(region site, r *rate) bool {
+		total = rate{total.young + r.young, total.new + r.new}
+		return region == network || !s.surges(region, *r)
+	})
+	if len(rates) == 0 && !s.surges(network, total) {
+		return nil, parts
+	}
+	surge = &cluster{site: network, scattered: true, lines: total.young}
+	for region, r := range rates {
+		if len(rates) == 1 && !s.surges(network, rate{total.young - r.young, total.new - r.new}) {
+			surge.site, surge.lines = region, r.young
+		}
+	}
+	for _, p := range parts {
+		inside := p.Lines.Where(func(line uint32) bool { return s.topology.from(surge.site.tier, line) == surge.site })
+		surge.parts, rest = append(surge.parts, p.with(inside)), append(rest, p.with(p.Lines.Without(inside)))
+	}
+	surge.parts = slices.DeleteFunc(surge.parts, part.empty)
+	return surge, rest
+}
+
+func (p part) empty() bool { return len(p.Lines) == 0 }
+
+// houseSurge is house, unless most of the lines were in one outage there that is over.
+// With slow polls, that is what its return looks like at first.
+func (s side) houseSurge(c *cluster) {
+	for _, at := range []site{c.site, network} {
+		if storm := s.find(at, func(h *tracked) bool {
+			had := 0
+			for _, p := range c.parts {
+				had += p.Lines.CountIn(h.ever.Word)
+			}
+			return s.admits(h) && h.Severity == Critical && !h.Scattered && h.State != Open && 2*had > c.lines
+		}); storm != nil {
+			c.site, c.scattered = at, false
+			break
+		}
+	}
+	s.house(c)
+}
+
+// list gives each of some scattered faults an incident of its own, while people can still read so many, and gathers the others.
+// Lines that are in an incident stay there, unless that is being taken apart.
+func (s side) list(parts []part, ending *tracked) {
+	clear, singles := 0, s.singles()
+	for _, p := range parts {
+		clear += p.Lines.CountIn(s.history.clear.Word)
+	}
+	summaries := slices.DeleteFunc(slices.Clone(s.cases), func(c *tracked) bool { return !s.summarises(c) })
+	for _, p := range parts {
+		if p.from != nil && p.from != ending {
+			continue
+		}
+		gathered := p.Lines.Where(func(line uint32) bool {
+			own := site{tierLine, line}
+			host := s.find(own, s.admits)
+			sudden := s.history.clear.Has(line) && s.history.alerts.past(line).runs() == 1
+			known := slices.ContainsFunc(summaries, func(c *tracked) bool { return c.ever.Has(line) })
+			if host == nil && (clear >= burst || known && singles >= crowd || !sudden && (known || singles >= crowd)) {
+				return true
+			}
+			if host == nil {
+				host, singles = s.open(Fault, s.topology.scope(own, line)), singles+1
+			}
+			s.move(host, p.with(lineset.SetOf(line)))
+			return false
+		})
+		s.gather(p.with(gathered))
+	}
+}
+
+// summarises reports whether an incident is one of scattered faults.
+func (s side) summarises(c *tracked) bool { return s.admits(c) && c.Scattered }
+
+// singles counts the incidents of single lines that have opened in the last hour.
+func (s side) singles() (n int) {
+	for _, c := range s.cases {
+		if c.site.tier == tierLine && c.State != Merged && s.window-c.Window < Reopen {
+			n++
+		}
+	}
+	return n
+}
+
+func (s side) gather(p part) {
+	pool := s.pool()
+	if pool == nil && !p.empty() {
+		pool = s.open(Fault, Scope{Level: LevelNetwork})
+		pool.Scattered = true
+	}
+	s.move(pool, p)
+}
+
+// pool returns the incident that gathers, or nil.
+func (s side) pool() *tracked {
+	return s.find(network, func(c *tracked) bool { return s.admits(c) && c.gathers() })
+}

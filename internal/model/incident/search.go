@@ -1,0 +1,79 @@
+package incident
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// Search looks for what an operator has typed: an incident's id, a line's whole name, or else part of a text in any case.
+// The texts are an incident's title, metric, notes and operators, and the names, places and addresses of its lines.
+type Search struct {
+	topology
+	text   string // in lower case
+	named  []uint32
+	number bool
+	places map[site]bool  // whether each that was tried has the text
+	tried  lineset.Bitmap // the lines that lack it, since storms share millions
+}
+
+// NewSearch prepares to look for a text that is not empty.
+func NewSearch(inventory *placement.Inventory, text string) *Search {
+	s := &Search{topology: topology{inventory}, text: strings.ToLower(text), places: map[site]bool{}, tried: lineset.NewBitmap(inventory.Len())}
+	_, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64)
+	s.number = err == nil
+	if line, ok := inventory.Lookup(text); ok {
+		s.named = inventory.Namesakes(line)
+	}
+	return s
+}
+
+func (s *Search) in(text string) bool { return strings.Contains(strings.ToLower(text), s.text) }
+
+// inPlace also takes a path with spaces around its slashes, as the console writes it.
+func (s *Search) inPlace(p Place) bool {
+	return s.in(p.String()) || s.in(strings.ReplaceAll(p.String(), "/", " / "))
+}
+
+// Mentions reports whether an incident matches, apart from its lines.
+func (s *Search) Mentions(i *Incident) bool {
+	texts := []string{i.Reason.Metric}
+	if s.named == nil { // Otherwise the title of L70 would do for L7.
+		texts = append(texts, i.Headline())
+	}
+	if i.Acknowledged != nil {
+		texts = append(texts, i.Acknowledged.By)
+	}
+	for _, note := range i.Notes {
+		texts = append(texts, note.By, note.Text)
+	}
+	return strings.TrimPrefix(s.text, "#") == strconv.FormatUint(uint64(i.ID), 10) || slices.ContainsFunc(texts, s.in) ||
+		s.named == nil && s.inPlace(i.Scope.Place)
+}
+
+// Finds reports whether any of some lines matches. A number is part of too many names to look for there.
+func (s *Search) Finds(lines lineset.Set) bool {
+	if s.named != nil || s.number {
+		return slices.ContainsFunc(s.named, lines.Has)
+	}
+	address := strings.ContainsAny(s.text, ".:")
+	for line := range lines.In(func(at int) uint64 { return ^s.tried.Word(at) }).All() {
+		if int(line) >= s.Len() { // It was added since the search began.
+			break
+		}
+		holder := s.holding(line)
+		found, known := s.places[holder]
+		if !known {
+			found = s.inPlace(s.scope(holder, line).Place)
+			s.places[holder] = found
+		}
+		if found || s.in(s.Name(line)) || address && s.in(s.Address(line)) {
+			return true
+		}
+		s.tried.Add(line)
+	}
+	return false
+}

@@ -1,0 +1,115 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// worstPlaces is how many places a page names.
+const worstPlaces = 3
+
+// Share is the part of an incident that lies in one place.
+type Share struct {
+	Place Place `json:"place"`
+	Lines int   `json:"lines"`
+	Size  int   `json:"size"` // the place's lines in all
+}
+
+// Where names the places that have most of the incident's lines, such as "north/olt-1 (128 of 128)".
+// It is empty for a line or a port, which the title names.
+func (i *Incident) Where() string {
+	names := make([]string, len(i.Worst))
+	for n, share := range i.Worst {
+		names[n] = fmt.Sprintf("%s (%d of %d)", share.Place, share.Lines, share.Size)
+	}
+	return strings.Join(names, ", ")
+}
+
+// worst returns the nodes of a wide site that have most of some lines, or the ports of a node.
+func (t topology) worst(within site, lines lineset.Set) (shares []Share) {
+	if within.tier <= tierPort {
+		return nil
+	}
+	var counts tally
+	for line := range lines.All() {
+		s := t.holding(line)
+		if within.tier > tierNode {
+			if node := t.from(tierNode, line); node.tier == tierNode {
+				s = node
+			}
+		}
+		if s.tier < within.tier {
+			counts.of(s, line).ever++
+		}
+	}
+	slices.SortStableFunc(counts.all, func(a, b *counted) int { return cmp.Compare(b.ever, a.ever) })
+	for _, c := range counts.all[:min(len(counts.all), worstPlaces)] {
+		shares = append(shares, Share{t.scope(c.site, c.line).Place, c.ever, t.size(c.site)})
+	}
+	return shares
+}
+
+// tally counts lines by site.
+type tally struct {
+	byID [tierNetwork + 1][]*counted // with gaps
+	all  []*counted                  // in the order of their first lines
+}
+
+type counted struct {
+	site
+	line      uint32 // one that lies in it
+	now, ever int
+	onset     int64
+}
+
+func (t *tally) of(s site, line uint32) *counted {
+	if short := int(s.id) + 1 - len(t.byID[s.tier]); short > 0 {
+		t.byID[s.tier] = append(t.byID[s.tier], make([]*counted, short)...)
+	}
+	if t.byID[s.tier][s.id] == nil {
+		t.byID[s.tier][s.id] = &counted{site: s, line: line}
+		t.all = append(t.all, t.byID[s.tier][s.id])
+	}
+	return t.byID[s.tier][s.id]
+}
+
+// Row is one place of an incident's Breakdown.
+type Row struct {
+	Scope
+	Now, Ever int // its lines that are affected, and that ever were
+	Size      int
+	Onset     int64 // the first window of those that are affected or, if none is, of the others
+}
+
+// Breakdown counts an incident's lines by the places of one level, in a given inventory, with the most affected first.
+// A line that lacks the level counts toward the narrowest wider place that it has. No line may be in two cohorts.
+func Breakdown(inventory *placement.Inventory, level Level, now, earlier []Cohort) []Row {
+	t, least := topology{inventory}, Scope{Level: level}.site().tier
+	var counts tally
+	add := func(cohorts []Cohort, affected int) {
+		for _, cohort := range cohorts {
+			for line := range cohort.Lines.All() {
+				c := counts.of(t.from(least, line), line)
+				if c.ever == 0 || cohort.Onset < c.onset && (affected > 0 || c.now == 0) {
+					c.onset = cohort.Onset
+				}
+				c.now, c.ever = c.now+affected, c.ever+1
+			}
+		}
+	}
+	add(now, 1)
+	add(earlier, 0)
+	slices.SortFunc(counts.all, func(a, b *counted) int {
+		return cmp.Or(cmp.Compare(b.now, a.now), cmp.Compare(b.ever, a.ever), cmp.Compare(a.tier, b.tier), cmp.Compare(a.id, b.id))
+	})
+	rows := make([]Row, len(counts.all))
+	for n, c := range counts.all {
+		rows[n] = Row{t.scope(c.site, c.line), c.now, c.ever, t.size(c.site), c.onset}
+	}
+	return rows
+}
