@@ -80,6 +80,7 @@ Of a storm's memory, 150 MiB is its record. An ordinary window costs twice what 
   or be a sixth of those that stand. Blind lines have no such floor, since it would hide a dead poller.
 - **Counting a relapse by place alone.** On the slowest polls some node of a returning outage is always ahead: 49 of 100 relapses over uneven ports paged again.
   Holding a place back while the rest returns half as fast brought that to the former tracker's 3 or fewer. That is the one rule of inference left, in `relapse.go`.
+- **Holding back any place that the incident had had.** Seed 9502 showed the other half of a port vanish in a relapse. Only the lines that it had count now.
 - **Ending an incident as soon as little is left.** A weak fault on slow polls shows on a few lines between polls, so it ended and paged again.
   A port or node now waits out its first 5 minutes, unless its last lines are blind.
 - **Paging for a missed window's alert if the line is blind now.** The first windows after an outage are often blind, so faults that had ended would page. Not built.

@@ -73,6 +73,7 @@ type grouping struct {
 	// background is the share of all lines that are loose, but in no port that is.
 	background float64
 
+	parts    []part
 	had      map[*tracked]*tally        // where the lines of incidents have been, as far as that was needed
 	branches [tierNetwork + 1][]*branch // by id, with gaps
 	tiers    [tierNetwork + 1][]*branch
@@ -81,6 +82,7 @@ type grouping struct {
 // clusters returns the clusters that deserve an incident, and the lines that are in none.
 // seeds are incidents that have just paged. Each counts as a piece, so that it can grow or widen.
 func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster, rest []part) {
+	g.parts = parts
 	for _, p := range parts {
 		g.count(p.Lines)
 	}

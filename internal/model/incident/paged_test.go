@@ -276,3 +276,12 @@ func TestAFewFaultsBringNoResolvedStormBack(t *testing.T) {
 		t.Errorf("the incidents are %q", s.titles())
 	}
 }
+
+func TestTheRestOfAPortPagesWhileHalfOfItIsInARelapse(t *testing.T) {
+	s, half := newSmallCarrier(t), seen{clear: every(2, 0, smallRegion/2)}
+	s.play(60, half)
+	s.play(8, seen{})
+	if s.play(13, half); !s.pagesFor(every(2, 5*port+1, port/2), 1, func() seen { return half }) {
+		t.Errorf("the incidents are %q", s.titles())
+	}
+}

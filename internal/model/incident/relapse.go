@@ -1,6 +1,10 @@
 package incident
 
-import "math"
+import (
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
 
 // findRelapse keeps a site from paging while the rest of a live incident around it is coming back at least half as fast, give or take chance.
 // With slow polls, some part of a large fault is always ahead. The site pages if it leaves the rest behind.
@@ -18,9 +22,9 @@ func (g *grouping) findRelapse(b *branch) {
 		if c == nil {
 			continue
 		}
-		had := g.hadIn(c, b.site)
+		had, back := g.hadIn(c, b.site)
 		expected := float64((max(around.loose, c.Lines)-b.loose)*had) / float64(max(1, c.ever.Len()-had))
-		if 2*had <= b.lines || float64(b.lines) > expected+max(expected, 3*math.Sqrt(expected)) {
+		if 2*back <= b.lines || b.lines-back >= g.PageLines || float64(b.lines) > expected+max(expected, 3*math.Sqrt(expected)) {
 			continue
 		}
 		if c.State == Recovering {
@@ -31,15 +35,23 @@ func (g *grouping) findRelapse(b *branch) {
 	}
 }
 
-// hadIn returns how many lines of a site an incident has had.
-func (g *grouping) hadIn(c *tracked, s site) int {
+// hadIn returns how many lines of a site an incident has had, and how many of those are loose.
+func (g *grouping) hadIn(c *tracked, s site) (had, back int) {
 	if g.had[c] == nil {
 		g.had[c] = new(tally)
-		for line := range c.ever.All() {
-			for at := g.topology.holding(line); at.tier < c.site.tier; at = g.topology.above(at, line) {
-				g.had[c].of(at, line).ever++
+		count := func(lines lineset.Set, ever, now int) {
+			for line := range lines.All() {
+				for at := g.topology.holding(line); at.tier < c.site.tier; at = g.topology.above(at, line) {
+					counted := g.had[c].of(at, line)
+					counted.ever, counted.now = counted.ever+ever, counted.now+now
+				}
 			}
 		}
+		count(c.ever, 1, 0)
+		for _, p := range g.parts {
+			count(p.Lines.In(c.ever.Word), 0, 1)
+		}
 	}
-	return g.had[c].of(s, 0).ever
+	counted := g.had[c].of(s, 0)
+	return counted.ever, counted.now
 }
