@@ -1,5 +1,7 @@
 package detect
 
+import "math"
+
 import (
 	"cmp"
 	"time"
@@ -16,6 +18,8 @@ const (
 	settledRises = 24
 	// longestStep is the most polling intervals over which a counter's rate is believed.
 	longestStep = 8
+	// A counter restarts often if it falls in more than one of resetCost polls.
+	resetCost = 8
 	// wrapsFrom is the total from which a fall is taken for the wrap of 32 bits.
 	wrapsFrom = 1 << 31
 )
@@ -35,6 +39,7 @@ type reader struct {
 	opening      uint8   // how many of its openingGaps are left
 
 	Rises, Falls uint8 // a restart is neither
+	Resets       uint8 // rises by resetCost with each fall of a counter, and drops by one with each poll
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves
 	Counter      bool
 	Rested       bool // the last two samples were above zero, and did not fall
@@ -47,15 +52,19 @@ type reader struct {
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
-type kinds struct{ all, gauges, counters, sureCounters, readAsCounters int }
+type kinds struct{ all, gauges, counters, sureCounters, readAsCounters, restarting int }
 
 func (k *kinds) add(r *reader) {
 	k.all++
+	k.restarting += int(oneIf(r.Counter && r.Resets >= 2*resetCost))
 	k.readAsCounters += int(oneIf(r.Counter))
 	k.gauges += int(oneIf(r.wanders()))
 	k.counters += int(oneIf(r.climbs()))
 	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
 }
+
+// restartByDesign reports whether so many of the counters restart often that they must be counts for a period, such as a quarter of an hour.
+func (k kinds) restartByDesign() bool { return k.restarting >= 4 && 3*k.restarting > k.all }
 
 // mixed reports whether gauges share their name with a fair number of counters.
 func (k kinds) mixed() bool { return k.sureCounters >= 2 && 10*k.sureCounters > k.gauges }
@@ -168,11 +177,18 @@ func (r *reader) read(m *metric, values []float64, samples []sample, at moment, 
 		return y
 	}
 	lastTime, last, restarts := r.LastTime, r.LastValue, float64(m.config.Restarts)
+	if restarts == 0 && m.kinds.restartByDesign() {
+		restarts = math.Inf(1)
+	}
 	for _, one := range samples {
 		now, change := at.timeOf(one), one.value-last
 		elapsed, known := float64(now-lastTime), false
+		if r.Resets = max(r.Resets, 1) - 1; change < 0 {
+			r.Resets = min(r.Resets+resetCost, 4*resetCost)
+		}
 		switch {
 		case lastTime == 0 || lastTime < r.SwitchedAt && r.SwitchedAt <= now:
+		case change < 0 && one.value >= 0 && restarts > 2.5*elapsed: // What it counted before its restart is lost, and the next poll gives a whole rate.
 		case restarts > 0 && one.value >= 0 && one.value <= MaxValue && (change < 0 || elapsed > 0.9*restarts): // It has counted from zero since.
 			change, elapsed, known = one.value, min(elapsed, restarts), true
 		case !(change >= 0 && change <= 2*MaxValue): // It wrapped or was reset, or its agent gave no reading.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -106,5 +107,31 @@ func TestOnlyTheSeriesThatLinesHaveTakeMemory(t *testing.T) {
 	}
 	if room != 1000 {
 		t.Errorf("1,000 lines with one series each have room for %d", room)
+	}
+}
+
+// Each is polled three times between its restarts, as one for a quarter of an hour is at five minutes.
+func TestARiseOfErrorsAlertsInACountThatKeepsRestarting(t *testing.T) {
+	t.Parallel()
+	const every = 5 * time.Minute
+	for _, name := range []string{"xdsl2PMChCurr15MCodingViolations", "crc_errors_15min", "crc_errors"} {
+		b, d, totals := newBench(t, 40, Config{}), New(Config{}, every), make([]float64, 40)
+		d.SetLines(b.Lines())
+		id, _ := d.Metric(name)
+		for poll := range int64(300) {
+			for line := range totals {
+				usual, since := 0.5+float64(line%8), 1.0
+				if poll%3 == 0 {
+					totals[line], since = 0, float64(line)/40
+				}
+				totals[line] += b.poisson(since * usual * (1 + 59*oneIf(line < 10 && poll >= 200)))
+				d.Observe(line, id, time.Unix(0, (6e6+poll)*int64(every)), totals[line])
+			}
+			for line, p := range d.Close(6e6 + poll) {
+				if faulty := line < 10 && poll >= 215; faulty && !(p <= alertAt) || line >= 10 && poll > 100 && !(p > alertAt) {
+					t.Fatalf("%s: line %d has p = %g at poll %d", name, line, p, poll)
+				}
+			}
+		}
 	}
 }

@@ -50,9 +50,10 @@ var (
 
 	trafficName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|throughput`)
 	proberName  = regexp.MustCompile(`(?i)ping|probe|icmp`)
-	// quarterName and dayName are of counts for the present quarter of an hour, or day.
-	quarterName = regexp.MustCompile(`(?i)cur(r|rent)?_?(15_?m|quarter)|15_?min(ute)?s?_?cur`)
-	dayName     = regexp.MustCompile(`(?i)cur(r|rent)?_?(1?_?day|24_?h)|(1_?day|24_?h(our)?s?)_?cur`)
+	// quarterName and dayName are of counts for the present quarter of an hour, or day. A period may also end a name of errors.
+	periodEnding = regexp.MustCompile(`(?i)_(cur(r|rent)?_?)?(15_?m(in)?|quarter|1?_?day|24_?h)(_cur(r|rent)?)?$`)
+	quarterName  = regexp.MustCompile(`(?i)cur(r|rent)?_?(15_?m|quarter)|15_?min(ute)?s?_?cur`)
+	dayName      = regexp.MustCompile(`(?i)cur(r|rent)?_?(1?_?day|24_?h)|(1_?day|24_?h(our)?s?)_?cur`)
 
 	// clockName is of the time of an event, which never goes back to its old value.
 	clockName = regexp.MustCompile(`(?i)last_?(change|flap|seen|reboot|reset|restart|sync|update)d?(_?(time|at|seconds))?$|` +
@@ -97,6 +98,10 @@ func (m *Meaning) guess(name string) {
 	if m.Declared() {
 		return
 	}
+	whole := stem
+	if errors := periodEnding.ReplaceAllString(stem, ""); errorName.MatchString(errors) {
+		stem = errors
+	}
 	isDelay := delayName.MatchString(stem)
 	isGauge := m.Physical || isDelay && !strings.HasSuffix(stem, "_total")
 	if m.Kind != Counter && isGauge && (!timeName.MatchString(stem) || isDelay) {
@@ -122,9 +127,9 @@ func (m *Meaning) guess(name string) {
 	}
 	switch {
 	case isGauge || m.Kind == Gauge:
-	case quarterName.MatchString(stem):
+	case quarterName.MatchString(whole):
 		m.Restarts = cmp.Or(m.Restarts, 15*time.Minute)
-	case dayName.MatchString(stem):
+	case dayName.MatchString(whole):
 		m.Restarts = cmp.Or(m.Restarts, 24*time.Hour)
 	}
 }

@@ -95,7 +95,9 @@ func (m Meaning) Declared() bool {
 
 // Settled reports whether no samples can change the metric's kind. Some pollers send a count for each poll
 // under the name of a profile's counter, so there the kind is only what is expected.
-func (m Meaning) Settled() bool { return m.Kind == Gauge || m.Stated.Kind == Counter || m.Restarts > 0 }
+func (m Meaning) Settled() bool {
+	return m.Kind == Gauge || m.Kind == Counter && (m.Stated.Kind == Counter || m.Restarts > 0 || m.Limit != nil)
+}
 
 // usualDistance is how much further a line may be from one collector than from another, in seconds of round trip.
 const usualDistance = 0.05

@@ -26,8 +26,10 @@ metrics:
   vdslChanBadBlks: *errors
   "adsl{Atuc,Atur}ChanCorrectedBlks": &corrections {measures: corrections, kind: counter}
   vdslChanFixedOctets: *corrections
-  "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,Inits,StatSesL,StatUasL}": &failures {measures: failures, kind: counter}
-  "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failures
+  "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,StatSesL,StatUasL}": &failures {measures: failures, kind: counter}
+  "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failures
+  # One retrain is a small number. The limit is a rate: about one in eight minutes.
+  "{adslAtucPerfInits, vdslPerfDataInits}": &retrains {<<: *failures, bad: high, limit: 0.002}
 
   # Counts for the present quarter of an hour.
   "{x,a}dsl2PMChCurr15MCodingViolations": &errors15 {<<: *errors, restarts: 15m}
@@ -35,9 +37,10 @@ metrics:
   "{x,a}dsl2PM{ChCurr15MCorrectedBlocks,LCurr15MFecs}": &corrections15 {<<: *corrections, restarts: 15m}
   "{adslAtucChanPerfCurr15MinCorrectedBlks, adslAturChanPerfCurr15MinCorrectedBlks, vdslChanCurr15MinFixedOctets}": *corrections15
   "{x,a}dsl2PMLCurr15M{Es,Ses,Loss,Uas}": &failures15 {<<: *failures, restarts: 15m}
-  "{xdsl2PMLInitCurr15M,adsl2PMLCurrInit15M}{,Failed}FullInits": *failures15
-  "adsl{Atuc,Atur}PerfCurr15Min{Lofs,Loss,Lols,Lprs,ESs,Inits,SesL,UasL}": *failures15
-  "vdslPerfDataCurr15Min{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failures15
+  "{xdsl2PMLInitCurr15M,adsl2PMLCurrInit15M}{,Failed}FullInits": &retrains15 {<<: *retrains, restarts: 15m}
+  "{adslAtucPerf,vdslPerfData}Curr15MinInits": *retrains15
+  "adsl{Atuc,Atur}PerfCurr15Min{Lofs,Loss,Lols,Lprs,ESs,SesL,UasL}": *failures15
+  "vdslPerfDataCurr15Min{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failures15
 
   # Counts for the present day.
   "{x,a}dsl2PMChCurr1DayCodingViolations": &errorsDay {<<: *errors, restarts: 24h}
@@ -45,9 +48,10 @@ metrics:
   "{x,a}dsl2PM{ChCurr1DayCorrectedBlocks,LCurr1DayFecs}": &correctionsDay {<<: *corrections, restarts: 24h}
   "{adslAtucChanPerfCurr1DayCorrectedBlks, adslAturChanPerfCurr1DayCorrectedBlks, vdslChanCurr1DayFixedOctets}": *correctionsDay
   "{x,a}dsl2PMLCurr1Day{Es,Ses,Loss,Uas}": &failuresDay {<<: *failures, restarts: 24h}
-  "{xdsl2PMLInitCurr1Day,adsl2PMLCurrInit1Day}{,Failed}FullInits": *failuresDay
-  "adsl{Atuc,Atur}PerfCurr1Day{Lofs,Loss,Lols,Lprs,ESs,Inits,SesL,UasL}": *failuresDay
-  "vdslPerfDataCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs,Inits}": *failuresDay
+  "{xdsl2PMLInitCurr1Day,adsl2PMLCurrInit1Day}{,Failed}FullInits": &retrainsDay {<<: *retrains, restarts: 24h}
+  "{adslAtucPerf,vdslPerfData}Curr1DayInits": *retrainsDay
+  "adsl{Atuc,Atur}PerfCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SesL,UasL}": *failuresDay
+  "vdslPerfDataCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failuresDay
 
   # The rest is settings, what a retrain has chosen, or the past.
   "{adslAtu*, adslLine*, adslConf*, adslAlarm*, adsl2Line*, adsl2Ch*, adsl2PM*, adsl2SC*, adsl2LConf*}": &ignored {ignore: true}
