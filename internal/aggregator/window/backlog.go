@@ -89,7 +89,10 @@ func (b *backlog) endsAt(t *tally) time.Time {
 		if len(c.doubts) == 0 {
 			continue
 		}
-		hope := later(later(b.since, t.missedAt), b.news[i])
+		hope := later(b.since, b.news[i])
+		if !t.delayed {
+			hope = later(hope, t.missedAt)
+		}
 		if !t.delayed && c.counted&^(c.known|c.merged|c.none) != 0 {
 			hope = later(hope, b.alive[i])
 		}

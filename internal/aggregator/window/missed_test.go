@@ -121,14 +121,15 @@ func TestAnOpenMissedListDelaysNoLiveList(t *testing.T) {
 }
 
 // Most of one committee runs 0.4.0 in a storm: it pings, and sends no further than five windows past the last final one.
-// A dead committee keeps each of those lists open.
+// Another has one collector left, which keeps each of those lists open. They catch up all the same.
 func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 	t.Parallel()
 	scenarioOn(t, tenSeconds, 2*time.Minute, func(t *testing.T, r *rig) {
-		const windows, room = 30, 5
+		const windows, room = 50, 5
 		first, members := r.window, r.activeEpoch.Committees[1].Members
 		for ; r.window < first+windows; r.window++ {
 			r.prompt(2, normal)
+			r.send(0, 0, 0, normal)
 		}
 		go func() {
 			for next := first; next < first+windows && t.Context().Err() == nil; time.Sleep(time.Second) {
@@ -143,7 +144,7 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 			}
 		}()
 		for r.window = first; r.window < first+windows; r.window++ {
-			if got := r.result(); len(got.found()) != 1 {
+			if got := r.result(); len(got.found()) != 1 || r.window > first+30 && got.late.Status != wire.Published {
 				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}

@@ -118,7 +118,7 @@ func ascending(alerts []wire.Alert, limit int) []wire.Alert {
 	sorted, places := make([]wire.Alert, len(alerts)), lines.Positions()
 	last := 0
 	for _, alert := range alerts {
-		place := int(places.Of(alert.Line))
+		place := places.Of(alert.Line)
 		sorted[place], last = alert, max(last, place)
 	}
 	return sorted[:last+1]

@@ -24,6 +24,8 @@ type turns struct {
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.
 	missedAt, turnAt, dueAt time.Time
+	// turned says that a turn has ended.
+	turned bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first.
@@ -128,9 +130,10 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		for _, a := range t.holders {
 			held |= a.held[i]
 		}
-		if seats := c.known | c.merged; seats&^c.noted != 0 {
-			c.noted, b.news[i] = c.noted|seats, m.now
+		if (c.known|c.merged)&^c.noted != 0 && t.turned { // What the first turn finds may have been there all along.
+			b.news[i] = m.now
 		}
+		c.noted |= c.known | c.merged
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
 		split, unasked = split || c.split, unasked || t.byOwners && t.needs(i) && c.merged != c.counted
 	}
@@ -141,7 +144,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		endsAt, hopeful = b.returnedAt(), false
 	}
 	t.ending = t.neededLines() == 0 || !t.turnAt.Before(endsAt) && !hopeful
-	t.phase, t.dueAt = resting, m.now
+	t.phase, t.dueAt, t.turned = resting, m.now, true
 	switch {
 	case split || t.ending && unasked:
 	case !t.ending:
