@@ -247,6 +247,9 @@ func (d *Detector) telling(group []ref) []string {
 func (d *Detector) rename(line int, id MetricID, part stream.Labels) {
 	group := d.group(line, id, part)
 	telling := d.telling(group)
+	if len(group) > 1 { // A rival of one may now be another's.
+		d.generation++
+	}
 	for _, r := range group {
 		_, s, o := d.at(r)
 		s.Selector = o.Source.Selector(telling)

@@ -278,7 +278,6 @@ func (d *Detector) split(st *Stream) Outcome {
 		st.ref, s.Reader.SwitchedAt = old, o.Source.Newest.Time+1
 		d.rename(line, id, st.id.Part)
 	}
-	d.generation++
 	return d.release(st)
 }
 

@@ -188,7 +188,7 @@ func TestKnownIssueACachedCounterOfFewThingsStopsUnseen(t *testing.T) {
 		b, stopped := newBench(t, 20, Config{Metrics: map[string]MetricConfig{"ifHCInUcastPkts": {Span: span}}}), false
 		b.metric = "ifHCInUcastPkts"
 		s := polled(running(func(line, second int) float64 {
-			return b.poisson(300) * oneIf(second%30 == 0 && !(stopped && line == 0))
+			return b.poisson(300) * oneIf(second%30 == 0 && (!stopped || line != 0))
 		}))
 		b.quiet(400, s)
 		stopped = true
