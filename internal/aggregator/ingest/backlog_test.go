@@ -212,3 +212,21 @@ func (b *backlog) await(window int64, cutoff time.Time) bool {
 	}
 	return b.said(window).Verdict != wire.Missing
 }
+
+// A collector trusts the cluster's word on its lines only while that is recent.
+func TestAnOpenMissedListDoesNotAgeTheWordOnActiveFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog(t, time.Now())
+		live := b.first + 20
+		time.Sleep(time.Until(b.schedule.Close(live)))
+		now := time.Now().UnixMilli()
+		b.replica.Must(t, &state.TrackFaults{}, &state.Defer{Through: live - 2, NowMS: now})
+		for w := live - 1; w <= live; w++ {
+			b.replica.Must(t, state.NewDecide(w, 1, nil, nil, nil, 0), &state.AppendRecord{Window: w, NowMS: now})
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		if faults, covered := b.uplink.ActiveFaults(); faults == nil || covered != live || b.uplink.Decided() != b.first-1 {
+			t.Errorf("the word covers window %d, and %d is decided", covered-b.first, b.uplink.Decided()-b.first)
+		}
+	})
+}

@@ -69,6 +69,10 @@ func (l *link) sendStatus() {
 	if !l.spare.Load() {
 		status.Faults = notice(head, l.id.Load())
 	}
-	l.send(wire.Frame(wire.KindStatus, status.Encode()))
+	frames := wire.Frame(wire.KindStatus, status.Encode())
+	if status.Faults != nil && head.Passed > head.Final {
+		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
+	}
+	l.send(frames)
 	l.ask(head)
 }

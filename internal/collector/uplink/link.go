@@ -51,6 +51,7 @@ type link struct {
 	answers  int       // Statuses so far
 
 	decided   int64   // the aggregator's
+	covered   int64   // by the faults of its next Status
 	requested int64   // the newest window that it has asked for
 	revision  uint64  // the aggregator's
 	refused   []int64 // the windows to send again at the next Status

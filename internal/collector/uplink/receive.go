@@ -45,6 +45,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.onRequest(l, window)
+	case wire.KindCovered:
+		l.covered, _ = binary.Varint(body)
 	case wire.KindPull:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()
@@ -93,8 +95,9 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		u.decided = max(u.decided, other.decided)
 	}
 	if status.Faults != nil && status.Decided == u.decided {
-		u.faults, u.faultsOf = status.Faults, status.Decided
+		u.faults, u.faultsOf = status.Faults, max(status.Decided, l.covered)
 	}
+	l.covered = 0
 	u.forget(u.decided)
 	if u.resend(l); opened {
 		for p := range u.live {

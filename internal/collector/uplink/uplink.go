@@ -168,7 +168,7 @@ func (u *Uplink) Decided() int64 {
 }
 
 // ActiveFaults returns the newest word on the collector's lines, or nil if its aggregators give none.
-// It covers at least the windows up to the one that is returned.
+// It covers at least the windows up to the one that is returned, but for missed ones.
 func (u *Uplink) ActiveFaults() (_ wire.ActiveFaults, window int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -91,6 +91,9 @@ const (
 	KindRefusal    Kind = 18
 	KindRequest    Kind = 19
 	KindPull       Kind = 20
+	// KindCovered comes before a Status whose Faults cover more than its Decided, as they do while a missed
+	// window holds that back. It has the last window that they cover, but for missed ones.
+	KindCovered Kind = 21
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.
@@ -105,7 +108,7 @@ func Frame(kind Kind, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body...)
 }
 
-// WindowFrame returns a whole KindRequest or KindPull frame.
+// WindowFrame returns a whole frame whose body is a window.
 func WindowFrame(kind Kind, window int64) []byte {
 	return Frame(kind, binary.AppendVarint(nil, window))
 }
