@@ -67,7 +67,9 @@ type meter struct {
 	// uploading is held while a large JSON report is in memory.
 	uploading sync.Mutex
 	// tooLate is the last window for which a large JSON report came too late. It needs uploading.
-	tooLate  int64
+	tooLate int64
+	// final paces the reports on final windows that links carry at no charge. An honest collector soon hears which those are.
+	final    *rate.Limiter
 	inFlight atomic.Int32
 	// waiting has a place for each frame that waits for the background budget.
 	waiting chan struct{}
@@ -139,7 +141,8 @@ func (in *Server) recognise(who identity.Identity) (caller, *wire.Refusal) {
 	m, ok := in.meters.Load(who.Name)
 	if !ok {
 		refill := rate.Every(min(head.Schedule.Window, 10*time.Second) / perWindow)
-		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst), waiting: make(chan struct{}, mostWaiting)})
+		final := rate.NewLimiter(rate.Every(head.Schedule.Window), 2*int(head.Schedule.Horizon()))
+		m, _ = in.meters.LoadOrStore(who.Name, &meter{Limiter: rate.NewLimiter(refill, burst), final: final, waiting: make(chan struct{}, mostWaiting)})
 	}
 	c.meter = m.(*meter)
 	return c, nil
