@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -127,5 +128,18 @@ func TestPingLimitsAreReadStoredAndChanged(t *testing.T) {
 	for _, bad := range []string{"0", "-1", "fast", "5/s", "50%", "Inf", "1e9"} {
 		_, err := ReadInventory(strings.NewReader("line,ping_limit\nA,1\nB,"+bad+"\n"), nil)
 		wantError(t, err, "row 3", bad, "ping_limit")
+	}
+}
+
+// The file is what 0.4.0's init wrote. Formats 1 and 2 are in the fixtures of aggregator/admin.
+func TestAnEpochOfFormat3OpensAndItsSharedAddressStaysShared(t *testing.T) {
+	data := must.Get(os.ReadFile("testdata/format3.epoch"))
+	e := must.Get(UnmarshalEpoch(data))
+	got := e.Inventory.Addresses(e.Inventory.ActiveIDs())
+	if data[len(epochMagic)] != 3 || !slices.Equal(got, []string{"192.0.2.1", "192.0.2.1", "[2001:db8::7]:443", ""}) || len(e.Committees) != 2 || e.Whole {
+		t.Errorf("addresses %q in %d committees", got, len(e.Committees))
+	}
+	if next := must.Get(NewDraft(e, nil).Step(Constraints{})); !Compare(e, next).Empty() || next.Change.Unfinished {
+		t.Errorf("the first change after an upgrade makes %+v", Compare(e, next))
 	}
 }
