@@ -40,14 +40,17 @@ Planning a change, on one busy core. The times include the rehearsal of all step
 | change | 2,000,000 lines, 25 regions | 20,000,000 lines, 100 regions |
 | --- | --- | --- |
 | Giving regions | 5 steps, 0.8 s | 5 steps, 11 s |
-| Removing a twentieth of the collectors | 2 steps, 0.6 s | 2 steps, 36 s |
-| Widening to 25 | 2 steps, 0.5 s | 2 steps, 67 s |
+| Removing a twentieth of the collectors | 2 steps, 0.6 s | 2 steps, 25 s |
+| Widening to 25 | 2 steps, 0.5 s | 2 steps, 30 s |
 | A rotation | 81 steps, 1.5 s | 81 steps, 26 s |
 
-The slow ones probably spend their time in chains, since each search copies its pools' lists. Nobody has profiled them.
+The two slowest spend two thirds of their time searching for chains, mostly in counting a committee's members again at each hop.
 
-**Known gap.** A widening uses up a step's allowance of changed seats, so a chain cannot also move an old member. A property test found a small fleet that is refused for that,
+**Known gap.** New seats must all be filled in one step, and a step may move only a quarter of a committee. A property test found small, tight fleets that are refused a widening or a new region for that,
 once in some hundreds of runs of six random edits. It is a refusal, and no wrong table.
+
+**Wrong guess.** That chains would be cheap since they are rare. With many doubtful spares, every search fails after trying each seat against each spare, and the churn lab took 74 s where the old code took 3.
+A search now opens one seat of each kind in a committee, which made it 12 s. Churn gains liars no more than before: no capture, and 6 or 7 liars in the best committee, in one fleet for each policy.
 
 ## The plan against real deals
 

@@ -128,6 +128,7 @@ func cuckoo(t *town, honest, liars []uint32) error {
 func shipped(replace bool) policy {
 	return func(t *town, honest, liars []uint32) error {
 		draft := placement.NewDraft(t.epoch, nil)
+		t.lies = append(t.lies, make([]bool, len(t.epoch.Collectors)-len(t.lies))...) // The mark of a vacant seat takes an id too.
 		list, leaving := draft.Roster(), map[string]bool{}
 		for _, id := range slices.Concat(honest, liars) {
 			name := t.epoch.Collectors[id].Name

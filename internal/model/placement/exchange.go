@@ -130,7 +130,13 @@ func (x *exchange) fill(at seat, r rigour, chains bool) bool {
 	if x.finish(first, at, r) {
 		return true
 	}
-	untried := map[*pool][]uint32{}
+	// Seats of one committee whose holders are alike would lead to the same spares, so one stands for all.
+	type opening struct {
+		committee int
+		origin    string
+		doubtful  bool
+	}
+	untried, opened := map[*pool][]uint32{}, map[opening]bool{}
 	for queue := []*hop{first}; chains && len(queue) > 0; queue = queue[1:] {
 		last := queue[0]
 		for _, p := range x.suited(last.seat, r) {
@@ -140,13 +146,15 @@ func (x *exchange) fill(at seat, r rigour, chains bool) bool {
 			var later []uint32
 			for _, id := range untried[p] {
 				from, seated := x.seatOf[id]
+				opens := opening{from.committee, p.Region, x.Collectors[id].Doubtful}
 				switch {
-				case !seated:
+				case !seated || opened[opens]:
 				case !x.mayChange(from.committee, from.index):
 					x.blocked = true
 				case last.touches(from.committee) || !x.fits(last.seat, id):
 					later = append(later, id)
 				default:
+					opened[opens] = true
 					if queue = append(queue, &hop{from, last}); x.finish(queue[len(queue)-1], at, r) {
 						return true
 					}

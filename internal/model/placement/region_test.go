@@ -345,9 +345,8 @@ func TestAnyEditsOfARegionalClusterEndByTheRules(t *testing.T) {
 				_, _, err = next.Finish(nil)
 			}
 			if err != nil {
-				doubts := slices.ContainsFunc(d.next.Collectors, func(c Collector) bool { return c.Doubtful })
 				says := func(text string) bool { return strings.Contains(err.Error(), text) }
-				if !slices.ContainsFunc([]string{" needs ", "there is no committee", "one committee", "can sit together in a committee of"}, says) && (!doubts && e.Regional() || !says("enrol")) {
+				if !slices.ContainsFunc([]string{"enrol", " needs ", "there is no committee", "one committee"}, says) {
 					t.Fatal(err)
 				}
 				continue
