@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -113,7 +115,7 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 		return nil
 	}
 	value, err := valueOf(rows, text)
-	if err != nil {
+	if first, _ := utf8.DecodeRuneInString(text); err != nil && unicode.IsLetter(first) { // A garbled number is no word.
 		if code, isState := r.detector.CodeOf(metricName, text); isState {
 			value, err = code, nil
 		}

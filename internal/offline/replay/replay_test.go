@@ -194,3 +194,22 @@ func TestStrayDatesGiveFewWindows(t *testing.T) {
 		}
 	}
 }
+
+func TestAStateMayBeAWordAndIsExplained(t *testing.T) {
+	t.Parallel()
+	text := header + "1800000000,a,ifOperStatus,up\n1800000000,b,ifOperStatus,down\n1800000010,a,ifOperStatus,Down\n1800000010,b,ifOperStatus,2\n"
+	if got, err := run(t, text); err != nil || !strings.Contains(got, ":00Z,a,1\n") || !strings.Contains(got, "e-15\n") {
+		t.Errorf("got %s, %v", got, err)
+	}
+	if _, err := run(t, text+"1800000020,a,ifOperStatus,1x\n"); !strings.Contains(fmt.Sprint(err), "1x") {
+		t.Errorf("a garbled number gave %v", err)
+	}
+	var out strings.Builder
+	recording, err := Read(t.Context(), strings.NewReader(text), Options{Window: 10 * time.Second})
+	if err == nil {
+		err = recording.Explain(t.Context(), &out, func() {})
+	}
+	if got := out.String(); err != nil || !strings.Contains(got, "profile if-mib") || !strings.Contains(got, "ifOperStatus: it has never worked") {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
