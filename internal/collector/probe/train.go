@@ -160,11 +160,16 @@ func (p *Prober) checkSilence(l *line) {
 	}
 }
 
+// unfit reports whether a train would only measure the line's fault. Under heavy loss it could not be told from a limit.
+func (l *line) unfit() bool {
+	return l.losses.Silent() > afterLoss || l.modem.At != 0 && l.share > 0.5
+}
+
 // runTrain begins a line's train, or sends its next ping.
 func (p *Prober) runTrain(l *line) {
 	m, late := &l.modem, p.now-l.modem.trainAt > stall
 	if m.train == nil {
-		if late || p.trains == mostTrains || l.heard == longAgo || l.losses.Silent() > afterLoss && !m.doubted {
+		if late || p.trains == mostTrains || l.heard == longAgo || l.unfit() {
 			p.bookTrain(l)
 			return
 		}
@@ -203,7 +208,7 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	} else if !t.void {
 		rate, spoilt := t.measure()
 		// A train that did about as well as the line's other probes met a fault, and no limit.
-		if m.tries > 0 || spoilt || l.troubled && rate > 0.7*(1-l.share)*trainRate {
+		if m.tries > 0 || spoilt || l.troubled && rate > (1-l.share)*trainRate/2 {
 			rate = max(rate, m.Rate)
 		}
 		m.doubted, m.fell = false, rate < min(fewPings, m.Rate/2)
