@@ -15,6 +15,8 @@ const (
 	fastest = time.Second
 	// A committee uses at most headroom of what a modem answers.
 	headroom = 0.9
+	// leastRate bounds how long a stated limit can make a turn.
+	leastRate = 0.001
 	// Other people's pings can cause loss on a modem that answers fewer than fewPings a second.
 	// That takes a member who lies, which a committee of under fewestWithLiars is not meant to have.
 	fewPings        = trainRate / 2.0
@@ -51,7 +53,7 @@ func budgetFor(seats int, rate float64) budget {
 // statedBudget is budgetFor where the operator gave the rate, which may be too low even for the usual turns.
 func statedBudget(seats int, rate float64) budget {
 	b := budgetFor(seats, rate)
-	if slowest := time.Duration(float64(seats) / (headroom * rate) * float64(time.Second)); slowest > b.turn {
+	if slowest := time.Duration(float64(seats) / (headroom * max(rate, leastRate)) * float64(time.Second)); slowest > b.turn {
 		b.turn, b.pace = slowest, slowest
 	}
 	return b

@@ -184,16 +184,3 @@ func (l *line) remember(f *flight) {
 		l.unexcused++
 	}
 }
-
-// A queue is a heap of lines, by when they wake.
-type queue []*line
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].wake < q[j].wake }
-func (q *queue) Push(any)          { panic("a queue is built whole") }
-func (q *queue) Pop() any          { panic("a queue is built whole") }
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}

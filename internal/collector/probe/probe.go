@@ -5,7 +5,7 @@
 //
 // One goroutine does it all, in rounds a few milliseconds apart: it collects the
 // answers, gives the results of probes whose time is up, and sends those that
-// are due. The kernel times the answers, so nothing need wake for each.
+// are due (schedule.go, flights.go). The kernel times the answers, so nothing need wake for each.
 //
 // A probe that gets no answer, or has no route, is the line's fault only if the
 // collector's own network worked meanwhile (network.go). An answer from any line shows that. If there is
@@ -15,12 +15,10 @@ package probe
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"fmt"
 	"iter"
 	"log/slog"
-	"math"
 	"net/netip"
 	"time"
 
@@ -144,17 +142,6 @@ type Answer struct {
 	Refused bool
 }
 
-// A flight is a probe whose result has not been given yet.
-type flight struct {
-	line        *line
-	train       *train // if it is one of its pings
-	sent, tipAt time.Duration
-	took        time.Duration
-	answered    bool
-	excused     bool // a train may have used up the modem's answers
-	unrouted    bool // it never left, since this machine has no route to its line
-}
-
 // A Prober probes a host's lines.
 type Prober struct {
 	Config
@@ -235,234 +222,4 @@ func (p *Prober) round() time.Duration {
 		every = max(every, p.queue[0].turn/2)
 	}
 	return max(time.Millisecond, min(roundProbes*every/time.Duration(max(1, len(p.queue))), every/10, longestRound))
-}
-
-// aim replaces the targets. A line keeps what is known of it, unless it has a new address: losses at the old one say nothing.
-func (p *Prober) aim(targets []Target) {
-	for _, l := range p.queue {
-		l.index = -1
-	}
-	old, unusable := p.lines, []string{}
-	p.lines, p.queue = make(map[string]*line, len(targets)), make(queue, 0, len(targets))
-	for _, target := range targets {
-		address, err := netip.ParseAddrPort(target.Address)
-		if ip, notIP := netip.ParseAddr(target.Address); notIP == nil && p.Method == ICMP {
-			address, err = netip.AddrPortFrom(ip, 0), nil
-		}
-		if err != nil {
-			unusable = append(unusable, target.Line)
-			continue
-		}
-		l := old[target.Line]
-		if l == nil || l.address != address {
-			fresh := newLine(target.Line)
-			if fresh.modem.Learnt = target.Learnt; l != nil {
-				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
-			}
-			l = fresh
-		}
-		if target.Seats = max(target.Seats, 1); target.Seat != l.Seat || target.Seats != l.Seats {
-			l.turn = 0
-		}
-		l.Target, l.address, l.index = target, address, len(p.queue)
-		p.lines[l.Line], p.queue = l, append(p.queue, l)
-		p.replan(l)
-	}
-	heap.Init(&p.queue)
-	if len(unusable) > 0 {
-		p.Logger.Warn("some lines are not probed: give each an address of its own in the inventory, which for tcp is IP:PORT", "count", len(unusable), "example", unusable[0])
-	}
-}
-
-// stated returns the pings a second that the operator says a line's modem answers, or 0.
-func (p *Prober) stated(l *line) float64 { return cmp.Or(l.Limit, p.Probing.PingLimit) }
-
-// known returns those that it is said or seen to answer, or 0.
-func (p *Prober) known(l *line) float64 { return cmp.Or(p.stated(l), l.modem.Rate) }
-
-// replan works out a line's budget from what is known of its modem, and books its probes.
-func (p *Prober) replan(l *line) {
-	before, known := l.turn, p.known(l)
-	switch {
-	case p.Every != 0:
-		l.budget = budget{turn: p.Every, pace: p.Every}
-	case p.stated(l) != 0:
-		l.budget = statedBudget(l.Seats, known)
-	default:
-		l.budget = budgetFor(l.Seats, known)
-		l.eager = l.Seats <= fewSeats && (l.modem.At == 0 || l.modem.tries > 0)
-	}
-	// The line's present members use most of what a strict modem answers.
-	if p.Every == 0 && l.Coming && l.Seats > 1 && headroom*known < 2/probeGap.Seconds() {
-		l.turn, l.pace = 5*l.turn, 5*l.turn
-	}
-	if l.turn != before {
-		l.turnAt, l.fastAt = p.slot(p.now, l.turn, l.phase()), never
-	}
-	p.bookTrain(l)
-	l.book(p.clock)
-}
-
-// plan is replan for a line that is in the queue, if it still is.
-func (p *Prober) plan(l *line) {
-	if l.index >= 0 {
-		p.replan(l)
-		heap.Fix(&p.queue, l.index)
-	}
-}
-
-// requeue books a line's next probe, after news of it.
-func (p *Prober) requeue(l *line) {
-	if l.index >= 0 {
-		l.book(p.clock)
-		heap.Fix(&p.queue, l.index)
-	}
-}
-
-// hearNews marks the lines that the cluster finds faulty. A member that has missed the fault, or its repair, then catches up quickly.
-func (p *Prober) hearNews() {
-	p.newsAt = p.now + newsEvery
-	for _, l := range p.queue {
-		l.faulty = false
-	}
-	for _, name := range p.Host.Faulty() {
-		if l := p.lines[name]; l != nil {
-			l.faulty = true
-			p.requeue(l)
-		}
-	}
-}
-
-// attend does the first thing that is due on a line. A probe that is late is left out, since many such would be a burst.
-func (p *Prober) attend(l *line) {
-	switch late := p.now-l.wake > stall; l.wake {
-	case l.overdueAt:
-		if l.overdueAt = never; l.dead() {
-			p.Transport.Forget(l.number)
-		}
-		if l.overdue++; l.overdue == tipAfter && !l.losses.Unsettled() && !p.excused(l) {
-			p.tell(l)
-		}
-	case l.modem.trainAt:
-		p.runTrain(l)
-	case l.turnAt:
-		l.turnAt, l.credit = p.slot(max(p.now, l.turnAt+l.turn/2), l.turn, l.phase()), min(l.credit+1, mostCredit)
-		if late {
-			l.left = max(l.left, 1)
-		} else {
-			p.probe(l)
-		}
-	default:
-		if _, costs := l.urgency(); late || !p.fast.AllowN(p.started.Add(p.now), 1) {
-			l.bookFast(p.now + l.step()/2)
-		} else if l.fastAt = never; p.probe(l) && costs {
-			l.credit--
-		}
-	}
-	p.requeue(l)
-}
-
-// excused reports whether a train may be using up a line's answers now.
-func (p *Prober) excused(l *line) bool {
-	return p.learns(l) && l.modem.drainable() && !l.modem.ignoring() && !l.eager && l.calendar().busy(p.now+p.offset)
-}
-
-// probe sends a line a probe that counts, and reports whether it left.
-func (p *Prober) probe(l *line) bool {
-	l.number = p.first + uint64(len(p.flights))
-	left := p.launch(flight{line: l, tipAt: l.tips.moved, excused: p.excused(l)})
-	if l.noteSent(p.now); left {
-		l.tips.moved = longAgo
-	} else {
-		l.overdueAt = never
-	}
-	return left
-}
-
-func (p *Prober) launch(f flight) bool {
-	err := p.Transport.Send(p.first+uint64(len(p.flights)), f.line.address)
-	if err != nil && !p.unrouted(f.line.address, err) {
-		p.warning.Do(func() {
-			p.Logger.Warn("a probe could not be sent, so its line has no data", "line", f.line.Line, "address", f.line.address.Addr(), "error", err)
-		})
-		return false
-	}
-	f.sent, f.unrouted = p.now, err != nil
-	p.flights = append(p.flights, f)
-	return true
-}
-
-func (p *Prober) answered(a Answer) {
-	i := a.Number - p.first
-	if i >= uint64(len(p.flights)) || p.flights[i].answered || a.From != p.flights[i].line.address.Addr().WithZone("") {
-		return
-	}
-	f := &p.flights[i]
-	p.networkAnswered(f.line.address)
-	if f.answered, f.took = !a.Refused, a.Took; a.Took <= 0 || a.Took > 2*timeout { // The clock was set meanwhile.
-		f.took = 0
-	}
-	if !f.answered {
-		return
-	}
-	if f.train == nil {
-		f.line.noteAnswer(f.sent, cmp.Or(f.took, f.line.delay))
-	} else {
-		f.line.modem.noteAnswer()
-	}
-	p.requeue(f.line)
-}
-
-// judge gives the results of the probes whose time is up. Each is stamped with
-// a round after that, so that answers and losses keep their order, and none misses its window.
-func (p *Prober) judge(ctx context.Context) {
-	p.hearCheck()
-	p.check(ctx)
-	done := 0
-	for ; done < len(p.flights) && p.flights[done].sent+timeout <= p.now; done++ {
-		f := &p.flights[done]
-		p.watchLink(f)
-		void := !f.answered && f.sent < p.network.since
-		if !void && !f.answered && p.network.worked <= f.sent {
-			break
-		}
-		p.Transport.Forget(p.first + uint64(done))
-		switch {
-		case f.train != nil:
-			p.judgePing(f, void || f.line.index < 0)
-		case f.line.index < 0:
-		case void:
-			f.line.overdue = 0
-			p.requeue(f.line)
-		default:
-			p.give(f)
-		}
-	}
-	p.flights, p.first = p.flights[done:], p.first+uint64(done)
-	if len(p.results) > 0 {
-		p.Host.Take(p.results)
-		p.results = p.results[:0]
-	}
-}
-
-// give adds a probe's result to those of this round.
-func (p *Prober) give(f *flight) {
-	l, troubled := f.line, f.line.troubled
-	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+longestRound+p.offset)), Lost: !f.answered}
-	if p.Every == 0 && l.slowed {
-		r.Limit, r.Wanted = p.known(l), math.Ceil(float64(l.Seats)/headroom)
-	}
-	var tell bool
-	if r.Pace, tell = l.judge(f, p.Probing, p.checks(l)); f.answered && f.took > 0 {
-		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
-	}
-	if p.results = append(p.results, r); tell {
-		p.tell(l)
-	}
-	if l.troubled != troubled {
-		l.modem.doubted = l.modem.doubted || l.troubled && !l.limited
-		p.bookTrain(l)
-	}
-	p.checkSilence(l)
-	p.requeue(l)
 }

@@ -109,7 +109,7 @@ type train struct {
 	sent     int
 	judged   int
 	check    bool // it looks for any answer, and ends at the first
-	heard    bool
+	heard    bool // the line has answered something since it began
 	void     bool // the collector's own trouble may have cost it pings
 }
 
@@ -203,8 +203,9 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	m := &l.modem
 	p.trains--
 	if m.train = nil; t.check {
-		// A modem that answers has its checks cost no more than its turns.
-		m.deaf, m.checkAt = !t.void && !t.heard, p.now+min(time.Duration(t.sent)*l.turn, checkAgain)
+		if m.deaf = !t.void && !t.heard; t.heard { // Checks of a modem that answers should cost no more than its turns.
+			m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
+		}
 	} else if !t.void {
 		rate, spoilt := t.measure()
 		// A train that did about as well as the line's other probes met a fault, and no limit.

@@ -1,0 +1,119 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+)
+
+// A flight is a probe whose result has not been given yet.
+type flight struct {
+	line        *line
+	train       *train // if it is one of its pings
+	sent, tipAt time.Duration
+	took        time.Duration
+	answered    bool
+	excused     bool // a train may have used up the modem's answers
+	unrouted    bool // it never left, since this machine has no route to its line
+}
+
+// probe sends a line a probe that counts, and reports whether it left.
+func (p *Prober) probe(l *line) bool {
+	l.number = p.first + uint64(len(p.flights))
+	left := p.launch(flight{line: l, tipAt: l.tips.moved, excused: p.excused(l)})
+	if l.noteSent(p.now); left {
+		l.tips.moved = longAgo
+	} else {
+		l.overdueAt = never
+	}
+	return left
+}
+
+func (p *Prober) launch(f flight) bool {
+	err := p.Transport.Send(p.first+uint64(len(p.flights)), f.line.address)
+	if err != nil && !p.unrouted(f.line.address, err) {
+		p.warning.Do(func() {
+			p.Logger.Warn("a probe could not be sent, so its line has no data", "line", f.line.Line, "address", f.line.address.Addr(), "error", err)
+		})
+		return false
+	}
+	f.sent, f.unrouted = p.now, err != nil
+	p.flights = append(p.flights, f)
+	return true
+}
+
+func (p *Prober) answered(a Answer) {
+	i := a.Number - p.first
+	if i >= uint64(len(p.flights)) || p.flights[i].answered || a.From != p.flights[i].line.address.Addr().WithZone("") {
+		return
+	}
+	f := &p.flights[i]
+	p.networkAnswered(f.line.address)
+	if f.answered, f.took = !a.Refused, a.Took; a.Took <= 0 || a.Took > 2*timeout { // The clock was set meanwhile.
+		f.took = 0
+	}
+	if !f.answered {
+		return
+	}
+	if f.train == nil {
+		f.line.noteAnswer(f.sent, cmp.Or(f.took, f.line.delay))
+	} else {
+		f.line.modem.noteAnswer()
+	}
+	p.requeue(f.line)
+}
+
+// judge gives the results of the probes whose time is up. Each is stamped with
+// a round after that, so that answers and losses keep their order, and none misses its window.
+func (p *Prober) judge(ctx context.Context) {
+	p.hearCheck()
+	p.check(ctx)
+	done := 0
+	for ; done < len(p.flights) && p.flights[done].sent+timeout <= p.now; done++ {
+		f := &p.flights[done]
+		p.watchLink(f)
+		void := !f.answered && f.sent < p.network.since
+		if !void && !f.answered && p.network.worked <= f.sent {
+			break
+		}
+		p.Transport.Forget(p.first + uint64(done))
+		switch {
+		case f.train != nil:
+			p.judgePing(f, void || f.line.index < 0)
+		case f.line.index < 0:
+		case void:
+			f.line.overdue = 0
+			p.requeue(f.line)
+		default:
+			p.give(f)
+		}
+	}
+	p.flights, p.first = p.flights[done:], p.first+uint64(done)
+	if len(p.results) > 0 {
+		p.Host.Take(p.results)
+		p.results = p.results[:0]
+	}
+}
+
+// give adds a probe's result to those of this round.
+func (p *Prober) give(f *flight) {
+	l, troubled := f.line, f.line.troubled
+	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+longestRound+p.offset)), Lost: !f.answered}
+	if p.Every == 0 && l.slowed {
+		r.Limit, r.Wanted = p.known(l), math.Ceil(float64(l.Seats)/headroom)
+	}
+	var tell bool
+	if r.Pace, tell = l.judge(f, p.Probing, p.checks(l)); f.answered && f.took > 0 {
+		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
+	}
+	if p.results = append(p.results, r); tell {
+		p.tell(l)
+	}
+	if l.troubled != troubled {
+		l.modem.doubted = l.modem.doubted || l.troubled && !l.limited
+		p.bookTrain(l)
+	}
+	p.checkSilence(l)
+	p.requeue(l)
+}

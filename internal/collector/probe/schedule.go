@@ -1,0 +1,150 @@
+package probe
+
+import (
+	"cmp"
+	"container/heap"
+	"net/netip"
+)
+
+// A queue is a heap of lines, by when they wake.
+type queue []*line
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].wake < q[j].wake }
+func (q *queue) Push(any)          { panic("a queue is built whole") }
+func (q *queue) Pop() any          { panic("a queue is built whole") }
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+// aim replaces the targets. A line keeps what is known of it, unless it has a new address: losses at the old one say nothing.
+func (p *Prober) aim(targets []Target) {
+	for _, l := range p.queue {
+		l.index = -1
+	}
+	old, unusable := p.lines, []string{}
+	p.lines, p.queue = make(map[string]*line, len(targets)), make(queue, 0, len(targets))
+	for _, target := range targets {
+		address, err := netip.ParseAddrPort(target.Address)
+		if ip, notIP := netip.ParseAddr(target.Address); notIP == nil && p.Method == ICMP {
+			address, err = netip.AddrPortFrom(ip, 0), nil
+		}
+		if err != nil {
+			unusable = append(unusable, target.Line)
+			continue
+		}
+		l := old[target.Line]
+		if l == nil || l.address != address {
+			fresh := newLine(target.Line)
+			if fresh.modem.Learnt = target.Learnt; l != nil {
+				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
+			}
+			l = fresh
+		}
+		if target.Seats = max(target.Seats, 1); target.Seat != l.Seat || target.Seats != l.Seats {
+			l.turn = 0
+		}
+		l.Target, l.address, l.index = target, address, len(p.queue)
+		p.lines[l.Line], p.queue = l, append(p.queue, l)
+		p.replan(l)
+	}
+	heap.Init(&p.queue)
+	if len(unusable) > 0 {
+		p.Logger.Warn("some lines are not probed: give each an address of its own in the inventory, which for tcp is IP:PORT", "count", len(unusable), "example", unusable[0])
+	}
+}
+
+// stated returns the pings a second that the operator says a line's modem answers, or 0.
+func (p *Prober) stated(l *line) float64 { return cmp.Or(l.Limit, p.Probing.PingLimit) }
+
+// known returns those that it is said or seen to answer, or 0.
+func (p *Prober) known(l *line) float64 { return cmp.Or(p.stated(l), l.modem.Rate) }
+
+// replan works out a line's budget from what is known of its modem, and books its probes.
+func (p *Prober) replan(l *line) {
+	before, known := l.turn, p.known(l)
+	switch {
+	case p.Every != 0:
+		l.budget = budget{turn: p.Every, pace: p.Every}
+	case p.stated(l) != 0:
+		l.budget = statedBudget(l.Seats, known)
+	default:
+		l.budget = budgetFor(l.Seats, known)
+		l.eager = l.Seats <= fewSeats && (l.modem.At == 0 || l.modem.tries > 0)
+	}
+	// The line's present members use most of what a strict modem answers.
+	if p.Every == 0 && l.Coming && l.Seats > 1 && headroom*known < 2/probeGap.Seconds() {
+		l.turn, l.pace = 5*l.turn, 5*l.turn
+	}
+	if l.turn != before {
+		l.turnAt, l.fastAt = p.slot(p.now, l.turn, l.phase()), never
+	}
+	p.bookTrain(l)
+	l.book(p.clock)
+}
+
+// plan is replan for a line that is in the queue, if it still is.
+func (p *Prober) plan(l *line) {
+	if l.index >= 0 {
+		p.replan(l)
+		heap.Fix(&p.queue, l.index)
+	}
+}
+
+// requeue books a line's next probe, after news of it.
+func (p *Prober) requeue(l *line) {
+	if l.index >= 0 {
+		l.book(p.clock)
+		heap.Fix(&p.queue, l.index)
+	}
+}
+
+// hearNews marks the lines that the cluster finds faulty. A member that has missed the fault, or its repair, then catches up quickly.
+func (p *Prober) hearNews() {
+	p.newsAt = p.now + newsEvery
+	for _, l := range p.queue {
+		l.faulty = false
+	}
+	for _, name := range p.Host.Faulty() {
+		if l := p.lines[name]; l != nil {
+			l.faulty = true
+			p.requeue(l)
+		}
+	}
+}
+
+// attend does the first thing that is due on a line. A probe that is late is left out, since many such would be a burst.
+func (p *Prober) attend(l *line) {
+	switch late := p.now-l.wake > stall; l.wake {
+	case l.overdueAt:
+		if l.overdueAt = never; l.dead() {
+			p.Transport.Forget(l.number)
+		}
+		if l.overdue++; l.overdue == tipAfter && !l.losses.Unsettled() && !p.excused(l) {
+			p.tell(l)
+		}
+	case l.modem.trainAt:
+		p.runTrain(l)
+	case l.turnAt:
+		l.turnAt, l.credit = p.slot(max(p.now, l.turnAt+l.turn/2), l.turn, l.phase()), min(l.credit+1, mostCredit)
+		if late {
+			l.left = max(l.left, 1)
+		} else {
+			p.probe(l)
+		}
+	default:
+		if _, costs := l.urgency(); late || !p.fast.AllowN(p.started.Add(p.now), 1) {
+			l.bookFast(p.now + l.step()/2)
+		} else if l.fastAt = never; p.probe(l) && costs {
+			l.credit--
+		}
+	}
+	p.requeue(l)
+}
+
+// excused reports whether a train may be using up a line's answers now.
+func (p *Prober) excused(l *line) bool {
+	return p.learns(l) && l.modem.drainable() && !l.modem.ignoring() && !l.eager && l.calendar().busy(p.now+p.offset)
+}
