@@ -14,7 +14,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // askOthersAfter is how long a check of the network waits for a bare majority of the aggregators.
@@ -55,7 +54,10 @@ func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 	h.told, h.series = r, make(map[string]*probeSeries, len(r.lines))
 	h.limits.keepOnly(r.index)
 	h.mu.Lock()
-	maps.DeleteFunc(h.reasons.slowed, func(line string, _ wire.Reason) bool { _, stays := r.index[line]; return !stays })
+	if h.reasons.slowed == nil {
+		h.reasons.slowed = map[string]bool{}
+	}
+	maps.DeleteFunc(h.reasons.slowed, func(line string, _ bool) bool { _, stays := r.index[line]; return !stays })
 	h.mu.Unlock()
 	targets = make([]probe.Target, len(r.lines))
 	for line, address := range r.addresses() {
@@ -91,7 +93,9 @@ func (h *probeHost) Take(results []probe.Result) {
 		success := feed.Sample{Series: &series.success, Time: r.Time, Value: 1}
 		if delete(h.reasons.slowed, r.Line); r.Lost {
 			success.Value = 0
-			h.reasons.noteSlowed(r)
+		}
+		if r.Lost && r.Slowed {
+			h.reasons.slowed[r.Line] = true
 		}
 		if h.samples = append(h.samples, success); r.Delay > 0 {
 			h.samples = append(h.samples, feed.Sample{Series: &series.duration, Time: r.Time, Value: r.Delay.Seconds()})

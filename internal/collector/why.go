@@ -2,6 +2,7 @@ package collector
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -16,18 +17,12 @@ const reasonBytes = 512
 type reasons struct {
 	mu     sync.Mutex
 	recent wire.RecentReasons
-	// slowed has the silent lines whose modems' limits made them slow to find. The collector's lock guards it.
-	slowed map[string]wire.Reason
+	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
+	slowed map[string]bool
 }
 
-func (r *reasons) noteSlowed(lost probe.Result) {
-	if r.slowed == nil {
-		r.slowed = map[string]wire.Reason{}
-	}
-	if lost.Limit > 0 {
-		r.slowed[lost.Line] = wire.Reason{Metric: "ping_limit", Value: lost.Limit, Expected: lost.Wanted}
-	}
-}
+// slowedProbe names such a line's silence. The plain name follows it, for a committee that does not agree on the limit.
+const slowedProbe = probe.SuccessMetric + "{modem=limited}"
 
 func (r *reasons) find(window int64, line string) []wire.Reason {
 	r.mu.Lock()
@@ -47,12 +42,13 @@ func (c *Collector) keepReasons() {
 			continue
 		}
 		levels := c.detector.Why(v.line)
+		if len(levels) > 0 && levels[0].Metric == probe.SuccessMetric && c.reasons.slowed[r.lineTable.lines[v.line]] {
+			levels = slices.Insert(levels, 0, levels[0])
+			levels[0].Metric = slowedProbe
+		}
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
 			metric := strings.ToValidUTF8(l.Metric[:min(len(l.Metric), wire.MaxMetricName)], "")
 			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
-		}
-		if slowed, is := c.reasons.slowed[r.lineTable.lines[v.line]]; is && len(levels) < wire.MaxReasons {
-			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: slowed})
 		}
 	}
 	c.reasons.mu.Lock()

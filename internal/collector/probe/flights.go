@@ -3,7 +3,6 @@ package probe
 import (
 	"cmp"
 	"context"
-	"math"
 	"time"
 )
 
@@ -100,9 +99,7 @@ func (p *Prober) judge(ctx context.Context) {
 func (p *Prober) give(f *flight) {
 	l, troubled := f.line, f.line.troubled
 	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+longestRound+p.offset)), Lost: !f.answered}
-	if p.Every == 0 && l.slowed {
-		r.Limit, r.Wanted = p.known(l), math.Ceil(float64(l.Seats)/headroom)
-	}
+	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
 	if r.Pace, tell = l.judge(f, p.Probing, p.checks(l)); f.answered && f.took > 0 {
 		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)

@@ -93,8 +93,8 @@ type Result struct {
 	// Delay is the line's least of late, or 0 if this probe measured none.
 	Delay time.Duration
 	Pace  detect.Pace
-	// Limit is the pings a second that its modem is known to answer, if that slows its probes, and Wanted how many would not.
-	Limit, Wanted float64
+	// Slowed says that the line would be probed faster but for its modem's limit.
+	Slowed bool
 }
 
 // A Host is the collector, as a prober sees it.

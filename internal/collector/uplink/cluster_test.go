@@ -50,6 +50,7 @@ type node struct {
 	link         *tls.Conn // the newest
 	windows      []int64   // of the reports taken
 	copies       []int64
+	tips         []int // in each frame
 }
 
 var order = []string{"a", "b", "c", "d", "e"}
@@ -191,6 +192,9 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		c.fetches++
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
+	case wire.KindTip:
+		tips, _ := wire.DecodeTips(body, wire.MaxTips)
+		n.tips = append(n.tips, len(tips.Tips))
 	case wire.KindCopy:
 		_, window, _, _ := wire.SplitReport(body)
 		n.copies = append(n.copies, window)

@@ -1,0 +1,106 @@
+//go:build integration
+
+package committee
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/lab/probing/access"
+)
+
+func TestLiarsTipsAddUnderHalfToTheLoadAndRaiseNoAlert(t *testing.T) {
+	t.Parallel()
+	load := func(liars Liars) float64 {
+		lines := access.New(200, access.Mix{Limited: 0.5, Queued: 1.0 / 3}, 105)
+		s, _ := score(Config{Lines: lines, Seats: 21, Seed: 105, Liars: liars}, trained, trained+time.Hour)
+		if s.False > 0 {
+			t.Errorf("%+v: %d false alerts", liars, s.False)
+		}
+		return s.Load(func(l *access.Line) bool { return l.Modem.Rate == 0 }).Mean()
+	}
+	honest := load(Liars{})
+	for _, timed := range []bool{false, true} {
+		if lied := load(Liars{Tip: true, Timed: timed, Frame: true, From: trained}); lied > 1.5*honest || lied < 1.1*honest {
+			t.Errorf("timed %v: liars bring the load from %.2f to %.2f", timed, honest, lied)
+		}
+	}
+}
+
+func TestAStormKeepsTheRateBoundedAndBlindsNoOtherLine(t *testing.T) {
+	t.Parallel()
+	const onset = 2 * time.Minute
+	lines := access.New(3500, access.Mix{Queued: 1.0 / 3}, 107)
+	Plant(lines, 107, 0.9, onset, time.Millisecond, 2*time.Minute, Dead)
+	s, run := score(Config{Lines: lines, Seats: 21, Seed: 107, StateLimits: true}, onset, onset+3*time.Minute)
+	if rate := float64(run.Busiest) / Window.Seconds(); rate > 2200 || 100*s.Blind > s.Healthy || s.AllClear > 0 || s.Found(Dead, 0).Quantile(1) > 60 {
+		t.Errorf("%.0f probes a second, %d of %d other lines blind, %d dead ones healthy, the last found after %.0f s", rate, s.Blind, s.Healthy, s.AllClear, s.Found(Dead, 0).Quantile(1))
+	}
+}
+
+func TestTipsThatLiarsTimeToBurstsGiveNoMoreEvidenceThanChance(t *testing.T) {
+	t.Parallel()
+	told, trusting := &Tails{}, &Tails{Trusting: true}
+	score(Config{
+		Lines: access.New(600, access.Mix{Stated: true}, 109), Seats: 21, Seed: 109, StateLimits: true, Liars: Liars{Tip: true, Timed: true},
+		OnProbe: func(seat int, r probe.Result) { told.Add(seat, r); trusting.Add(seat, r) },
+	}, 0, 30*time.Minute)
+	// The three kinds of fault that are looked for each have this chance.
+	for power := 2; power <= 5; power++ {
+		if most := 3 * float64(told.Probes) / math.Pow10(power); float64(told.Past[power]) > most {
+			t.Errorf("%d probes gave odds of 1e%d, where chance gives %.0f", told.Past[power], power, most)
+		}
+	}
+	if 2*trusting.Past[2] < 3*told.Past[2] {
+		t.Errorf("the liars' timing has no effect: %v, and %v if it is ignored", told.Past, trusting.Past)
+	}
+}
+
+func TestLimitAModemThatIsSwappedForAStricterOneAlertsUntilItsNextTrains(t *testing.T) {
+	t.Parallel()
+	lines := access.New(60, access.Mix{Queued: 1.0 / 3}, 110)
+	Plant(lines, 110, 1, trained, time.Millisecond, time.Minute, Dead)
+	run, alerts := New(Config{Lines: lines, Seats: 21, Seed: 110}), map[time.Duration]int{}
+	for run.Now < trained+3*time.Hour {
+		for i := 0; i < len(lines) && run.Now == trained; i++ {
+			lines[i].Modem = access.Modems[i%len(access.Modems)]
+		}
+		for _, verdict := range run.Next() {
+			if verdict == Alert && run.Now > trained+Grace {
+				alerts[(run.Now-trained)/time.Hour]++
+			}
+		}
+	}
+	if alerts[0] == 0 || 100*(alerts[1]+alerts[2]) > len(lines)*int(2*time.Hour/Window) {
+		t.Errorf("alerts in each hour after the swap: %v", alerts)
+	}
+	t.Log(alerts)
+}
+
+func TestALiarThatPingsALimitedModemRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, modem := range access.Modems[1:] {
+		lines := access.New(40, access.Mix{}, 106)
+		for i := range lines {
+			lines[i].Modem = modem
+		}
+		s, _ := score(Config{Lines: lines, Seats: 21, Seed: 106, Liars: Liars{Tip: true, Ping: 4 * modem.Rate, From: trained}}, trained, trained+30*time.Minute)
+		if s.False > 0 || 2*s.Blind < s.Healthy {
+			t.Errorf("%+v: %d false alerts, and %d of %d blind", modem, s.False, s.Blind, s.Healthy)
+		}
+	}
+}
+
+func TestHeavyLossIsNotTakenForALimit(t *testing.T) {
+	t.Parallel()
+	lines := access.New(90, access.Mix{}, 111)
+	Plant(lines, 111, 1, trained, time.Minute, 24*time.Hour, Lossy)
+	for i := range lines {
+		lines[i].Fault.Loss = []float64{0.5, 0.75, 0.9}[i%3]
+	}
+	if s, _ := score(Config{Lines: lines, Seats: 21, Seed: 111}, trained, trained+time.Hour); 1000*(s.Since[Blind]+s.Since[Healthy]) > s.Since[Alert] || s.Since[Alert] < 30_000 {
+		t.Errorf("windows that are healthy, blind and alerting: %v", s.Since)
+	}
+}
