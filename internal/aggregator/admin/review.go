@@ -191,6 +191,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	for seat, id := range committee.Members {
 		unfed, learning := r.unready(id, len(committee.Lines))
 		switch newcomer := committee.Newcomers>>seat&1 == 1; {
+		case !r.next.Collectors[id].Covers(committee.Region): // It only follows another that did not reach the lines, until a later step.
 		case newcomer && (!r.running(id) || many(slices.Concat(unfed, learning)) || r.tooSoon(c, r.watched(id))):
 			unready = append(unready, seat)
 			lost++

@@ -252,3 +252,30 @@ func TestAPlanListsEveryLineThatItOrAnEarlierChangeAlters(t *testing.T) {
 		t.Errorf("the first has %d lines pending, and the second changes %v", len(first.PendingLines), second.ChangedLines)
 	}
 }
+
+// While a cluster is given regions, a member may pass through a seat whose lines it does not reach. It would never be warm.
+func TestNoStepTowardsRegionsAwaitsACollectorThatCannotReachItsLines(t *testing.T) {
+	lines, collectors := []byte("line,region\n"), []byte("collector,region\n")
+	for id := range 280 {
+		lines = fmt.Appendf(lines, "line-%d,r%d\n", id, id%4)
+	}
+	for id := range 24 {
+		collectors = fmt.Appendf(collectors, "collector-%d,r%d\n", id, id%4)
+	}
+	for key := range byte(10) {
+		head, constraints := newHead(t, 24)
+		head.Current.Epoch = must.Get(placement.Synthetic(280, 24, 3, placement.Key{key}))
+		stageFor(t, head, client.ChangeRequest{Lines: lines, Collectors: collectors})
+		for {
+			next := head.Next.Epoch
+			outOfReach := func(id, line uint32) bool { return !next.Collectors[id].Covers(next.Inventory.Place(line).Region) }
+			if awaited := reviewStaged(head, constraints, answers(head, outOfReach)).awaited; len(awaited) > 0 {
+				t.Fatalf("key %d: epoch %d awaits %v for ever", key, next.Number, awaited)
+			}
+			if !next.Change.Unfinished {
+				break
+			}
+			head.Current, head.Next = head.Next, &state.ActiveEpoch{Epoch: must.Get(placement.CarryOn(next, nil).Step(constraints))}
+		}
+	}
+}
