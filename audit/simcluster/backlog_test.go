@@ -10,8 +10,30 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
+
+// expectSets wants each of some windows to be published, with so many alerts in its set.
+func expectSets(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
+	t.Helper()
+	reader := c.Operator()
+	for window := first; window <= last; window++ {
+		if got, err := reader.Summary(t.Context(), window, time.Minute); err != nil || got.Status != client.Published || got.AlertCount != alerts {
+			t.Fatalf("window %d of %d is %v with %d alerts, want %d: %v", window-first, last-first+1, got.Status, got.AlertCount, alerts, err)
+		}
+	}
+}
+
+// expectRecovery wants so many alerts of each window from the first until now. Those
+// that closed over a cutoff after an outage ended are live, and must have them in their sets.
+func expectRecovery(t *testing.T, c *simcluster.Cluster, first int64, ended time.Time, alerts int) {
+	t.Helper()
+	live := c.Schedule.At(ended.Add(wire.Cutoff))
+	last := max(live, c.Schedule.LastClosed(time.Now()))
+	expectAlerts(t, c, first, live-1, alerts)
+	expectSets(t, c, live, last, alerts)
+}
 
 // expectAlerts wants each of some windows to have so many alerts, in its set or late. It waits for no list to end.
 func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
@@ -81,7 +103,7 @@ func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
 				for _, undo := range undos {
 					undo()
 				}
-				expectAlerts(t, c, first, c.Schedule.At(time.Now()), lines)
+				expectRecovery(t, c, first, time.Now(), lines)
 			})
 		})
 	}
@@ -134,7 +156,7 @@ func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
 		}
 		time.Sleep(23 * time.Second)
 		heal()
-		expectAlerts(t, c, first, c.Schedule.At(time.Now()), 1)
+		expectRecovery(t, c, first, time.Now(), 1)
 	})
 }
 
@@ -186,7 +208,8 @@ func TestRequestsForAStormsBacklogClogNoLink(t *testing.T) {
 		for _, a := range c.Aggregators[:3] {
 			a.Start()
 		}
+		ended := time.Now()
 		time.Sleep(time.Minute)
-		expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+		expectRecovery(t, c, first, ended, lines)
 	})
 }

@@ -65,7 +65,8 @@ func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
 			heals[1]()
 			time.Sleep(2 * time.Second)
 		}
-		expectAlerts(t, c, first, c.Schedule.At(time.Now()), lines)
+		expectRecovery(t, c, first, time.Now(), lines)
+		live := c.Schedule.At(time.Now())
 		excused := refusalCounts(t, c)
 		if rows := slices.DeleteFunc(slices.Clone(excused), whileCutOff.MatchString); len(rows) > 0 {
 			t.Errorf("in a backlog: %q", rows)
@@ -73,7 +74,7 @@ func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
 
 		must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, Force: true, WarmUpMS: 20_000}))
 		c.Await("the move", func() bool { return must.Get(c.Operator().Status(t.Context())).Epoch > 1 })
-		expectAlerts(t, c, first, c.Schedule.At(time.Now())+1, lines)
+		expectSets(t, c, live, c.Schedule.At(time.Now())+1, lines)
 		if rows := refusalCounts(t, c); !slices.Equal(rows, excused) {
 			t.Errorf("in a move: %q, after %q", rows, excused)
 		}

@@ -65,9 +65,10 @@ func TestAStormsBacklogAcrossAnEpochLosesNoFault(t *testing.T) {
 				doomed.Stop()
 				first := c.Schedule.At(time.Now())
 				outage(c, 200*time.Second)
+				ended := time.Now()
 				time.Sleep(time.Minute)
 				expectAlerts(t, c, first, changed-1, lines[0])
-				expectAlerts(t, c, changed, c.Schedule.LastClosed(time.Now()), lines[1])
+				expectRecovery(t, c, changed, ended, lines[1])
 			})
 		})
 	}
@@ -81,8 +82,9 @@ func TestAStormsBacklogInASmallCommitteeLosesNoFault(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		first := c.Schedule.At(time.Now())
 		outage(c, 260*time.Second)
+		ended := time.Now()
 		time.Sleep(30 * time.Second)
-		expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+		expectRecovery(t, c, first, ended, lines)
 	})
 }
 
@@ -100,8 +102,9 @@ func TestAStormsBacklogThatIsSlowToUploadLosesNoFault(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				first := c.Schedule.At(time.Now())
 				outage(c, 140*time.Second)
+				ended := time.Now()
 				time.Sleep(80 * time.Second)
-				expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+				expectRecovery(t, c, first, ended, lines)
 			})
 		})
 	}
@@ -212,8 +215,9 @@ func TestAStormsBacklogInJSONLosesNoFault(t *testing.T) {
 						}
 					}
 				})
+				ended := time.Now()
 				time.Sleep(40 * time.Second)
-				expectAlerts(t, c, first, c.Schedule.LastClosed(time.Now()), lines)
+				expectRecovery(t, c, first, ended, lines)
 			})
 		})
 	}
