@@ -30,14 +30,18 @@ func (c *checker) interrupted(number int64) bool {
 // findMissed notes the windows that may have been missed. Apart from those that were interrupted, a window's reports must have
 // been held up by the backlog of one that was: collectors were kept away, or may have been returning.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
-	var openUntil record.Time
+	// A minority can be behind for as long as it likes, so that counts only within a horizon of the outage.
+	var openUntil, behindUntil record.Time
 	for number := c.First; number <= c.Last; number++ {
 		w, closed := c.windows[number], c.Close(number)
+		if c.interrupted(number) {
+			behindUntil = closed.Add(c.horizon())
+		}
 		switch {
 		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0:
 			continue
 		case c.interrupted(number):
-		case w == nil || w.late == nil || w.late.Status != "deferred" || openUntil < closed.Add(-c.slack):
+		case w == nil || w.late == nil || w.late.Status != "deferred" || min(openUntil, behindUntil) < closed.Add(-c.slack):
 			continue
 		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
 			continue

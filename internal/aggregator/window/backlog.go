@@ -87,6 +87,9 @@ func (b *backlog) endsAt(t *tally) time.Time {
 	for i := range t.committees {
 		c := &t.committees[i]
 		if len(c.doubts) == 0 {
+			if t.needs(i) { // Weak faults wait for as long as the committee is working through its backlog. Turns come within a cutoff.
+				ends = later(ends, b.news[i].Add(2*wire.Cutoff))
+			}
 			continue
 		}
 		hope := later(b.since, b.news[i])

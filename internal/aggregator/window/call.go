@@ -120,9 +120,9 @@ func (t *tally) owner(m moment, committee int) *account {
 	return t.holders[id]
 }
 
-// notePace notes mostAt and turnedOutAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
+// notePace notes mostAt, halfAt and turnedOutAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
 func (t *tally) notePace(m moment) {
-	var all, deserted, viewed, accounted, seats, merged int
+	var all, deserted, viewed, accounted, seats, merged, known int
 	for i := range t.committees {
 		c := &t.committees[i]
 		owner := t.owner(m, i)
@@ -132,12 +132,15 @@ func (t *tally) notePace(m moment) {
 			deserted++
 		}
 		all, viewed, seats, merged = all+1, viewed+min(1, count(c.merged)), seats+count(c.counted), merged+count(c.merged)
-		if c.merged != 0 || owner != nil && owner.over {
+		if known += count(c.known | c.merged); c.merged != 0 || owner != nil && owner.over {
 			accounted++
 		}
 	}
 	if t.mostAt.Before(m.start) && (2*accounted >= all-deserted && 10*accounted > all || 10*viewed >= all && m.now.Sub(m.start) >= longPatience) {
 		t.mostAt = later(m.now, m.start)
+	}
+	if t.halfAt.Before(m.start) && 2*known > seats {
+		t.halfAt = later(m.now, m.start)
 	}
 	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {
 		t.turnedOutAt = later(m.now, m.start)
@@ -153,20 +156,25 @@ func (m moment) beyond(reached time.Time) time.Time {
 }
 
 // recoveredAt returns until when the set waits for collectors that are coming back from an outage.
-// They come in waves, so a lull says nothing. It goes by the turnout, which liars are too few to hold down.
+// They come in waves, so a lull says nothing, and it waits for the turnout. Liars and the dead together can hold that down.
+// So once most have reported, it holds no window that closes after the outage for more than a longPatience and a moment.
 //
 // If the outage has left a window little of its time, a set from the first wave would lose weak faults.
 // That window waits for the turnout even if it is then deferred, which loses none.
 func (t *tally) recoveredAt(m moment) time.Time {
 	turnedOut, latest := m.beyond(t.turnedOutAt), m.closed.Add(wire.Deadline-lastWait)
-	degraded := func(c committee) bool { return c.counted != 0 && 3*count(c.counted&^c.merged) >= count(c.counted) }
-	switch {
-	case latest.Sub(m.resumed) >= wire.Cutoff/2:
-		return earlier(turnedOut, earlier(latest, m.resumed.Add(wire.Cutoff)))
-	case slices.ContainsFunc(t.committees, degraded): // Each of its collectors has tried again by then.
-		return later(turnedOut, m.resumed.Add(longPatience))
+	if latest.Sub(m.resumed) < wire.Cutoff/2 {
+		degraded := func(c committee) bool { return c.counted != 0 && 3*count(c.counted&^c.merged) >= count(c.counted) }
+		if slices.ContainsFunc(t.committees, degraded) { // Each of its collectors has tried again by then.
+			return later(turnedOut, m.resumed.Add(longPatience))
+		}
+		return turnedOut
 	}
-	return turnedOut
+	if schedule := t.head.Schedule; !t.halfAt.Before(m.start) {
+		live := later(m.closed, schedule.Close(schedule.LastClosed(m.resumed)+1))
+		latest = earlier(latest, later(live.Add(longPatience+soonestCall), t.halfAt.Add(longPatience/2)))
+	}
+	return earlier(turnedOut, earlier(latest, m.resumed.Add(wire.Cutoff)))
 }
 
 // recovering reports whether that wait is still on.

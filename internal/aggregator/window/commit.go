@@ -68,7 +68,8 @@ func (l *lane) prospect(closed, now time.Time) (overdue, unsure bool) {
 }
 
 // proposeSets labels the set that is committed, if any, defers the windows that are past their deadlines, and adds the next set if it is gathered.
-func (all *tallies) proposeSets(head *state.Head) {
+// An earlier window that is still gathering is deferred too, up to overtaken.
+func (all *tallies) proposeSets(head *state.Head, overtaken int64) {
 	if all.sets.busy {
 		return
 	}
@@ -88,10 +89,10 @@ func (all *tallies) proposeSets(head *state.Head) {
 		all.Logger.Warn("deferring windows whose reports are gone", "from", next, "through", through)
 		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
 	}
-	if through := min(head.Schedule.LastOverdue(now), next-1+state.MaxAbandoned); through >= next && next > gone {
+	if through := min(max(head.Schedule.LastOverdue(now), overtaken), next-1+state.MaxAbandoned); through >= next && next > gone {
 		commands = append(commands, &state.Defer{Through: through, NowMS: now.UnixMilli()})
 		for ; next <= through; next++ {
-			labels = append(labels, &state.AppendRecord{Window: next, NowMS: now.UnixMilli()})
+			labels = append(labels, &state.AppendRecord{Window: next, Deferred: true})
 			all.outcomes[next] = &Outcome{Window: next, Undecided: head.EpochFor(next).Inventory.Count(), Ranked: now.Sub(head.Schedule.Close(next))}
 		}
 	}

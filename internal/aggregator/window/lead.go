@@ -106,7 +106,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.since) > Outage/2 {
 		all.backlog.restart(resumed)
 	}
-	advance := func(t *tally) {
+	advance := func(t *tally) moment {
 		m := at(t.key.Window)
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
@@ -115,11 +115,21 @@ func (all *tallies) step(head *state.Head) time.Duration {
 			t.phase, t.delayed = missing, !m.interrupted()
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
+		return m
 	}
-	for window, last := liveWindows(head, now); window <= last; window++ {
-		advance(all.tally(head, keyOf(head, window)))
+	// A window that an outage interrupted gives way to a live one that has been ready for a moment.
+	var waiting, overtaken int64
+	first, last := liveWindows(head, now)
+	for window := first; window <= last; window++ {
+		t := all.tally(head, keyOf(head, window))
+		m := advance(t)
+		if t.phase == gathering && m.interrupted() && window == max(first, waiting+1) {
+			waiting = window
+		} else if t.phase == gathered && !m.interrupted() && now.Sub(t.endedAt) >= splitPatience {
+			overtaken = waiting
+		}
 	}
-	all.proposeSets(head)
+	all.proposeSets(head, overtaken)
 	for window := range liveLists(head) {
 		t := all.tally(head, keyOf(head, window))
 		if err := all.inherit(head, t); err != nil {

@@ -203,3 +203,56 @@ func TestAStormsBacklogOutlastsAnElectionOfTheSameLeader(t *testing.T) {
 		}
 	})
 }
+
+// Reporters send the newest first, and then the others one at a time. Three of committee 0 hide, and are quick, as is one honest seat.
+func TestWeakFaultsWaitForReportersThatAreSlowWithTheirBacklog(t *testing.T) {
+	t.Parallel()
+	weak := fdr.Report{Lines: []uint32{5}, P: []fdr.P{must.Get(fdr.ParseP(1e-8))}}
+	for _, each := range []time.Duration{300 * ms, 3 * time.Second} {
+		scenarioOn(t, tenSeconds, 5*time.Minute, func(t *testing.T, r *rig) {
+			first, resumed := r.window, time.Now()
+			for ; r.window < first+45; r.window++ {
+				r.prompt(1, normal)
+				for seat := range seats {
+					after := max(0, resumed.Sub(r.closed()))
+					if seat > 3 && r.window < first+29 {
+						after += time.Duration(r.window-first) * each
+					}
+					r.post(0, seat, after, map[bool]fdr.Report{true: normal, false: weak}[seat < 3], r.owners(0)...)
+				}
+			}
+			for r.window = first; r.window < first+40; r.window++ {
+				if got := r.result(); len(got.found()) != 1 {
+					t.Errorf("with a report every %v, window %d is %v", each, r.window-first, got)
+				}
+			}
+		})
+	}
+}
+
+// Some collectors have long been dead, and a tenth fall silent in the outage.
+func TestLiarsAndTheDeadHoldNoWindowThatClosesAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, dead := range []int{15, 40} {
+		for _, ends := range []time.Duration{53 * time.Second, 59 * time.Second} {
+			scenario(t, func(t *testing.T, r *rig) {
+				const liars = seats * committees / 10
+				first := r.window
+				for ; r.window < first+12; r.window++ {
+					for i := dead; i < seats*committees; i++ {
+						if i >= dead+liars || r.window < first+3 {
+							r.send(i%committees, i/committees, 0, normal)
+						}
+					}
+				}
+				r.window = first + 3
+				r.at(-time.Second, func() { r.elect(0) })
+				r.at(ends, func() { r.elect(2) })
+				r.window = first + 9
+				if got := r.result(); got.took > 3*time.Second {
+					t.Errorf("with %d dead, after an outage of %v: %v", dead, ends, got)
+				}
+			})
+		}
+	}
+}

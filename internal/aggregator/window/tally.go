@@ -36,7 +36,7 @@ const (
 //	    ↓          ↓         ↓
 //	    → → → → → → → → → → resting ⇄ pulling → ended       a missed window
 //
-// The first two arrows down are taken at the deadline, when the window is deferred with no set.
+// The first two arrows down are taken when the window is deferred with no set: at its deadline, or if it holds up a live one.
 // The log decides between them all, so a new leader starts from gathering, open or resting.
 type tallyPhase int
 
@@ -80,8 +80,8 @@ type tally struct {
 	viewBytes int
 	// thin counts the committees that have been thin.
 	thin int
-	// mostAt is when most committees were accounted for, and turnedOutAt when views had four fifths of all seats.
-	mostAt, turnedOutAt time.Time
+	// mostAt is when most committees were accounted for, halfAt when most seats had reported, and turnedOutAt when views had four fifths.
+	mostAt, halfAt, turnedOutAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.

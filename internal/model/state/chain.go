@@ -124,8 +124,11 @@ func (a *Abandon) apply(c *change) ([]byte, error) { return a.abandon(c, c.expir
 
 func (a *Abandon) abandon(c *change, expire func(window int64) error) ([]byte, error) {
 	h := c.head
-	if err := h.checkOverdue(a.Through, a.NowMS); err != nil {
-		return nil, err
+	switch {
+	case !h.comeNext(a.Through):
+		return refuse("the windows up to %d are not the next to be decided", a.Through)
+	case label(h.Schedule, a.Through, a.NowMS, false) == wire.Published:
+		return refuse("window %d can still be published", a.Through)
 	}
 	for h.Last < a.Through {
 		if err := c.extend(h.nextBlindRecord(a.NowMS), expire); err != nil {
@@ -135,15 +138,9 @@ func (a *Abandon) abandon(c *change, expire func(window int64) error) ([]byte, e
 	return nil, nil
 }
 
-// checkOverdue returns a Refusal unless the windows up to one are the next to be decided, and past their deadlines.
-func (h *Head) checkOverdue(through, nowMS int64) (err error) {
-	switch {
-	case h.Current == nil || h.Pending || through <= h.Last || through > h.Last+MaxAbandoned:
-		_, err = refuse("the windows up to %d are not the next to be decided", through)
-	case label(h.Schedule, through, nowMS, false) == wire.Published:
-		_, err = refuse("window %d can still be published", through)
-	}
-	return err
+// comeNext reports whether the windows up to one are the next to be decided, and few enough for one command.
+func (h *Head) comeNext(through int64) bool {
+	return h.Current != nil && !h.Pending && h.Last < through && through <= h.Last+MaxAbandoned
 }
 
 // nextBlindRecord returns the next window's record, as deferred with every line blind.

@@ -31,7 +31,7 @@ func (h *Head) searchMissed(window int64) (int, bool) {
 	return slices.BinarySearchFunc(h.Missed, window, func(m MissedWindow, window int64) int { return int(m.Window - window) })
 }
 
-// Defer commits the windows up to Through, which are past their deadlines, with no set.
+// Defer commits the windows up to Through, which an outage has kept from their sets.
 // Every line is blind and undecided, and each window is missed.
 type Defer struct {
 	Through int64 `json:"through"`
@@ -43,8 +43,8 @@ func (*Defer) Kind() Kind { return 1536 }
 
 func (d *Defer) apply(c *change) ([]byte, error) {
 	h := c.head
-	if err := h.checkOverdue(d.Through, d.NowMS); err != nil {
-		return nil, err
+	if !h.comeNext(d.Through) || d.NowMS < h.Schedule.Close(d.Through).UnixMilli() {
+		return refuse("the windows up to %d are not the next to be decided", d.Through)
 	}
 	var epoch *ActiveEpoch
 	var undecided []byte

@@ -19,7 +19,7 @@ func deferThrough(window int64) *state.Defer {
 
 func TestADeferredWindowHasNoAlertsAndEveryLineUndecided(t *testing.T) {
 	r := newChain(t, 100)
-	mustRefuse(t, r, &state.Defer{Through: firstWindow, NowMS: tenSeconds.Close(firstWindow).Add(wire.Deadline).UnixMilli()})
+	mustRefuse(t, r, &state.Defer{Through: firstWindow, NowMS: tenSeconds.Close(firstWindow).UnixMilli() - 1})
 	r.Must(t, deferThrough(firstWindow+1))
 	mustRefuse(t, r, deferThrough(firstWindow+1), state.NewDecide(firstWindow+1, 1, nil, nil, nil, 0))
 	for _, replica := range []*statetest.Replica{r, r.Restarted(t)} {
