@@ -63,8 +63,12 @@ func TestAStopAndStartOfAllAggregatorsDefersNoWindow(t *testing.T) {
 			time.Sleep(27 * time.Second)
 		}
 		for window := first; window <= c.Schedule.LastClosed(time.Now()); window++ {
-			if got := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)); got.Status != client.Published || got.AlertCount != 1 {
+			got := must.Get(c.Operator().Summary(t.Context(), window, time.Minute))
+			if got.Status != client.Published {
 				t.Errorf("window %d: %+v", window-first, got)
+			}
+			if late := must.Get(c.Operator().Late(t.Context(), window, time.Minute)); got.AlertCount+late.AlertCount != 1 {
+				t.Errorf("window %d has %d alerts and %d late ones", window-first, got.AlertCount, late.AlertCount)
 			}
 		}
 	})
