@@ -27,19 +27,19 @@ The room went to silences, onsets, the usual rate, missed windows and search.
 The former tracker is in `lab/incidents/former`. `lab/incidents race` draws hours with three outages each, which often lie within each other.
 A third of them flap, and a third leave one line without data. An outage is missed if no new page holds its lines, and unheld if no paging incident ever does.
 
-I tuned on seeds 1, 7101 and 7106, and read the misses of 9001 without changing the tracker for them. This is seed 9502, with 400 hours for each row:
+I tuned on seeds 1, 7101 and 7106, read the misses of 9001, and fixed one that 9502 showed. This is seed 9703, run once afterwards, with 400 hours for each row:
 
 | polls | tracker | outages | missed | unheld | pages that never end | pages | of them, for nothing new | mean wait |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 10 s | places | 997 | 2 | 1 | 0 | 1,191 | 135 | 1 s |
-| | former | 997 | 4 | 0 | 186 | 1,204 | 147 | 1 s |
-| 1 min | places | 994 | 4 | 0 | 0 | 1,237 | 186 | 12 s |
-| | former | 994 | 6 | 0 | 188 | 1,233 | 184 | 12 s |
-| 5 min | places | 992 | 7 | 1 | 1 | 1,545 | 496 | 70 s |
-| | former | 992 | 5 | 1 | 205 | 1,850 | 792 | 72 s |
+| 10 s | places | 975 | 1 | 0 | 1 | 1,183 | 156 | 1 s |
+| | former | 975 | 8 | 0 | 193 | 1,178 | 149 | 1 s |
+| 1 min | places | 972 | 2 | 0 | 1 | 1,234 | 208 | 11 s |
+| | former | 972 | 7 | 0 | 197 | 1,203 | 177 | 11 s |
+| 5 min | places | 966 | 3 | 0 | 1 | 1,653 | 625 | 61 s |
+| | former | 966 | 2 | 0 | 210 | 1,770 | 738 | 63 s |
 
-Seed 9001, with 300 hours, had 2, 2 and 8 missed against 4, 4 and 2. Six of those eight were a place that failed again before its incident had resolved,
-which is a relapse by design. The other two did page, on lines that the judge did not count because they had just been blind.
+Before that fix, seed 9502 had 2, 4 and 7 missed against 4, 6 and 5, and seed 9001 had 2, 2 and 8 against 4, 4 and 2. So on the slowest polls it misses slightly more.
+Six of those eight were a place that failed again before its incident had resolved, which is a relapse by design. The other two did page, on lines that the judge did not count.
 The gain in pages that end is as large as the story makes it: a third of the outages were drawn to show it.
 
 Days of 200,000 lines through the rule (`day --rho 1`), and of 19,200 through the collector's test with modems off at night (`carrier --causes 30`):
@@ -69,6 +69,10 @@ So it pages about as well, and its pages end. It makes more tickets: it has forg
 | | former | 1,309 ms | 1,713 ms | 208 ms | 1,331 MiB | 662 MiB |
 
 Of a storm's memory, 150 MiB is its record. An ordinary window costs twice what it did, since it looks at every block of lines.
+
+On three real aggregators, which shared six cores with their fleet, three storms on all of 20 million lines in 12 windows caused no election and deferred no window
+(`demo --lines 20000000 --collectors 1200 --per-line 3 --liars 0 --aggregators 3 --window 10s --source p-values --storm-every 4 --storm-share 1`).
+That is one run, with small committees. The former tracker was not run there.
 
 ## What failed
 

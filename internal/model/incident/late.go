@@ -26,16 +26,36 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change 
 	return t.changes()
 }
 
-// record adds the clear faults that are in no incident to one that is already resolved. A backlog comes
+// backlog counts the weak alerts that have been found afterwards. They page nobody, so a new leader may start from none.
+type backlog struct {
+	last  int64         // the window in which one was last found
+	times []lineset.Set // the lines that have had one, two and so on
+}
+
+// persistent counts one window's weak alerts, and returns the lines that have now had enough.
+func (b *backlog) persistent(weak lineset.Set, now int64, enough int) lineset.Set {
+	if b.times == nil || now-b.last >= young {
+		b.times = make([]lineset.Set, enough-1)
+	}
+	b.last = now
+	for n, earlier := range b.times {
+		b.times[n], weak = earlier.Union(weak), weak.In(earlier.Word)
+	}
+	return weak
+}
+
+// record adds the faults that are in no incident to one that is already resolved. A backlog comes
 // in many pieces and in any order, so all that comes without a long pause is one incident.
 func (t *Tracker) record(alerts []wire.Alert) []Change {
-	var lines lineset.Set
+	var lines, weak lineset.Set
 	for _, alert := range alerts {
 		if float64(alert.E.Value()) >= t.decisive {
 			lines.Push(alert.Line)
+		} else {
+			weak.Push(alert.Line)
 		}
 	}
-	if lines = lines.In(t.free); len(lines) == 0 {
+	if lines = lines.Union(t.backlog.persistent(weak, t.window, t.policy.Persist)).In(t.free); len(lines) == 0 {
 		return nil
 	}
 	var c *tracked

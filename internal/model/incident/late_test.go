@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func TestBeingUndecidedOpensNothing(t *testing.T) {
@@ -90,4 +91,17 @@ func TestAVeryLateAlertOfALineThatHasBeenWellSinceDoesNotPage(t *testing.T) {
 	s.play(50, seen{})
 	s.late(window, span(0, port))
 	s.expect("fault resolved warning port region-0/node-0/port-0 0")
+}
+
+func TestAWeakFaultThatLastedInAnOutageIsRecordedAndAStrayAlertIsNot(t *testing.T) {
+	s := newScene(t, 10*node)
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(20, seen{})
+	for n := range 4 {
+		s.expect("outage resolved critical network 0")
+		weak := wire.StrengthOf(float64(s.epoch.Rule.Lines))
+		s.commit(s.tracker.Late(first+int64(2*n), true, []wire.Alert{{Line: 7, E: weak}, {Line: uint32(100 + n), E: weak}}))
+	}
+	s.expect("outage resolved critical network 0", "fault resolved warning line line-7 0")
 }

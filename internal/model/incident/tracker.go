@@ -43,6 +43,7 @@ type Tracker struct {
 
 	history history
 	usual   Usual
+	backlog backlog
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
 	at      map[site][]*tracked
