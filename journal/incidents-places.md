@@ -42,6 +42,8 @@ Before that fix, seed 9502 had 2, 4 and 7 missed against 4, 6 and 5, and seed 90
 Six of those eight were a place that failed again before its incident had resolved, which is a relapse by design. The other two did page, on lines that the judge did not count.
 The gain in pages that end is as large as the story makes it: a third of the outages were drawn to show it.
 
+One rule came after these runs: scattered faults that have paged do so again if they become an outage over a minute later.
+
 Days of 200,000 lines through the rule (`day --rho 1`), and of 19,200 through the collector's test with modems off at night (`carrier --causes 30`):
 
 | seed and flags | tracker | incidents | on always-broken lines | on no line in trouble | pages | causes found |
@@ -72,7 +74,7 @@ Of a storm's memory, 150 MiB is its record. An ordinary window costs twice what 
 
 On three real aggregators, which shared six cores with their fleet, three storms on all of 20 million lines in 12 windows caused no election and deferred no window
 (`demo --lines 20000000 --collectors 1200 --per-line 3 --liars 0 --aggregators 3 --window 10s --source p-values --storm-every 4 --storm-share 1`).
-That is one run, with small committees. The former tracker was not run there.
+In a second run, with two storms and no election, the first storm was in its incident 3.3 s after the end of its window. Both had small committees. The former tracker was not run there.
 
 ## What failed
 

@@ -125,6 +125,9 @@ func (s side) house(c *cluster) {
 		host.widened = true
 		s.relocate(host, c.site, c.first())
 	}
+	if host.Scattered && !c.scattered && host.Severity == Critical && s.window-host.Since > recent {
+		host.note(EventSpread) // With slow polls, any outage looks scattered at first, but not for so long.
+	}
 	stale := host.Paging() && s.window > host.Settles && !host.widened
 	host.whole, host.Scattered = true, c.scattered
 	s.move(host, c.parts...)

@@ -111,3 +111,11 @@ func TestAnIncidentNamesItsWorstPlacesAndTheirOnsets(t *testing.T) {
 		t.Errorf("its nodes are %q", got)
 	}
 }
+
+func TestAStormPagesThoughScatteredFaultsHaveJustDoneSo(t *testing.T) {
+	s := newSmallCarrier(t)
+	s.play(15, seen{clear: every(97, 0, 140)})
+	if s.play(1, seen{clear: span(0, smallCarrier)}); s.pages() != 2 {
+		t.Errorf("%d pages, and the incidents are %q", s.pages(), s.titles())
+	}
+}
