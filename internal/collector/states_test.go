@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func pick[T any](up bool, good, bad T) T {
@@ -67,6 +68,9 @@ func TestAStateThatIsSentOnChangeHoldsWhileItsDeviceIsHeard(t *testing.T) {
 			b.write(`interface,line=L0,name=a,replica=%d oper_status="%s" %s`, i, state, pick(i == 0, "1000", ""))
 			b.wantRows(50, pick(state == "UP", 0, 50), 0, counter)
 		}
+		b.write(`interface,line=L0,name=a oper_status="DOWN" %d`, time.Now().Add(-30*time.Second).UnixMilli()) // It was held up.
+		b.wantRows(5, 5, 0, counter)
+		b.write(`interface,line=L0,name=a oper_status="UP"`)
 		b.wantRows(5, 0, 5)
 		b.wantRows(5, 0, 0, counter)
 	})
@@ -145,5 +149,15 @@ func TestTheCollectorShowsWhatItTakesEachMetricFor(t *testing.T) {
 		if log := b.log.String(); strings.Count(log, "guessed what a metric means") != 1 || !strings.Contains(log, "metric=modem_rtt_ms") {
 			t.Errorf("the log is %s", log)
 		}
+	})
+}
+
+func TestAPolledStateThatMightHaveBeenSentOnChangeHasStandbysAndSuccessors(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, row := newBench(t, "", assignment(0, names(0, 1))), `gnmi,name=a,replica=%s,source=%s oper_status="%s"`
+		b.wantRows(5, 0, 0, fmt.Sprintf(row, "a", "x", "UP"), fmt.Sprintf(row, "b", "x", "UP"))
+		b.wantRows(5, 5, 0, fmt.Sprintf(row, "b", "x", "DOWN"))
+		b.wantRows(5, 0, 0, fmt.Sprintf(row, "b", "y", "UP"))
 	})
 }

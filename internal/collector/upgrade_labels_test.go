@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -84,5 +85,26 @@ func TestFaultsOfLabelledSeriesSurviveAnUpgrade(t *testing.T) {
 				wantStory(t, repaired, line, `A{0,3}[.?]{0,30}\.+`)
 			}
 		})
+	}
+}
+
+// That release tested the two jobs of line 3 apart, and only one was faulty. The changelog has operators declare such a label.
+func TestSeriesThatAreDeclaredReplicasInAnUpgradeBecomeOne(t *testing.T) {
+	t.Parallel()
+	d := detect.New(detect.Config{Replicas: []string{"job"}}, window)
+	must.Do(d.Load(must.Get(os.ReadFile("testdata/0.4.0-labelled/baselines"))))
+	streams := []*detect.Stream{{Metric: "probe_success", Labels: "job=data"}, {Metric: "probe_success", Labels: "job=voice"}}
+	var p float64
+	for second := range 100 * time.Duration(10) {
+		now := time.Date(2000, 1, 1, 1, 0, 0, 0, time.UTC).Add(second * time.Second)
+		for _, st := range streams {
+			d.Take(3, st, detect.Sample{Time: now, Value: 1, Arrived: second * time.Second})
+		}
+		if second%10 == 9 {
+			p = d.Close(now.UnixNano() / int64(window))[3]
+		}
+	}
+	if p != 1 {
+		t.Errorf("a line that answers has p = %g: %s", p, d.WhyBlind(3))
 	}
 }

@@ -31,6 +31,18 @@ func (d *Detector) matchUnclaimed(line int, st *Stream) (found bool) {
 	return found
 }
 
+// retireUnclaimed is for a stream that has a series. If it fits one with no source too, the two were kept apart by a label that now names a poller.
+func (d *Detector) retireUnclaimed(line int, st *Stream) {
+	siblings, _ := d.siblings(line, MetricID(st.ref.metric))
+	for _, r := range siblings {
+		if _, s, o := d.at(r); !o.Claimed && s.Selector != "" && !s.Retired && st.Labels.Fit(s.Selector) {
+			d.beforeChange()
+			s.forget()
+			s.Retired = true
+		}
+	}
+}
+
 // claim takes a sample for a series with no source.
 func (d *Detector) claim(st *Stream, one stream.Sample, arrived time.Duration) Outcome {
 	if d.claims == nil {

@@ -133,7 +133,9 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 		return Ignored
 	}
 	found := true
-	if group := d.group(line, id, st.id.Part); !d.match(st, group) && !d.matchUnclaimed(line, st) && !d.matchRival(st, group) {
+	if group := d.group(line, id, st.id.Part); d.match(st, group) {
+		d.retireUnclaimed(line, st)
+	} else if !d.matchUnclaimed(line, st) && !d.matchRival(st, group) {
 		st.ref, found = d.open(line, id, st.id)
 	}
 	if !found {
@@ -167,9 +169,6 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 		}
 	}
 	st.id, st.identified, st.revised = stream.Identify(labels, d.config, m.config), true, m.revised
-	if m.config.OnChange { // No poller may wait to take over, since it sends a change only once.
-		st.id.Poller = 0
-	}
 	return true
 }
 
@@ -186,15 +185,12 @@ func (d *Detector) match(st *Stream, group []ref) bool {
 
 // matchRival finds the series that a stream may continue under other labels: the one from which no telling label parts it.
 func (d *Detector) matchRival(st *Stream, group []ref) bool {
-	if d.metrics[st.ref.metric].config.OnChange {
-		return false
-	}
 	if wanted := slices.DeleteFunc(slices.Clone(group), func(r ref) bool { return d.spare(d.at(r)) }); len(wanted) > 0 {
 		group = wanted
 	}
 	telling := d.telling(group)
 	for _, r := range group {
-		if _, _, o := d.at(r); o.Source.Selector(telling) == st.id.Selector(telling) {
+		if m, _, o := d.at(r); o.Source.Selector(telling) == st.id.Selector(telling) && !o.onChange(m) {
 			st.ref = r
 			return true
 		}
@@ -224,7 +220,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	switch {
 	case move == stream.Split:
 		return d.split(st)
-	case trusted && move == stream.TakeOver, replica && d.followsCompanion(st):
+	case trusted && move == stream.TakeOver, replica && (o.onChange(m) || d.followsCompanion(st)):
 		return d.takeOver(st)
 	case trusted && (replica || !s.unlike(m, one.Value, o.Source.Newest.Value) && !(m.limited() && m.pastLimit(one.Value) > 0)):
 		o.standsUntil = one.Time + int64(interval+interval/2)

@@ -89,6 +89,9 @@ func (d *Detector) carriedStates(st *Stream) (carried []Stream) {
 // It has then stopped if it misses stoppedPolls.
 const pollRepeats, stoppedPolls = 8, 3
 
+// onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
+func (o *binding) onChange(m *metric) bool { return m.config.OnChange && o.Repeats < pollRepeats }
+
 // noteChange takes a sample of such a state, and returns the time at which it counts. A device stamps it with that of its last change.
 func (d *Detector) noteChange(o *binding, s stream.Sample) (at int64) {
 	last := o.Source.Newest
@@ -100,10 +103,10 @@ func (d *Detector) noteChange(o *binding, s stream.Sample) (at int64) {
 	} else if s.Value == last.Value && gap > 0 {
 		o.Repeats, o.Gap = min(o.Repeats+1, pollRepeats), max(gap, o.Gap-o.Gap/8)
 	}
-	if d.buffer.closed == unopened {
-		return s.Time
+	if open := (d.buffer.closed + 1) * d.buffer.length; d.buffer.closed != unopened && s.Time < open-int64(MaxDelay) {
+		return open
 	}
-	return max(s.Time, (d.buffer.closed+1)*d.buffer.length)
+	return s.Time
 }
 
 // withHeldStates returns a batch's samples of a state that is sent on change. A series with none gets its last again,
@@ -128,6 +131,9 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 	for slot := range m.bindings {
 		o, r := &m.bindings[slot], &m.series[slot].Reader
 		again := sample{uint32(slot), heard[o.Line], r.LastValue}
+		if newest := o.Source.Newest; newest.Time != 0 && newest.Time <= r.LastTime { // A change may arrive after a repeat that is dated later.
+			again.value = newest.Value
+		}
 		stopped := o.Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.Gap
 		if !sent[slot] && again.offset != 0 && r.LastTime != 0 && at.timeOf(again) > r.LastTime && !stopped {
 			samples = append(samples, again)

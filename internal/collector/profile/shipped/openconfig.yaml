@@ -2,7 +2,7 @@
 # A name here is the end of a path. Telegraf's gnmi input gives the path's key as the label "name".
 version: 1
 metrics:
-  "{interface,interfaces,subinterface,state}/oper-status":
+  "{interface,interfaces,subinterface,state,gnmi,openconfig,ifstate,ifcounters}/oper-status":
     measures: state
     states: {UP: 1, DOWN: 2, TESTING: 3, UNKNOWN: 4, DORMANT: 5, NOT_PRESENT: 6, LOWER_LAYER_DOWN: 7, ACTIVE: 1}
     healthy: [1]
