@@ -32,7 +32,8 @@ var (
 type heading struct {
 	Window time.Duration
 	Lines  []string
-	Series []int // how many each metric has
+	Series []int       // how many each metric has
+	Paces  []savedPace // of the waiting samples
 
 	waiting []savedSamples // from the end of the stream
 }
@@ -60,7 +61,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 		return err
 	}
 	encoder := gob.NewEncoder(summed)
-	if err := d.encode(encoder); err != nil {
+	if err := d.encode(encoder, waiting); err != nil {
 		return err
 	}
 	if waiting {
@@ -72,8 +73,11 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 	return err
 }
 
-func (d *Detector) encode(encoder *gob.Encoder) error {
+func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
+	if waiting {
+		h.Paces = d.waitingPaces()
+	}
 	metrics := d.worthSaving()
 	for _, m := range metrics {
 		h.Series = append(h.Series, len(m.series))
@@ -133,6 +137,7 @@ func (d *Detector) Load(data []byte) error {
 	d.reindex()
 	d.countPlaces()
 	d.restoreWaiting(h.waiting)
+	d.restorePaces(h.Paces)
 	d.lost = nil
 	for line, kept := range sampled(d.metrics, len(d.lines)) {
 		if had[line] && !kept {

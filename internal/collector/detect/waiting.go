@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Samples that wait for their windows to close have been confirmed to their sender, so the last save holds them too.
@@ -66,5 +67,28 @@ func (d *Detector) restoreWaiting(all []savedSamples) {
 				b.put(id, sample{slot, saved.Offsets[i], saved.Values[i]})
 			}
 		}
+	}
+}
+
+// A savedPace is what the prober told of a waiting sample. Without it, that would be tested as an ordinary poll.
+type savedPace struct {
+	Line string
+	Time int64
+	Pace Pace
+}
+
+func (d *Detector) waitingPaces() (all []savedPace) {
+	for _, line := range slices.Sorted(maps.Keys(d.paces)) {
+		for _, noted := range d.paces[line] {
+			all = append(all, savedPace{line, noted.time, noted.Pace})
+		}
+	}
+	return all
+}
+
+func (d *Detector) restorePaces(all []savedPace) {
+	clear(d.paces)
+	for _, saved := range all {
+		d.NotePace(saved.Line, time.Unix(0, saved.Time), saved.Pace)
 	}
 }
