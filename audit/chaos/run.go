@@ -131,6 +131,7 @@ func (r *run) create() (err error) {
 			return err
 		}
 	}
+	r.install() // In an upgrade, the earlier release makes the folders.
 	r.cluster, err = cluster.Create(cluster.Config{
 		Binary: r.program(), Dir: r.Dir, Cores: 2, Earlier: r.scenario.upgrades,
 		Options: folder.Options{
