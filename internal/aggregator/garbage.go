@@ -26,7 +26,7 @@ var (
 	// working is enough for a storm.
 	working = headroom{32 << 20, 80}
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take outside the runtime.
-	allowed = headroom{280 << 20, 120}
+	allowed = headroom{290 << 20, 120}
 )
 
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
@@ -84,9 +84,6 @@ func (s *Server) allowGarbage(closing bool) {
 	read := func(i int) int { return int(heap[i].Value.Uint64()) }
 	lines, live, overhead := head.Current.Inventory.Len(), read(0), read(1)-read(2)-read(3)-read(4)
 	debug.SetGCPercent(1 + 100*room.bytes(lines)/max(1<<24, live))
-	limit := operatorsLimit
-	if room == pulling { // The runtime is slow to give back free memory, unless it is near a limit.
-		limit = min(limit, int64(max(allowed.bytes(lines), overhead+live+live/16+resting.bytes(lines))))
-	}
-	debug.SetMemoryLimit(limit)
+	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
+	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/16+resting.bytes(lines)))))
 }

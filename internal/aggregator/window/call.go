@@ -162,12 +162,10 @@ func (m moment) beyond(reached time.Time) time.Time {
 // If the outage has left a window little of its time, a set from the first wave would lose weak faults.
 // That window waits for the turnout even if it is then deferred, which loses none.
 func (t *tally) recoveredAt(m moment) time.Time {
-	turnedOut, latest := m.beyond(t.turnedOutAt), m.closed.Add(wire.Deadline-lastWait)
+	// Every collector that is up has tried again within a longPatience.
+	turnedOut := later(m.beyond(t.turnedOutAt), m.resumed.Add(longPatience+soonestCall))
+	latest := m.closed.Add(wire.Deadline - lastWait)
 	if latest.Sub(m.resumed) < wire.Cutoff/2 {
-		degraded := func(c committee) bool { return c.counted != 0 && 3*count(c.counted&^c.merged) >= count(c.counted) }
-		if slices.ContainsFunc(t.committees, degraded) { // Each of its collectors has tried again by then.
-			return later(turnedOut, m.resumed.Add(longPatience))
-		}
 		return turnedOut
 	}
 	if schedule := t.head.Schedule; !t.halfAt.Before(m.start) {

@@ -256,3 +256,20 @@ func TestLiarsAndTheDeadHoldNoWindowThatClosesAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// Four fifths of the fleet are back at once. The rest are whole committees, which take the 2 s between their attempts.
+func TestAShortOutageWaitsForEveryCollectorsNextAttempt(t *testing.T) {
+	t.Parallel()
+	for ends := 4 * time.Second; ends <= 15*time.Second; ends += time.Second {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.at(-time.Second, func() { r.elect(0) })
+			r.at(ends, func() { r.elect(2) })
+			for i := range seats * committees {
+				r.send(i/seats, i%seats, ends+map[bool]time.Duration{true: 2 * time.Second}[i/seats < 3], twoFaults())
+			}
+			if got := r.result(); len(got.found()) != 2*committees {
+				t.Errorf("if it ends after %v: %v", ends, got)
+			}
+		})
+	}
+}
