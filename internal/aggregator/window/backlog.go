@@ -182,16 +182,18 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 	proposed, lines := map[*tally]int{}, 0
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
-		if lines >= linesAtOnce || t.phase != ended && (t.phase != resting || len(t.late) == 0) {
+		// The log would refuse to end a list before an earlier live one, and only the last command's refusal is heard.
+		final := t.phase == ended && missed.Window <= head.Passed
+		if lines >= linesAtOnce || !final && (t.phase < resting || t.phase == pulling || len(t.late) == 0) {
 			continue
 		}
-		command, err := all.missedCommand(t)
+		command, err := all.missedCommand(t, final)
 		if err != nil {
 			all.Logger.Warn("cannot read a window's late alerts", "window", missed.Window, "error", err)
 			continue
 		}
 		commands, proposed[t], lines = append(commands, command), len(t.late), lines+len(t.late)+t.weak
-		if t.phase == ended {
+		if final {
 			lines += t.activeEpoch.Inventory.Len() / 4 // Its digest covers every undecided line.
 		}
 	}
@@ -204,8 +206,8 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 	})
 }
 
-func (all *tallies) missedCommand(t *tally) (state.Command, error) {
-	final, lines := t.phase == ended, t.activeEpoch.Inventory.Len()
+func (all *tallies) missedCommand(t *tally, final bool) (state.Command, error) {
+	lines := t.activeEpoch.Inventory.Len()
 	if !final || t.weak == 0 {
 		late := state.NewLate(t.key.Window, ascending(t.late, lines), final, final && !t.inDoubt())
 		late.NowMS, late.Deferred = all.Clock.Now().UnixMilli(), true

@@ -273,3 +273,22 @@ func TestAShortOutageWaitsForEveryCollectorsNextAttempt(t *testing.T) {
 		})
 	}
 }
+
+// A list from before the outage is slow to be marked as missed. The rig fails the test if a later list tries to end before that.
+func TestAMissedListDoesNotEndBeforeAnEarlierLiveOne(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		r.at(2*time.Second, func() { r.elect(0) })
+		r.at(time.Minute, func() { r.elect(2) })
+		marked := r.closed().Add(time.Minute + 5*time.Second)
+		r.locked(func() {
+			r.drop = func(c state.Command) bool { _, miss := c.(*state.Miss); return miss && time.Now().Before(marked) }
+		})
+		r.window++
+		r.prompt(0, strong(3))
+		if got := r.result(); !got.whole() {
+			t.Errorf("%v", got)
+		}
+	})
+}
