@@ -78,3 +78,16 @@ Two cases of `cable-mer` got worse, although the story gained. In one, a fall of
 | `TestAChangeOfSeriesCostsNoVerdict` | A label that changes with a fault may cost one poll of blindness. |
 | `TestALineIsBlindWhileAMetricComesOnlyFromAStandbyThatCannotBeTrusted` | Lost its case of a stuck counter. A declared standby's counter is believed. |
 | `TestASenderIsToldWhatWasWritten` | Histograms and exemplars count as not written. |
+
+## What an independent test found
+
+An independent test fed it made-up rows in real exporters' forms. These changed the profiles:
+
+| found | now |
+| --- | --- |
+| `hostname` was a poller's label, but in Telegraf's SNMP input it is the device. A second device's link that was down read healthy. | It is undeclared. SmokePing's `host` is its target. |
+| Outgoing discards come whenever a household streams, and healthy lines alerted in 32% of windows. | Ignored. |
+| 0 dBmV is a cable modem's aim, and was read as a dead line. | The key `signed`. |
+| A fleet at a margin of 62 tenths was read as 62 dB. | A signal is in whole decibels only under 50, or with fractions. |
+| gNMI's states are named after the subscription, so they did not hold. | Its labels `path` and `subscription_name` show it. |
+| A retrain every five minutes reads healthy at polls of 10 s. | Open. A span of a minute found one line of two. `allowed: 0.3%` gave 19 false windows in 16,100 at polls of five minutes. |

@@ -19,27 +19,28 @@ func pick[T any](up bool, good, bad T) T {
 func TestAStateAlertsHoweverItIsSent(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ row, good, bad string }{
-		"a word":              {`if,ifName=a ifOperStatus="%s"`, "up", "down"},
-		"a word and its code": {`if,ifName=a ifOperStatus="%s"`, "up(1)", "lowerLayerDown(7)"},
-		"an unlisted word":    {`if,ifName=a ifOperStatus="%s"`, "up", "errDisabled"},
-		"a tag of others":     {`if,ifName=a,ifOperStatus=%s ifInErrors=5,ifHighSpeed=1000`, "up", "down"},
-		"a tag of the unused": {`if,ifName=a,ifOperStatus=%s ifMtu=1500`, "1", "2"},
-		"an _info series":     {`ifOperStatus_info,ifName=a,ifOperStatus=%s value=1`, "up", "down"},
-		"node_exporter's":     {`node_network_info,device=eth0,operstate=%s value=1`, "up", "down"},
-		"gnmic's":             {`interfaces_interface_state_oper_status,interface_name=a,oper_status=%s value=1`, "UP", "LOWER_LAYER_DOWN"},
-		"Zabbix's":            {`net.if.status[ifOperStatus.12],host=olt value=%s`, "1", "2"},
-		"a cable modem's":     {`cm,x=1 docsIf3CmStatusValue=%s`, "12", "13"},
-		"its word":            {`cm,x=1 docsIf3CmStatusValue="%s"`, "operational", "registrationComplete"},
-		"its label":           {`docsIfCmStatusValue_info,docsIfCmStatusValue=%s value=1`, "operational", "accessDenied"},
-		"an undeclared word":  {`onu,x=1 state="%s"`, "online", "dying-gasp"},
-		"an undeclared label": {`onu_status,status=%s value=1`, "online", "ranging"},
-		"GPON's words":        {`gpon,x=1 onu_state="%s"`, "O5", "O6"},
-		"unknown words":       {`dsl,x=1 state="%s"`, "Synchronised", "Training"},
-		"a known fault":       {`dsl,x=1 state="%s"`, "Synchronised", "Down"},
-		"an unknown label":    {`dsl_state,state=%s value=1`, "Synchronised", "Training"},
-		"an undeclared _info": {`onu_state_info,onu_state=%s value=1`, "online", "los"},
-		"an undeclared code":  {`gpon,x=1 onu_state=%s`, "5", "6"},
-		"the code before":     {`gpon,x=1 onu_state=%s`, "4", "3"},
+		"a word":                       {`if,ifName=a ifOperStatus="%s"`, "up", "down"},
+		"a word and its code":          {`if,ifName=a ifOperStatus="%s"`, "up(1)", "lowerLayerDown(7)"},
+		"an unlisted word":             {`if,ifName=a ifOperStatus="%s"`, "up", "errDisabled"},
+		"a tag of others":              {`if,ifName=a,ifOperStatus=%s ifInErrors=5,ifHighSpeed=1000`, "up", "down"},
+		"a tag of the unused":          {`if,ifName=a,ifOperStatus=%s ifMtu=1500`, "1", "2"},
+		"an _info series":              {`ifOperStatus_info,ifName=a,ifOperStatus=%s value=1`, "up", "down"},
+		"node_exporter's":              {`node_network_info,device=eth0,operstate=%s value=1`, "up", "down"},
+		"gnmic's":                      {`interfaces_interface_state_oper_status,interface_name=a,oper_status=%s value=1`, "UP", "LOWER_LAYER_DOWN"},
+		"Zabbix's":                     {`net.if.status[ifOperStatus.12],host=olt value=%s`, "1", "2"},
+		"a device's, beside another's": {"if,hostname=olt ifOperStatus=1\nif,line=L0,hostname=cpe ifOperStatus=%s", "1", "2"},
+		"a cable modem's":              {`cm,x=1 docsIf3CmStatusValue=%s`, "12", "13"},
+		"its word":                     {`cm,x=1 docsIf3CmStatusValue="%s"`, "operational", "registrationComplete"},
+		"its label":                    {`docsIfCmStatusValue_info,docsIfCmStatusValue=%s value=1`, "operational", "accessDenied"},
+		"an undeclared word":           {`onu,x=1 state="%s"`, "online", "dying-gasp"},
+		"an undeclared label":          {`onu_status,status=%s value=1`, "online", "ranging"},
+		"GPON's words":                 {`gpon,x=1 onu_state="%s"`, "O5", "O6"},
+		"unknown words":                {`dsl,x=1 state="%s"`, "Synchronised", "Training"},
+		"a known fault":                {`dsl,x=1 state="%s"`, "Synchronised", "Down"},
+		"an unknown label":             {`dsl_state,state=%s value=1`, "Synchronised", "Training"},
+		"an undeclared _info":          {`onu_state_info,onu_state=%s value=1`, "online", "los"},
+		"an undeclared code":           {`gpon,x=1 onu_state=%s`, "5", "6"},
+		"the code before":              {`gpon,x=1 onu_state=%s`, "4", "3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,6 +64,7 @@ func TestAStateThatIsSentOnChangeHoldsWhileItsDeviceIsHeard(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, counter := newBench(t, "", assignment(0, names(0, 1))), "interface,name=a counters/in_errors=0"
+		b.write(`mine,line=L0,name=b,path=/interfaces/interface/state oper_status="UP"`) // Only its label says that it comes by gNMI.
 		for i, state := range []string{"UP", "DOWN", "UP"} {
 			// The first is dated by the link's last change, long ago.
 			b.write(`interface,line=L0,name=a,replica=%d oper_status="%s" %s`, i, state, pick(i == 0, "1000", ""))

@@ -34,8 +34,8 @@ const (
 	// A whole number whose noise is under stillNoise hardly ever moves.
 	stillNoise = 0.2
 
-	// No level of a line is as far from 0 as mostDecibels.
-	mostDecibels = 100
+	// No level of a line is as far from 0 as mostDecibels, and no signal or margin as mostSignal.
+	mostDecibels, mostSignal = 100, 50
 
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
 	slowAt = 0.5
@@ -77,7 +77,7 @@ func (m *metric) advance() {
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	peak, fractional := 0.0, false
-	var c common
+	c := common{signed: m.config.Signed}
 	c.good, c.poor = m.usualLevels()
 	outage := m.sharedOutage()
 	for i := range m.series {
@@ -118,7 +118,8 @@ func (m *metric) advance() {
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
 	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
-	c.converted = m.quantity == decibels && m.config.Scale < 1 && m.config.Stated.Scale == 0 && peak < mostDecibels && (fractional || !c.signed)
+	c.converted = m.quantity == decibels && m.config.Scale < 1 && m.config.Stated.Scale == 0 && peak < mostDecibels &&
+		(fractional || !m.config.Signed && (peak < mostSignal || m.config.Bad == High))
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines

@@ -158,6 +158,9 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 	}
 	for name, value := range st.Labels.All() {
 		st.result = st.result || m.config.GivesResult(name)
+		if m.role == linkState && !m.config.OnChange && profile.ShowsGNMI(name, value) {
+			m = d.revise(id)
+		}
 		switch {
 		case slices.ContainsFunc(st.carried, func(c Stream) bool { return c.Metric == name }):
 			labels = labels.Without(name)

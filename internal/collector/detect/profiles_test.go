@@ -60,6 +60,7 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 	}{
 		{"adslAturCurrSnrMgn", 120, 2, 108, 80}, {"adslAturCurrSnrMgn", 120, 2, 200, 2147483646}, {"adslAturCurrSnrMgn", 12, 0.2, 11, 8},
 		{"adslAturCurrAtn", 190, 0, 140, 250}, {"xdsl2ChStatusActDataRate", 80e6, 0, 100e6, 50e6}, {"docsIfSigQSignalNoise", 390, 2, 430, 350},
+		{"docsIfCmtsCmStatusRxPower", 0, 0, -5, -80}, {"docsIfDownChannelPower", 0, 0, 50, -80},
 		{"docsIf3CmStatusUsTxPower", 420, 2, 350, 470}, {"hwGponOntOpticalDdmRxPower", -2200, 5, -2300, -2600},
 	} {
 		t.Run(c.name, func(t *testing.T) {

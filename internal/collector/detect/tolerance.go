@@ -14,6 +14,8 @@ const (
 	errorsTolerance  = 3 // times the level
 	// probeSlack is for the delays of a probe's own host, in seconds.
 	probeSlack = 0.01
+	// leastDelay is for probers that give whole milliseconds.
+	leastDelay = 0.002
 	// impulseRate is how many errors a second an appliance may cause while it runs.
 	impulseRate = 10
 )
@@ -53,6 +55,8 @@ func (m *metric) tolerance(level float64) float64 {
 		return 0
 	case strings.Contains(m.name, probeDuration):
 		return max(level/2, probeSlack)
+	case m.quantity == delay && m.config.Declared() && m.config.Scale > 0:
+		return max(defaultTolerance*level, leastDelay/m.config.Scale)
 	case m.quantity == decibels:
 		return m.decibels(level)
 	case m.role != noRole:

@@ -40,3 +40,8 @@ func (m Meaning) GivesState(label, value string) bool {
 	vague := m.States != nil && (label == "state" || label == "status") // It may be the subscriber's.
 	return m.Measures == State && (known || !vague) || m.Measures == Code && m.TakesText(value)
 }
+
+// ShowsGNMI reports whether a label is one that Telegraf or gnmic gives to what a device streams. They name it after its subscription, which may be anything.
+func ShowsGNMI(label, value string) bool {
+	return Fold(label) == "subscriptionname" || label == "path" && (strings.Contains(value, "interface") || strings.HasPrefix(value, "#"))
+}

@@ -76,6 +76,8 @@ type Metric struct {
 	Ignore   bool      `yaml:"ignore"`
 	// Scale is what a value of 1 stands for: so many seconds, decibels, or of all probes.
 	Scale float64 `yaml:"scale"`
+	// Signed says that 0 is a level like any other, and not that of a dead line.
+	Signed bool `yaml:"signed"`
 	// NoReading lists the values that a device sends when it has none.
 	NoReading []float64 `yaml:"no_reading"`
 
@@ -137,7 +139,7 @@ func (m Metric) over(base Metric) Metric {
 	m.Scale, m.Tolerance, m.Limit = cmp.Or(m.Scale, base.Scale), cmp.Or(m.Tolerance, base.Tolerance), cmp.Or(m.Limit, base.Limit)
 	m.Allowed, m.Burst, m.Distance = cmp.Or(m.Allowed, base.Allowed), cmp.Or(m.Burst, base.Burst), cmp.Or(m.Distance, base.Distance)
 	m.Span, m.Restarts, m.OnChange = cmp.Or(m.Span, base.Span), cmp.Or(m.Restarts, base.Restarts), m.OnChange || base.OnChange
-	m.Labels = slices.Concat(m.Labels, base.Labels)
+	m.Labels, m.Signed = slices.Concat(m.Labels, base.Labels), m.Signed || base.Signed
 	if m.NoReading == nil {
 		m.NoReading = base.NoReading
 	}

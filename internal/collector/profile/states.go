@@ -59,11 +59,13 @@ func (m Meaning) TakesText(text string) bool {
 }
 
 // Revised returns the meaning of a metric whose samples have settled what its name left open:
-// a loss of over 1 is a percentage, and a code that comes as "up" is a state.
+// a loss of over 1 is a percentage, a code that comes as "up" is a state, and a state that comes by gNMI may be sent on change.
 func (m Meaning) Revised() Meaning {
 	switch m.Measures {
 	case Loss:
 		m.Scale = 0.01
+	case State:
+		m.OnChange = true
 	case Code:
 		m.Measures = State
 		m.complete()

@@ -28,7 +28,7 @@ metrics:
   vdslChanFixedOctets: *corrections
   "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,StatSesL,StatUasL}": &failures {measures: failures, kind: counter}
   "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failures
-  # One retrain is a small number. The limit is a rate: about one in eight minutes.
+  # One retrain is a small number. The limit is a rate, of one in eight minutes, which a healthy line passes in few polls.
   "{adslAtucPerfInits, vdslPerfDataInits}": &retrains {<<: *failures, bad: high, limit: 0.002}
 
   # Counts for the present quarter of an hour.

@@ -13,4 +13,4 @@ labels:
   - port
 
 # These say who measures. Series that differ only in them are one series, fed by one poller at a time.
-replicas: [ha, host, hostname, pod, agent, monitor, collector, "*replica*", "*poller*", "*scraper*", "*prometheus*", "*telegraf*", "*standby*"]
+replicas: [ha, host, pod, agent, monitor, collector, "*replica*", "*poller*", "*scraper*", "*prometheus*", "*telegraf*", "*standby*"]

@@ -2,7 +2,7 @@
 # A name here is the end of a path. Telegraf's gnmi input gives the path's key as the label "name".
 version: 1
 metrics:
-  "{interface,interfaces,subinterface,state,gnmi,openconfig,ifstate,ifcounters}/oper-status":
+  "{interface,interfaces,subinterface,state,gnmi,openconfig,ifstate,ifcounters}/oper-{status,state}":
     measures: state
     states: {UP: 1, DOWN: 2, TESTING: 3, UNKNOWN: 4, DORMANT: 5, NOT_PRESENT: 6, LOWER_LAYER_DOWN: 7, ACTIVE: 1}
     healthy: [1]
@@ -10,17 +10,17 @@ metrics:
     labels: &interface [name, subinterface_index]
   "counters/{in-errors,out-errors,in-fcs-errors,in-crc-errors,in-block-errors,in-symbol-error,in-mac-errors-rx,out-mac-errors-tx}":
     {measures: errors, kind: counter, labels: *interface}
-  "counters/{in-discards,out-discards,carrier-transitions,link-transitions,interface-transitions}":
+  "counters/{in-discards,carrier-transitions,link-transitions,interface-transitions}":
     {measures: failures, kind: counter, labels: *interface}
   "counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, labels: *interface}
 
-  "{input,output}-power/{instant,avg}": {measures: decibels, tolerance: 2, bad: low, labels: &part [component_name|name, index]}
+  "{input,output}-power/{instant,avg}": {measures: decibels, tolerance: 2, bad: low, signed: true, labels: &part [component_name|name, index]}
   "laser-bias-current/{instant,avg}": {kind: gauge, bad: high, tolerance: 50%, labels: *part}
   "fec-uncorrectable-{blocks,words}": {measures: errors, kind: counter, labels: *part}
   "fec-corrected-{blocks,bytes,bits}": {measures: corrections, kind: counter, labels: *part}
 
   "{input-power,output-power,laser-bias-current}/{min,max,interval,upper,lower}": &ignored {ignore: true}
   "counters/{in,out}-{broadcast-pkts,multicast-pkts,8021q-frames,mac-control-frames,mac-pause-frames}": *ignored
-  "counters/{in-unknown-protos,last-clear,resets}": *ignored
+  "counters/{out-discards,in-unknown-protos,last-clear,resets}": *ignored
   "{interface,subinterface,state}/{admin-status,ifindex,mtu,enabled,logical,management,loopback-mode,last-change}": *ignored
   "{target-output-power,output-frequency}": *ignored

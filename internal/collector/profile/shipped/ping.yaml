@@ -12,6 +12,7 @@ metrics:
   "ping_rtt_{mean,best,worst,avg,min,max}": &delay {measures: delay, scale: 0.001}
   # Its ping_up has a version, and says only that the exporter runs.
   ping_up: {measures: success, only: {version: ""}}
+  ping_rtt: {<<: *delay, only: {type: mean}}
   "ping_rtt_{std_deviation,stddev}": *ignored
 
   # Telegraf's inputs ping and net_response.
@@ -27,7 +28,7 @@ metrics:
   icmppingloss: *percent
   icmppingsec: {measures: delay, scale: 1, no_reading: [0]}
 
-  # smokeping_prober counts answers, and adds up their delays. A line that loses pings gives fewer answers a second.
-  smokeping_response_duration_seconds_count: {kind: counter, bad: low, tolerance: 15%, span: 1m, distance: 0}
-  smokeping_response_duration_seconds_sum: {kind: counter, bad: high, tolerance: 100%, span: 1m, distance: 200%}
+  # smokeping_prober counts answers, and adds up their delays. A line that loses pings gives fewer answers a second. Its "host" is the target.
+  smokeping_response_duration_seconds_count: {kind: counter, bad: low, tolerance: 15%, span: 1m, distance: 0, labels: [host]}
+  smokeping_response_duration_seconds_sum: {kind: counter, bad: high, tolerance: 100%, span: 1m, distance: 200%, labels: [host]}
   "smokeping_{response_duration_seconds_bucket,requests_total,response_ttl,response_duplicates_total,send_errors_total,receive_errors_total,prober_*}": *ignored
