@@ -57,7 +57,7 @@ func (m *metric) describe() string {
 		text += fmt.Sprintf(" (%d of %d read as counters)", k.readAsCounters, k.all)
 	}
 	if m.converted {
-		text += " (read as whole decibels)"
+		text += " (read as whole decibels: unless the config has one, the tolerance is 2, or a tenth if that is more)"
 	}
 	return text
 }

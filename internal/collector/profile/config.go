@@ -6,7 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
+	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -32,12 +36,20 @@ const configVersion = 1
 
 // Parse reads a YAML or JSON config. It refuses unknown keys and values.
 func Parse(data []byte) (Config, error) {
+	return parse(data, func(c Config, name string) Direction { return c.Of(name, 0).Bad })
+}
+
+// parse takes a function that gives the bad direction of a metric whose entry states none.
+func parse(data []byte, implied func(Config, string) Direction) (Config, error) {
 	var c Config
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	err := decoder.Decode(&c)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = c.check()
+		err = c.expand()
+	}
+	if err == nil {
+		err = c.check(implied)
 	}
 	if err != nil {
 		return Config{}, fmt.Errorf("metrics config: %w", err)
@@ -45,7 +57,34 @@ func Parse(data []byte) (Config, error) {
 	return c, nil
 }
 
-func (c Config) check() error {
+// mostNames bounds what the keys of a config may stand for.
+const mostNames = 100_000
+
+// choices are the braces of a key such as "if{In,Out}Errors". Those of "snr{way=up}" are part of a name.
+var choices = regexp.MustCompile(`\{[^{}=]*,[^{}=]*\}`)
+
+// expand gives each name that a key stands for an entry of its own, unless it has one.
+func (c Config) expand() error {
+	keys := slices.Sorted(maps.Keys(c.Metrics))
+	for i := 0; i < len(keys); i++ {
+		key, at := keys[i], choices.FindStringIndex(keys[i])
+		if at == nil {
+			continue
+		}
+		for choice := range strings.SplitSeq(key[at[0]+1:at[1]-1], ",") {
+			name := key[:at[0]] + strings.TrimSpace(choice) + key[at[1]:]
+			if _, has := c.Metrics[name]; !has {
+				c.Metrics[name], keys = c.Metrics[key], append(keys, name)
+			}
+		}
+		if delete(c.Metrics, key); len(keys) > mostNames {
+			return fmt.Errorf("the keys stand for over %d names", mostNames)
+		}
+	}
+	return nil
+}
+
+func (c Config) check(implied func(Config, string) Direction) error {
 	if c.Version != 0 && c.Version != configVersion {
 		return fmt.Errorf("version %d is unknown: this program reads version %d", c.Version, configVersion)
 	}
@@ -57,6 +96,9 @@ func (c Config) check() error {
 	}
 	for name, metric := range c.Metrics {
 		_, badPattern := path.Match(name, "")
+		if metric.Limit != nil && metric.Bad == "" && !strings.ContainsAny(name, "*?") {
+			metric.Bad = implied(c, name)
+		}
 		if err := cmp.Or(metric.check(), badPattern); err != nil {
 			return fmt.Errorf("metric %q: %w", name, err)
 		}
@@ -83,6 +125,19 @@ func (c Config) entry(name string) (_ Metric, key string) {
 		}
 	}
 	if key == "" {
+		return c.Others, ""
+	}
+	return c.Metrics[key], key
+}
+
+// entryOf returns what the config says of a declared metric under its profile's name for it, which stands for all its spellings.
+func (c Config) entryOf(d declaration) (_ Metric, key string) {
+	for name := range c.Metrics {
+		if Fold(name) == d.name && !strings.ContainsAny(name, "*?") && (key == "" || name < key) {
+			key = name
+		}
+	}
+	if key == "" || c.Others.Ignore { // Then only what is named exactly is tested.
 		return c.Others, ""
 	}
 	return c.Metrics[key], key

@@ -32,20 +32,23 @@ accept_after: 72h`))
 
 func TestBadConfigsAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"version: 2":                               "version 2 is unknown",
-		"metric: {}":                               "line 1: field metric not found",
-		"metrics: {a: {bad: up}}":                  `metric "a": bad is "up": use high, low or both`,
-		"others: {kind: rate}":                     `kind is "rate"`,
-		`metrics: {"a[": {bad: high}}`:             "syntax error in pattern",
-		"accept_after: -1h":                        "negative",
-		"others: {limit: 3}":                       "a limit needs a direction",
-		"others: {bad: low, limit: .nan}":          "use a finite number",
-		"others: {allowed: 0.01}":                  "use a percentage",
-		"others: {measures: light}":                `measures is "light"`,
-		"others: {scale: -1}":                      "above 0",
-		"others: {measures: state, kind: counter}": "is no counter",
-		`replicas: ["a["]`:                         "syntax error in pattern",
-		"others: {burst: -1s}":                     "negative",
+		"version: 2":                      "version 2 is unknown",
+		"metric: {}":                      "line 1: field metric not found",
+		"metrics: {a: {bad: up}}":         `metric "a": bad is "up": use high, low or both`,
+		"others: {kind: rate}":            `kind is "rate"`,
+		`metrics: {"a[": {bad: high}}`:    "syntax error in pattern",
+		"accept_after: -1h":               "negative",
+		"others: {limit: 3}":              "a limit needs a direction",
+		"others: {bad: low, limit: .nan}": "use a finite number",
+		"others: {allowed: 0.01}":         "use a percentage",
+		"others: {measures: light}":       `measures is "light"`,
+		"others: {healthy: [up]}":         "lists the code of each word",
+		`metrics: {"` + strings.Repeat("{a,b,c}", 20) + `": {}}`: "over 100000 names",
+		"metrics: {entries: {limit: 3}}":                         "a limit needs a direction",
+		"others: {scale: -1}":                                    "above 0",
+		"others: {measures: state, kind: counter}":               "is no counter",
+		`replicas: ["a["]`:                                       "syntax error in pattern",
+		"others: {burst: -1s}":                                   "negative",
 	} {
 		if _, err := Parse([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %s", text, err, want)

@@ -28,8 +28,11 @@ type Meaning struct {
 func (c Config) Of(name string, ofLabels int) Meaning {
 	m := Meaning{Stem: stemOf(name, ofLabels)}
 	m.Stated, m.Key = c.entry(name)
-	m.Metric = m.Stated
-	switch declared, found := shipped().find(name, ofLabels); {
+	declared, found := shipped().find(name, ofLabels)
+	if m.Key == "" && found && declared.name != "" {
+		m.Stated, m.Key = c.entryOf(declared)
+	}
+	switch m.Metric = m.Stated; {
 	case found && declared.Ignore: // Only an entry of its own in the config brings it back.
 		m.Profile, m.Ignore = declared.profile, m.Ignore || m.Key == ""
 		if !m.Ignore {

@@ -79,7 +79,7 @@ type Metric struct {
 	// Signed says that 0 is a level like any other, and not that of a dead line.
 	Signed bool `yaml:"signed"`
 	// NoReading lists the values that a device sends when it has none.
-	NoReading []float64 `yaml:"no_reading"`
+	NoReading Codes `yaml:"no_reading"`
 
 	Tolerance Tolerance `yaml:"tolerance"`
 	// Limit is a value past which, in the bad direction, a sample is bad whatever the baseline.
@@ -96,7 +96,7 @@ type Metric struct {
 
 	// States gives the code of each word, and Healthy the codes that are no fault.
 	States  map[string]float64 `yaml:"states"`
-	Healthy []float64          `yaml:"healthy"`
+	Healthy Codes              `yaml:"healthy"`
 	// OnChange says that a state may be sent only when it changes.
 	OnChange bool `yaml:"on_change"`
 
@@ -195,6 +195,20 @@ func (t *Tolerance) UnmarshalYAML(node *yaml.Node) error {
 		return fmt.Errorf("line %d: tolerance is %q: use a size of 0 or more with no unit, such as 0.5 or 10%%", node.Line, node.Value)
 	}
 	*t = Tolerance{Stated: true, Size: size, Percent: percent}
+	return nil
+}
+
+// Codes are written as one number or a list.
+type Codes []float64
+
+// UnmarshalYAML reads them.
+func (c *Codes) UnmarshalYAML(node *yaml.Node) error {
+	var one float64
+	if node.Decode(&one) == nil {
+		*c = Codes{one}
+	} else if node.Decode((*[]float64)(c)) != nil {
+		return fmt.Errorf("line %d: use numbers, such as [1, 5]: `quorvet profiles` lists the code of each word", node.Line)
+	}
 	return nil
 }
 

@@ -34,6 +34,7 @@ func Text(name string) ([]byte, error) {
 type declaration struct {
 	Metric
 	profile string
+	name    string // folded; empty for a pattern
 	// A pattern matches the names that go on from these words. The last need only begin a word, and may be empty.
 	words    []string
 	anchored bool // nothing may come before them
@@ -62,37 +63,23 @@ var shipped = sync.OnceValue(func() *index {
 
 func (all *index) load(profile string) error {
 	text, _ := Text(profile)
-	config, err := Parse(text)
+	config, err := parse(text, func(Config, string) Direction { return "" })
 	all.labels, all.replicas = append(all.labels, config.Labels...), append(all.replicas, config.Replicas...)
-	for key, metric := range config.Metrics {
-		for _, name := range expand(key) {
-			d := declaration{Metric: metric, profile: profile}
-			if start, isPattern := strings.CutSuffix(name, "*"); isPattern {
-				if d.words, d.anchored = wordsOf(start), start[0] == '^'; strings.HasSuffix(start, "_") {
-					d.words = append(d.words, "")
-				}
-				all.patterns = append(all.patterns, d)
-			} else if other, taken := all.byName[Fold(name)]; taken {
-				return fmt.Errorf("%s is in %s too", name, other.profile)
-			} else {
-				all.byName[Fold(name)] = d
+	for name, metric := range config.Metrics {
+		d := declaration{Metric: metric, profile: profile}
+		if start, isPattern := strings.CutSuffix(name, "*"); isPattern {
+			if d.words, d.anchored = wordsOf(start), start[0] == '^'; strings.HasSuffix(start, "_") {
+				d.words = append(d.words, "")
 			}
+			all.patterns = append(all.patterns, d)
+			continue
 		}
+		if d.name = Fold(name); all.byName[d.name].profile != "" {
+			return fmt.Errorf("%s is in %s too", name, all.byName[d.name].profile)
+		}
+		all.byName[d.name] = d
 	}
 	return err
-}
-
-// expand returns the names that a key such as "if{In,Out}Errors" stands for.
-func expand(key string) (names []string) {
-	before, rest, found := strings.Cut(key, "{")
-	if !found {
-		return []string{key}
-	}
-	choices, after, _ := strings.Cut(rest, "}")
-	for choice := range strings.SplitSeq(choices, ",") {
-		names = append(names, expand(before+strings.TrimSpace(choice)+after)...)
-	}
-	return names
 }
 
 // longestName bounds the work of a look-up.

@@ -82,3 +82,19 @@ func TestOnlyWhatAProberMeasuresDependsOnWhereItStands(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryForADeclaredNameCoversItsSpellings(t *testing.T) {
+	t.Parallel()
+	c, err := Parse([]byte(`metrics: {"adsl{Atuc,Atur}CurrSnrMgn": {limit: 30}, "snr{way=up,x=1}": {bad: high}, ifOperStatus: {healthy: 5}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{
+		"adslAtucCurrSnrMgn": "limit: 30", "snmp_adslAturCurrSnrMgn": "bad: low, scale: 0.1, tolerance: 25, limit: 30",
+		"snr{way=up,x=1}": "bad: high", "if_ifOperStatus": "healthy: [5]",
+	} {
+		if got := c.Of(name, 0).String(); !strings.Contains(got, want) {
+			t.Errorf("%s is %s, want %s", name, got, want)
+		}
+	}
+}
