@@ -292,3 +292,18 @@ func TestAMissedListDoesNotEndBeforeAnEarlierLiveOne(t *testing.T) {
 		}
 	})
 }
+
+// Two seats of each committee are still linked to its second owner. The first has enough for a view, but not for the weak fault.
+func TestJustAfterAnOutageASetFetchesTheReportsThatWentElsewhere(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.at(-9*time.Second, func() { r.elect(0) })
+		r.at(-time.Second, func() { r.elect(2) })
+		for i := range seats * committees {
+			r.post(i/seats, i%seats, 0, weakFault(), r.owners(i / seats)[min(1, i%seats/5)])
+		}
+		if got := r.result(); len(got.Alerts) != committees || got.took > time.Second {
+			t.Errorf("%v", got)
+		}
+	})
+}

@@ -28,6 +28,9 @@ const (
 	repeat = time.Second
 )
 
+// calmViewBytes is the size of a window's views beyond which it is a storm, whose reports are too large to fetch for weak faults.
+const calmViewBytes = 256 << 10
+
 // tallyPhase is the state of a window on the leader.
 //
 //	gathering → gathered → open → finished                  a live window
@@ -288,6 +291,8 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
 			better = majority(held, c.counted) && !c.covers(held)
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
+		case split && m.start.Sub(m.resumed) < wire.Cutoff && t.viewBytes < calmViewBytes:
+			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
 		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && !c.view.provisional:
