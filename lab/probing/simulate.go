@@ -38,17 +38,18 @@ func (s story) network(mix access.Mix) []access.Line {
 
 type simulate struct {
 	story
-	Inventory int      `help:"How many lines the rule allows for. By default, just these."`
-	Limited   float64  `default:"0.12" help:"The share of modems that limit pings."`
-	Liars     []string `enum:"hide,frame,tip,timed" help:"What the largest minority does: hide faults, frame every line, tip all that it may, or tip timed to harmless bursts."`
-	LiarPings float64  `help:"Pings a second that a liar sends to each limited modem."`
-	NoTips    bool     `help:"No tip arrives."`
-	Plain     bool     `help:"One poller and a plain Prometheus rule take the committee's place."`
+	Inventory int           `help:"How many lines the rule allows for. By default, just these."`
+	Limited   float64       `default:"0.12" help:"The share of modems that limit pings."`
+	Longest   time.Duration `default:"3s" help:"The longest harmless burst of loss."`
+	Liars     []string      `enum:"hide,frame,tip,timed" help:"What the largest minority does: hide faults, frame every line, tip all that it may, or tip timed to harmless bursts."`
+	LiarPings float64       `help:"Pings a second that a liar sends to each limited modem."`
+	NoTips    bool          `help:"No tip arrives."`
+	Plain     bool          `help:"One poller and a plain Prometheus rule take the committee's place."`
 }
 
 func (s *simulate) Run() error {
 	mix := access.Usual
-	mix.Limited = s.Limited
+	mix.Limited, mix.Longest = s.Limited, s.Longest
 	config := committee.Config{
 		Lines: s.network(mix), Seats: s.Seats, Inventory: s.Inventory, Seed: s.Seed, NoTips: s.NoTips, Every: s.Every, StateLimits: s.Stated,
 		Liars: committee.Liars{Ping: s.LiarPings},

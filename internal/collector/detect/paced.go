@@ -25,6 +25,8 @@ const (
 	partialAt = 1e-8
 	// Partial loss adds up the evidence of many bursts, and with it any error in their length. So it allows for longer ones.
 	slowerBursts = 2
+	// burstyFade is what one answer takes from the evidence of loss in bursts.
+	burstyFade = 0.03
 	// A prober may slow down at enoughEvidence, which is a clear fault in any window.
 	enoughEvidence = 34
 )
@@ -36,6 +38,8 @@ type Pace struct {
 	// Since is the time since the last sign that a burst of loss was going on, if that had a say in when the probe was sent.
 	// It is 0 for a probe whose loss says nothing.
 	Since time.Duration
+	// Rested is the time since the probe before it.
+	Rested time.Duration
 	// Limited says that the modem answers few pings, or is not yet known to answer many. Anybody who pings it
 	// can then cause loss. So only silence is a fault, and only as far as it outlasts the share Lately lost.
 	Limited bool
@@ -162,6 +166,10 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	}
 	if bad == 0 && c.idle() {
 		return 0, 0
+	}
+	// Tips bring a prober to most bursts, but the calm between them has few probes. So that evidence fades with time, as at a probe a second.
+	if c.Run == 0 && c.Bursty < faultEvidence {
+		c.Bursty = max(c.Bursty-burstyFade*float32(max(p.Rested.Seconds()-1, 0)), 0)
 	}
 	bursts := float64(p.Since) / float64(burst)
 	silence, partial := min(allowed+math.Exp(-bursts), 0.999), min(allowed+math.Exp(-bursts/slowerBursts), 0.999)

@@ -54,7 +54,8 @@ type line struct {
 
 	tips      tips
 	losses    detect.Losses
-	lostAt    time.Duration // when the latest judged probe left, if it was lost, or else longAgo
+	judged    time.Duration // when the latest judged probe left
+	lostAt    time.Duration // the same if it was lost, or else longAgo
 	unexcused int           // of the losses in a row, those that count
 	share     float64       // of its recent probes, those lost
 	lately    float64       // that share when the present silence began
@@ -152,6 +153,7 @@ func (l *line) judge(f *flight, law detect.Probing, checks bool) (_ detect.Pace,
 	lost := !f.answered
 	// A tip may have been timed to a harmless burst, so it counts as a loss just before the probe that it moved.
 	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: checks && !l.modem.deaf}
+	pace.Rested, l.judged = f.sent-l.judged, f.sent
 	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
 		pace.Since = 0
 	}

@@ -23,6 +23,8 @@ type Mix struct {
 	Limited, Mute, Queued float64
 	// Stated has each line's loss be just what the collector's stated law allows: 1%, in bursts of 250 ms on average.
 	Stated bool
+	// Longest is the longest harmless burst of loss, if not 3 s.
+	Longest time.Duration
 }
 
 // Usual is the mix of a real network, as far as it is known.
@@ -100,7 +102,8 @@ func New(lines int, mix Mix, seed uint64) []Line {
 		} else {
 			l.Mute = kind < mix.Limited+mix.Mute
 		}
-		const inBursts, shortest, longest = 0.8, 0.1, 3.0
+		const inBursts, shortest = 0.8, 0.1
+		longest := cmp.Or(mix.Longest.Seconds(), 3)
 		mean := (longest - shortest) / math.Log(longest/shortest)
 		l.single = (1 - inBursts) * l.Loss
 		l.bursts = spells{random: stream(1), gap: mean / (inBursts * l.Loss), draw: func(r *rand.Rand) (_, _ float64) { return spread(r, shortest, longest), 0 }}
