@@ -171,6 +171,9 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	if c.Run == 0 && c.Bursty < faultEvidence {
 		c.Bursty = max(c.Bursty-burstyFade*float32(max(p.Rested.Seconds()-1, 0)), 0)
 	}
+	if bad == 0 && c.Outage >= faultEvidence && !c.Going { // An outage that has ended is no sign of steady loss, and no reason to look for it.
+		c.Steady = 0
+	}
 	bursts := float64(p.Since) / float64(burst)
 	silence, partial := min(allowed+math.Exp(-bursts), 0.999), min(allowed+math.Exp(-bursts/slowerBursts), 0.999)
 	w := wagerOn(law{partial, partial, partial})

@@ -35,6 +35,8 @@ type budget struct {
 	slowed bool
 	// eager says that it may follow a silence at full speed, though it knows nothing of the modem yet.
 	eager bool
+	// measured says that it goes by trains, and not by a stated limit.
+	measured bool
 }
 
 // budgetFor shares among a committee the pings a second that a modem is known to answer, which may be 0.

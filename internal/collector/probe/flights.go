@@ -19,7 +19,6 @@ type flight struct {
 
 // probe sends a line a probe that counts, and reports whether it left.
 func (p *Prober) probe(l *line) bool {
-	l.number = p.first + uint64(len(p.flights))
 	left := p.launch(flight{line: l, tipAt: l.tips.moved, excused: p.excused(l)})
 	if l.noteSent(p.now); left {
 		l.tips.moved = longAgo
@@ -49,18 +48,34 @@ func (p *Prober) answered(a Answer) {
 	}
 	f := &p.flights[i]
 	p.networkAnswered(f.line.address)
-	if f.answered, f.took = !a.Refused, a.Took; a.Took <= 0 || a.Took > 2*timeout { // The clock was set meanwhile.
+	// A repeat that is answered means a loss. But partial loss is not judged on a limited modem, where repeats cause more of it.
+	works := !a.Refused && (!a.Repeated || f.line.limited && f.train == nil)
+	if f.answered, f.took = works, a.Took; a.Took <= 0 || a.Took > 2*timeout { // The clock was set meanwhile.
 		f.took = 0
 	}
 	if !f.answered {
 		return
 	}
-	if f.train == nil {
+	if p.noteAnswer(f.line); f.train == nil {
 		f.line.noteAnswer(f.sent, cmp.Or(f.took, f.line.delay))
-	} else {
-		f.line.modem.noteAnswer()
 	}
 	p.requeue(f.line)
+}
+
+// giveUp is shortly before TCP repeats a request.
+const giveUp = 900 * time.Millisecond
+
+// spareRepeats ends the wait for those probes whose repeats would double the load on a line: a train's, and a dead line's.
+func (p *Prober) spareRepeats() {
+	for p.waited = max(p.waited, p.first); p.waited-p.first < uint64(len(p.flights)); p.waited++ {
+		f := &p.flights[p.waited-p.first]
+		if f.sent+giveUp > p.now {
+			return
+		}
+		if f.train != nil || f.line.dead() {
+			p.Transport.Forget(p.waited)
+		}
+	}
 }
 
 // judge gives the results of the probes whose time is up. Each is stamped with
@@ -68,6 +83,7 @@ func (p *Prober) answered(a Answer) {
 func (p *Prober) judge(ctx context.Context) {
 	p.hearCheck()
 	p.check(ctx)
+	p.spareRepeats()
 	done := 0
 	for ; done < len(p.flights) && p.flights[done].sent+timeout <= p.now; done++ {
 		f := &p.flights[done]
@@ -101,7 +117,7 @@ func (p *Prober) give(f *flight) {
 	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+longestRound+p.offset)), Lost: !f.answered}
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
-	if r.Pace, tell = l.judge(f, p.Probing, p.checks(l)); f.answered && f.took > 0 {
+	if r.Pace, tell = l.judge(f, p.Probing); f.answered && f.took > 0 {
 		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
 	}
 	if p.results = append(p.results, r); tell {

@@ -15,8 +15,8 @@ const (
 	// A member earns one fast probe a turn for looking at a line that is not known to be faulty, and may save mostCredit.
 	// So a line that is always a little lossy gets at most twice the probes of a healthy one.
 	mostCredit = 150
-	// A probe of a dead line is given up after deadPatience. That is before TCP would repeat it, and so double the line's probes.
-	deadPatience = 900 * time.Millisecond
+	// Partial loss on a limited modem may be its committee's own doing, which only a rest can end. So a member then goes faster only in a silence.
+	rest = time.Hour
 	// latelyMemory is about how many probes make up a line's recent share of losses.
 	latelyMemory = 16
 	// A fault that is found after more than troubledShare of them were lost is no plain outage.
@@ -42,7 +42,6 @@ type line struct {
 
 	turnAt, fastAt time.Duration // its next turn, and its next probe before that or never
 	sent, heard    time.Duration // when the latest probe left, and the latest that was answered
-	number         uint64        // of the latest probe
 	overdueAt      time.Duration // of the latest probe, or never once that is known
 	delay          time.Duration // of the latest answer
 	overdue        int           // probes in a row
@@ -50,7 +49,8 @@ type line struct {
 	left     int // fast probes that a loss or a tip has asked for
 	credit   int
 	watching bool // it has lost probes in several bursts, and the evidence has not faded
-	faulty   bool // by the cluster's word
+	faulty   bool // by the cluster's word, though this member has not seen the loss
+	seen     bool // it has
 
 	tips      tips
 	losses    detect.Losses
@@ -60,13 +60,14 @@ type line struct {
 	share     float64       // of its recent probes, those lost
 	lately    float64       // that share when the present silence began
 	floor     floor
+	restUntil time.Duration
 	troubled  bool // partial loss has been found, and the repair is not yet settled
 }
 
 func newLine(name string) *line {
 	return &line{
 		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
-		fastAt: never, overdueAt: never, sent: longAgo, heard: longAgo, lostAt: longAgo,
+		fastAt: never, overdueAt: never, restUntil: longAgo, sent: longAgo, heard: longAgo, lostAt: longAgo,
 		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never},
 	}
 }
@@ -89,12 +90,14 @@ func (l *line) urgency() (urgent, costs bool) {
 	switch {
 	case l.step() == l.turn:
 		return false, false
+	case l.sent < l.restUntil && l.losses.Silent() < 2:
+		return false, false
 	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
 	case l.losses.Found():
 		return l.left > 0, false
 	}
-	return l.credit > 0 && (l.left > 0 || l.watching || l.floor.rising() || l.faulty && l.answering()), true
+	return l.credit > 0 && (l.left > 0 || l.watching || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
 }
 
 // book sets the next probe before the line's turn, if it needs one.
@@ -123,16 +126,11 @@ func (l *line) bookFast(from time.Duration) {
 }
 
 // patience is after how long a probe is overdue. That says where to look, and is no evidence.
-func (l *line) patience() time.Duration {
-	if l.dead() {
-		return deadPatience
-	}
-	return min(l.delay*3/2+50*time.Millisecond, timeout)
-}
+func (l *line) patience() time.Duration { return min(l.delay*3/2+50*time.Millisecond, timeout) }
 
-// dead reports whether the line is silent, its fault is found, and it would answer within deadPatience if it were repaired.
+// dead reports whether the line is silent, its fault is found, and it would answer within giveUp if it were repaired.
 func (l *line) dead() bool {
-	return l.losses.Found() && l.unexcused > afterLoss && l.heard < l.lostAt && 2*l.delay < deadPatience
+	return l.losses.Found() && l.unexcused > afterLoss && l.heard < l.lostAt && 2*l.delay < giveUp
 }
 
 // noteSent takes a probe that has left.
@@ -142,17 +140,16 @@ func (l *line) noteSent(now time.Duration) {
 
 // noteAnswer takes an answer as it comes, which is before its probe is judged.
 func (l *line) noteAnswer(sent, took time.Duration) {
-	l.modem.noteAnswer()
 	if l.heard, l.delay, l.overdue = max(l.heard, sent), took, 0; l.answering() {
 		l.overdueAt = never
 	}
 }
 
 // judge takes a probe whose time is up, and returns what the test must know of it, and whether the others should look too.
-func (l *line) judge(f *flight, law detect.Probing, checks bool) (_ detect.Pace, tell bool) {
+func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
 	lost := !f.answered
 	// A tip may have been timed to a harmless burst, so it counts as a loss just before the probe that it moved.
-	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: checks && !l.modem.deaf}
+	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: l.checks() && !l.modem.Deaf}
 	pace.Rested, l.judged = f.sent-l.judged, f.sent
 	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
 		pace.Since = 0
@@ -169,6 +166,9 @@ func (l *line) judge(f *flight, law detect.Probing, checks bool) (_ detect.Pace,
 	tell = repaired || again && l.watching && !l.losses.Found()
 	l.watching = (l.watching || again) && l.losses.Suspect()
 	l.troubled = l.losses.Unsettled() && (l.troubled || l.lately > troubledShare)
+	if l.limited && l.troubled {
+		l.restUntil = f.sent + rest
+	}
 	// After a tip the whole committee loses a probe to the same burst, which is no reason for all to go on.
 	if begins && !f.excused && f.tipAt == longAgo && !l.losses.Unsettled() {
 		l.left = max(l.left, afterLoss)
@@ -178,11 +178,10 @@ func (l *line) judge(f *flight, law detect.Probing, checks bool) (_ detect.Pace,
 
 // remember takes a probe into the line's recent losses.
 func (l *line) remember(f *flight) {
-	if l.share *= 1 - 1.0/latelyMemory; f.answered {
-		l.lostAt, l.unexcused = longAgo, 0
-		return
-	}
-	if l.lostAt, l.share = f.sent, l.share+1.0/latelyMemory; !f.excused {
-		l.unexcused++
+	const kept = 1 - 1.0/latelyMemory
+	if f.answered {
+		l.lostAt, l.unexcused, l.share = longAgo, 0, l.share*kept
+	} else if l.lostAt = f.sent; !f.excused {
+		l.unexcused, l.share = l.unexcused+1, 1-(1-l.share)*kept
 	}
 }

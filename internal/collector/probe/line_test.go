@@ -79,3 +79,17 @@ func TestTheFloorIgnoresASwellAndFollowsARiseThatLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestLinesThatLeaveDuringTheirTrainsLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldAt(t, 1000, 0, roundTrip, func(w *world) { w.seats = 3 })
+		time.Sleep(20 * time.Second)
+		w.aim("10.9.0.1")
+		time.Sleep(2 * time.Minute)
+		w.change(func() {
+			if got := w.to[netip.MustParseAddrPort("10.9.0.1:0")]; got < 3*trainRate {
+				t.Errorf("a new line got %d pings", got)
+			}
+		})
+	})
+}

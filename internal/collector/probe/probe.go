@@ -138,8 +138,8 @@ type Answer struct {
 	From   netip.Addr
 	// Took is not positive if it is unknown.
 	Took time.Duration
-	// Refused says that the reply shows the probe to have failed.
-	Refused bool
+	// Refused says that the reply is a refusal. Repeated says that it is to the transport's own repeat of the probe.
+	Refused, Repeated bool
 }
 
 // A Prober probes a host's lines.
@@ -157,6 +157,7 @@ type Prober struct {
 
 	flights []flight // oldest first
 	first   uint64   // the number of flights[0]
+	waited  uint64   // the number of the first that has not waited for giveUp
 	network network
 	results []Result
 	warning rate.Sometimes

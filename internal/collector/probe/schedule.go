@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"net/netip"
+	"slices"
 )
 
 // A queue is a heap of lines, by when they wake.
@@ -26,6 +27,7 @@ func (p *Prober) aim(targets []Target) {
 	}
 	old, unusable := p.lines, []string{}
 	p.lines, p.queue = make(map[string]*line, len(targets)), make(queue, 0, len(targets))
+	p.trains = 0
 	for _, target := range targets {
 		address, err := netip.ParseAddrPort(target.Address)
 		if ip, notIP := netip.ParseAddr(target.Address); notIP == nil && p.Method == ICMP {
@@ -40,6 +42,7 @@ func (p *Prober) aim(targets []Target) {
 			fresh := newLine(target.Line)
 			if fresh.modem.Learnt = target.Learnt; l != nil {
 				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
+				fresh.modem.Deaf = false
 			}
 			l = fresh
 		}
@@ -48,7 +51,9 @@ func (p *Prober) aim(targets []Target) {
 		}
 		l.Target, l.address, l.index = target, address, len(p.queue)
 		p.lines[l.Line], p.queue = l, append(p.queue, l)
-		p.replan(l)
+		if p.replan(l); l.modem.train != nil {
+			p.trains++
+		}
 	}
 	heap.Init(&p.queue)
 	if len(unusable) > 0 {
@@ -59,8 +64,13 @@ func (p *Prober) aim(targets []Target) {
 // stated returns the pings a second that the operator says a line's modem answers, or 0.
 func (p *Prober) stated(l *line) float64 { return cmp.Or(l.Limit, p.Probing.PingLimit) }
 
-// known returns those that it is said or seen to answer, or 0.
-func (p *Prober) known(l *line) float64 { return cmp.Or(p.stated(l), l.modem.Rate) }
+// known returns those that it is said or seen to answer, or 0. A stated limit holds unless a train has found it to be far too high.
+func (p *Prober) known(l *line) float64 {
+	if stated, m := p.stated(l), &l.modem; stated != 0 && (m.Stated != stated || m.Rate >= fewPings) {
+		return stated
+	}
+	return l.modem.Rate
+}
 
 // replan works out a line's budget from what is known of its modem, and books its probes.
 func (p *Prober) replan(l *line) {
@@ -68,15 +78,19 @@ func (p *Prober) replan(l *line) {
 	switch {
 	case p.Every != 0:
 		l.budget = budget{turn: p.Every, pace: p.Every}
-	case p.stated(l) != 0:
+	case known != 0 && known == p.stated(l):
 		l.budget = statedBudget(l.Seats, known)
 	default:
 		l.budget = budgetFor(l.Seats, known)
-		l.eager = l.Seats <= fewSeats && (l.modem.At == 0 || l.modem.tries > 0)
+		l.eager = l.Seats <= fewSeats && (l.modem.At == 0 || l.modem.spoilt)
+		l.measured = l.Seats > 1 // A lone member never goes faster than its turn.
 	}
 	// The line's present members use most of what a strict modem answers.
 	if p.Every == 0 && l.Coming && l.Seats > 1 && headroom*known < 2/probeGap.Seconds() {
 		l.turn, l.pace = 5*l.turn, 5*l.turn
+	}
+	if !l.limited {
+		l.restUntil = longAgo
 	}
 	if l.turn != before {
 		l.turnAt, l.fastAt = p.slot(p.now, l.turn, l.phase()), never
@@ -104,12 +118,14 @@ func (p *Prober) requeue(l *line) {
 // hearNews marks the lines that the cluster finds faulty. A member that has missed the fault, or its repair, then catches up quickly.
 func (p *Prober) hearNews() {
 	p.newsAt = p.now + newsEvery
-	for _, l := range p.queue {
-		l.faulty = false
-	}
+	faulty := map[string]bool{}
 	for _, name := range p.Host.Faulty() {
-		if l := p.lines[name]; l != nil {
-			l.faulty = true
+		faulty[name] = true
+	}
+	for _, l := range slices.Clone(p.queue) {
+		name, was := l.Line, l.faulty
+		l.seen = faulty[name] && (l.seen || l.losses.Unsettled())
+		if l.faulty = faulty[name] && !l.seen; l.faulty != was {
 			p.requeue(l)
 		}
 	}
@@ -119,9 +135,7 @@ func (p *Prober) hearNews() {
 func (p *Prober) attend(l *line) {
 	switch late := p.now-l.wake > stall; l.wake {
 	case l.overdueAt:
-		if l.overdueAt = never; l.dead() {
-			p.Transport.Forget(l.number)
-		}
+		l.overdueAt = never
 		if l.overdue++; l.overdue == tipAfter && !l.losses.Unsettled() && !p.excused(l) {
 			p.tell(l)
 		}
@@ -146,5 +160,5 @@ func (p *Prober) attend(l *line) {
 
 // excused reports whether a train may be using up a line's answers now.
 func (p *Prober) excused(l *line) bool {
-	return p.learns(l) && l.modem.drainable() && !l.modem.ignoring() && !l.eager && l.calendar().busy(p.now+p.offset)
+	return l.measured && l.modem.drainable() && !l.modem.ignoring() && !l.eager && l.calendar().busy(p.now+p.offset)
 }

@@ -94,7 +94,7 @@ func outcome(fd int, events uint32) (_ Answer, answered bool) {
 	}
 	// TCP asks again after a second. If it was the second request that was answered, the first was lost.
 	took := time.Duration(info.Rtt) * time.Microsecond
-	return Answer{Took: took, Refused: info.Total_retrans > 0 && took < askAgain}, true
+	return Answer{Took: took, Repeated: info.Total_retrans > 0 && took < askAgain}, true
 }
 
 func (c *connector) Forget(number uint64) {

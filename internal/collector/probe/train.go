@@ -14,10 +14,10 @@ const (
 	trainRate = 25 // pings a second
 	// A train lasts a second for each seat, within these bounds. A small committee cannot use up a modem's savings so fast.
 	shortestTrain, longestTrain = 3 * time.Second, 8 * time.Second
-	// A result stands for about trainEvery, or until the line has partial loss, which may be a new modem's limit.
+	// A result stands for about trainEvery, unless it is doubted. Doubts that keep coming wait twice as long each time.
 	trainEvery = 24 * time.Hour
-	// A train that a burst of loss has spoilt is tried mostTries times in all.
-	mostTries = 3
+	// A result is doubted if a line that seems limited was losing doubtfulShare of its other probes too.
+	doubtfulShare = 0.25
 	// mostTrains run at a time. Other lines wait for their next slot.
 	mostTrains = 64
 	// A check follows so many losses in a row, and waits at most checkAgain after one that was answered.
@@ -76,27 +76,36 @@ type Learnt struct {
 	Rate float64 `json:"rate"`
 	// At is when, in Unix seconds of the cluster's time.
 	At int64 `json:"at"`
+	// Stated is the limit that the operator had given then, if any.
+	Stated float64 `json:"stated,omitempty"`
+	// Deaf says that it has ignored a whole check, and answered nothing since.
+	Deaf bool `json:"deaf,omitempty"`
 }
 
 // A modem is what a member knows of a line's limit, and its work to find out.
 type modem struct {
 	Learnt
-	tries   int           // spoilt trains since the last result that stood
-	doubted bool          // partial loss has been found since
+	doubted bool          // the line's own loss may have spoilt the result, or may come from a new modem's limit
+	tries   int           // trains in a row that were sent on a doubt
+	spoilt  bool          // by a burst of loss, so the modem may answer more
 	fell    bool          // the last train showed that this member had been too fast
 	trainAt time.Duration // when a train is to begin or send its next ping, or never
 	train   *train
-	// deaf says that it has ignored a whole check, and answered nothing since. checkAt is the earliest time for the next.
-	deaf    bool
-	checkAt time.Duration
+	checkAt time.Duration // the earliest time for the next check
 }
 
 // ignoring reports whether it has answered nothing since a check began.
-func (m *modem) ignoring() bool { return m.deaf || m.train != nil && m.train.check && !m.train.heard }
+func (m *modem) ignoring() bool { return m.Deaf || m.train != nil && m.train.check && !m.train.heard }
 
-func (m *modem) noteAnswer() {
-	if m.deaf = false; m.train != nil {
+// noteAnswer takes any answer from a line.
+func (p *Prober) noteAnswer(l *line) {
+	m := &l.modem
+	if m.train != nil {
 		m.train.heard = true
+	}
+	if m.Deaf {
+		m.Deaf = false
+		p.Host.Learn(l.Line, m.Learnt)
 	}
 }
 
@@ -132,29 +141,28 @@ func (p *Prober) bookTrain(l *line) {
 	if m.train != nil {
 		return
 	}
-	if m.trainAt = never; !p.learns(l) {
+	// A stated limit may be wrong. A train can show that without passing it, if it is high.
+	if m.trainAt = never; !l.measured && !(m.doubted && p.stated(l) >= 2*trainRate) {
 		return
 	}
-	now, stands := p.now+p.offset, trainEvery/2+time.Duration(l.phase()*float64(trainEvery))
-	if m.tries > 0 || m.doubted {
-		stands = 0
+	c, now := l.calendar(), p.now+p.offset
+	stands := trainEvery/2 + time.Duration(l.phase()*float64(trainEvery))
+	if m.doubted {
+		stands = min(stands, c.gap*time.Duration(l.Seats)*(1<<min(m.tries, 16)-1))
 	} else if l.troubled && m.At != 0 { // It would measure the fault.
 		return
 	}
-	m.trainAt = l.calendar().next(l.Seat, max(now, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
+	m.trainAt = c.next(l.Seat, max(now, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
 }
 
-// learns reports whether a line's limit must be measured. A lone member never goes faster than its turn.
-func (p *Prober) learns(l *line) bool { return p.Every == 0 && p.stated(l) == 0 && l.Seats > 1 }
-
 // checks reports whether a line's silence needs a check.
-func (p *Prober) checks(l *line) bool { return l.limited && p.learns(l) && !l.eager }
+func (l *line) checks() bool { return l.limited && l.measured && !l.eager }
 
 // checkSilence begins a check of a limited modem that has fallen silent, since somebody else's pings may be using up its answers.
 // A train still wins some of those, and costs a dead line nothing.
 func (p *Prober) checkSilence(l *line) {
 	m := &l.modem
-	if p.checks(l) && l.unexcused >= checkAfterLosses && !l.answering() && !m.deaf && m.train == nil && p.now >= m.checkAt && p.trains < mostTrains {
+	if l.checks() && l.unexcused >= checkAfterLosses && !l.answering() && !m.Deaf && m.train == nil && p.now >= m.checkAt && p.trains < mostTrains {
 		p.trains++
 		m.train, m.trainAt = &train{start: p.now, answered: make([]bool, longestTrain*trainRate/time.Second), check: true}, p.now
 	}
@@ -162,7 +170,10 @@ func (p *Prober) checkSilence(l *line) {
 
 // unfit reports whether a train would only measure the line's fault. Under heavy loss it could not be told from a limit.
 func (l *line) unfit() bool {
-	return l.losses.Silent() > afterLoss || l.modem.At != 0 && l.share > 0.5
+	if l.limited {
+		return l.losses.Silent() > afterLoss || l.modem.At != 0 && !l.modem.spoilt && l.share > doubtfulShare
+	}
+	return l.losses.Silent() > afterLoss || l.share > 0.5
 }
 
 // runTrain begins a line's train, or sends its next ping.
@@ -197,27 +208,41 @@ func (p *Prober) judgePing(f *flight, void bool) {
 
 // finishTrain learns from a train, once all its pings are judged.
 func (p *Prober) finishTrain(l *line, t *train) {
-	if t.judged < len(t.answered) {
+	if t.judged < len(t.answered) || l.index < 0 {
 		return
 	}
 	m := &l.modem
 	p.trains--
-	if m.train = nil; t.check {
-		if m.deaf = !t.void && !t.heard; t.heard { // Checks of a modem that answers should cost no more than its turns.
-			m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
-		}
-	} else if !t.void {
-		rate, spoilt := t.measure()
-		// A train that did about as well as the line's other probes met a fault, and no limit.
-		if m.tries > 0 || spoilt || l.troubled && rate > (1-l.share)*trainRate/2 {
-			rate = max(rate, m.Rate)
-		}
-		m.doubted, m.fell = false, rate < min(fewPings, m.Rate/2)
-		m.Learnt = Learnt{rate, int64((p.now + p.offset) / time.Second)}
-		if m.tries++; !spoilt || !m.drainable() || m.tries == mostTries {
-			m.tries = 0
-		}
-		p.Host.Learn(l.Line, m.Learnt)
+	m.train = nil
+	switch {
+	case t.check && t.heard: // Checks of a modem that answers should cost no more than its turns.
+		m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
+	case t.void:
+	case t.check:
+		m.Deaf = true
+	default:
+		p.learn(l, t)
 	}
+	p.Host.Learn(l.Line, m.Learnt)
 	p.plan(l)
+}
+
+// learn takes the result of a train that was sent whole.
+func (p *Prober) learn(l *line, t *train) {
+	m, now := &l.modem, p.now+p.offset
+	before := min(p.known(l), trainRate)
+	rate, spoilt := t.measure()
+	// A train that did about as well as the line's other probes met a fault, and no limit.
+	if spoilt || l.troubled && rate > (1-l.share)*trainRate/2 {
+		rate = max(rate, before)
+	}
+	if m.tries++; now-time.Duration(m.At)*time.Second >= trainEvery/2 {
+		m.tries = 0
+	}
+	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
+	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
+	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare
+	if m.fell && !l.measured {
+		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line, "answers", rate)
+	}
 }

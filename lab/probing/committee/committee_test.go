@@ -37,7 +37,7 @@ func TestNoModemsLimitRaisesAnAlertEvenWhileItIsMeasured(t *testing.T) {
 	t.Parallel()
 	for _, seats := range []int{1, 2, 3, 5, 21, 31} {
 		lines := access.New(120, access.Mix{Queued: 1.0 / 3}, 102)
-		modems := append([]access.Modem{{Rate: 1, Burst: 1}, {Rate: 2, Burst: 5}, {Rate: 20, Burst: 20}}, access.Modems...)
+		modems := append([]access.Modem{{Rate: 1, Burst: 1}, {Rate: 1, Burst: 60}, {Rate: 2, Burst: 5}, {Rate: 20, Burst: 20}}, access.Modems...)
 		for i := range lines {
 			lines[i].Modem = modems[i%len(modems)]
 		}

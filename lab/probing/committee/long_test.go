@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
@@ -102,5 +103,50 @@ func TestHeavyLossIsNotTakenForALimit(t *testing.T) {
 	}
 	if s, _ := score(Config{Lines: lines, Seats: 21, Seed: 111}, trained, trained+time.Hour); 1000*(s.Since[Blind]+s.Since[Healthy]) > s.Since[Alert] || s.Since[Alert] < 30_000 {
 		t.Errorf("windows that are healthy, blind and alerting: %v", s.Since)
+	}
+}
+
+func TestAStatedLimitThatIsTooHighFeedsNoLastingAlertOrBlindness(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		seats          int
+		stated, answer float64
+	}{{3, 100, 2}, {7, 100, 2}, {21, 100, 5}, {3, 5, 1}, {7, 5, 1}} {
+		lines := access.New(30, access.Mix{}, 112)
+		for i := range lines {
+			lines[i].Modem = access.Modem{Rate: c.answer, Burst: 2}
+		}
+		Plant(lines, 112, 1, time.Minute, time.Minute, 4*time.Second, Dead)
+		s, _ := score(Config{Lines: lines, Seats: c.seats, Seed: 112, Test: detect.Config{PingLimit: c.stated}}, 2*time.Hour, 3*time.Hour)
+		if 50*s.False > s.Healthy || 4*s.Blind > s.Healthy {
+			t.Errorf("%+v: in the third hour, of %d verdicts %d alert and %d are blind", c, s.Healthy, s.False, s.Blind)
+		}
+		t.Log(c, s.False, s.Blind, s.Healthy)
+	}
+}
+
+func TestAFlappingLineAlertsThoughItIsNewAndGetsEverFewerTrains(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 7, 21} {
+		lines := access.New(30, access.Mix{}, 113)
+		Plant(lines, 113, 1, 20*time.Second, 30*time.Second, 24*time.Hour, Flapping)
+		run, alerted := New(Config{Lines: lines, Seats: seats, Seed: 113}), map[int]bool{}
+		for run.Now < 3*time.Hour {
+			for i, verdict := range run.Next() {
+				if run.Now < 2*time.Hour {
+					lines[i].Pings = 0
+				} else if verdict == Alert {
+					alerted[i] = true
+				}
+			}
+		}
+		pings := 0
+		for i := range lines {
+			pings += lines[i].Pings
+		}
+		if load := float64(pings) / 3600 / float64(len(lines)); len(alerted) < len(lines) || load > float64(seats)+1 {
+			t.Errorf("%d seats: in the third hour %d lines alert, and each gets %.1f probes a second", seats, len(alerted), load)
+		}
+		t.Log(seats, len(alerted), pings/3600/30)
 	}
 }
