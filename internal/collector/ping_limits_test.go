@@ -49,6 +49,9 @@ func TestASlowlyProbedLineIsHealthyThenBlindThenFaultyAndSaysWhyItWasSlow(t *tes
 		var died time.Time
 		for i := range 14 {
 			lost, pace := i >= 5, detect.Pace{Every: turn, Since: turn, Limited: true}
+			if !lost { // It is still warming up, and leaves the modem to others.
+				pace.Every = 5 * turn
+			}
 			if h.Take([]probe.Result{{Line: "L3", Time: b.now(), Lost: lost, Pace: pace, Slowed: true}}); !lost {
 				died = b.now()
 			}

@@ -127,7 +127,7 @@ func (s *series) notePace(p Pace, at moment) {
 
 // unheard reports whether a line's probes have gone unanswered for too long to call it healthy in a window with this end.
 func (s *series) unheard(m *metric, end int64) bool {
-	return s.Paced && m.role == success && s.Counts[limit].Run > 0 && end > s.HeardUntil
+	return s.Paced && m.role == success && s.Counts[limit].Run > 0 && time.Duration(end-s.Answered) > max(mostUnheard, time.Duration(s.Reader.Interval)+paceSlack)
 }
 
 // testProbes is the count's test of a window of the collector's own probes. Those at the end of samples were so bad.
@@ -139,7 +139,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 		pace = at.paceOf(m, one)
 		silence, partial := c.weighProbe(badness[i], pace, m.allowed(), m.burst())
 		if outage, loss = max(outage, silence), max(loss, partial); badness[i] == 0 {
-			s.HeardUntil = at.timeOf(one) + int64(max(mostUnheard, pace.Every+paceSlack))
+			s.Answered = at.timeOf(one)
 		}
 	}
 	// Most of the risk goes to a silence that still lasts, which needs no allowance for the samples at which it might have ended.

@@ -282,5 +282,5 @@ func (s *series) forgetBaseline() {
 
 // forget drops all that the series has learnt.
 func (s *series) forget() {
-	*s = series{Selector: s.Selector, Reader: s.Reader, Until: s.Until, Paced: s.Paced, HeardUntil: s.HeardUntil}
+	*s = series{Selector: s.Selector, Reader: s.Reader, Until: s.Until, Paced: s.Paced, Answered: s.Answered}
 }

@@ -70,9 +70,9 @@ type series struct {
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
 
-	// Paced says that its samples are of the collector's own probes: see paced.go. HeardUntil is when its last answer no longer shows that the line is up.
-	Paced      bool
-	HeardUntil int64
+	// Paced says that its samples are of the collector's own probes: see paced.go. Answered is the time of the last that was.
+	Paced    bool
+	Answered int64
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
